@@ -83,13 +83,34 @@ impl Nemesis {
         }
         steps.sort_by_key(|&(at, ends, ..)| (at, ends));
         let start = world.now();
+        let (mut is_unwitnessed, mut held_back) = (false, None);
         for (at, ends, fault, server) in steps {
             world.run_for((start + at).saturating_sub(world.now()));
             move_read_replicas(world);
+            if matches!(fault, Fault::OldDisk) && !world.scenario.require_witness {
+                // If no other server was taking part when the disk was rolled back, its only
+                // witness may be among those that are still down. Should some others be up, the
+                // server would not wait for it, which is the documented limit of the default.
+                let others = (0..world.scenario.servers).filter(|&other| other != server);
+                let mut processes = others.map(|other| world.machines[other].process.as_ref());
+                if !ends {
+                    let mut groups = processes.flatten().filter_map(|up| up.node.inspect());
+                    is_unwitnessed = !groups.any(|(groups, _)| groups.is_admitted());
+                } else if is_unwitnessed
+                    && processes.clone().any(|process| process.is_some())
+                    && processes.any(|process| process.is_none())
+                {
+                    held_back = Some(server);
+                    continue;
+                }
+            }
             match ends {
                 false => self.inflict(world, fault, server),
                 true => relieve(world, fault, server)?,
             }
+        }
+        if let Some(server) = held_back {
+            relieve(world, Fault::OldDisk, server)?;
         }
         if loser.is_some() {
             wait_until_whole(world)?;

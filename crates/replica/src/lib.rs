@@ -1,6 +1,7 @@
 //! The write path: how a write is saved, linked into the graph, and in the end reclaimed.
 //!
-//! An upsert goes through these steps, and a delete through the first three.
+//! Every write goes through the first three steps. A new vertex then goes through the fourth, and
+//! the vertex that a delete or an overwrite has dropped goes through the fifth.
 //!
 //! 1. Any server's `gateway` sends it to the leader of the partition that its id hashes to.
 //! 2. That leader's `directory_owner` looks the id up in the `directory`, and commits an intent.

@@ -36,11 +36,13 @@ pub(crate) enum ReplicaMessage {
         number: u64,
         response: ItemResponse,
     },
+    /// Outbox messages, from the leader of `from` to the leader of `to`.
     Batch {
         from: PartitionId,
         to: PartitionId,
         batch: OutboxBatch,
     },
+    /// The answer to a `Batch`. Here `from` is the partition that has applied the messages.
     Ack {
         from: PartitionId,
         to: PartitionId,

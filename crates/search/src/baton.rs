@@ -87,7 +87,7 @@ pub(crate) struct Baton {
     /// Edges into partitions of which no holder so far had a replica.
     pub remote_candidates: Vec<RemoteCandidate>,
     /// For each partition that may still matter, the share of the results that it is expected to
-    /// hold.
+    /// hold. Until the first walk these are only relative weights, from the router.
     pub gains: Vec<(PartitionId, f32)>,
     /// The partitions that count as searched: a holder has expanded a vertex there, scanned a cell
     /// that it had to, or followed a remote candidate into it. Merely having a replica on a

@@ -121,6 +121,7 @@ impl Coordinator {
         }
     }
 
+    /// Records a hand-off that another holder has reported.
     pub fn record_move(&mut self, ticket: SearchTicket, to: ServerId) {
         if let Some(search) = self.searches.get_mut(&ticket) {
             search.holder = to;

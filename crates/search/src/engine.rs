@@ -314,6 +314,8 @@ impl Engine {
         let detector = &self.coordinator.detector;
         let load_score = |server| Some(detector.load_score(server, *view.loads.get(&server)?, now));
         if let Some(server) = next_stop(baton, layout, load_score, me) {
+            // The next turn is a walk, even if the search had begun to resolve overwrites. That can
+            // happen when a partition that was out of reach has come back.
             baton.resolution = None;
             return Some(BatonStep::Go(server));
         }

@@ -60,6 +60,7 @@ pub(crate) fn estimate(
     gains.retain(|(partition, _)| !baton.searched.contains(partition));
     let open = |cell| layout.partition_of(cell).filter(|found| !baton.searched.contains(found));
 
+    // Three totals for the model: by the remote candidates, and by the bold and cautious guesses.
     let mut guesses = [total(&gains), 0.0, 0.0];
     let prior = Prior::new(baton, tail);
     for near_cell in baton.near_cells.iter().filter(|near_cell| near_cell.live.is_none()) {

@@ -27,6 +27,7 @@ pub(crate) struct Shortlist {
 
 struct Contender {
     score: f32,
+    /// One standard deviation of the error in `score`, which was estimated from a code.
     sigma: f32,
     partition: PartitionId,
     record: RecordHandle,

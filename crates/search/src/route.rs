@@ -39,7 +39,9 @@ pub(crate) fn next_stop(
     // Before the first walk the gains are only guesses, and some server must take the baton.
     let allowance = if baton.has_begun() { baton.effort.for_handoffs() } else { 0.0 };
     let server_gains = ServerGains::new(layout, &baton.gains);
-    // The gains are in order, best first. `left` is that of this partition and all after it.
+    // After a walk the gains are in order, best first. Before the first walk they are in the order
+    // of the near cells, so the home's partition is first. `left` is the gain of this partition and
+    // all after it.
     let (mut missing, mut left) = (Vec::new(), server_gains.total());
     for &(partition, gain) in &baton.gains {
         let replicas = layout.servers_of(partition);

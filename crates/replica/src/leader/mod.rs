@@ -180,6 +180,7 @@ impl Leader {
                 JobWork::List { leader_epoch: self.leader_epoch, ticket: request.ticket, page };
             return cx.spawn(state.partition, work);
         }
+        // Only a move can be refused here. A client's upsert always passes, and earns moves credit.
         if !self.move_throttle.admits(cx, state, &request.action) {
             return cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded));
         }

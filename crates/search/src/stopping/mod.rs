@@ -40,7 +40,9 @@ pub(crate) struct Assessment {
     pub evidence: Evidence,
     /// The expected share of the results that is on this server and has not been found.
     pub missed: f32,
-    /// The share of the whole search that this holder is responsible for.
+    /// The share of the whole search that this holder is responsible for, and so its share of the
+    /// allowances for walks and reads. It is the share of the best vertices that this holder found,
+    /// times the share of its edges that stayed on this server, with a floor ([`LEAST_SHARE`]).
     pub share: f32,
     /// The number of the unscanned slab that should give the most results for its size, and its
     /// share of the results that are expected on all unscanned slabs.

@@ -31,6 +31,9 @@ pub struct Nemesis {
     /// The server whose disk has bit rot. Rot can lie unnoticed, so once a disk has some, no other
     /// disk may lose data.
     rotten: Option<usize>,
+    /// Whether the latest roll-back restored a copy of the files, which a server recognises by
+    /// itself, and not an image of the volume.
+    is_old_disk_a_copy: bool,
     pub faults: u64,
 }
 
@@ -88,17 +91,18 @@ impl Nemesis {
             world.run_for((start + at).saturating_sub(world.now()));
             move_read_replicas(world);
             if matches!(fault, Fault::OldDisk) && !world.scenario.require_witness {
-                // If no other server was taking part when the disk was rolled back, its only
-                // witness may be among those that are still down. Should some others be up, the
-                // server would not wait for it, which is the documented limit of the default.
-                let others = (0..world.scenario.servers).filter(|&other| other != server);
-                let mut processes = others.map(|other| world.machines[other].process.as_ref());
+                // If no other server was taking part when the volume was rolled back, its only
+                // witness may be among those that are still down. Should most servers be up, it
+                // would not wait for that one, which is the documented limit of the default.
+                let servers = world.scenario.servers;
+                let others = (0..servers).filter(|&other| other != server);
+                let up = others.filter_map(|other| world.machines[other].process.as_ref());
                 if !ends {
-                    let mut groups = processes.flatten().filter_map(|up| up.node.inspect());
+                    let mut groups = up.filter_map(|process| process.node.inspect());
                     is_unwitnessed = !groups.any(|(groups, _)| groups.is_admitted());
                 } else if is_unwitnessed
-                    && processes.clone().any(|process| process.is_some())
-                    && processes.any(|process| process.is_none())
+                    && !self.is_old_disk_a_copy
+                    && (servers / 2..servers - 1).contains(&up.count())
                 {
                     held_back = Some(server);
                     continue;

@@ -84,8 +84,8 @@ fn a_collection_that_began_empty_meets_its_target_at_once_and_after_it_has_been_
 fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_meanwhile() {
     let mut cluster = Cluster::up_with(4, &["--move-rate", "100"]);
     let imported_cells = empty_and_replace_a_server(&mut cluster, |_| {});
-    // How many merge depends on how many of the last deletes the plan had seen.
-    eventually("some cells have merged", || cells(&cluster) < imported_cells);
+    // The first plan may not have seen the last deletes.
+    eventually("most cells have merged", || cells(&cluster) < imported_cells / 2);
 }
 
 #[test]

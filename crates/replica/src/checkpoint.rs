@@ -60,9 +60,8 @@ pub fn complete_first_checkpoint(
     for (id, address) in listed {
         writer.push(id, DirectoryEntry { address, version: IMPORTED_VERSION })?;
     }
-    let attachments =
-        attach(blobs, &Directory::new(writer.finish(blobs)?), ProtocolState::default())?;
-    Ok(Manifest { attachments, ..manifest })
+    let directory = Directory::new(writer.finish(blobs)?);
+    Ok(Manifest { attachments: attach(blobs, &directory, ProtocolState::default())?, ..manifest })
 }
 
 /// A replica's state, read back from a checkpoint.
@@ -78,11 +77,8 @@ impl Stored {
         let schema = layout.space.schema();
         let Some(manifest) = manifest else {
             let index = Index::new(schema, Graph::new(schema.dim, DEFAULT_MAX_DEGREE));
-            return Ok(Self {
-                index,
-                directory: Directory::default(),
-                protocol: ProtocolState::default(),
-            });
+            let (directory, protocol) = Default::default();
+            return Ok(Self { index, directory, protocol });
         };
         let [table, sidecar] = manifest.attachments.as_slice() else {
             return Err(Unreadable::new(Manifest::NAME, "it has unknown attachments").into());

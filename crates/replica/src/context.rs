@@ -10,11 +10,11 @@ use trellis_store::{Gate, NoGate};
 use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use crate::job::JobWork;
+use crate::job::{Lane, Product};
 use crate::leader::MoveBatch;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::topology::TopologyCache;
-use crate::{LinkingTicket, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
+use crate::{Error, LinkingTicket, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
 
 /// Messages for one server are packed into packets of about this size.
 const PACKET_BYTES: usize = 256 << 10;
@@ -49,7 +49,7 @@ pub(crate) struct WriteContext {
     /// The cluster's format version. No command or message may use anything newer. Applying a
     /// command must never depend on it, since replicas learn of a new version at different times.
     pub format: FormatVersion,
-    pub topology_cache: TopologyCache,
+    pub topology: TopologyCache,
     pub gate: Arc<dyn Gate>,
     /// Messages from this server to itself, which are handled within the turn.
     pub loopback: VecDeque<ReplicaMessage>,
@@ -75,7 +75,7 @@ impl WriteContext {
             me,
             now: Moment::ZERO,
             format: FormatVersion::OLDEST,
-            topology_cache: TopologyCache::default(),
+            topology: TopologyCache::default(),
             gate: Arc::new(NoGate),
             loopback: VecDeque::new(),
             linking_backlog: 0,
@@ -101,12 +101,21 @@ impl WriteContext {
         self.outputs.push(output);
     }
 
-    pub fn spawn(&mut self, partition: PartitionId, work: JobWork) {
-        self.output(Output::Job(ReplicaJob::new(partition, work)));
+    pub fn spawn(
+        &mut self,
+        partition: PartitionId,
+        lane: Lane,
+        work: impl FnOnce() -> Product + Send + 'static,
+    ) {
+        self.output(Output::Job(ReplicaJob { partition, lane, work: Box::new(work) }));
     }
 
     pub fn reply(&mut self, request: RequestId, reply: WritePathReply) {
         self.output(Output::Reply(request, reply));
+    }
+
+    pub fn fail(&mut self, request: RequestId, error: Error) {
+        self.reply(request, WritePathReply::Failed(error));
     }
 
     pub fn send(&mut self, to: ServerId, message: ReplicaMessage) {
@@ -168,7 +177,7 @@ impl WriteContext {
     pub fn begin_poll(&mut self, now: Moment) {
         self.now = now;
         self.wake = Moment::NEVER;
-        self.topology_cache.watch_elections(now);
+        self.topology.watch_elections(now);
     }
 
     pub fn wake(&self) -> Moment {

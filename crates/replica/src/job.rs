@@ -1,30 +1,23 @@
 //! Work that reads the disk or the whole graph, and so must not run on the thread that applies writes.
 
-use std::sync::Arc;
+use trellis_store::{Error, OwnedRecord, Result};
+use trellis_types::{PartitionId, ServerId};
 
-use trellis_graph::Graph;
-use trellis_store::{OwnedRecord, RecordHandle, Result};
-use trellis_types::{Address, PartitionId, ServerId};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use crate::check::{self, CheckResponse, CheckResult, Occupancy};
-use crate::leader::{Inspection, Misplaced};
+use crate::check::CheckResponse;
+use crate::leader::LeaderEvent;
 use crate::message::ItemTicket;
-use crate::state::{DirectoryEntry, DirectoryTable, IdPage, RangeScan, UnreadPage};
 
 /// A piece of blocking work for one replica. It may be run on any thread, at any later time.
 pub struct ReplicaJob {
-    partition: PartitionId,
-    work: JobWork,
+    pub(crate) partition: PartitionId,
+    pub(crate) lane: Lane,
+    pub(crate) work: Box<dyn FnOnce() -> Product + Send>,
 }
 
-pub(crate) enum JobWork {
-    LookUp { leader_epoch: u64, lookups: Vec<(u64, Arc<DirectoryTable>)> },
-    List { leader_epoch: u64, ticket: ItemTicket, page: UnreadPage },
-    RangeScan { leader_epoch: u64, range_scan: RangeScan },
-    Fetch { wanted: WantedVersion, record: RecordHandle },
-    Inspect { leader_epoch: u64, inspection: Inspection },
-    Audit { asker: Asker, entries: u64, graph: Graph, audit: Audit },
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Quick,
+    Slow,
 }
 
 /// The version that a get has located.
@@ -40,18 +33,6 @@ pub(crate) struct Asker {
     pub attempt: u64,
 }
 
-pub(crate) enum Audit {
-    /// `rest` is the encoded state apart from the graph. `listed` is the number of ids in the
-    /// directory, and is set only if a census is wanted.
-    Inventory {
-        rest: Vec<u8>,
-        listed: Option<u64>,
-    },
-    Tally {
-        targets: Vec<(Address, Occupancy)>,
-    },
-}
-
 /// The result of a [`ReplicaJob`].
 pub struct Done {
     pub(crate) partition: PartitionId,
@@ -59,64 +40,22 @@ pub struct Done {
 }
 
 pub(crate) enum Product {
-    DirEntries { leader_epoch: u64, dir_entries: Vec<(u64, Result<Option<DirectoryEntry>>)> },
-    Page { leader_epoch: u64, ticket: ItemTicket, page: Result<IdPage> },
-    RangeScan { leader_epoch: u64, dir_entries: Result<Vec<(u64, DirectoryEntry)>> },
-    Record { wanted: WantedVersion, record: Result<OwnedRecord> },
-    Misplaced { leader_epoch: u64, found: Result<Vec<Misplaced>> },
-    CheckResponse { asker: Asker, response: CheckResponse },
+    /// For the leader with this epoch, unless it has been deposed since it began the job.
+    ForLeader(u64, LeaderEvent),
+    Record(WantedVersion, Result<OwnedRecord>),
+    Audited(Asker, CheckResponse),
+    /// A read has failed, and nothing is left to do but to report that.
+    Damaged(Error),
 }
 
 impl ReplicaJob {
-    pub(crate) fn new(partition: PartitionId, work: JobWork) -> Self {
-        Self { partition, work }
-    }
-
     /// Whether the job is a read or two that a client waits for, and so must not queue behind slow
     /// jobs.
     pub fn is_quick(&self) -> bool {
-        matches!(
-            self.work,
-            JobWork::LookUp { .. }
-                | JobWork::RangeScan { .. }
-                | JobWork::List { .. }
-                | JobWork::Fetch { .. }
-        )
+        self.lane == Lane::Quick
     }
 
     pub fn run(self) -> Done {
-        let product = match self.work {
-            JobWork::LookUp { leader_epoch, lookups } => {
-                let dir_entries = lookups.into_iter().map(|(id, table)| (id, table.find(id)));
-                Product::DirEntries { leader_epoch, dir_entries: dir_entries.collect() }
-            }
-            JobWork::List { leader_epoch, ticket, page } => {
-                Product::Page { leader_epoch, ticket, page: page.read() }
-            }
-            JobWork::RangeScan { leader_epoch, range_scan } => {
-                Product::RangeScan { leader_epoch, dir_entries: range_scan.read() }
-            }
-            JobWork::Fetch { wanted, record } => Product::Record { wanted, record: record.read() },
-            JobWork::Inspect { leader_epoch, inspection } => {
-                Product::Misplaced { leader_epoch, found: inspection.run() }
-            }
-            JobWork::Audit { asker, entries, graph, audit } => Product::CheckResponse {
-                asker,
-                response: CheckResponse { entries, answer: audit.run(&graph) },
-            },
-        };
-        Done { partition: self.partition, product }
-    }
-}
-
-impl Audit {
-    fn run(self, graph: &Graph) -> CheckResult {
-        match self {
-            Self::Inventory { rest, listed } => CheckResult::Inventoried {
-                digest: xxh3_64_with_seed(&rest, graph.digest()),
-                census: listed.map(|listed| check::census(graph, listed)),
-            },
-            Self::Tally { targets } => CheckResult::Tallied(check::tally(graph, &targets)),
-        }
+        Done { partition: self.partition, product: (self.work)() }
     }
 }

@@ -47,8 +47,8 @@ pub use leader::LinkingTicket;
 pub use message::ReplicaPacket;
 pub use partitions::Partitions;
 pub use request::{
-    CheckSummary, Error, GrowthProgress, Refusal, ReplicaFigures, RequestId, StoredVector, Write,
-    WriteOutcome, WritePathReply, Written,
+    CheckSummary, Error, GrowthProgress, Operation, Refusal, ReplicaFigures, RequestId,
+    StoredVector, Write, WriteOutcome, WritePathReply, Written,
 };
 pub use state::IdPage;
 pub use topology::{KnownPlacement, Topology};

@@ -74,11 +74,7 @@ impl ReplicaMessage {
     /// About how large the message is once encoded.
     pub fn bytes(&self) -> usize {
         64 + match self {
-            Self::Request {
-                request:
-                    ItemRequest { action: Action::Upsert(upsert) | Action::Move(_, upsert), .. },
-                ..
-            } => upsert.vector.len(),
+            Self::Request { request, .. } => request.action.upsert().map_or(0, |u| u.vector.len()),
             Self::Response { response: ItemResponse::Fetched(Some(vector)), .. } => vector.len(),
             Self::Response { response: ItemResponse::Listed(page), .. } => 8 * page.ids.len(),
             Self::Batch { batch, .. } => batch.messages.iter().map(|m| m.bytes()).sum(),
@@ -127,6 +123,13 @@ pub(crate) enum Action {
         from: u64,
         shares: usize,
     },
+}
+
+impl Action {
+    /// The vector to be written, if there is one.
+    pub fn upsert(&self) -> Option<&Upsert> {
+        if let Self::Upsert(upsert) | Self::Move(_, upsert) = self { Some(upsert) } else { None }
+    }
 }
 
 /// A vector in its stored form, and its home cell in some generation.

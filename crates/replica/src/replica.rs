@@ -6,15 +6,15 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use trellis_consensus::Groups;
-use trellis_graph::DEFAULT_MAX_DEGREE;
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
 use trellis_store::{Located, Record, SharedIndex};
 use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
 
-use crate::check::{CheckRequest, CheckResponse, CheckResult};
+use crate::check::{self, CheckRequest, CheckResponse, CheckResult};
 use crate::checkpoint::{Saver, Stored};
 use crate::context::WriteContext;
-use crate::job::{Asker, Audit, JobWork, Product, WantedVersion};
+use crate::job::{Asker, Lane, Product, WantedVersion};
 use crate::leader::Leader;
 use crate::long_vectors::LongVectorTracker;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
@@ -57,15 +57,9 @@ impl Replica {
         for (&id, &mark) in &protocol.provisional {
             index.set_provisional(id, Some(mark));
         }
-        let state = PartitionState {
-            partition,
-            layout,
-            index,
-            directory,
-            protocol,
-            applied,
-            events: Vec::new(),
-        };
+        let events = Vec::new();
+        let state =
+            PartitionState { partition, layout, index, directory, protocol, applied, events };
         state.index.write().generation = state.stage().generation;
         let saver = Saver::new(cx.number(), &state);
         Self {
@@ -93,11 +87,10 @@ impl Replica {
         if self.state.protocol.totals.deletes > deletes {
             self.last_drop = Some(index);
         }
-        let events = std::mem::take(&mut self.state.events);
         if let Some(leader) = &mut self.leader {
-            leader.handle_applied(cx, &self.state, &events);
+            leader.handle_applied(cx, &self.state);
         }
-        for event in events {
+        for event in std::mem::take(&mut self.state.events) {
             match (event, &mut self.long_vectors) {
                 (StateEvent::Intended { ticket, .. }, _) => _ = self.in_doubt.remove(&ticket),
                 (StateEvent::Inserted(vertex), Some(long)) => {
@@ -140,19 +133,21 @@ impl Replica {
         }
     }
 
-    pub fn handle_fetch(
+    /// Answers a gateway that asks for the vector that it has located.
+    pub fn fetch(
         &mut self,
         cx: &mut WriteContext,
         ticket: ItemTicket,
         id: u64,
-        dir_entry: DirectoryEntry,
+        at: DirectoryEntry,
     ) {
-        let wanted = WantedVersion { ticket, id, version: dir_entry.version };
-        match self.state.index.read().locate(dir_entry.address) {
+        let wanted = WantedVersion { ticket, id, version: at.version };
+        match self.state.index.read().locate(at.address) {
             Some(Located::Memory(record)) => answer_fetch(cx, &wanted, Some(record)),
             Some(Located::Disk(record)) if self.fetches < MAX_FETCHES => {
                 self.fetches += 1;
-                cx.spawn(self.state.partition, JobWork::Fetch { wanted, record });
+                let read = move || Product::Record(wanted, record.read());
+                cx.spawn(self.state.partition, Lane::Quick, read);
             }
             _ => answer_fetch(cx, &wanted, None),
         }
@@ -163,74 +158,67 @@ impl Replica {
         &mut self,
         cx: &mut WriteContext,
         asker: Asker,
-        request: CheckRequest,
+        step: CheckRequest,
     ) {
-        let PartitionState { partition, protocol, directory, .. } = &self.state;
-        let entries = protocol.totals.entries;
-        let audit = match request {
+        let entries = self.state.protocol.totals.entries;
+        let answer = match step {
             CheckRequest::Drain(stage) => {
                 let is_stable = stage.is_stable() && stage == self.state.stage();
                 let leader = self.leader.as_mut().filter(|_| is_stable);
                 let drained = leader.is_some_and(|l| l.drain(&self.state, cx.now));
-                let answer = if drained { CheckResult::Drained } else { CheckResult::Busy };
-                return self.answer(cx, &asker, CheckResponse { entries, answer });
+                if drained { CheckResult::Drained } else { CheckResult::Busy }
             }
             CheckRequest::Inventory { entries: wanted, .. } if entries != wanted => {
-                return self.answer(
-                    cx,
-                    &asker,
-                    CheckResponse { entries, answer: CheckResult::Busy },
-                );
+                CheckResult::Busy
             }
             _ if self.auditing => return,
-            CheckRequest::Inventory { with_census, .. } => Audit::Inventory {
-                rest: self.state.beside_index(),
-                listed: with_census.then_some(directory.summary().count),
-            },
-            CheckRequest::Tally { targets } => Audit::Tally { targets },
+            CheckRequest::Inventory { with_census, .. } => {
+                let rest = self.state.beside_index();
+                let listed = with_census.then_some(self.state.directory.summary().count);
+                return self.audit(cx, asker, move |graph| check::inventory(graph, &rest, listed));
+            }
+            CheckRequest::Tally { targets } => {
+                let tally = move |graph: &_| CheckResult::Tallied(check::tally(graph, &targets));
+                return self.audit(cx, asker, tally);
+            }
         };
+        self.answer(cx, &asker, CheckResponse { entries, answer });
+    }
+
+    /// Starts a job that runs `audit` on a clone of the graph.
+    fn audit(
+        &mut self,
+        cx: &mut WriteContext,
+        asker: Asker,
+        audit: impl FnOnce(&Graph) -> CheckResult + Send + 'static,
+    ) {
         self.auditing = true;
-        let work =
-            JobWork::Audit { asker, entries, graph: self.state.index.read().graph.clone(), audit };
-        cx.spawn(*partition, work);
+        let entries = self.state.protocol.totals.entries;
+        let graph = self.state.index.read().graph.clone();
+        let run = move || Product::Audited(asker, CheckResponse { entries, answer: audit(&graph) });
+        cx.spawn(self.state.partition, Lane::Slow, run);
     }
 
     pub fn handle_done(&mut self, cx: &mut WriteContext, product: Product) {
+        let partition = self.state.partition;
         match product {
-            Product::DirEntries { leader_epoch, dir_entries } => {
-                if let Some(leader) = in_leader_epoch(&mut self.leader, leader_epoch) {
-                    leader.handle_looked_up(cx, &self.state, dir_entries);
+            Product::ForLeader(epoch, event) => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.epoch == epoch) {
+                    leader.handle(cx, &self.state, event);
                 }
             }
-            Product::Page { page: Err(error), .. } => {
-                cx.output(Output::Damaged { partition: self.state.partition, error });
-            }
-            Product::Page { leader_epoch, ticket, page: Ok(page) } => {
-                if let Some(leader) = in_leader_epoch(&mut self.leader, leader_epoch) {
-                    leader.handle_page(ticket, page);
-                }
-            }
-            Product::RangeScan { leader_epoch, dir_entries } => {
-                if let Some(leader) = in_leader_epoch(&mut self.leader, leader_epoch) {
-                    leader.handle_range_scan(cx, &self.state, dir_entries);
-                }
-            }
-            Product::Misplaced { leader_epoch, found } => {
-                if let Some(leader) = in_leader_epoch(&mut self.leader, leader_epoch) {
-                    leader.handle_inspected(cx, &self.state, found);
-                }
-            }
-            Product::Record { wanted, record } => {
+            Product::Record(wanted, record) => {
                 self.fetches = self.fetches.saturating_sub(1);
                 answer_fetch(cx, &wanted, record.as_ref().ok().map(|record| record.as_record()));
                 if let Err(error) = record {
-                    cx.output(Output::Damaged { partition: self.state.partition, error });
+                    cx.output(Output::Damaged { partition, error });
                 }
             }
-            Product::CheckResponse { asker, response } => {
+            Product::Audited(asker, response) => {
                 self.auditing = false;
                 self.answer(cx, &asker, response);
             }
+            Product::Damaged(error) => cx.output(Output::Damaged { partition, error }),
         }
     }
 
@@ -256,11 +244,11 @@ impl Replica {
         let PartitionState { index, directory, protocol, .. } = &self.state;
         let index = index.read();
         let counts = index.graph.counts();
+        let offered_vertices = protocol.offers.len() / DEFAULT_MAX_DEGREE;
         ReplicaFigures {
             live: counts.live() as u64,
             unlinked: (counts.fresh + protocol.under_linked.len()) as u64,
-            outbox_messages: (protocol.mailboxes.backlog()
-                + protocol.offers.len() / DEFAULT_MAX_DEGREE) as u64,
+            outbox_messages: (protocol.mailboxes.backlog() + offered_vertices) as u64,
             tombstones: counts.tombstones as u64,
             moves: protocol.totals.moves,
             memory_bytes: (index.memory_bytes() + directory.memory_bytes()) as u64,
@@ -281,17 +269,10 @@ impl Replica {
     }
 }
 
-/// The leader that began a job, unless it has been deposed since.
-fn in_leader_epoch(leader: &mut Option<Leader>, leader_epoch: u64) -> Option<&mut Leader> {
-    leader.as_mut().filter(|leader| leader.leader_epoch == leader_epoch)
-}
-
 /// Answers a fetch, after checking the record: the slot may by now hold another version, or another
 /// id.
 fn answer_fetch(cx: &mut WriteContext, wanted: &WantedVersion, record: Option<Record<'_>>) {
     let record = record.filter(|record| (record.id, record.version) == (wanted.id, wanted.version));
-    cx.respond(
-        wanted.ticket,
-        ItemResponse::Fetched(record.map(|record| record.vector.to_vec().into())),
-    );
+    let vector = record.map(|record| record.vector.to_vec().into());
+    cx.respond(wanted.ticket, ItemResponse::Fetched(vector));
 }

@@ -1,13 +1,34 @@
 //! What clients and operators ask of the write path, and what it answers.
 
-use serde::{Deserialize, Serialize};
-use trellis_types::{CellId, PartitionId, ServerId, Stage};
+use std::sync::Arc;
 
-use crate::IdPage;
+use serde::{Deserialize, Serialize};
+use trellis_types::{CellId, Moment, PartitionId, ServerId, Stage};
+
+use crate::{IdPage, WriteLayout};
 
 /// The caller's identifier for a request. The [`WritePathReply`] comes with the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
+
+/// What a request asks of its collection.
+pub enum Operation {
+    Write(Vec<Write>),
+    /// Reads the vectors of these ids. Each id is read linearizably.
+    Get(Vec<u64>),
+    /// Lists a page of ids, starting at this one. The page has every id in its range that exists
+    /// from the request until the reply, and none that is absent for all that time.
+    List(u64),
+    /// Waits for the collection's backlogs to drain, and audits its graph.
+    Check,
+}
+
+/// A request for a collection that this server has.
+pub(crate) struct AcceptedRequest {
+    pub id: RequestId,
+    pub layout: Arc<WriteLayout>,
+    pub deadline: Moment,
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Write {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::{Output as Event, Snapshot};
+use trellis_replica::Operation;
 use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
@@ -44,17 +45,21 @@ impl Member {
         let cx = &mut self.cx;
         match request {
             _ if self.departure.has_begun() => cx.reply(id, Reply::Failed(Error::not_a_member())),
-            Request::Write { collection, writes, timeout } => {
-                cx.partitions.write(id, collection, writes, timeout, cx.now)
-            }
+            Request::Write { collection, writes, timeout } => cx.partitions.handle_request(
+                id,
+                collection,
+                Operation::Write(writes),
+                timeout,
+                cx.now,
+            ),
             Request::Get { collection, ids, timeout } => {
-                cx.partitions.get(id, collection, ids, timeout, cx.now)
+                cx.partitions.handle_request(id, collection, Operation::Get(ids), timeout, cx.now)
             }
             Request::List { collection, from, timeout } => {
-                cx.partitions.list(id, collection, from, timeout, cx.now)
+                cx.partitions.handle_request(id, collection, Operation::List(from), timeout, cx.now)
             }
             Request::Check { collection, timeout } => {
-                cx.partitions.check(id, collection, timeout, cx.now)
+                cx.partitions.handle_request(id, collection, Operation::Check, timeout, cx.now)
             }
             Request::Lookup { name, timeout } => self.lookups.begin(cx, id, name, timeout),
             Request::Status => self.status_polls.request(id),

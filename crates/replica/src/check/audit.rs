@@ -7,6 +7,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{Graph, Slab, SlabId, SlotState as Slot};
 use trellis_types::Address;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::CheckResult;
 
 /// What a leader reports about its vertices. A slab is identified by the address of its first slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,7 +49,14 @@ pub(crate) struct EdgeTally {
     pub dangling: u64,
 }
 
-pub(crate) fn census(graph: &Graph, listed: u64) -> Census {
+/// `rest` is the encoded state apart from the graph. `listed` is the number of ids in the
+/// directory, and is set only if a census is wanted.
+pub(crate) fn inventory(graph: &Graph, rest: &[u8], listed: Option<u64>) -> CheckResult {
+    let digest = xxh3_64_with_seed(rest, graph.digest());
+    CheckResult::Inventoried { digest, census: listed.map(|listed| census(graph, listed)) }
+}
+
+fn census(graph: &Graph, listed: u64) -> Census {
     let targets: BTreeSet<_> = graph.all_slabs().flat_map(|slab| slab.dictionary()).collect();
     let occupancy = |slab: &Slab| (slab.id().address(0), Occupancy::of(slab));
     Census {

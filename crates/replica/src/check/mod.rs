@@ -18,9 +18,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_types::{Address, Moment, PartitionId, ServerId, Stage};
 
-pub(crate) use self::audit::{Census, EdgeTally, Occupancy, census, tally};
+use self::audit::{Census, EdgeTally, Occupancy};
+pub(crate) use self::audit::{inventory, tally};
 use crate::context::WriteContext;
 use crate::message::ReplicaMessage;
+use crate::request::AcceptedRequest;
 use crate::{CheckSummary, Error, RequestId, WriteLayout, WritePathReply};
 
 /// Requests that have no response yet are repeated this often.
@@ -94,12 +96,8 @@ pub(crate) struct Check {
 }
 
 impl Check {
-    pub fn new(
-        cx: &mut WriteContext,
-        request: RequestId,
-        layout: Arc<WriteLayout>,
-        deadline: Moment,
-    ) -> Self {
+    pub fn new(cx: &mut WriteContext, accepted: AcceptedRequest) -> Self {
+        let AcceptedRequest { id: request, layout, deadline } = accepted;
         let (attempt, subjects) = (cx.number(), BTreeMap::new());
         Self { request, layout, attempt, deadline, next_poll: cx.now, leaderless: None, subjects }
     }
@@ -146,7 +144,7 @@ impl Check {
         }
         self.next_poll = cx.now + REPEAT;
         cx.wake_at(self.next_poll);
-        if self.subjects.values().any(|subject| !cx.topology_cache.is_up(subject.leader)) {
+        if self.subjects.values().any(|subject| !cx.topology.is_up(subject.leader)) {
             self.start_again(cx);
         }
         if let Some(partition) = self.long_leaderless(cx) {
@@ -162,7 +160,7 @@ impl Check {
 
     fn long_leaderless(&mut self, cx: &WriteContext) -> Option<PartitionId> {
         let is_leaderless =
-            |&partition: &PartitionId| cx.topology_cache.reported_leader(partition).is_none();
+            |&partition: &PartitionId| cx.topology.reported_leader(partition).is_none();
         if !self.leaderless.is_some_and(|(partition, _)| is_leaderless(&partition)) {
             let found = self.layout.partitions.iter().copied().find(is_leaderless);
             self.leaderless = found.map(|partition| (partition, cx.now));
@@ -186,8 +184,8 @@ impl Check {
         // Partitions that have drained are asked again too, since outbox messages from the others
         // may have given them more work.
         for &partition in self.layout.partitions.iter().filter(|_| self.is_draining()) {
-            if let Some(leader) = cx.topology_cache.leader(partition) {
-                ask(cx, self.attempt, leader, partition, CheckRequest::Drain(self.layout.stage));
+            if let Some(leader) = cx.topology.leader(partition) {
+                self.ask(cx, leader, partition, CheckRequest::Drain(self.layout.stage));
             }
         }
         self.is_draining()
@@ -196,14 +194,13 @@ impl Check {
     fn ask_for_inventories(&self, cx: &mut WriteContext) -> bool {
         let mut unfinished = false;
         for (&partition, subject) in &self.subjects {
-            let followers =
-                cx.topology_cache.live_replicas(partition).filter(|&s| s != subject.leader);
+            let followers = cx.topology.live_replicas(partition).filter(|&s| s != subject.leader);
             let replicas = followers.chain([subject.leader]);
             let silent: Vec<_> = replicas.filter(|s| !subject.digests.contains_key(s)).collect();
             for server in silent {
                 let with_census = server == subject.leader;
                 let request = CheckRequest::Inventory { entries: subject.entries, with_census };
-                ask(cx, self.attempt, server, partition, request);
+                self.ask(cx, server, partition, request);
                 unfinished = true;
             }
         }
@@ -219,7 +216,7 @@ impl Check {
             if subject.asked.is_none_or(|asked| cx.now >= asked + REPEAT_TALLY) {
                 let targets = subject.census.iter().flat_map(|census| &census.targets);
                 let targets = targets.filter_map(|&slab| self.occupancy(slab)).collect();
-                ask(cx, self.attempt, subject.leader, *partition, CheckRequest::Tally { targets });
+                self.ask(cx, subject.leader, *partition, CheckRequest::Tally { targets });
                 self.subjects.entry(*partition).and_modify(|subject| subject.asked = Some(cx.now));
             }
         }
@@ -249,14 +246,9 @@ impl Check {
         }
         CheckSummary { unlisted: report.live.abs_diff(listed), ..report }
     }
-}
 
-fn ask(
-    cx: &mut WriteContext,
-    attempt: u64,
-    to: ServerId,
-    partition: PartitionId,
-    request: CheckRequest,
-) {
-    cx.send(to, ReplicaMessage::CheckRequest { partition, attempt, request });
+    fn ask(&self, cx: &mut WriteContext, to: ServerId, partition: PartitionId, what: CheckRequest) {
+        let attempt = self.attempt;
+        cx.send(to, ReplicaMessage::CheckRequest { partition, attempt, request: what });
+    }
 }

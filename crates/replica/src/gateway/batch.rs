@@ -2,12 +2,14 @@
 //! results.
 
 use rustc_hash::FxHashMap;
-use trellis_types::{Moment, PartitionId};
+use trellis_types::PartitionId;
 
+use super::item::PendingItem;
+use crate::request::AcceptedRequest;
 use crate::{Error, IdPage, StoredVector, WriteOutcome, WritePathReply, Written};
 
 pub(super) struct RequestBatch {
-    pub deadline: Moment,
+    pub request: AcceptedRequest,
     /// The numbers of the request's items, finished or not.
     pub items: Vec<u64>,
     pub unfinished: usize,
@@ -25,9 +27,24 @@ pub(super) enum Results {
     Failed(Error),
 }
 
+impl Results {
+    /// Adds a write's outcome. `at` is the partition to report with it, if the outcome names one.
+    pub fn add_write(
+        &mut self,
+        item: &mut PendingItem,
+        end: WriteOutcome,
+        at: Option<PartitionId>,
+    ) {
+        let partition = at.or_else(|| item.home_partition()).unwrap_or(item.awaited);
+        if let Self::Written(outcomes) = self {
+            outcomes.insert(item.id, (end, partition));
+        }
+    }
+}
+
 impl RequestBatch {
-    pub fn new(ids: Vec<u64>, results: Results, deadline: Moment) -> Self {
-        Self { deadline, items: Vec::new(), unfinished: 0, ids, results, is_move_batch: false }
+    pub fn new(request: AcceptedRequest, ids: Vec<u64>, results: Results) -> Self {
+        Self { request, items: Vec::new(), unfinished: 0, ids, results, is_move_batch: false }
     }
 
     pub fn unsaved(&self) -> Vec<u64> {
@@ -44,9 +61,10 @@ impl RequestBatch {
                 };
                 WritePathReply::Written(self.ids.into_iter().map(written).collect())
             }
-            Results::Found(found) => WritePathReply::Found(
-                self.ids.iter().filter_map(|id| found.get(id).cloned()).collect(),
-            ),
+            Results::Found(found) => {
+                let found = self.ids.iter().filter_map(|id| found.get(id).cloned());
+                WritePathReply::Found(found.collect())
+            }
             Results::Listed(page) => WritePathReply::Listed(page),
             Results::Failed(error) => WritePathReply::Failed(error),
         }

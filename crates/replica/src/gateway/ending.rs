@@ -17,19 +17,18 @@ impl Gateway {
     /// majority, so that clients are not kept waiting until their time-outs. The writes affected
     /// end as unknown, and reads that a failed server held are retried.
     pub fn abandon(&mut self, cx: &mut WriteContext, failed: &[ServerId]) {
-        if failed.is_empty() && self.queues.keys().all(|&id| cx.topology_cache.has_majority(id)) {
+        if failed.is_empty() && self.queues.keys().all(|&id| cx.topology.has_majority(id)) {
             return;
         }
         let is_hopeless = |item: &PendingItem| {
-            let is_stranded = || !item.is_read() && !cx.topology_cache.has_majority(item.awaited);
+            let is_stranded = || !item.is_read() && !cx.topology.has_majority(item.awaited);
             item.held_by.is_some_and(|server| failed.contains(&server) || is_stranded())
         };
         let hopeless = self.items.iter().filter(|(_, item)| is_hopeless(item));
-        for (number, is_read) in hopeless.map(|(&n, item)| (n, item.is_read())).collect::<Vec<_>>()
-        {
-            match is_read {
+        for number in Vec::from_iter(hopeless.map(|(&number, _)| number)) {
+            match self.items[&number].is_read() {
                 true => self.retry(cx, number),
-                false => self.end_write(cx, number, WriteOutcome::Unknown, None),
+                false => self.end_unknown(cx, number),
             }
         }
     }
@@ -52,7 +51,7 @@ impl Gateway {
                 batch.results = Results::Failed(Error::Unavailable(item.awaited));
                 self.end_get(cx, number, None);
             } else if item.held_by.is_some() {
-                self.end_write(cx, number, WriteOutcome::Unknown, None);
+                self.end_unknown(cx, number);
             } else {
                 self.refuse_late(cx, number);
             }
@@ -65,26 +64,20 @@ impl Gateway {
         let between_leaders = self.queues[&partition].is_between_leaders(cx.now);
         let why =
             if between_leaders { Refusal::NoMajority(partition) } else { Refusal::Overloaded };
-        self.end_write(cx, number, WriteOutcome::Refused(setback.unwrap_or(why)), None);
+        self.refuse(cx, number, setback.unwrap_or(why));
     }
 
-    pub(super) fn end_write(
-        &mut self,
-        cx: &mut WriteContext,
-        number: u64,
-        outcome: WriteOutcome,
-        partition: Option<PartitionId>,
-    ) {
-        let partition = match outcome {
-            WriteOutcome::Refused(why) => why.partition(),
-            WriteOutcome::Saved | WriteOutcome::Unknown => partition,
-        };
-        self.end(cx, number, |item, results| {
-            let partition = partition.or_else(|| item.home_partition()).unwrap_or(item.awaited);
-            if let Results::Written(outcomes) = results {
-                outcomes.insert(item.id, (outcome, partition));
-            }
-        });
+    pub(super) fn refuse(&mut self, cx: &mut WriteContext, number: u64, why: Refusal) {
+        let outcome = WriteOutcome::Refused(why);
+        self.end(cx, number, |item, all| all.add_write(item, outcome, why.partition()));
+    }
+
+    pub(super) fn end_saved(&mut self, cx: &mut WriteContext, number: u64, partition: PartitionId) {
+        self.end(cx, number, |item, all| all.add_write(item, WriteOutcome::Saved, Some(partition)));
+    }
+
+    pub(super) fn end_unknown(&mut self, cx: &mut WriteContext, number: u64) {
+        self.end(cx, number, |item, all| all.add_write(item, WriteOutcome::Unknown, None));
     }
 
     pub(super) fn end_get(&mut self, cx: &mut WriteContext, number: u64, stored: Option<&[u8]>) {
@@ -114,7 +107,7 @@ impl Gateway {
         batch.unfinished -= 1;
         if batch.unfinished == 0 {
             let batch = self.batches.remove(&request).expect("it was just seen");
-            self.deadlines.remove(&(batch.deadline, request));
+            self.deadlines.remove(&(batch.request.deadline, request));
             if batch.is_move_batch {
                 self.shipped.push((request, batch.unsaved()));
             } else {

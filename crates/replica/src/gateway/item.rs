@@ -112,7 +112,7 @@ impl PendingItem {
 
     /// The partition that is to store an upsert's vector.
     pub fn home_partition(&mut self) -> Option<PartitionId> {
-        let (Action::Upsert(upsert) | Action::Move(_, upsert)) = self.action() else { return None };
-        Some(self.layout.owner(upsert.cell))
+        let cell = self.action().upsert()?.cell;
+        Some(self.layout.owner(cell))
     }
 }

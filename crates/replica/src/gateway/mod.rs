@@ -27,11 +27,15 @@ use self::sending::{Congestion, DirectoryQueue, fetch};
 use crate::context::WriteContext;
 use crate::leader::{Misplaced, MoveBatch};
 use crate::message::ItemResponse;
-use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout, WriteOutcome};
+use crate::request::AcceptedRequest;
+use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout};
 
 /// Once the items of one class take this much memory, new requests of that class are refused.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 const MOVE_BATCH_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
+
+/// What a request has to do for each of its ids.
+type Tasks = BTreeMap<u64, ItemTask>;
 
 /// The gateway's queues hold the numbers of items. An item that ends stays in its queue, and is
 /// skipped when it reaches the front.
@@ -54,68 +58,47 @@ impl Gateway {
     /// Starts a batch of writes. Of several writes to one id only the last is sent, and the others
     /// share its outcome. That is the same as if they took effect in order, with no time between
     /// them.
-    pub fn write(
-        &mut self,
-        cx: &mut WriteContext,
-        request: RequestId,
-        layout: &Arc<WriteLayout>,
-        writes: Vec<Write>,
-        deadline: Moment,
-    ) -> Result<(), Error> {
-        let task = |write: &Write| match write {
-            Write::Upsert { id, vector } => match layout.space.store(vector) {
-                Ok(stored) => {
-                    Ok((*id, ItemTask::Upsert { vector: stored.into(), home: None, from: None }))
-                }
-                Err(why) => Err(Error::Invalid(format!("id {id}: {why}"))),
-            },
-            Write::Delete { id } => Ok((*id, ItemTask::Delete)),
-        };
-        let tasks = writes.iter().map(task).collect::<Result<_, _>>()?;
+    pub fn write(&mut self, cx: &mut WriteContext, request: AcceptedRequest, writes: Vec<Write>) {
+        let (request_id, mut tasks) = (request.id, Tasks::new());
+        for write in &writes {
+            let task = match write {
+                Write::Upsert { id, vector } => match request.layout.space.store(vector) {
+                    Ok(bytes) => ItemTask::Upsert { vector: bytes.into(), home: None, from: None },
+                    Err(why) => {
+                        return cx.fail(request_id, Error::Invalid(format!("id {id}: {why}")));
+                    }
+                },
+                Write::Delete { .. } => ItemTask::Delete,
+            };
+            tasks.insert(write.id(), task);
+        }
         let ids = writes.iter().map(Write::id).collect();
-        let batch = RequestBatch::new(ids, Results::Written(FxHashMap::default()), deadline);
+        let batch = RequestBatch::new(request, ids, Results::Written(FxHashMap::default()));
         // Under overload the request is started and at once expired, so that each item is refused.
         // An error for the whole call would make the client try another server.
         let overloaded = self.waiting_bytes[Class::Write as usize] >= MAX_WAITING_BYTES;
-        self.start(cx, request, layout, batch, tasks);
+        self.start(cx, batch, tasks);
         if overloaded {
-            self.expire(cx, request);
+            self.expire(cx, request_id);
         }
-        Ok(())
     }
 
-    pub fn get(
-        &mut self,
-        cx: &mut WriteContext,
-        request: RequestId,
-        layout: &Arc<WriteLayout>,
-        ids: Vec<u64>,
-        deadline: Moment,
-    ) -> Result<(), Error> {
+    pub fn get(&mut self, cx: &mut WriteContext, request: AcceptedRequest, ids: Vec<u64>) {
         if self.waiting_bytes[Class::Get as usize] >= MAX_WAITING_BYTES {
-            return Err(Error::Overloaded);
+            return cx.fail(request.id, Error::Overloaded);
         }
         let tasks = ids.iter().map(|&id| (id, ItemTask::Get)).collect();
-        let batch = RequestBatch::new(ids, Results::Found(FxHashMap::default()), deadline);
-        self.start(cx, request, layout, batch, tasks);
-        Ok(())
+        let results = Results::Found(FxHashMap::default());
+        self.start(cx, RequestBatch::new(request, ids, results), tasks);
     }
 
     /// Asks every directory for its ids from `from` on, and merges their pages.
-    pub fn list(
-        &mut self,
-        cx: &mut WriteContext,
-        request: RequestId,
-        layout: &Arc<WriteLayout>,
-        from: u64,
-        deadline: Moment,
-    ) {
-        let directories = layout.directory_owners().iter();
-        let shares = layout.directory_owners().len();
-        let tasks =
-            (0..).zip(directories.map(|&directory| ItemTask::List { directory, from, shares }));
-        let batch = RequestBatch::new(Vec::new(), Results::Listed(IdPage::default()), deadline);
-        self.start(cx, request, layout, batch, tasks.collect());
+    pub fn list(&mut self, cx: &mut WriteContext, request: AcceptedRequest, from: u64) {
+        let directories = request.layout.directory_owners();
+        let task = |&directory| ItemTask::List { directory, from, shares: directories.len() };
+        let tasks = (0..).zip(directories.iter().map(task)).collect();
+        let results = Results::Listed(IdPage::default());
+        self.start(cx, RequestBatch::new(request, Vec::new(), results), tasks);
     }
 
     /// Sends the moves of one of this server's leaders, as if they were a client's upserts.
@@ -123,10 +106,11 @@ impl Gateway {
         let task = |Misplaced { id, dir_entry, vector, home }| {
             (id, ItemTask::Upsert { vector, home: Some(home), from: Some(dir_entry) })
         };
-        let tasks: BTreeMap<_, _> = moves.into_iter().map(task).collect();
-        let results = Results::Written(FxHashMap::default());
-        let batch = RequestBatch::new(Vec::new(), results, cx.now + MOVE_BATCH_TIMEOUT);
-        self.start(cx, request, &layout, RequestBatch { is_move_batch: true, ..batch }, tasks);
+        let tasks = moves.into_iter().map(task).collect();
+        let request =
+            AcceptedRequest { id: request, layout, deadline: cx.now + MOVE_BATCH_TIMEOUT };
+        let batch = RequestBatch::new(request, Vec::new(), Results::Written(FxHashMap::default()));
+        self.start(cx, RequestBatch { is_move_batch: true, ..batch }, tasks);
     }
 
     pub fn has_requests(&self) -> bool {
@@ -143,18 +127,12 @@ impl Gateway {
         own.for_each(|item| item.set_layout(layout.clone()));
     }
 
-    fn start(
-        &mut self,
-        cx: &mut WriteContext,
-        request: RequestId,
-        layout: &Arc<WriteLayout>,
-        mut batch: RequestBatch,
-        tasks: BTreeMap<u64, ItemTask>,
-    ) {
+    fn start(&mut self, cx: &mut WriteContext, mut batch: RequestBatch, tasks: Tasks) {
+        let AcceptedRequest { id: request, ref layout, deadline } = batch.request;
         if tasks.is_empty() {
             return cx.reply(request, batch.into_reply());
         }
-        let take_by = cx.now + (batch.deadline - cx.now) * 3 / 4;
+        let take_by = cx.now + (deadline - cx.now) * 3 / 4;
         for (id, task) in tasks {
             let awaited = match task {
                 ItemTask::List { directory, .. } => directory,
@@ -173,16 +151,13 @@ impl Gateway {
                 setback: None,
             };
             self.waiting_bytes[item.class() as usize] += item.bytes();
-            self.queues
-                .entry(item.directory_owner)
-                .or_default()
-                .of_class(item.class())
-                .push_back(number);
+            let queue = self.queues.entry(item.directory_owner).or_default();
+            queue.of_class(item.class()).push_back(number);
             self.items.insert(number, item);
             batch.items.push(number);
         }
         batch.unfinished = batch.items.len();
-        self.deadlines.insert((batch.deadline, request));
+        self.deadlines.insert((deadline, request));
         assert!(self.batches.insert(request, batch).is_none(), "request ids must be distinct");
     }
 
@@ -190,21 +165,15 @@ impl Gateway {
     pub fn handle_response(&mut self, cx: &mut WriteContext, number: u64, response: ItemResponse) {
         let Some(item) = self.items.get_mut(&number) else { return };
         match (response, item.is_read()) {
-            (ItemResponse::Saved(partition), false) => {
-                self.end_write(cx, number, WriteOutcome::Saved, Some(partition));
-            }
+            (ItemResponse::Saved(partition), false) => self.end_saved(cx, number, partition),
             // A leader whose files are damaged transfers its leadership within a tick, so the retry
             // should reach a sound replica.
             (ItemResponse::Refused(why @ Refusal::Unreadable(_)), false) => {
                 item.setback = Some(why);
                 self.retry(cx, number);
             }
-            (ItemResponse::Refused(why), false) => {
-                self.end_write(cx, number, WriteOutcome::Refused(why), None)
-            }
-            (ItemResponse::Stalled, false) => {
-                self.end_write(cx, number, WriteOutcome::Unknown, None)
-            }
+            (ItemResponse::Refused(why), false) => self.refuse(cx, number, why),
+            (ItemResponse::Stalled, false) => self.end_unknown(cx, number),
             (ItemResponse::Listed(page), true) => self.end(cx, number, |_, results| {
                 if let Results::Listed(merged) = results {
                     merged.merge(page);
@@ -213,12 +182,10 @@ impl Gateway {
             (ItemResponse::Located(None), true) => self.end_get(cx, number, None),
             (ItemResponse::Located(Some(dir_entry)), true) => fetch(cx, number, item, dir_entry),
             (ItemResponse::Fetched(Some(stored)), true) => self.end_get(cx, number, Some(&stored)),
-            (ItemResponse::Elsewhere(directory_owner), _) => {
-                self.redirect(cx, number, directory_owner)
-            }
+            (ItemResponse::Elsewhere(owner), _) => self.redirect(cx, number, owner),
             (ItemResponse::NotTaken, _)
             | (ItemResponse::Refused(_) | ItemResponse::Fetched(None), true) => {
-                self.retry(cx, number);
+                self.retry(cx, number)
             }
             (response, _) => tracing::warn!(?response, "ignoring a response that does not fit"),
         }

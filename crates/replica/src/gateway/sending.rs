@@ -9,7 +9,6 @@ use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Gateway;
 use super::item::{Class, PendingItem};
-use crate::WriteOutcome;
 use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ItemRequest, ItemTicket, ReplicaMessage};
 use crate::state::DirectoryEntry;
@@ -79,16 +78,16 @@ pub(super) struct Congestion {
 }
 
 impl Gateway {
-    pub fn handle_congestion(
+    pub fn handle_backlog(
         &mut self,
         cx: &mut WriteContext,
-        partition: PartitionId,
+        of: PartitionId,
         backlog: BacklogLevel,
     ) {
         let now = cx.now;
         let until = |level| if backlog >= level { now + CONGESTION_LAPSES } else { now };
-        self.congestion.entry(partition).or_default().until = until(BacklogLevel::Congested);
-        cx.topology_cache.set_busy(partition, until(BacklogLevel::Busy));
+        self.congestion.entry(of).or_default().until = until(BacklogLevel::Congested);
+        cx.topology.set_busy(of, until(BacklogLevel::Busy));
     }
 
     pub(super) fn send_items(&mut self, cx: &mut WriteContext) {
@@ -116,7 +115,7 @@ impl Gateway {
     /// leader do not block those for the new one.
     fn follow_leader(&mut self, cx: &mut WriteContext, partition: PartitionId) {
         let queue = self.queues.entry(partition).or_default();
-        let leader = cx.topology_cache.leader(partition);
+        let leader = cx.topology.leader(partition);
         if std::mem::replace(&mut queue.leader, leader) != leader {
             queue.window.clear();
         }
@@ -140,11 +139,10 @@ impl Gateway {
         let (partition, home) = (item.directory_owner, item.home_partition());
         if !item.is_read() {
             let mut needed = home.into_iter().chain([partition]);
-            let writable = needed.try_for_each(|partition| cx.topology_cache.writable(partition));
-            if let Err(why) =
-                writable.and(home.map_or(Ok(()), |home| cx.topology_cache.has_memory(home)))
-            {
-                return self.end_write(cx, number, WriteOutcome::Refused(why), None);
+            let writable = needed.try_for_each(|partition| cx.topology.writable(partition));
+            let has_memory = home.map_or(Ok(()), |home| cx.topology.has_memory(home));
+            if let Err(why) = writable.and(has_memory) {
+                return self.refuse(cx, number, why);
             }
             if cx.now >= item.take_by {
                 return self.refuse_late(cx, number);
@@ -167,10 +165,8 @@ impl Gateway {
         queue.window.insert(number);
         let ticket = ItemTicket { gateway: cx.me, number };
         let request = ItemRequest { ticket, id: item.id, action: item.action() };
-        cx.send(
-            leader,
-            ReplicaMessage::Request { partition, request, patience: item.take_by - cx.now },
-        );
+        let patience = item.take_by - cx.now;
+        cx.send(leader, ReplicaMessage::Request { partition, request, patience });
     }
 
     /// Takes an item back from a server that has not acted on it, to be sent again.
@@ -209,14 +205,14 @@ pub(super) fn fetch(
     cx: &mut WriteContext,
     number: u64,
     item: &mut PendingItem,
-    dir_entry: DirectoryEntry,
+    at: DirectoryEntry,
 ) {
     // A server that is a generation behind may not know the cell. The get will soon be retried.
-    let Some(&partition) = item.layout.owners.get(dir_entry.address.cell.0 as usize) else {
+    let Some(&partition) = item.layout.owners.get(at.address.cell.0 as usize) else {
         return;
     };
     item.awaited = partition;
-    if let Some(server) = cx.topology_cache.leader(partition) {
-        cx.send(server, ReplicaMessage::Fetch { partition, number, id: item.id, dir_entry });
+    if let Some(server) = cx.topology.leader(partition) {
+        cx.send(server, ReplicaMessage::Fetch { partition, number, id: item.id, dir_entry: at });
     }
 }

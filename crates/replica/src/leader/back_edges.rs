@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use trellis_types::Moment;
 
-use super::proposals::Proposals;
-use crate::context::WriteContext;
-use crate::state::{PartitionCommand, PartitionState};
+use super::LeaderTurn;
+use crate::state::PartitionCommand;
 
 /// The most back-edges in one plan. Planning them takes about a millisecond, during which the
 /// control thread handles no writes.
@@ -34,21 +33,17 @@ impl BackEdgePlanner {
         self.under_way.pop_front();
     }
 
-    pub fn poll(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        proposals: &mut Proposals,
-    ) {
-        self.plan(cx, state, proposals);
+    pub fn poll(&mut self, turn: &mut LeaderTurn) {
+        self.plan(turn);
         // A plan normally waits to share a log entry with a write. With many offers waiting, it is
         // proposed at once.
-        if state.protocol.offers.len() >= MAX_BATCH {
-            proposals.hurry();
+        if turn.state.protocol.offers.len() >= MAX_BATCH {
+            turn.proposals.hurry();
         }
     }
 
-    fn plan(&mut self, cx: &mut WriteContext, state: &PartitionState, proposals: &mut Proposals) {
+    fn plan(&mut self, turn: &mut LeaderTurn) {
+        let (state, now) = (turn.state, turn.cx.now);
         let offers = state.protocol.offers.iter().skip(self.under_way.iter().sum());
         // A plan does not take account of earlier plans that have not been applied. So while there
         // are any, only a full batch is planned.
@@ -56,7 +51,7 @@ impl BackEdgePlanner {
         if offers.len() < fewest || self.under_way.len() >= MAX_UNDER_WAY {
             return;
         }
-        if offers.len() < MIN_BATCH && !cx.due(*self.due.get_or_insert(cx.now + LINGER)) {
+        if offers.len() < MIN_BATCH && !turn.cx.due(*self.due.get_or_insert(now + LINGER)) {
             return;
         }
         let index = state.index.read();
@@ -65,8 +60,8 @@ impl BackEdgePlanner {
         batch.clone().flatten().for_each(|offer| index.graph.prefetch_back_edge(offer.from));
         let plan = batch
             .map(|offer| offer.and_then(|offer| index.graph.plan_back_edge(offer.from, offer.to)));
-        proposals.push_lazily(PartitionCommand::PlaceBackEdges(plan.collect()), cx.now);
+        turn.propose_lazily(PartitionCommand::PlaceBackEdges(plan.collect()));
         self.due = None;
-        cx.resume_soon();
+        turn.cx.resume_soon();
     }
 }

@@ -18,14 +18,14 @@ use trellis_consensus::{Groups, ReadId};
 use trellis_store::Result;
 use trellis_types::{CellId, Moment, PartitionId};
 
-use super::Proposals;
+use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
-use crate::job::JobWork;
+use crate::job::Lane;
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Upsert};
 use crate::state::{
     DirectoryEntry, DirectoryLookup, DirectoryTable, Ownership, PartitionCommand, PartitionState,
 };
-use crate::{Output, Refusal};
+use crate::{IdPage, Refusal};
 
 const MAX_WAITING_REQUESTS: usize = 8192;
 /// How many unfinished writes may wait for any one other partition. The bound is per partition, so
@@ -34,6 +34,9 @@ const MAX_OWED_WRITES: usize = 2048;
 /// Lookups are split into jobs of this many, so that several threads can wait on the disk.
 const LOOKUPS_PER_JOB: usize = 8;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An id, and what the directory's table on disk has for it.
+pub(super) type LookedUp = (u64, Result<Option<DirectoryEntry>>);
 
 struct Waiting {
     request: ItemRequest,
@@ -103,23 +106,15 @@ pub(super) struct DirectoryOwner {
 }
 
 impl DirectoryOwner {
-    pub fn handle_request(
-        &mut self,
-        cx: &mut WriteContext,
-        request: ItemRequest,
-        patience: Duration,
-    ) {
+    pub fn enqueue(&mut self, cx: &mut WriteContext, request: ItemRequest, patience: Duration) {
         if self.waiting_requests + self.confirming.len() >= MAX_WAITING_REQUESTS {
             return cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded));
         }
         self.waiting_requests += 1;
         self.ready.push(request.id);
         let queue = self.queues.entry(request.id).or_default();
-        queue.waiting.push_back(Waiting {
-            request,
-            deadline: cx.now + patience,
-            is_overtaken: false,
-        });
+        let deadline = cx.now + patience;
+        queue.waiting.push_back(Waiting { request, deadline, is_overtaken: false });
     }
 
     /// Whether a request waits for `id`'s present write to finish.
@@ -160,30 +155,23 @@ impl DirectoryOwner {
         self.ready.push(id);
     }
 
-    pub fn handle_looked_up(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        proposals: &mut Proposals,
-        id: u64,
-        dir_entry: Result<Option<DirectoryEntry>>,
-    ) {
-        let request = self.take_first(id);
-        self.ready.push(id);
-        match dir_entry {
-            Ok(dir_entry) => self.decide(cx, state, proposals, request, dir_entry),
-            Err(error) => {
-                cx.respond(
-                    request.ticket,
-                    ItemResponse::Refused(Refusal::Unreadable(state.partition)),
-                );
-                cx.output(Output::Damaged { partition: state.partition, error });
+    pub fn handle_looked_up(&mut self, turn: &mut LeaderTurn, found: Vec<LookedUp>) {
+        for (id, dir_entry) in found {
+            let request = self.take_first(id);
+            self.ready.push(id);
+            match dir_entry {
+                Ok(dir_entry) => self.decide(turn, request, dir_entry),
+                Err(error) => {
+                    let why = Refusal::Unreadable(turn.state.partition);
+                    turn.cx.respond(request.ticket, ItemResponse::Refused(why));
+                    turn.report_damage(error);
+                }
             }
         }
     }
 
-    pub fn answer_once_confirmed(&mut self, ticket: ItemTicket, response: ItemResponse) {
-        self.unconfirmed.push((ticket, response));
+    pub fn handle_page(&mut self, ticket: ItemTicket, page: IdPage) {
+        self.unconfirmed.push((ticket, ItemResponse::Listed(page)));
     }
 
     pub fn handle_readable(&mut self, cx: &mut WriteContext, read: ReadId) {
@@ -192,26 +180,19 @@ impl DirectoryOwner {
         }
     }
 
-    pub fn poll(
-        &mut self,
-        cx: &mut WriteContext,
-        groups: &mut Groups,
-        state: &PartitionState,
-        proposals: &mut Proposals,
-        leader_epoch: u64,
-    ) {
-        if self.waiting_requests > 0 && cx.due(self.next_expiry) {
-            self.expire(cx, state);
+    pub fn poll(&mut self, turn: &mut LeaderTurn, groups: &mut Groups) {
+        if self.waiting_requests > 0 && turn.cx.due(self.next_expiry) {
+            self.expire(turn.cx, turn.state);
         }
         let mut lookups = Vec::new();
         for id in std::mem::take(&mut self.ready) {
-            lookups.extend(self.advance(cx, state, proposals, id).map(|table| (id, table)));
+            lookups.extend(self.advance(turn, id).map(|table| (id, table)));
         }
-        for lookups in lookups.chunks(LOOKUPS_PER_JOB) {
-            let work = JobWork::LookUp { leader_epoch, lookups: lookups.to_vec() };
-            cx.spawn(state.partition, work);
+        for lookups in lookups.chunks(LOOKUPS_PER_JOB).map(<[_]>::to_vec) {
+            let found = lookups.into_iter().map(|(id, table)| (id, table.find(id)));
+            turn.spawn(Lane::Quick, move || LeaderEvent::LookedUp(found.collect()));
         }
-        self.confirm_leadership(cx, groups, state.partition);
+        self.confirm_leadership(turn.cx, groups, turn.state.partition);
     }
 
     /// The requests that this replica holds and has not decided to take.
@@ -224,13 +205,8 @@ impl DirectoryOwner {
 
     /// Advances `id`'s queue as far as possible. Returns the directory's table if the id must be
     /// looked up on disk.
-    fn advance(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        proposals: &mut Proposals,
-        id: u64,
-    ) -> Option<Arc<DirectoryTable>> {
+    fn advance(&mut self, turn: &mut LeaderTurn, id: u64) -> Option<Arc<DirectoryTable>> {
+        let state = turn.state;
         loop {
             let queue = self.queues.get_mut(&id).filter(|queue| queue.step == QueueStep::Free)?;
             if queue.waiting.is_empty() {
@@ -240,28 +216,27 @@ impl DirectoryOwner {
             if state.protocol.intents.contains_key(&id) {
                 // The id's previous write may be waiting only for a `Record` command, which is
                 // proposed lazily. This request needs it, so propose it now.
-                proposals.hurry();
+                turn.proposals.hurry();
                 return None;
             }
             // The overtaking write has finished, so the writes that it overtook are saved too.
             if let Some(owner) = queue.overtaken_to.take() {
                 for ticket in queue.take_overtaken() {
                     self.waiting_requests -= 1;
-                    cx.respond(ticket, ItemResponse::Saved(owner));
+                    turn.cx.respond(ticket, ItemResponse::Saved(owner));
                 }
                 continue;
             }
             let response = match state.ownership(id) {
                 Ownership::Here => None,
                 Ownership::Elsewhere(other) => Some(ItemResponse::Elsewhere(other)),
-                Ownership::Coming(donor) => Some(
-                    cx.topology_cache
-                        .writable(donor)
-                        .map_or_else(ItemResponse::Refused, |()| ItemResponse::NotTaken),
-                ),
+                Ownership::Coming(donor) => match turn.cx.topology.writable(donor) {
+                    Ok(()) => Some(ItemResponse::NotTaken),
+                    Err(why) => Some(ItemResponse::Refused(why)),
+                },
             };
             if let Some(response) = response {
-                cx.respond(self.take_first(id).ticket, response);
+                turn.cx.respond(self.take_first(id).ticket, response);
                 continue;
             }
             if self.held.as_ref().is_some_and(|held| held.contains(&id) && state.is_leaving(id)) {
@@ -271,7 +246,7 @@ impl DirectoryOwner {
             match state.directory.lookup(id) {
                 DirectoryLookup::Known(dir_entry) => {
                     let request = self.take_first(id);
-                    self.decide(cx, state, proposals, request, dir_entry);
+                    self.decide(turn, request, dir_entry);
                 }
                 DirectoryLookup::OnDisk(table) => {
                     queue.step = QueueStep::LookingUp;
@@ -290,14 +265,9 @@ impl DirectoryOwner {
 
     /// Answers a request, refuses it, or proposes its intent. `old` is the id's present directory
     /// entry.
-    fn decide(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        proposals: &mut Proposals,
-        ItemRequest { ticket, id, action }: ItemRequest,
-        old: Option<DirectoryEntry>,
-    ) {
+    fn decide(&mut self, turn: &mut LeaderTurn, request: ItemRequest, old: Option<DirectoryEntry>) {
+        let ItemRequest { ticket, id, action } = request;
+        let state = turn.state;
         let is_move = matches!(action, Action::Move(..));
         let mut new = match (action, old) {
             (Action::Locate, _) => {
@@ -322,7 +292,7 @@ impl DirectoryOwner {
         // in a former generation. If this server's layout is behind the log, it cannot decide.
         let generation = state.layout.stage.written_generation();
         if new.is_some() && generation < state.stage().written_generation() {
-            return cx.respond(ticket, ItemResponse::NotTaken);
+            return turn.cx.respond(ticket, ItemResponse::NotTaken);
         }
         if let Some(upsert) = &mut new {
             upsert.cell = present_home(state, upsert);
@@ -330,45 +300,44 @@ impl DirectoryOwner {
         }
         let cells = new.iter().map(|new| new.cell).chain(old.map(|old| old.address.cell));
         let mut needed = cells.map(|cell| state.owner(cell)).chain([state.partition]);
-        if let Err(why) = needed.try_for_each(|partition| has_room(cx, state, partition)) {
-            return cx.respond(ticket, ItemResponse::Refused(why));
+        if let Err(why) = needed.try_for_each(|partition| has_room(turn, partition)) {
+            return turn.cx.respond(ticket, ItemResponse::Refused(why));
         }
         // An id keeps its queue until its intent is applied. So this bounds the intents that wait
         // for the log, which `waiting_requests` no longer counts.
         if self.queues.len() > MAX_WAITING_REQUESTS {
-            return cx.respond(ticket, ItemResponse::Refused(Refusal::Overloaded));
+            return turn.cx.respond(ticket, ItemResponse::Refused(Refusal::Overloaded));
         }
         // Only a client's upsert leaves forwarding pointers. After a delete there is nowhere to
         // forward searches to, and a move overtakes nothing.
         let is_upsert = new.is_some() && !is_move;
-        let overtaken_in =
-            if is_upsert { self.admit_overtaken(cx, state, id) } else { BTreeSet::new() };
+        let overtaken_in = if is_upsert { self.admit_overtaken(turn, id) } else { BTreeSet::new() };
         let queue = self.queues.entry(id).or_default();
         queue.step = QueueStep::Proposed;
         let cell = new.as_ref().map(|new| new.cell).or(old.map(|old| old.address.cell));
         queue.overtaken_to = cell.filter(|_| !is_move).map(|cell| state.owner(cell));
-        proposals.push(PartitionCommand::Intend { ticket, id, old, new, is_move, overtaken_in });
+        turn.proposals.push(PartitionCommand::Intend {
+            ticket,
+            id,
+            old,
+            new,
+            is_move,
+            overtaken_in,
+        });
     }
 
     /// Returns the partitions that would have stored `id`'s overtaken upserts. An upsert whose
     /// partition takes no writes is refused instead, as it would have been if made in turn. Its
     /// forwarding pointer would otherwise hold up the overtaking write.
-    fn admit_overtaken(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        id: u64,
-    ) -> BTreeSet<PartitionId> {
+    fn admit_overtaken(&mut self, turn: &mut LeaderTurn, id: u64) -> BTreeSet<PartitionId> {
         let mut partitions = BTreeSet::new();
         self.queues.entry(id).or_default().waiting.retain(|waiting| {
-            let (true, Action::Upsert(upsert)) = (waiting.is_overtaken, &waiting.request.action)
-            else {
-                return true;
-            };
-            let partition = state.owner(present_home(state, upsert));
-            if let Err(why) = has_room(cx, state, partition) {
+            let Waiting { request, is_overtaken: true, .. } = waiting else { return true };
+            let Action::Upsert(upsert) = &request.action else { return true };
+            let partition = turn.state.owner(present_home(turn.state, upsert));
+            if let Err(why) = has_room(turn, partition) {
                 self.waiting_requests -= 1;
-                cx.respond(waiting.request.ticket, ItemResponse::Refused(why));
+                turn.cx.respond(request.ticket, ItemResponse::Refused(why));
                 return false;
             }
             partitions.insert(partition);
@@ -379,16 +348,11 @@ impl DirectoryOwner {
 
     /// Starts a Raft read for the responses that bypass the log, since this leader may have been
     /// deposed without knowing it.
-    fn confirm_leadership(
-        &mut self,
-        cx: &mut WriteContext,
-        groups: &mut Groups,
-        partition: PartitionId,
-    ) {
+    fn confirm_leadership(&mut self, cx: &mut WriteContext, groups: &mut Groups, of: PartitionId) {
         if self.unconfirmed.is_empty() {
             return;
         }
-        let read = groups.read(partition);
+        let read = groups.read(of);
         for (ticket, response) in self.unconfirmed.drain(..) {
             match read {
                 Ok(read) => self.confirming.push_back((read, ticket, response)),
@@ -404,7 +368,7 @@ impl DirectoryOwner {
         for (&id, queue) in self.queues.iter_mut().filter(|(_, q)| q.step != QueueStep::LookingUp) {
             let ahead = state.protocol.intents.get(&id).into_iter();
             let mut needed = ahead.flat_map(|intent| intent.needs());
-            let obstacle = needed.find_map(|partition| cx.topology_cache.writable(partition).err());
+            let obstacle = needed.find_map(|partition| cx.topology.writable(partition).err());
             queue.waiting.retain(|waiting| {
                 // An overtaken write begins when the overtaking write does. From then on it cannot
                 // be refused as late, and it is stalled if the overtaking write is.
@@ -431,12 +395,9 @@ fn present_home(state: &PartitionState, upsert: &Upsert) -> CellId {
 }
 
 /// Whether a write that needs `partition` may begin.
-fn has_room(
-    cx: &WriteContext,
-    state: &PartitionState,
-    partition: PartitionId,
-) -> Result<(), Refusal> {
-    cx.topology_cache.writable(partition)?;
-    let owed = state.protocol.mailboxes.outboxes.get(&partition).map_or(0, |o| o.urgent_count());
+fn has_room(turn: &LeaderTurn, partition: PartitionId) -> Result<(), Refusal> {
+    turn.cx.topology.writable(partition)?;
+    let outbox = turn.state.protocol.mailboxes.outboxes.get(&partition);
+    let owed = outbox.map_or(0, |outbox| outbox.urgent_count());
     if owed < MAX_OWED_WRITES { Ok(()) } else { Err(Refusal::Overloaded) }
 }

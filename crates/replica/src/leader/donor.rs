@@ -10,11 +10,10 @@ use std::time::Duration;
 use trellis_store::Result;
 use trellis_types::{Moment, Phase};
 
-use super::{DirectoryOwner, Proposals};
-use crate::Output;
+use super::{DirectoryOwner, LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
-use crate::job::JobWork;
-use crate::state::{DirectoryEntry, IdRange, PartitionCommand, PartitionState};
+use crate::job::Lane;
+use crate::state::{DirectoryEntry, IdRange, PartitionCommand};
 
 /// The pause after a range could not be read.
 const REREAD_PAUSE: Duration = Duration::from_millis(250);
@@ -38,80 +37,63 @@ enum HandoverStep {
 
 impl Donor {
     pub fn new() -> Self {
-        Self {
-            step: HandoverStep::Idle,
-            max_dir_entries: FIRST_DIR_ENTRIES,
-            paused_until: Moment::ZERO,
-        }
+        let max_dir_entries = FIRST_DIR_ENTRIES;
+        Self { step: HandoverStep::Idle, max_dir_entries, paused_until: Moment::ZERO }
     }
 
-    pub fn handle_read(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        proposals: &mut Proposals,
-        dir_entries: Result<Vec<(u64, DirectoryEntry)>>,
-    ) {
+    pub fn handle_read(&mut self, turn: &mut LeaderTurn, read: Result<Vec<(u64, DirectoryEntry)>>) {
         let HandoverStep::Reading { last } = self.step else { unreachable!("one read at a time") };
-        match dir_entries {
+        match read {
             Ok(mut dir_entries) => {
-                dir_entries.retain(|&(id, _)| state.is_leaving(id));
+                dir_entries.retain(|&(id, _)| turn.state.is_leaving(id));
                 let last = dir_entries.get(self.max_dir_entries).map_or(last, |&(id, _)| id - 1);
                 dir_entries.truncate(self.max_dir_entries);
                 self.max_dir_entries = self.max_dir_entries.saturating_mul(4);
-                proposals.push(PartitionCommand::HandOver(IdRange { last, dir_entries }));
+                turn.proposals.push(PartitionCommand::HandOver(IdRange { last, dir_entries }));
                 self.step = HandoverStep::Proposed { last };
             }
             Err(error) => {
-                cx.output(Output::Damaged { partition: state.partition, error });
+                turn.report_damage(error);
                 self.step = HandoverStep::Idle;
-                self.paused_until = cx.now + REREAD_PAUSE;
+                self.paused_until = turn.cx.now + REREAD_PAUSE;
             }
         }
     }
 
-    pub fn poll(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        directory_owner: &mut DirectoryOwner,
-        proposals: &mut Proposals,
-        leader_epoch: u64,
-    ) {
+    pub fn poll(&mut self, turn: &mut LeaderTurn, directory_owner: &mut DirectoryOwner) {
+        let state = turn.state;
         let next = || state.next_to_hand_over().filter(|_| state.stage().phase == Phase::Switched);
         // The hand-over pauses while any partition is unwritable. A write in the range might never
         // finish, or the range might never reach its new owner, and its ids would be blocked.
-        let are_all_up = |cx: &WriteContext| {
-            state.partitions().iter().all(|&p| cx.topology_cache.writable(p).is_ok())
-        };
+        let are_all_up =
+            |cx: &WriteContext| state.partitions().iter().all(|&p| cx.topology.writable(p).is_ok());
         match &self.step {
             HandoverStep::Idle => {
                 directory_owner.release();
                 if let Some(first) = next()
                     && !state.is_handing_over()
-                    && cx.due(self.paused_until)
-                    && are_all_up(cx)
+                    && turn.cx.due(self.paused_until)
+                    && are_all_up(turn.cx)
                 {
                     let ids = state.directory.id_range_from(first);
                     directory_owner.hold(ids.clone());
-                    self.go(cx, HandoverStep::Draining(ids));
+                    self.go(turn.cx, HandoverStep::Draining(ids));
                 }
             }
-            HandoverStep::Draining(_) if !are_all_up(cx) => self.go(cx, HandoverStep::Idle),
+            HandoverStep::Draining(_) if !are_all_up(turn.cx) => {
+                self.go(turn.cx, HandoverStep::Idle)
+            }
             // The write may lack only the recording of its ack, so propose that now.
             HandoverStep::Draining(ids) if directory_owner.is_writing(state, ids) => {
-                proposals.hurry()
+                turn.proposals.hurry()
             }
             HandoverStep::Draining(ids) => {
-                let work = JobWork::RangeScan {
-                    leader_epoch,
-                    range_scan: state.directory.range_scan(ids.clone()),
-                };
-                cx.spawn(state.partition, work);
+                let scan = state.directory.range_scan(ids.clone());
+                turn.spawn(Lane::Quick, move || LeaderEvent::RangeRead(scan.read()));
                 self.step = HandoverStep::Reading { last: *ids.end() };
             }
             HandoverStep::Proposed { last } if next().is_none_or(|first| first > *last) => {
-                self.go(cx, HandoverStep::Idle);
+                self.go(turn.cx, HandoverStep::Idle);
             }
             HandoverStep::Reading { .. } | HandoverStep::Proposed { .. } => {}
         }

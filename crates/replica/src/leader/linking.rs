@@ -8,7 +8,7 @@ use trellis_graph::{LINKING_CANDIDATES, SlotState as Slot, prune};
 use trellis_search::{LinkCandidate, LinkingRequest};
 use trellis_types::{Address, Moment, PartitionId};
 
-use super::Proposals;
+use super::LeaderTurn;
 use crate::Output;
 use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ReplicaMessage};
@@ -58,11 +58,8 @@ pub(super) struct Linking {
 impl Linking {
     pub fn new(state: &PartitionState) -> Self {
         let fresh = state.index.read().graph.addresses(Slot::Fresh).collect();
-        Self {
-            fresh,
-            under_linked: state.protocol.under_linked.iter().copied().collect(),
-            ..Self::default()
-        }
+        let under_linked = state.protocol.under_linked.iter().copied().collect();
+        Self { fresh, under_linked, ..Self::default() }
     }
 
     pub fn handle_inserted(&mut self, vertex: Address) {
@@ -79,26 +76,24 @@ impl Linking {
 
     pub fn handle_neighbours(
         &mut self,
-        cx: &WriteContext,
-        state: &PartitionState,
-        proposals: &mut Proposals,
+        turn: &mut LeaderTurn,
         ticket: LinkingTicket,
         found: Option<Vec<LinkCandidate>>,
     ) {
         let Some((vertex, point)) = self.searches.remove(&ticket) else { return };
+        let state = turn.state;
         let graph = &state.index.read().graph;
         if !graph.state(vertex).is_live() || graph.point(vertex).as_ref() != Some(&point) {
             return; // It was deleted during the search, and its slot may have been reused.
         }
         // Candidates in unknown cells are left out: applying an edge into a cell that does not
         // exist would crash every replica, and again at every restart.
-        let is_known =
-            |found: &&LinkCandidate| (found.address.cell.0 as usize) < state.layout.owners.len();
+        let cells = state.layout.owners.len();
+        let is_known = |found: &&LinkCandidate| (found.address.cell.0 as usize) < cells;
         // Only a vertex that is alone in its collection may be linked with no edges.
-        let is_usable =
-            |found: &Vec<LinkCandidate>| found.is_empty() || found.iter().any(|n| is_known(&n));
+        let is_usable = |found: &Vec<_>| found.is_empty() || found.iter().any(|n| is_known(&n));
         let Some(found) = found.filter(is_usable) else {
-            self.paused_until = cx.now + PAUSE_AFTER_FAILURE;
+            self.paused_until = turn.cx.now + PAUSE_AFTER_FAILURE;
             return self.fresh.push_back(vertex);
         };
         let candidates =
@@ -108,10 +103,10 @@ impl Linking {
             let seen = found.iter().find(|found| found.address == neighbour.address);
             ObservedNeighbour { neighbour, epoch: seen.expect("pruning only chooses").epoch }
         });
-        proposals.push_lazily(PartitionCommand::Link { vertex, edges: edges.collect() }, cx.now);
+        turn.propose_lazily(PartitionCommand::Link { vertex, edges: edges.collect() });
         self.proposed.insert(vertex);
         if self.proposed.len() >= MAX_UNDER_WAY / 16 {
-            proposals.hurry();
+            turn.proposals.hurry();
         }
     }
 
@@ -147,10 +142,8 @@ impl Linking {
         let ticket = LinkingTicket { partition: state.partition, number: cx.number() };
         self.searches.insert(ticket, (vertex, point.clone()));
         let collection = state.layout.collection;
-        cx.output(Output::Link(
-            ticket,
-            LinkingRequest { collection, vertex, point, count: LINKING_CANDIDATES },
-        ));
+        let request = LinkingRequest { collection, vertex, point, count: LINKING_CANDIDATES };
+        cx.output(Output::Link(ticket, request));
     }
 
     fn report_congestion(&mut self, cx: &mut WriteContext, state: &PartitionState) {
@@ -167,7 +160,7 @@ impl Linking {
         if backlog != self.reported || backlog > BacklogLevel::Small && cx.due(self.reminder) {
             self.reported = backlog;
             self.reminder = cx.now + CONGESTION_REMINDER;
-            for server in cx.topology_cache.live_servers() {
+            for server in cx.topology.live_servers() {
                 cx.send(server, ReplicaMessage::Congestion { partition: state.partition, backlog });
             }
         }

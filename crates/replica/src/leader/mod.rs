@@ -29,30 +29,32 @@ use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_search::LinkCandidate;
-use trellis_store::Result;
+use trellis_store::{Error, Result};
 use trellis_types::{Moment, PartitionId, Stage};
 
 use self::back_edges::BackEdgePlanner;
-use self::directory_owner::DirectoryOwner;
+use self::directory_owner::{DirectoryOwner, LookedUp};
 use self::donor::Donor;
 use self::linking::Linking;
 pub use self::linking::LinkingTicket;
 use self::move_throttle::MoveThrottle;
 use self::mover::Mover;
-pub(crate) use self::mover::{Inspection, Misplaced, MoveBatch};
+pub(crate) use self::mover::{Misplaced, MoveBatch};
 use self::orphans::Orphans;
 use self::outbox_sender::OutboxSender;
 use self::proposals::Proposals;
 use self::reclaim_scheduler::ReclaimScheduler;
 use crate::context::WriteContext;
-use crate::job::JobWork;
+use crate::job::{Lane, Product};
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket};
-use crate::state::{DirectoryEntry, OutboxAck, OutboxBatch, PartitionState, StateEvent};
-use crate::{IdPage, Refusal, RequestId};
+use crate::state::{
+    DirectoryEntry, OutboxAck, OutboxBatch, PartitionCommand, PartitionState, StateEvent,
+};
+use crate::{IdPage, Output, Refusal, RequestId};
 
 pub(crate) struct Leader {
     /// Distinguishes this leader's jobs from those of an earlier leader on the same server.
-    pub leader_epoch: u64,
+    pub epoch: u64,
     settled: u64,
     proposals: Proposals,
     move_throttle: MoveThrottle,
@@ -66,11 +68,49 @@ pub(crate) struct Leader {
     donor: Donor,
 }
 
+/// A message for a leader, or the result of something that it began.
+pub(crate) enum LeaderEvent {
+    /// A gateway's request, and how long it may wait to begin.
+    Request(ItemRequest, Duration),
+    Batch(PartitionId, OutboxBatch),
+    Ack(PartitionId, OutboxAck),
+    Readable(ReadId),
+    Neighbours(LinkingTicket, Option<Vec<LinkCandidate>>),
+    LookedUp(Vec<LookedUp>),
+    Listed(ItemTicket, IdPage),
+    RangeRead(Result<Vec<(u64, DirectoryEntry)>>),
+    Inspected(Result<Vec<Misplaced>>),
+}
+
+/// What all of a leader's duties work with during a turn.
+struct LeaderTurn<'a> {
+    cx: &'a mut WriteContext,
+    state: &'a PartitionState,
+    proposals: &'a mut Proposals,
+    epoch: u64,
+}
+
+impl LeaderTurn<'_> {
+    /// Starts a job whose result comes back only to this leader.
+    fn spawn(&mut self, lane: Lane, work: impl FnOnce() -> LeaderEvent + Send + 'static) {
+        let epoch = self.epoch;
+        self.cx.spawn(self.state.partition, lane, move || Product::ForLeader(epoch, work()));
+    }
+
+    fn propose_lazily(&mut self, command: PartitionCommand) {
+        self.proposals.push_lazily(command, self.cx.now);
+    }
+
+    fn report_damage(&mut self, error: Error) {
+        self.cx.output(Output::Damaged { partition: self.state.partition, error });
+    }
+}
+
 impl Leader {
     /// `state` must hold everything that earlier leaders committed.
     pub fn new(cx: &mut WriteContext, state: &PartitionState) -> Self {
         let mut leader = Self {
-            leader_epoch: cx.number(),
+            epoch: cx.number(),
             settled: 0,
             proposals: Proposals::default(),
             move_throttle: MoveThrottle::default(),
@@ -95,14 +135,10 @@ impl Leader {
         self.outbox_sender.abdicate(cx);
     }
 
-    pub fn handle_applied(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        events: &[StateEvent],
-    ) {
+    /// Follows up the entry that has just been applied, whose events are in `state`.
+    pub fn handle_applied(&mut self, cx: &mut WriteContext, state: &PartitionState) {
         self.proposals.handle_applied(state.applied);
-        for event in events {
+        for event in &state.events {
             match *event {
                 StateEvent::Intended { id, .. } => self.directory_owner.handle_intended(id),
                 StateEvent::Finished { id } => {
@@ -124,24 +160,6 @@ impl Leader {
         self.mover.follow_layout(state, &mut self.proposals);
     }
 
-    pub fn handle_inspected(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        found: Result<Vec<Misplaced>>,
-    ) {
-        self.mover.handle_inspected(cx, state, found);
-    }
-
-    pub fn handle_range_scan(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        dir_entries: Result<Vec<(u64, DirectoryEntry)>>,
-    ) {
-        self.donor.handle_read(cx, state, &mut self.proposals, dir_entries);
-    }
-
     pub fn handle_shipped(&mut self, cx: &WriteContext, request: RequestId, unsaved: &[u64]) {
         self.mover.handle_shipped(cx, request, unsaved);
     }
@@ -159,84 +177,30 @@ impl Leader {
         self.settled = self.settled.max(index);
     }
 
-    pub fn handle_readable(&mut self, cx: &mut WriteContext, read: ReadId) {
-        self.directory_owner.handle_readable(cx, read);
-    }
-
-    pub fn handle_request(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        request: ItemRequest,
-        patience: Duration,
-    ) {
-        if let Action::List { from, shares } = request.action {
-            if !state.has_whole_share(shares) {
-                return cx.respond(request.ticket, ItemResponse::NotTaken);
+    pub fn handle(&mut self, cx: &mut WriteContext, state: &PartitionState, event: LeaderEvent) {
+        let turn = &mut LeaderTurn { cx, state, proposals: &mut self.proposals, epoch: self.epoch };
+        let owner = &mut self.directory_owner;
+        match event {
+            LeaderEvent::Request(request, patience) => match request.action {
+                Action::List { from, shares } => list(turn, request.ticket, from, shares),
+                // Only a move can be refused here. A client's upsert always passes, and earns moves
+                // credit.
+                _ if !self.move_throttle.admits(turn.cx, state, &request.action) => {
+                    turn.cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded))
+                }
+                _ => owner.enqueue(turn.cx, request, patience),
+            },
+            LeaderEvent::Batch(from, batch) => self.outbox_sender.handle_batch(turn, from, batch),
+            LeaderEvent::Ack(from, ack) => self.outbox_sender.handle_ack(turn, owner, from, ack),
+            LeaderEvent::Readable(read) => owner.handle_readable(turn.cx, read),
+            LeaderEvent::Neighbours(ticket, found) => {
+                self.linking.handle_neighbours(turn, ticket, found)
             }
-            let writing = state.protocol.intents.range(from..).map(|(&id, i)| (id, !i.is_delete));
-            let page = state.directory.page(from, writing);
-            let work =
-                JobWork::List { leader_epoch: self.leader_epoch, ticket: request.ticket, page };
-            return cx.spawn(state.partition, work);
+            LeaderEvent::LookedUp(found) => owner.handle_looked_up(turn, found),
+            LeaderEvent::Listed(ticket, page) => owner.handle_page(ticket, page),
+            LeaderEvent::RangeRead(dir_entries) => self.donor.handle_read(turn, dir_entries),
+            LeaderEvent::Inspected(found) => self.mover.handle_inspected(turn, found),
         }
-        // Only a move can be refused here. A client's upsert always passes, and earns moves credit.
-        if !self.move_throttle.admits(cx, state, &request.action) {
-            return cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded));
-        }
-        self.directory_owner.handle_request(cx, request, patience);
-    }
-
-    pub fn handle_page(&mut self, ticket: ItemTicket, page: IdPage) {
-        self.directory_owner.answer_once_confirmed(ticket, ItemResponse::Listed(page));
-    }
-
-    pub fn handle_looked_up(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        dir_entries: Vec<(u64, Result<Option<DirectoryEntry>>)>,
-    ) {
-        for (id, dir_entry) in dir_entries {
-            self.directory_owner.handle_looked_up(cx, state, &mut self.proposals, id, dir_entry);
-        }
-    }
-
-    pub fn handle_batch(
-        &mut self,
-        cx: &WriteContext,
-        state: &PartitionState,
-        from: PartitionId,
-        batch: OutboxBatch,
-    ) {
-        self.outbox_sender.handle_batch(cx, state, &mut self.proposals, from, batch);
-    }
-
-    pub fn handle_ack(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        from: PartitionId,
-        ack: OutboxAck,
-    ) {
-        self.outbox_sender.handle_ack(
-            cx,
-            state,
-            &self.directory_owner,
-            &mut self.proposals,
-            from,
-            ack,
-        );
-    }
-
-    pub fn handle_neighbours(
-        &mut self,
-        cx: &WriteContext,
-        state: &PartitionState,
-        ticket: LinkingTicket,
-        found: Option<Vec<LinkCandidate>>,
-    ) {
-        self.linking.handle_neighbours(cx, state, &mut self.proposals, ticket, found);
     }
 
     pub fn linking_backlog(&self) -> usize {
@@ -257,25 +221,29 @@ impl Leader {
         groups: &mut Groups,
         state: &PartitionState,
     ) -> Option<(u64, Vec<ItemTicket>)> {
-        self.donor.poll(
-            cx,
-            state,
-            &mut self.directory_owner,
-            &mut self.proposals,
-            self.leader_epoch,
-        );
-        self.directory_owner.poll(cx, groups, state, &mut self.proposals, self.leader_epoch);
-        self.outbox_sender.poll(cx, state, self.settled);
-        self.linking.poll(cx, state);
-        self.back_edges.poll(cx, state, &mut self.proposals);
-        self.reclaim_scheduler.poll(cx, state, &mut self.proposals);
-        self.orphans.poll(
-            cx,
-            state,
-            &mut self.proposals,
-            self.reclaim_scheduler.is_hurried(cx.now),
-        );
-        self.mover.poll(cx, state, self.leader_epoch);
+        let turn = &mut LeaderTurn { cx, state, proposals: &mut self.proposals, epoch: self.epoch };
+        self.donor.poll(turn, &mut self.directory_owner);
+        self.directory_owner.poll(turn, groups);
+        self.outbox_sender.poll(turn.cx, state, self.settled);
+        self.linking.poll(turn.cx, state);
+        self.back_edges.poll(turn);
+        self.reclaim_scheduler.poll(turn);
+        self.orphans.poll(turn, self.reclaim_scheduler.is_hurried(turn.cx.now));
+        self.mover.poll(turn);
         self.proposals.flush(cx, groups, state.partition)
     }
+}
+
+/// Starts the job that reads a page of the directory's ids.
+fn list(turn: &mut LeaderTurn, ticket: ItemTicket, from: u64, shares: usize) {
+    let LeaderTurn { state, epoch, .. } = *turn;
+    if !state.has_whole_share(shares) {
+        return turn.cx.respond(ticket, ItemResponse::NotTaken);
+    }
+    let writing = state.protocol.intents.range(from..).map(|(&id, i)| (id, !i.is_delete));
+    let page = state.directory.page(from, writing);
+    turn.cx.spawn(state.partition, Lane::Quick, move || match page.read() {
+        Ok(page) => Product::ForLeader(epoch, LeaderEvent::Listed(ticket, page)),
+        Err(error) => Product::Damaged(error),
+    });
 }

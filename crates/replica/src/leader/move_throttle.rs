@@ -24,9 +24,9 @@ pub(super) struct MoveThrottle {
 
 impl MoveThrottle {
     pub fn admits(&mut self, cx: &WriteContext, state: &PartitionState, action: &Action) -> bool {
-        let (Action::Upsert(upsert) | Action::Move(_, upsert)) = action else { return true };
+        let Some(upsert) = action.upsert() else { return true };
         let owner = state.layout.owners.get(upsert.cell.0 as usize);
-        let Some(&owner) = owner.filter(|&&owner| cx.topology_cache.is_busy(owner, cx.now)) else {
+        let Some(&owner) = owner.filter(|&&owner| cx.topology.is_busy(owner, cx.now)) else {
             return true;
         };
         let credit = self.credits.entry(owner).or_default();

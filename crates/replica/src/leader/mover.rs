@@ -10,15 +10,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_graph::SlabId;
+use trellis_graph::{Slab, SlabId};
 use trellis_store::{Index, Located, OwnedRecord, Record, RecordHandle, Result};
 use trellis_types::{Address, CellId, Moment, Phase, Stage};
 
-use super::Proposals;
+use super::{LeaderEvent, LeaderTurn, Proposals};
 use crate::context::WriteContext;
-use crate::job::JobWork;
+use crate::job::Lane;
 use crate::state::{Advance, DirectoryEntry, PartitionCommand, PartitionState};
-use crate::{Output, RequestId, WriteLayout};
+use crate::{RequestId, WriteLayout};
 
 const MOVES_PER_BATCH: usize = 64;
 const MAX_MOVE_BATCHES: usize = 8;
@@ -102,20 +102,15 @@ impl Mover {
         is_done.then_some(stage)
     }
 
-    pub fn handle_inspected(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        found: Result<Vec<Misplaced>>,
-    ) {
+    pub fn handle_inspected(&mut self, turn: &mut LeaderTurn, found: Result<Vec<Misplaced>>) {
         match found {
             Ok(rest) => {
                 self.step = MoveStep::Shipping { rest: rest.into(), awaited: BTreeMap::new() }
             }
             Err(error) => {
-                cx.output(Output::Damaged { partition: state.partition, error });
+                turn.report_damage(error);
                 self.step = MoveStep::ToInspect;
-                self.paused_until = cx.now + REREAD_PAUSE;
+                self.paused_until = turn.cx.now + REREAD_PAUSE;
             }
         }
     }
@@ -130,7 +125,8 @@ impl Mover {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState, leader_epoch: u64) {
+    pub fn poll(&mut self, turn: &mut LeaderTurn) {
+        let (cx, state) = (&mut *turn.cx, turn.state);
         // Start afresh at a new stage. An earlier leader's report may have ended the old stage
         // while this mover was still at work, but only if nothing was left to move.
         if state.stage() > self.reached.0 && !matches!(self.step, MoveStep::Inspecting) {
@@ -142,7 +138,7 @@ impl Mover {
         }
         match &mut self.step {
             MoveStep::ToInspect if cx.due(self.paused_until) && cx.may_move() => {
-                self.inspect_next_slab(cx, state, leader_epoch);
+                self.inspect_next_slab(turn);
             }
             MoveStep::Shipping { rest, awaited } if rest.is_empty() && awaited.is_empty() => {
                 self.cursor.number += 1;
@@ -170,12 +166,8 @@ impl Mover {
 
     /// Starts a job that finds the misplaced vectors of the next slab. New cells are skipped, since
     /// only writes under the new router have reached them.
-    fn inspect_next_slab(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        leader_epoch: u64,
-    ) {
+    fn inspect_next_slab(&mut self, turn: &mut LeaderTurn) {
+        let state = turn.state;
         let index = state.index.read();
         let first_new_cell = state.layout.first_new_cell();
         let mut slabs = index.graph.all_slabs();
@@ -186,29 +178,24 @@ impl Mover {
         };
         self.cursor = slab.id();
         self.step = MoveStep::Inspecting;
-        cx.spend_moves(slab.counts().live() / INSPECTIONS_PER_MOVE);
-        let addresses = (0..slab.slots()).map(|index| slab.id().address(index));
-        let inspection = Inspection::of(&index, state.layout.clone(), addresses);
-        cx.spawn(state.partition, JobWork::Inspect { leader_epoch, inspection });
+        turn.cx.spend_moves(slab.counts().live() / INSPECTIONS_PER_MOVE);
+        let inspection = Inspection::of(&index, slab, state.layout.clone());
+        turn.spawn(Lane::Slow, move || LeaderEvent::Inspected(inspection.run()));
     }
 }
 
 /// The live records of one slab, whose homes are to be found. This needs the full vectors, since
 /// codes are too coarse to tell which centroid is nearest.
-pub(crate) struct Inspection {
+struct Inspection {
     layout: Arc<WriteLayout>,
     in_memory: Vec<(Address, OwnedRecord)>,
     on_disk: Vec<(Address, RecordHandle)>,
 }
 
 impl Inspection {
-    fn of(
-        index: &Index,
-        layout: Arc<WriteLayout>,
-        addresses: impl Iterator<Item = Address>,
-    ) -> Self {
+    fn of(index: &Index, slab: &Slab, layout: Arc<WriteLayout>) -> Self {
         let (mut in_memory, mut on_disk) = (Vec::new(), Vec::new());
-        for address in addresses {
+        for address in (0..slab.slots()).map(|slot| slab.id().address(slot)) {
             match index.locate(address) {
                 Some(Located::Memory(record)) => in_memory.push((address, record.into_owned())),
                 Some(Located::Disk(handle)) => on_disk.push((address, handle)),
@@ -219,7 +206,7 @@ impl Inspection {
     }
 
     /// Returns the vectors that are not in their homes. Blocks on the disk.
-    pub fn run(self) -> Result<Vec<Misplaced>> {
+    fn run(self) -> Result<Vec<Misplaced>> {
         let mut misplaced = Vec::new();
         let mut inspect = |&address: &Address, Record { id, version, vector }: Record<'_>| {
             let home = self.layout.home(vector);

@@ -9,8 +9,7 @@ use std::time::Duration;
 use trellis_graph::OrphanSearch;
 use trellis_types::Moment;
 
-use super::Proposals;
-use crate::context::WriteContext;
+use super::LeaderTurn;
 use crate::state::{PartitionCommand, PartitionState};
 
 /// A search begins after this many edits for each live vertex. An insert makes about twenty.
@@ -47,13 +46,8 @@ impl Orphans {
         self.search.is_none() && self.found_none && self.edits == state.protocol.totals.edits
     }
 
-    pub fn poll(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        proposals: &mut Proposals,
-        is_hurried: bool,
-    ) {
+    pub fn poll(&mut self, turn: &mut LeaderTurn, is_hurried: bool) {
+        let LeaderTurn { cx, state, proposals, .. } = turn;
         let is_ready = || proposals.is_idle() && state.is_at_rest() && !self.are_none(state);
         let is_awaited =
             is_hurried && !proposals.is_backed_up() && (self.search.is_some() || is_ready());
@@ -62,17 +56,16 @@ impl Orphans {
         }
         let graph = &state.index.read().graph;
         let edits = state.protocol.totals.edits;
-        if self.search.is_none()
-            && (is_awaited || self.is_due(cx.now, edits, graph.counts().live()))
-        {
+        let is_due = || self.is_due(cx.now, edits, graph.counts().live());
+        if self.search.is_none() && (is_awaited || is_due()) {
             self.search = Some(OrphanSearch::new(graph));
             self.began = cx.now;
             self.edits = edits;
             self.found_none = true;
         }
         if let Some(search) = self.search.as_mut().filter(|_| !proposals.is_backed_up()) {
-            let plan =
-                search.advance(graph, if is_awaited { HURRIED_SLICE_STEPS } else { SLICE_STEPS });
+            let steps = if is_awaited { HURRIED_SLICE_STEPS } else { SLICE_STEPS };
+            let plan = search.advance(graph, steps);
             if !plan.is_empty() {
                 self.found_none = false;
                 proposals.push_lazily(PartitionCommand::Adopt(plan), cx.now);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::Proposals;
+use super::LeaderTurn;
 use super::directory_owner::DirectoryOwner;
 use crate::context::WriteContext;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
@@ -90,24 +90,22 @@ impl OutboxSender {
 
     pub fn handle_batch(
         &mut self,
-        cx: &WriteContext,
-        state: &PartitionState,
-        proposals: &mut Proposals,
+        turn: &mut LeaderTurn,
         from: PartitionId,
         mut batch: OutboxBatch,
     ) {
-        let applied = state.protocol.mailboxes.expected(from);
+        let applied = turn.state.protocol.mailboxes.expected(from);
         if batch.first < applied {
             // The source has missed an ack.
-            self.owe_ack(state, from);
+            self.owe_ack(turn.state, from);
         }
         let accepted = self.accepted.entry(from).or_insert(applied);
         batch.skip_to(*accepted);
         *accepted += batch.messages.len() as u64;
         if batch.messages.iter().any(OutboxMessage::is_urgent) {
-            proposals.push(PartitionCommand::Deliver { from, batch });
+            turn.proposals.push(PartitionCommand::Deliver { from, batch });
         } else if !batch.messages.is_empty() {
-            proposals.push_lazily(PartitionCommand::Deliver { from, batch }, cx.now);
+            turn.propose_lazily(PartitionCommand::Deliver { from, batch });
         }
     }
 
@@ -129,13 +127,12 @@ impl OutboxSender {
     /// recorded.
     pub fn handle_ack(
         &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
+        turn: &mut LeaderTurn,
         directory_owner: &DirectoryOwner,
-        proposals: &mut Proposals,
         from: PartitionId,
         ack: OutboxAck,
     ) {
+        let (cx, state) = (&mut *turn.cx, turn.state);
         let Some(outbox) = state.protocol.mailboxes.outboxes.get(&from) else { return };
         let route = self.routes.entry(from).or_default();
         route.acked = route.acked.max(outbox.first());
@@ -161,16 +158,16 @@ impl OutboxSender {
         route.acked = ack.next;
         route.waiting_since = cx.now;
         self.to_visit.push(from);
-        proposals.push_lazily(PartitionCommand::Record { from, ack }, cx.now);
+        turn.propose_lazily(PartitionCommand::Record { from, ack });
         if awaited {
-            proposals.hurry();
+            turn.proposals.hurry();
         }
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState, settled: u64) {
         let from = state.partition;
         while let Some(Owed { to, next, .. }) = self.owed.pop_front_if(|o| o.index <= settled) {
-            if let Some(server) = cx.topology_cache.leader(to) {
+            if let Some(server) = cx.topology.leader(to) {
                 let ack = state.protocol.mailboxes.inboxes[&to].ack(next);
                 cx.send(server, ReplicaMessage::Ack { from, to, ack });
             }
@@ -186,7 +183,7 @@ impl OutboxSender {
             let route = self.routes.entry(to).or_default();
             route.acked = route.acked.max(outbox.first());
             route.sent = route.sent.max(route.acked);
-            if is_round && !cx.topology_cache.has_majority(to) {
+            if is_round && !cx.topology.has_majority(to) {
                 route.report_stalled(cx, state, outbox);
             }
             if route.acked < outbox.end() && (is_round || outbox.has_urgent_from(route.sent)) {
@@ -201,16 +198,15 @@ impl SendState {
     /// Those writes would otherwise fill the gateways' windows, and hold up writes that do not need
     /// that partition.
     fn report_stalled(&mut self, cx: &mut WriteContext, state: &PartitionState, outbox: &Outbox) {
-        for id in
-            outbox.messages_from(self.stalled_end.max(self.acked)).filter_map(OutboxMessage::id)
-        {
+        let unreported = outbox.messages_from(self.stalled_end.max(self.acked));
+        for id in unreported.filter_map(OutboxMessage::id) {
             cx.respond(state.protocol.intents[&id].ticket, ItemResponse::Stalled);
         }
         self.stalled_end = outbox.end();
     }
 
     fn send(&mut self, cx: &mut WriteContext, outbox: &Outbox, from: PartitionId, to: PartitionId) {
-        let Some(server) = cx.topology_cache.leader(to) else { return };
+        let Some(server) = cx.topology.leader(to) else { return };
         let has_moved = self.server.replace(server) != Some(server);
         let is_urgent = outbox.has_urgent_from(self.acked);
         let patience = if is_urgent { RESEND_URGENT_AFTER } else { RESEND_AFTER };

@@ -75,9 +75,8 @@ impl Proposals {
         groups: &mut Groups,
         partition: PartitionId,
     ) -> Option<(u64, Vec<ItemTicket>)> {
-        if self.unapplied.len() >= MAX_UNAPPLIED_ENTRIES
-            || !cx.due(self.due?.max(self.paused_until))
-        {
+        let due = self.due?.max(self.paused_until);
+        if self.unapplied.len() >= MAX_UNAPPLIED_ENTRIES || !cx.due(due) {
             return None;
         }
         let (mut entry, mut count, mut urgency) = (Vec::new(), 0, Urgency::Lazy);

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use trellis_types::Moment;
 
-use super::Proposals;
-use crate::context::{ROUND, WriteContext};
+use super::{LeaderTurn, Proposals};
+use crate::context::ROUND;
 use crate::state::{PartitionCommand, PartitionState};
 
 /// A round begins when tombstones amount to this share of the live vertices. A sweep is paced to
@@ -58,18 +58,13 @@ impl ReclaimScheduler {
         now < self.hurry_until
     }
 
-    pub fn poll(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        proposals: &mut Proposals,
-    ) {
-        let hurried = self.is_hurried(cx.now);
-        if hurried && proposals.is_idle() {
-            self.reclaim_now(state, proposals);
+    pub fn poll(&mut self, turn: &mut LeaderTurn) {
+        let hurried = self.is_hurried(turn.cx.now);
+        if hurried && turn.proposals.is_idle() {
+            self.reclaim_now(turn.state, turn.proposals);
         }
-        if cx.is_new_round(&mut self.visit) && !hurried && !proposals.is_backed_up() {
-            self.reclaim_in_time(cx, state, proposals);
+        if turn.cx.is_new_round(&mut self.visit) && !hurried && !turn.proposals.is_backed_up() {
+            self.reclaim_in_time(turn);
         }
     }
 
@@ -86,12 +81,8 @@ impl ReclaimScheduler {
         }
     }
 
-    fn reclaim_in_time(
-        &mut self,
-        cx: &WriteContext,
-        state: &PartitionState,
-        proposals: &mut Proposals,
-    ) {
+    fn reclaim_in_time(&mut self, turn: &mut LeaderTurn) {
+        let (state, now) = (turn.state, turn.cx.now);
         let graph = &state.index.read().graph;
         let reclaim = &state.protocol.reclaim;
         let counts = graph.counts();
@@ -100,15 +91,15 @@ impl ReclaimScheduler {
         // each round sends messages to every partition.
         let stagger = 0.75 + (f64::from(state.partition.0) * GOLDEN_RATIO).fract() / 2.0;
         let mop_up_at = self.last_round + MOP_UP_AFTER.mul_f64(stagger);
-        let overdue = counts.tombstones > 0 && cx.now >= mop_up_at;
+        let overdue = counts.tombstones > 0 && now >= mop_up_at;
         if reclaim.is_in_round() {
-            self.last_round = cx.now;
+            self.last_round = now;
         } else if counts.tombstones as f64 >= stagger * round_slots || overdue {
-            proposals.push_lazily(PartitionCommand::Condemn, cx.now);
+            turn.propose_lazily(PartitionCommand::Condemn);
         }
 
         if reclaim.is_freeing() {
-            proposals.push_lazily(PartitionCommand::Free, cx.now);
+            turn.propose_lazily(PartitionCommand::Free);
         }
 
         let deletes = state.protocol.totals.deletes;
@@ -122,7 +113,7 @@ impl ReclaimScheduler {
         let slabs = self.sweep_credit.min(MAX_SLABS_PER_ENTRY).floor();
         if slabs >= 1.0 {
             self.sweep_credit -= slabs;
-            proposals.push_lazily(PartitionCommand::Sweep { slabs: slabs as u32 }, cx.now);
+            turn.propose_lazily(PartitionCommand::Sweep { slabs: slabs as u32 });
         }
     }
 }

@@ -5,6 +5,7 @@ use trellis_types::{PartitionId, ServerId};
 
 use super::Partitions;
 use crate::job::Asker;
+use crate::leader::LeaderEvent;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 
 impl Partitions {
@@ -17,19 +18,17 @@ impl Partitions {
 
     pub(super) fn handle_message(&mut self, sender: ServerId, message: ReplicaMessage) {
         match message {
-            ReplicaMessage::Request { partition, request, patience } => match self
-                .leading(partition)
-            {
-                Some((leader, state, cx)) => leader.handle_request(cx, state, request, patience),
-                None => {
+            ReplicaMessage::Request { partition, request, patience } => {
+                let ticket = request.ticket;
+                if !self.tell_leader(partition, LeaderEvent::Request(request, patience)) {
                     self.redirect(sender, partition);
-                    self.cx.respond(request.ticket, ItemResponse::NotTaken);
+                    self.cx.respond(ticket, ItemResponse::NotTaken);
                 }
-            },
+            }
             ReplicaMessage::Fetch { partition, number, id, dir_entry } => {
                 let ticket = ItemTicket { gateway: sender, number };
                 match self.replicas.get_mut(&partition) {
-                    Some(replica) => replica.handle_fetch(&mut self.cx, ticket, id, dir_entry),
+                    Some(replica) => replica.fetch(&mut self.cx, ticket, id, dir_entry),
                     None => {
                         self.redirect(sender, partition);
                         self.cx.respond(ticket, ItemResponse::Fetched(None));
@@ -40,25 +39,23 @@ impl Partitions {
                 self.gateway.handle_response(&mut self.cx, number, response)
             }
             ReplicaMessage::Batch { from, to, batch } => {
-                self.cx.topology_cache.hear_from_leader(from, sender);
-                match self.leading(to) {
-                    Some((leader, state, cx)) => leader.handle_batch(cx, state, from, batch),
-                    None => self.redirect(sender, to),
+                self.cx.topology.hear_from_leader(from, sender);
+                if !self.tell_leader(to, LeaderEvent::Batch(from, batch)) {
+                    self.redirect(sender, to);
                 }
             }
             ReplicaMessage::Ack { from, to, ack } => {
-                if let Some((leader, state, cx)) = self.leading(to) {
-                    leader.handle_ack(cx, state, from, ack);
-                }
+                self.tell_leader(to, LeaderEvent::Ack(from, ack));
             }
             ReplicaMessage::Redirect { partition, leader } => {
-                self.cx.topology_cache.redirect(partition, sender, leader);
+                self.cx.topology.redirect(partition, sender, leader);
             }
             ReplicaMessage::Congestion { partition, backlog } => {
-                self.gateway.handle_congestion(&mut self.cx, partition, backlog);
+                self.gateway.handle_backlog(&mut self.cx, partition, backlog);
             }
             ReplicaMessage::CheckRequest { partition, attempt, request } => {
-                if request.is_for_leader() && self.leading(partition).is_none() {
+                let leader = self.replicas.get(&partition).and_then(|local| local.leader.as_ref());
+                if request.is_for_leader() && leader.is_none() {
                     self.redirect(sender, partition);
                 }
                 if let Some(replica) = self.replicas.get_mut(&partition) {
@@ -75,7 +72,7 @@ impl Partitions {
     }
 
     fn redirect(&mut self, sender: ServerId, partition: PartitionId) {
-        let leader = self.cx.topology_cache.reported_leader(partition);
+        let leader = self.cx.topology.reported_leader(partition);
         self.cx.send(sender, ReplicaMessage::Redirect { partition, leader });
     }
 }

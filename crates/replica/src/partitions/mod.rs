@@ -17,12 +17,11 @@ use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 use crate::check::Check;
 use crate::context::WriteContext;
 use crate::gateway::Gateway;
-use crate::leader::Leader;
+use crate::leader::{Leader, LeaderEvent};
 use crate::replica::Replica;
-use crate::state::PartitionState;
 use crate::{
     Done, Error, GrowthProgress, LinkingTicket, Output, ReplicaCapture, ReplicaCheckpoint,
-    ReplicaFigures, ReplicaPacket, Stored, Topology, WriteLayout, WritePathReply,
+    ReplicaFigures, ReplicaPacket, Stored, Topology, WriteLayout,
 };
 
 /// The lowest rate that [`Partitions::pace_moves`] can set, so that a generation ends however busy
@@ -93,7 +92,7 @@ impl Partitions {
         }
         self.gateway.forget(&mut self.cx, &layout);
         for check in self.checks.extract_if(.., |check| check.layout.collection == collection) {
-            self.cx.reply(check.request, WritePathReply::Failed(Error::NoSuchCollection));
+            self.cx.fail(check.request, Error::NoSuchCollection);
         }
     }
 
@@ -102,26 +101,20 @@ impl Partitions {
     }
 
     pub fn set_topology(&mut self, topology: Topology) {
-        for partition in self.cx.topology_cache.elected_in(&topology) {
+        for partition in self.cx.topology.elected_in(&topology) {
             let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
             leaders.for_each(|leader| leader.handle_elected(partition));
         }
-        let failed = self.cx.topology_cache.failed_in(&topology);
-        self.cx.topology_cache.set_topology(topology, self.cx.now);
+        let failed = self.cx.topology.failed_in(&topology);
+        self.cx.topology.set_topology(topology, self.cx.now);
         self.gateway.abandon(&mut self.cx, &failed);
         self.cx.resume_soon();
     }
 
     /// Starts or replaces a replica, from a checkpoint of the log up to `index`.
-    pub fn start(
-        &mut self,
-        collection: CollectionId,
-        partition: PartitionId,
-        index: u64,
-        stored: Stored,
-    ) {
+    pub fn start(&mut self, of: CollectionId, partition: PartitionId, index: u64, stored: Stored) {
         self.remove(partition);
-        if let Some(layout) = self.layouts.get(&collection) {
+        if let Some(layout) = self.layouts.get(&of) {
             let replica = Replica::new(&mut self.cx, partition, layout.clone(), index, stored);
             self.replicas.insert(partition, replica);
         }
@@ -183,10 +176,10 @@ impl Partitions {
     pub fn finish_checkpoint(
         &mut self,
         partition: PartitionId,
-        checkpoint: Option<ReplicaCheckpoint>,
+        written: Option<ReplicaCheckpoint>,
     ) {
         if let Some(replica) = self.replicas.get_mut(&partition) {
-            replica.saver.finish(&mut replica.state, checkpoint);
+            replica.saver.finish(&mut replica.state, written);
         }
     }
 }
@@ -214,7 +207,7 @@ impl Partitions {
             replica.step_down(&mut self.cx);
             replica.leader = Some(Leader::new(&mut self.cx, &replica.state));
             replica.state.index.set_leads(true);
-            self.cx.topology_cache.learn_leader(partition, self.cx.me);
+            self.cx.topology.learn_leader(partition, self.cx.me);
         }
     }
 
@@ -246,9 +239,7 @@ impl Partitions {
 
     pub fn handle_readable(&mut self, partition: PartitionId, read: ReadId) {
         self.cx.resume_soon();
-        if let Some((leader, _, cx)) = self.leading(partition) {
-            leader.handle_readable(cx, read);
-        }
+        self.tell_leader(partition, LeaderEvent::Readable(read));
     }
 }
 
@@ -277,9 +268,7 @@ impl Partitions {
         now: Moment,
     ) {
         self.cx.note_event(now);
-        if let Some((leader, state, cx)) = self.leading(ticket.partition) {
-            leader.handle_neighbours(cx, state, ticket, found);
-        }
+        self.tell_leader(ticket.partition, LeaderEvent::Neighbours(ticket, found));
     }
 
     /// Proposes and sends what the turn's events call for. Drain `groups` afterwards.
@@ -312,11 +301,13 @@ impl Partitions {
         self.cx.wake()
     }
 
-    fn leading(
-        &mut self,
-        partition: PartitionId,
-    ) -> Option<(&mut Leader, &PartitionState, &mut WriteContext)> {
-        let replica = self.replicas.get_mut(&partition)?;
-        Some((replica.leader.as_mut()?, &replica.state, &mut self.cx))
+    /// Passes an event to a partition's leader. Returns `false` if that is not on this server.
+    fn tell_leader(&mut self, partition: PartitionId, event: LeaderEvent) -> bool {
+        let Some(Replica { leader: Some(leader), state, .. }) = self.replicas.get_mut(&partition)
+        else {
+            return false;
+        };
+        leader.handle(&mut self.cx, state, event);
+        true
     }
 }

@@ -95,9 +95,8 @@ impl PartitionState {
         self.events.push(StateEvent::BackEdgesPlaced);
         let mut index = self.index.write();
         let planned = self.protocol.offers.iter().zip(&plan).filter(|(_, splice)| splice.is_some());
-        planned
-            .filter_map(|(offer, _)| *offer)
-            .for_each(|offer| index.graph.prefetch_back_edge(offer.from));
+        let offers = planned.filter_map(|(offer, _)| *offer);
+        offers.for_each(|offer| index.graph.prefetch_back_edge(offer.from));
         for splice in plan {
             if let Some((offer, splice)) = self.protocol.offers.pop_front().flatten().zip(splice) {
                 index.graph.splice(offer.from, offer.to.address, splice);

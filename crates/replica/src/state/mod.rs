@@ -27,8 +27,7 @@ use self::applied_layout::AppliedLayout;
 pub(crate) use self::command::{ObservedNeighbour, PartitionCommand};
 pub use self::directory::IdPage;
 pub(crate) use self::directory::{
-    Directory, DirectoryDelta, DirectoryEntry, DirectoryLookup, DirectoryTable, RangeScan,
-    TableWriter, UnreadPage,
+    Directory, DirectoryDelta, DirectoryEntry, DirectoryLookup, DirectoryTable, TableWriter,
 };
 use self::edges::Offer;
 use self::handover::Handover;
@@ -140,11 +139,8 @@ impl PartitionState {
     pub fn is_at_rest(&self) -> bool {
         let counts = self.index.read().graph.counts();
         let protocol = &self.protocol;
-        counts.fresh
-            + counts.tombstones
-            + protocol.under_linked.len()
-            + protocol.mailboxes.backlog()
-            == 0
+        counts.fresh + counts.tombstones + protocol.mailboxes.backlog() == 0
+            && protocol.under_linked.is_empty()
             && protocol.offers.is_empty()
             && !protocol.reclaim.is_in_round()
             && !protocol.reclaim.is_sweeping()
@@ -167,9 +163,7 @@ impl PartitionState {
             PartitionCommand::Condemn => self.condemn(),
             PartitionCommand::Free => self.free(),
             PartitionCommand::Sweep { slabs } => self.sweep(slabs),
-            PartitionCommand::Adopt(adoptions) => {
-                adoptions.into_iter().for_each(|one| self.adopt(one))
-            }
+            PartitionCommand::Adopt(plan) => plan.into_iter().for_each(|one| self.adopt(one)),
         }
     }
 

@@ -120,10 +120,8 @@ impl PartitionState {
             self.sweep_next_slab();
             let Reclaim { sweeps, epochs, cursor, .. } = &mut self.protocol.reclaim;
             for (owner, _) in sweeps.extract_if(.., |_, sweep| sweep.until <= *cursor) {
-                self.protocol
-                    .mailboxes
-                    .outbox(owner)
-                    .enqueue(OutboxMessage::Swept { epoch: epochs[&owner] });
+                let swept = OutboxMessage::Swept { epoch: epochs[&owner] };
+                self.protocol.mailboxes.outbox(owner).enqueue(swept);
             }
         }
     }

@@ -9,8 +9,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use trellis_graph::{Router, SlotState};
 use trellis_replica::{
-    CheckSummary, Done, LinkingTicket, Output, RequestId, StoredVector, Write, WriteLayout,
-    WritePathReply, Written,
+    CheckSummary, Done, LinkingTicket, Operation, Output, RequestId, StoredVector, Write,
+    WriteLayout, WritePathReply, Written,
 };
 use trellis_search::{LinkCandidate, LinkingRequest};
 use trellis_store::{MemoryDisk, SharedIndex};
@@ -156,11 +156,8 @@ impl Cluster {
         timeout: Duration,
     ) -> RequestId {
         let request = self.request();
-        self.servers
-            .get_mut(&via)
-            .unwrap()
-            .partitions
-            .write(request, COLLECTION, writes, timeout, self.now);
+        let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
+        partitions.handle_request(request, COLLECTION, Operation::Write(writes), timeout, self.now);
         request
     }
 
@@ -176,14 +173,14 @@ impl Cluster {
     pub fn begin_get(&mut self, via: ServerId, ids: Vec<u64>) -> RequestId {
         let request = self.request();
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
-        partitions.get(request, COLLECTION, ids, TIMEOUT, self.now);
+        partitions.handle_request(request, COLLECTION, Operation::Get(ids), TIMEOUT, self.now);
         request
     }
 
     pub fn begin_list(&mut self, via: ServerId) -> RequestId {
         let request = self.request();
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
-        partitions.list(request, COLLECTION, 0, TIMEOUT, self.now);
+        partitions.handle_request(request, COLLECTION, Operation::List(0), TIMEOUT, self.now);
         request
     }
 
@@ -213,7 +210,7 @@ impl Cluster {
     pub fn try_check(&mut self) -> WritePathReply {
         let (request, via) = (self.request(), self.any_server());
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
-        partitions.check(request, COLLECTION, 20 * TIMEOUT, self.now);
+        partitions.handle_request(request, COLLECTION, Operation::Check, 20 * TIMEOUT, self.now);
         self.wait(request)
     }
 

@@ -18,8 +18,7 @@ use trellis_types::{Address, CellId};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::page::IdPage;
-pub(crate) use self::page::UnreadPage;
-pub(crate) use self::range_scan::RangeScan;
+use self::range_scan::RangeScan;
 
 const ROW_BYTES: usize = 24;
 const ROWS_PER_BLOCK: usize = BLOCK_PAYLOAD_BYTES / ROW_BYTES;
@@ -236,8 +235,7 @@ impl Directory {
     /// patch is then too large, rewrites the table, which blocks. A `patience` below 1 lowers the
     /// limit on the patch.
     pub fn write(&self, blobs: &Blobs, patience: f64) -> Result<Self> {
-        let mut recent: Vec<DirectoryChange> =
-            self.recent.iter().map(|(&id, &new)| (id, new)).collect();
+        let mut recent = Vec::from_iter(self.recent.iter().map(|(&id, &new)| (id, new)));
         recent.sort_unstable_by_key(|&(id, _)| id);
         let patch: Arc<[_]> = overlay(self.patch.iter().copied(), recent).collect();
         let limit =
@@ -247,10 +245,8 @@ impl Directory {
             return Ok(Self { table, patch, summary: self.summary, ..Self::default() });
         }
         let table = rewrite(blobs, table.as_deref(), &patch)?;
-        assert_eq!(
-            table.fences.summary, self.summary,
-            "a write named the wrong old directory entry"
-        );
+        let written = table.fences.summary;
+        assert_eq!(written, self.summary, "a write named the wrong old directory entry");
         Ok(Self::new(table))
     }
 

@@ -25,11 +25,8 @@ impl Directory {
     pub fn id_range_from(&self, first: u64) -> RangeInclusive<u64> {
         let in_table = self.table.as_ref().filter(|table| first <= table.fences.last_id);
         let after_table = in_table.and_then(|table| {
-            table
-                .fences
-                .first_ids
-                .get(table.block_of(first).unwrap_or(0) + ID_RANGE_BLOCKS)
-                .copied()
+            let block = table.block_of(first).unwrap_or(0);
+            table.fences.first_ids.get(block + ID_RANGE_BLOCKS).copied()
         });
         let after_patch = self.patch_from(first).get(ID_RANGE_ROWS).map(|&(id, _)| id);
         let mut recent: Vec<u64> = self.recent.keys().copied().filter(|&id| id >= first).collect();

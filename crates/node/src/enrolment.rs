@@ -165,10 +165,8 @@ fn mark_format(disk: &Arc<dyn Disk>, format: FormatVersion) -> Result<(), Error>
     if !marked.contains(&format) {
         write_small_file(disk, &name(format), &[])?;
     }
-    marked
-        .into_iter()
-        .filter(|&other| other != format)
-        .try_for_each(|other| disk.remove(&name(other)))
+    let mut others = marked.into_iter().filter(|&other| other != format);
+    others.try_for_each(|other| disk.remove(&name(other)))
 }
 
 fn directory_identity(disk: &Arc<dyn Disk>) -> Result<u64, Error> {
@@ -185,7 +183,7 @@ fn open_log(
     seed: u64,
     now: Moment,
 ) -> Result<(Log, Groups), Error> {
-    let damaged = |reason: BadLog| match reason {
+    let bad_log = |reason: BadLog| match reason {
         // An unknown format must not count as damage, or an upgrade of every server could erase
         // every log.
         BadLog::Unreadable(error) => Error::Unreadable(error),
@@ -195,16 +193,13 @@ fn open_log(
     let (log, replay) = Log::open(disk.clone(), config.log_file_bytes)?;
     let mut recovery = Recovery::default();
     for (position, record) in (replay.first_position..).zip(replay.records) {
-        if recovery.replay(&record).map_err(damaged)? != position {
-            return Err(Error::Damaged {
-                file: "the log".into(),
-                reason: "a batch is misnumbered".into(),
-            });
+        if recovery.replay(&record).map_err(bad_log)? != position {
+            return Err(bad_log(BadLog::Damaged("a batch is misnumbered")));
         }
     }
     let (log_bytes, tail_bytes) = (config.log_bytes, config.tail_bytes);
     let consensus = trellis_consensus::Config { server, seed, directory, log_bytes, tail_bytes };
-    Ok((log, Groups::new(consensus, recovery, now).map_err(damaged)?))
+    Ok((log, Groups::new(consensus, recovery, now).map_err(bad_log)?))
 }
 
 #[cfg(test)]

@@ -108,10 +108,9 @@ impl Joiner {
         }
         if now >= self.join_request_at {
             self.join_request_at = now + JOIN_REQUEST_EVERY;
-            let join_request =
-                Envelope::JoinRequest { server: self.config.server.clone(), cookie: self.cookie };
-            outputs
-                .extend(self.contacts.iter().map(|contact| join_request.send_to(contact.clone())));
+            let (server, cookie) = (self.config.server.clone(), self.cookie);
+            let request = Envelope::JoinRequest { server, cookie };
+            outputs.extend(self.contacts.iter().map(|contact| request.send_to(contact.clone())));
         }
         if now >= self.complain_at {
             self.complain_at = now + COMPLAIN_EVERY;

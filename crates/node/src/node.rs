@@ -130,10 +130,7 @@ impl Node {
                 self.state = NodeState::Stopped;
                 self.outputs.push(Output::Stopped);
             }
-            NodeState::Resting { .. }
-            | NodeState::Recovering
-            | NodeState::Stopping
-            | NodeState::Stopped => {}
+            _ => {}
         }
         self.running_jobs += self.outputs.iter().filter(|o| matches!(o, Output::Job(_))).count();
         std::mem::take(&mut self.outputs)
@@ -146,10 +143,7 @@ impl Node {
             NodeState::Member(member) => member.next_timeout(),
             NodeState::Resting { until } if self.running_jobs == 0 => *until,
             NodeState::Stopping if self.running_jobs == 0 => Moment::ZERO,
-            NodeState::Resting { .. }
-            | NodeState::Recovering
-            | NodeState::Stopping
-            | NodeState::Stopped => Moment::NEVER,
+            _ => Moment::NEVER,
         }
     }
 

@@ -11,7 +11,6 @@ use trellis_types::{PartitionId, ServerId};
 
 use super::MemberContext;
 use super::changes::MetadataChanges;
-use super::collections::Collections;
 use crate::Lane;
 use crate::job::JobResult;
 
@@ -33,31 +32,21 @@ impl Balancer {
     /// Plans the next step of a move or a drain. It is called at every tick and for every new
     /// version of the metadata, since a small replica moves in much less than the second between
     /// the planner's regular runs.
-    pub fn continue_moves(
-        &mut self,
-        cx: &mut MemberContext,
-        changes: &mut MetadataChanges,
-        collections: &Collections,
-    ) {
+    pub fn continue_moves(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
         if is_moving(&cx.metadata) || !cx.metadata.draining.is_empty() {
-            self.plan(cx, changes, collections);
+            self.plan(cx, changes);
         }
     }
 
     /// Proposes what the cluster needs, if this server leads the metadata.
-    pub fn plan(
-        &mut self,
-        cx: &mut MemberContext,
-        changes: &mut MetadataChanges,
-        collections: &Collections,
-    ) {
+    pub fn plan(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
         if !cx.leads(METADATA_GROUP) || !changes.is_idle() {
             return;
         }
         changes.propose_plan(cx, planner::plan(&cx.metadata, cx, cx.config.rebuild_after));
         let is_steady = |&server: &ServerId| cx.now - cx.liveness.up_since(server) >= SHARE_AFTER;
         let plan = |(id, _)| {
-            let open = collections.open().get(&id)?;
+            let open = cx.collections.get(&id)?;
             Some((open.layout.partitions.clone(), open.plan(|id| cx.metadata.placement(id))))
         };
         if !self.is_choosing_target
@@ -76,14 +65,12 @@ impl Balancer {
         &mut self,
         cx: &mut MemberContext,
         changes: &mut MetadataChanges,
-        target_placement: TargetPlacement,
+        target: TargetPlacement,
     ) {
         self.is_choosing_target = false;
-        if cx.leads(METADATA_GROUP)
-            && servers_to_even_out(cx).as_ref() == Some(&target_placement.servers)
-        {
-            tracing::info!(servers = ?target_placement.servers, "sharing the replicas out again");
-            changes.propose(cx, None, MetadataCommand::Aim(Some(target_placement)));
+        if cx.leads(METADATA_GROUP) && servers_to_even_out(cx).as_ref() == Some(&target.servers) {
+            tracing::info!(servers = ?target.servers, "sharing the replicas out again");
+            changes.propose(cx, None, MetadataCommand::Aim(Some(target)));
         }
     }
 }

@@ -56,21 +56,15 @@ impl MetadataChanges {
             Ok(origin) => {
                 self.propose(cx, Some(id), MetadataCommand::Create { settings, placement, origin })
             }
-            Err(error) => cx.reply(id, Reply::Failed(error)),
+            Err(error) => cx.fail(id, error),
         }
     }
 
     /// Reserves a name for an import. The import is aborted once the last strong reference to `by`
     /// is dropped.
-    pub fn reserve(
-        &mut self,
-        cx: &mut MemberContext,
-        id: RequestId,
-        settings: Settings,
-        by: Weak<()>,
-    ) {
+    pub fn reserve(&mut self, cx: &mut MemberContext, id: RequestId, new: Settings, by: Weak<()>) {
         self.imports.insert(self.next_ticket, by);
-        self.propose(cx, Some(id), MetadataCommand::Reserve(settings));
+        self.propose(cx, Some(id), MetadataCommand::Reserve(new));
     }
 
     pub fn attach(
@@ -82,7 +76,7 @@ impl MetadataChanges {
     ) {
         match origin(cx, cx.metadata.placement(to), built.encode().into()) {
             Ok(origin) => self.propose(cx, Some(id), MetadataCommand::Attach(to, origin)),
-            Err(error) => cx.reply(id, Reply::Failed(error)),
+            Err(error) => cx.fail(id, error),
         }
     }
 
@@ -97,7 +91,7 @@ impl MetadataChanges {
         let deadline = cx.now + CHANGE_TIMEOUT;
         let proposal = Proposal { command, request, sent_at: None, deadline, decided: None };
         if self.proposals.len() >= MAX_PROPOSALS {
-            return proposal.end(cx, Reply::Failed(Error::Overloaded));
+            return proposal.fail(cx, Error::Overloaded);
         }
         self.proposals.insert(ticket, proposal);
         self.send_due(cx);
@@ -175,7 +169,7 @@ impl MetadataChanges {
                 Some(_) => Error::TimedOut(format!("the change may yet take effect; {advice}")),
                 None => Error::Unavailable(advice),
             };
-            proposal.end(cx, Reply::Failed(error));
+            proposal.fail(cx, error);
         }
         self.drops.fail_overdue(cx, now);
     }
@@ -204,17 +198,18 @@ impl MetadataChanges {
             proposal.decided.is_some_and(|(_, shown_by)| shown_by <= version)
         };
         for (_, proposal) in self.proposals.extract_if(.., is_shown) {
-            let reply = match proposal.decided.expect("it was shown").0 {
+            let Proposal { request: Some(request), deadline, decided, .. } = proposal else {
+                continue;
+            };
+            let reply = match decided.expect("it was shown").0 {
                 Ok(collection) => Reply::Changed { collection, version },
                 Err(rejection) => Reply::Failed(rejection.into()),
             };
-            match (&proposal.command, proposal.request) {
-                (&MetadataCommand::Drop(collection), Some(request)) => {
-                    let drop =
-                        PendingDrop { request, collection, reply, deadline: proposal.deadline };
-                    self.drops.reply_when_dropped(cx, drop)
-                }
-                _ => proposal.end(cx, reply),
+            match proposal.command {
+                MetadataCommand::Drop(collection) => self
+                    .drops
+                    .reply_when_dropped(cx, PendingDrop { request, collection, reply, deadline }),
+                _ => cx.reply(request, reply),
             }
         }
     }
@@ -233,9 +228,9 @@ impl MetadataChanges {
 }
 
 impl Proposal {
-    fn end(self, cx: &mut MemberContext, reply: Reply) {
+    fn fail(self, cx: &mut MemberContext, error: Error) {
         if let Some(request) = self.request {
-            cx.reply(request, reply);
+            cx.fail(request, error);
         }
     }
 }
@@ -251,12 +246,9 @@ pub fn origin(
     if placement.is_empty() {
         return Err(Error::NoSuchCollection);
     }
-    let incarnation_of = |server| {
-        let own = (server == cx.me).then(|| cx.groups.incarnation());
-        own.or_else(|| cx.groups.peer(server).map(|peer| peer.incarnation))
-    };
-    let initial_member = |&server| match incarnation_of(server) {
-        Some(incarnation) => Ok((server, incarnation)),
+    let initial_member = |&server| match cx.groups.peer(server) {
+        _ if server == cx.me => Ok((server, cx.groups.incarnation())),
+        Some(peer) => Ok((server, peer.incarnation)),
         None => Err(Error::Unavailable(format!(
             "server {server} is to hold a replica and is down; start it, or add a server"
         ))),

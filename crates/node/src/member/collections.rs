@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trellis_cluster::Metadata;
+use trellis_cluster::{Metadata, StoredLayout};
 use trellis_graph::Router;
 use trellis_import::Plan;
 use trellis_replica::WriteLayout;
@@ -20,10 +20,9 @@ use crate::Lane;
 use crate::job::JobResult;
 
 #[derive(Default)]
-pub struct Collections {
-    open: BTreeMap<CollectionId, Open>,
+pub struct Routers {
     /// The routers that are in use, and one that has been offered for a next generation.
-    routers: BTreeMap<CollectionId, Vec<(BlobId, Arc<Router>)>>,
+    loaded: BTreeMap<CollectionId, Vec<(BlobId, Arc<Router>)>>,
     /// The collections for which a router is being fetched or read, or old routers are being
     /// removed.
     busy: BTreeSet<CollectionId>,
@@ -59,14 +58,10 @@ pub enum Done {
     Removed(Result<(), Error>),
 }
 
-impl Collections {
-    pub fn open(&self) -> &BTreeMap<CollectionId, Open> {
-        &self.open
-    }
-
+impl Routers {
     /// The router that was read last.
     pub fn latest_router(&self, id: CollectionId) -> Option<BlobId> {
-        self.routers.get(&id)?.last().map(|&(blob, _)| blob)
+        self.loaded.get(&id)?.last().map(|&(blob, _)| blob)
     }
 
     pub fn retry_failures(&mut self) {
@@ -77,7 +72,7 @@ impl Collections {
     pub fn follow_metadata(&mut self, cx: &mut MemberContext) {
         for (&id, collection) in &cx.metadata.clone().collections {
             let Some(layout) = &collection.layout else { continue };
-            if self.open.get(&id).is_some_and(|open| open.layout.stage == layout.stage) {
+            if cx.collections.get(&id).is_some_and(|open| open.layout.stage == layout.stage) {
                 continue;
             }
             let importer = collection.importer.map(|ticket| ticket.server);
@@ -88,10 +83,8 @@ impl Collections {
             };
             let Some(router) = router_in(layout.router) else { continue };
             let former = layout.former.and_then(|former| {
-                Some(FormerLayout {
-                    router: router_in(former.router)?,
-                    partitions: former.partitions,
-                })
+                let router = router_in(former.router)?;
+                Some(FormerLayout { router, partitions: former.partitions })
             });
             if former.is_some() == layout.former.is_some() {
                 self.use_layout(cx, id, layout, router, former);
@@ -100,10 +93,10 @@ impl Collections {
     }
 
     pub fn retain(&mut self, cx: &mut MemberContext, is_kept: impl Fn(&CollectionId) -> bool) {
-        for (id, _) in self.open.extract_if(.., |id, _| !is_kept(id)) {
+        for (id, _) in cx.collections.extract_if(.., |id, _| !is_kept(id)) {
             cx.partitions.remove_collection(id);
         }
-        self.routers.retain(|id, _| is_kept(id));
+        self.loaded.retain(|id, _| is_kept(id));
     }
 
     /// Returns a router if it is in memory. Otherwise starts to fetch it, trying `source` first, so
@@ -115,16 +108,13 @@ impl Collections {
         blob: BlobId,
         source: Option<ServerId>,
     ) -> Option<Arc<Router>> {
-        let known = self.routers.get(&id).into_iter().flatten().find(|(known, _)| *known == blob);
+        let known = self.loaded.get(&id).into_iter().flatten().find(|(known, _)| *known == blob);
         if known.is_some() || self.failed.contains(&id) || !self.busy.insert(id) {
             return known.map(|(_, router)| router.clone());
         }
         let sources = source.into_iter().chain(cx.liveness.live_servers()).collect();
-        let purpose = if self.suspect.contains(&id) {
-            TransferPurpose::Repair
-        } else {
-            TransferPurpose::Start
-        };
+        let is_suspect = self.suspect.contains(&id);
+        let purpose = if is_suspect { TransferPurpose::Repair } else { TransferPurpose::Start };
         let then = move |_| JobResult::Collection(id, Done::Fetched(blob));
         transfer::fetch(cx, Metadata::router_owner(id), vec![blob], sources, purpose, then);
         None
@@ -140,7 +130,7 @@ impl Collections {
             }
             Done::Read(blob, Ok(router)) => {
                 self.forget_unused_routers(cx, id);
-                self.routers.entry(id).or_default().push((blob, router));
+                self.loaded.entry(id).or_default().push((blob, router));
                 self.suspect.remove(&id);
                 cx.is_stale = true;
             }
@@ -166,7 +156,7 @@ impl Collections {
         let layout = cx.metadata.collections.get(&id).and_then(|c| c.layout.as_ref());
         let named = layout.map(|l| [l.router, l.former.and_then(|former| former.router)]);
         let in_use: Vec<_> = named.into_iter().flatten().flatten().collect();
-        self.routers.entry(id).or_default().retain(|(blob, _)| in_use.contains(blob));
+        self.loaded.entry(id).or_default().retain(|(blob, _)| in_use.contains(blob));
         in_use
     }
 
@@ -174,7 +164,7 @@ impl Collections {
         &mut self,
         cx: &mut MemberContext,
         id: CollectionId,
-        agreed: &trellis_cluster::StoredLayout,
+        agreed: &StoredLayout,
         router: Arc<Router>,
         former: Option<FormerLayout>,
     ) {
@@ -194,7 +184,7 @@ impl Collections {
         });
         tracing::info!(collection = %id, stage = ?layout.stage, "using a layout");
         cx.partitions.add_collection(layout.clone());
-        self.open.insert(id, Open { layout, space: Arc::new(Space::new(schema)), cells });
+        cx.collections.insert(id, Open { layout, space: Arc::new(Space::new(schema)), cells });
         cx.is_stale = true;
 
         // Old routers' files are removed in the middle of a generation, because no router for the

@@ -1,6 +1,7 @@
 //! What all parts of a member share: what the server knows of its cluster, the two state machines
 //! that it hosts (`Groups` and `Partitions`), and the means to send, to reply and to start jobs.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,15 +12,16 @@ use trellis_consensus::Groups;
 use trellis_replica::Partitions;
 use trellis_store::{Blobs, Disk};
 use trellis_types::format::{FormatVersion, Unreadable};
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
+use super::collections::Open;
 use super::liveness::LivenessTable;
 use super::messenger::Messenger;
 use super::unreadable::Unreadables;
 use crate::enrolment::Enrolment;
 use crate::job::JobResult;
 use crate::wire::{Condition, Message};
-use crate::{Channel, Config, Job, Lane, Output, Reply, RequestId};
+use crate::{Channel, Config, Error, Job, Lane, Output, Reply, RequestId};
 
 pub struct MemberContext {
     pub me: ServerId,
@@ -30,6 +32,8 @@ pub struct MemberContext {
     pub format: FormatVersion,
     /// The version of the metadata that this server acts on.
     pub metadata: Arc<Metadata>,
+    /// The collections whose routers are here, each at the latest stage that it could be taken to.
+    pub collections: BTreeMap<CollectionId, Open>,
     pub liveness: LivenessTable,
     pub groups: Groups,
     pub partitions: Partitions,
@@ -52,6 +56,7 @@ impl MemberContext {
     ) -> Self {
         Self {
             format: metadata.format,
+            collections: BTreeMap::new(),
             liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
             partitions: Partitions::new(me, seed).behind(config.gate.clone()),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
@@ -73,6 +78,10 @@ impl MemberContext {
 
     pub fn reply(&mut self, request: RequestId, reply: Reply) {
         self.outputs.push(Output::Reply(request, reply));
+    }
+
+    pub fn fail(&mut self, request: RequestId, error: Error) {
+        self.reply(request, Reply::Failed(error));
     }
 
     /// Has the host do `work`. Its result comes back in a later turn, unless the member has ended.

@@ -12,7 +12,7 @@ use trellis_types::{Moment, ServerId};
 use super::{Member, MemberEnding, admission, growth, metadata_voter};
 use crate::job::JobResult;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
-use crate::{Done, Error, Input, Lane, Output, Reply, Request, RequestId};
+use crate::{Done, Error, Input, Lane, Output, Request, RequestId};
 
 impl Member {
     pub fn handle(&mut self, input: Input, now: Moment) {
@@ -25,10 +25,8 @@ impl Member {
             Input::Linked(ticket, found) => cx.partitions.handle_neighbours(ticket, found, now),
             Input::Disconnected(endpoint) => {
                 let is_direct = |&to: &ServerId| cx.messenger.relay_routes.relay_for(to).is_none();
-                cx.messenger
-                    .servers_at(&endpoint)
-                    .filter(is_direct)
-                    .for_each(|to| cx.groups.suspect(to))
+                let servers = cx.messenger.servers_at(&endpoint).filter(is_direct);
+                servers.for_each(|to| cx.groups.suspect(to))
             }
             Input::Damaged(blob) => self.replicas.handle_bad_blob(cx, &blob),
             Input::Load(load) => cx.liveness.set_load(load),
@@ -44,7 +42,7 @@ impl Member {
     fn handle_request(&mut self, id: RequestId, request: Request) {
         let cx = &mut self.cx;
         match request {
-            _ if self.departure.has_begun() => cx.reply(id, Reply::Failed(Error::not_a_member())),
+            _ if self.departure.has_begun() => cx.fail(id, Error::not_a_member()),
             Request::Write { collection, writes, timeout } => cx.partitions.handle_request(
                 id,
                 collection,
@@ -98,26 +96,21 @@ impl Member {
         if header.cluster != self.cx.metadata.cluster {
             return self.strangers.handle_messages(&mut self.cx, header);
         }
-        if header.to == self.cx.me
-            && header.from != self.cx.me
-            && !self.stop_if_outdated(header.format)
-        {
-            let is_new = self.cx.messenger.receive(header);
-            self.cx.messenger.relay_routes.hear(
-                header.from,
-                &header.unheard,
-                is_direct,
-                self.cx.now,
-            );
-            self.gossip.hear_of_version(&mut self.cx, header.from, header.metadata_version);
-            self.witnesses.hear(&mut self.cx, header);
-            while !messages.is_empty() {
-                match format::take(&mut messages) {
-                    Ok(message) => self.handle_message(header.from, message, is_new),
-                    Err(error) => {
-                        let what = format_args!("a message from server {}", header.from);
-                        return self.cx.report_unreadable(what, &error);
-                    }
+        let Header { from, to, .. } = *header;
+        if to != self.cx.me || from == self.cx.me || self.stop_if_outdated(header.format) {
+            return;
+        }
+        let cx = &mut self.cx;
+        let is_new = cx.messenger.receive(header);
+        cx.messenger.relay_routes.hear(from, &header.unheard, is_direct, cx.now);
+        self.gossip.hear_of_version(cx, from, header.metadata_version);
+        self.witnesses.hear(cx, header);
+        while !messages.is_empty() {
+            match format::take(&mut messages) {
+                Ok(message) => self.handle_message(from, message, is_new),
+                Err(error) => {
+                    let what = format_args!("a message from server {from}");
+                    return self.cx.report_unreadable(what, &error);
                 }
             }
         }
@@ -133,12 +126,8 @@ impl Member {
             Message::Replica(_) => {}
             Message::Metadata(what) => self.handle_metadata_message(from, what),
             Message::Transfer(what) => self.transfers.handle_message(cx, from, what),
-            Message::PeerCheckpoint(what) => {
-                self.replicas.handle_peer_checkpoint_message(cx, from, what)
-            }
-            Message::Growth(what) => {
-                self.grower.handle_message(cx, &mut self.collections, from, what)
-            }
+            Message::PeerCheckpoint(what) => self.replicas.handle_message(cx, from, what),
+            Message::Growth(what) => self.grower.handle_message(cx, &mut self.routers, from, what),
             Message::LongVectors(id, what) => self.long_vectors.handle_message(cx, from, id, what),
             Message::Usage(usage) => self.usage.handle_report(cx, from, usage),
             Message::StatusPoll { round } => {
@@ -182,8 +171,8 @@ impl Member {
                 }
                 Step::Link(ticket, request) => cx.outputs.push(Output::Link(ticket, request)),
                 Step::Reply(id, reply) => cx.reply(id, reply.into()),
-                Step::Damaged { partition: id, error } => {
-                    self.replicas.handle_damage(cx, id, &error)
+                Step::Damaged { partition, error } => {
+                    self.replicas.handle_damage(cx, partition, &error)
                 }
             }
         }
@@ -284,13 +273,12 @@ impl Member {
                     self.replicas.handle_bad_blob(cx, &bad);
                 }
             }
-            JobResult::Collection(id, done) => self.collections.handle_done(cx, id, done),
+            JobResult::Collection(id, done) => self.routers.handle_done(cx, id, done),
             JobResult::Replica(id, done) => {
-                let arrived = self.replicas.handle_done(cx, id, done);
-                if let Some((arrival, stored)) = arrived {
+                if let Some(arrived) = self.replicas.handle_done(cx, id, done) {
                     // Raft's pending events are for the old state, and must not reach the new one.
                     self.drain_groups();
-                    self.replicas.install(&mut self.cx, id, arrival, stored);
+                    self.replicas.install(&mut self.cx, id, arrived);
                 }
             }
             JobResult::FreeBytes(measured) => self.resource_monitor.handle_free_bytes(cx, measured),
@@ -299,10 +287,10 @@ impl Member {
                 owners.into_iter().for_each(|id| self.replicas.collect(cx, &self.transfers, id));
             }
             JobResult::Scrubbed(bad) => self.scrub.handle_read(cx, &mut self.replicas, &bad),
-            JobResult::TargetPlacement(target_placement) => {
-                self.balancer.handle_target_placement(cx, &mut self.changes, target_placement)
+            JobResult::TargetPlacement(target) => {
+                self.balancer.handle_target_placement(cx, &mut self.changes, target)
             }
-            JobResult::Growth(done) => self.grower.handle_done(cx, &mut self.collections, done),
+            JobResult::Growth(done) => self.grower.handle_done(cx, &mut self.routers, done),
         }
     }
 

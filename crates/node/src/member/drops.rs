@@ -54,7 +54,7 @@ impl Drops {
     pub fn fail_overdue(&mut self, cx: &mut MemberContext, now: Moment) {
         for drop in self.0.extract_if(.., |drop| drop.deadline <= now) {
             let message = format!("the collection {}", progress(cx, drop.collection));
-            cx.reply(drop.request, Reply::Failed(Error::TimedOut(message)));
+            cx.fail(drop.request, Error::TimedOut(message));
         }
     }
 }

@@ -91,9 +91,7 @@ impl LivenessTable {
 
     /// The servers that are about to stop.
     pub fn leaving(&self) -> impl Iterator<Item = ServerId> {
-        self.heartbeats()
-            .filter(|(_, heartbeat)| heartbeat.condition.leaving)
-            .map(|(server, _)| server)
+        self.heartbeats().filter_map(|(server, beat)| beat.condition.leaving.then_some(server))
     }
 
     pub fn is_up(&self, server: ServerId) -> bool {

@@ -92,20 +92,16 @@ impl LogWriter {
     /// again from the disk. After a failed sync the disk's contents are unknown, and a second sync
     /// could succeed without writing the data. Only reading the log again, as after a crash, can
     /// tell what it holds.
-    pub fn handle_appended(
-        &mut self,
-        cx: &mut MemberContext,
-        appended: Appended,
-    ) -> Result<(), Error> {
-        self.log = Some(appended.log);
-        match appended.next_position {
+    pub fn handle_appended(&mut self, cx: &mut MemberContext, done: Appended) -> Result<(), Error> {
+        self.log = Some(done.log);
+        match done.next_position {
             Ok(next_position) => {
                 self.retry_at = None;
                 cx.groups.handle_synced(next_position - 1);
             }
             Err(Error::Full) => {
                 self.retry_at = Some(cx.now + RETRY_FULL_DISK_AFTER);
-                self.waiting.splice(..0, appended.records);
+                self.waiting.splice(..0, done.records);
             }
             Err(error) => return Err(error),
         }

@@ -17,7 +17,7 @@ use trellis_graph::LongVectors;
 use trellis_types::{Metric, Moment, PartitionId, ServerId};
 
 use super::MemberContext;
-use super::collections::{Collections, Open};
+use super::collections::Open;
 use crate::Channel;
 use crate::wire::{LongVectorsMessage, Message};
 
@@ -62,12 +62,12 @@ impl LongVectorLists {
         std::mem::take(&mut self.is_unpublished)
     }
 
-    pub fn ask_for_missing(&mut self, cx: &mut MemberContext, all: &Collections) {
+    pub fn ask_for_missing(&mut self, cx: &mut MemberContext) {
         if cx.now < self.ask_at {
             return;
         }
         self.attempts += 1;
-        let unlisted = all.open().values().flat_map(|open| {
+        let unlisted = cx.collections.values().flat_map(|open| {
             let collection = cx.metadata.collections.get(&open.layout.collection);
             let is_in_use = collection.is_some_and(|collection| collection.is_visible());
             self.unlisted(open).map(move |partition| (partition, is_in_use))

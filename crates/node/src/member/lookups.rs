@@ -63,7 +63,7 @@ impl Lookups {
             return cx.reply(id, Reply::Metadata(cx.metadata.clone()));
         }
         if self.waiting.len() >= MAX_LOOKUPS {
-            return cx.reply(id, Reply::Failed(Error::Overloaded));
+            return cx.fail(id, Error::Overloaded);
         }
         let number = self.next_number;
         self.next_number = number.wrapping_add(1);
@@ -120,7 +120,7 @@ impl Lookups {
     /// Fails the lookups whose time is up by `now`.
     pub fn fail_overdue(&mut self, cx: &mut MemberContext, now: Moment) {
         for (_, lookup) in self.waiting.extract_if(.., |_, lookup| lookup.deadline <= now) {
-            cx.reply(lookup.request, Reply::Failed(Error::Unavailable(UNCONFIRMED.into())));
+            cx.fail(lookup.request, Error::Unavailable(UNCONFIRMED.into()));
         }
     }
 }

@@ -85,7 +85,7 @@ pub struct Member {
     changes: changes::MetadataChanges,
     metadata_voter: metadata_voter::MetadataVoter,
     gossip: gossip::Gossip,
-    collections: collections::Collections,
+    routers: collections::Routers,
     lookups: lookups::Lookups,
     replicas: replicas::Replicas,
     transfers: transfer::Transfers,
@@ -117,7 +117,7 @@ impl Member {
             changes: changes::MetadataChanges::new(cx.me, seed),
             metadata_voter: Default::default(),
             gossip: gossip::Gossip::new(cx.metadata.clone()),
-            collections: Default::default(),
+            routers: Default::default(),
             lookups: lookups::Lookups::new(seed),
             replicas: replicas::Replicas::recover(&cx.groups),
             transfers: Default::default(),
@@ -170,12 +170,12 @@ impl Member {
             self.handle_job_result(job_result);
         }
         if self.long_vectors.poll(&mut self.cx) {
-            self.published.update_lists(&mut self.cx, &self.collections, &self.long_vectors);
+            self.published.update_lists(&mut self.cx, &self.long_vectors);
             self.update_api_view();
         }
         while let Some(status_poll) = self.status_polls.poll(&mut self.cx) {
             let own = self.summary();
-            self.status_polls.answer(&mut self.cx, &self.collections, status_poll, own);
+            self.status_polls.answer(&mut self.cx, status_poll, own);
         }
         self.lookups.fail_overdue(&mut self.cx, now);
         self.cx.config.gate.open();
@@ -210,25 +210,24 @@ impl Member {
     fn refresh(&mut self) {
         let own = self.condition();
         let cx = &mut self.cx;
-        if let Some((server, error)) =
-            cx.liveness.refresh(own, &cx.metadata, &mut cx.groups, cx.now)
-        {
+        let unreadable = cx.liveness.refresh(own, &cx.metadata, &mut cx.groups, cx.now);
+        if let Some((server, error)) = unreadable {
             cx.report_unreadable(format_args!("a heartbeat from server {server}"), &error);
         }
         if cx.liveness.version() != self.seen_versions.1 {
             // Retry when a server comes up, since a new server first looks for routers before it
             // has heard from any peer that has them.
-            self.collections.retry_failures();
+            self.routers.retry_failures();
         }
-        self.collections.follow_metadata(cx);
+        self.routers.follow_metadata(cx);
         self.replicas.start_missing(cx);
         self.replicas.ask_for_leases(cx, self.published.was_ever_ready());
-        self.long_vectors.ask_for_missing(cx, &self.collections);
+        self.long_vectors.ask_for_missing(cx);
 
         let versions = (cx.groups.view_version(), cx.liveness.version());
         let is_news = std::mem::replace(&mut self.seen_versions, versions) != versions;
         if std::mem::take(&mut cx.is_stale) || is_news {
-            self.published.update_view(cx, &self.collections, &self.long_vectors);
+            self.published.update_view(cx, &self.long_vectors);
             publish::update_topology(cx);
         } else {
             self.published.update_loads(cx);
@@ -238,7 +237,7 @@ impl Member {
 
     fn update_api_view(&mut self) {
         let ready = self.is_ready();
-        self.published.update_api_view(&mut self.cx, &self.collections, ready);
+        self.published.update_api_view(&mut self.cx, ready);
     }
 
     fn tick(&mut self) {
@@ -251,17 +250,17 @@ impl Member {
         self.replicas.repair(cx);
         self.changes.tick(cx);
         self.lookups.repeat(cx);
-        self.grower.tick(cx, &mut self.collections, &mut self.changes);
+        self.grower.tick(cx, &mut self.routers, &mut self.changes);
         let is_handing_over = leadership::give_up_unfit_leaderships(cx);
         if self.departure.is_over(cx, is_handing_over) {
             self.ending = Some(MemberEnding::Left);
         }
         if cx.now < self.rounds_at {
-            return self.balancer.continue_moves(cx, &mut self.changes, &self.collections);
+            return self.balancer.continue_moves(cx, &mut self.changes);
         }
 
         self.rounds_at = cx.now + ROUNDS_EVERY;
-        self.collections.retry_failures();
+        self.routers.retry_failures();
         self.gossip.retry_failed_save(cx);
         self.resource_monitor.inspect_disk(cx, &self.replicas, &self.gossip);
         let usage = self.usage.take_own(cx, &self.replicas);
@@ -269,7 +268,7 @@ impl Member {
         self.scrub.read_on(cx, &self.replicas);
         leadership::return_leaderships(cx);
         self.changes.describe_self(cx);
-        self.balancer.plan(cx, &mut self.changes, &self.collections);
+        self.balancer.plan(cx, &mut self.changes);
         self.upgrade.finalize_when_due(cx, &mut self.changes);
         self.usage.report(cx, &mut self.changes, usage);
         // A group's voters can change without any change in the heartbeats.
@@ -294,11 +293,11 @@ impl Member {
         if metadata.has_removed(cx.me) {
             self.departure.begin(cx);
         }
-        self.collections.retain(cx, |id| metadata.collections.contains_key(id));
+        self.routers.retain(cx, |id| metadata.collections.contains_key(id));
         self.replicas.retire_dropped(cx);
         self.changes.handle_new_version(cx);
         self.lookups.handle_new_version(cx);
-        self.balancer.continue_moves(cx, &mut self.changes, &self.collections);
+        self.balancer.continue_moves(cx, &mut self.changes);
     }
 
     /// Gives up every lease, and ends every request.
@@ -311,7 +310,7 @@ impl Member {
             );
         }
         cx.groups.leave();
-        self.collections.retain(cx, |_| false);
+        self.routers.retain(cx, |_| false);
         self.changes.fail_overdue(cx, Moment::NEVER);
         self.lookups.fail_overdue(cx, Moment::NEVER);
         self.status_polls.fail_all(cx);

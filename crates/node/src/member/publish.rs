@@ -10,7 +10,7 @@ use trellis_search::{CollectionView, RoutingLayout, ServingReplicas, View};
 use trellis_types::{PartitionId, ServerId};
 
 use super::MemberContext;
-use super::collections::{Collections, Open};
+use super::collections::Open;
 use super::long_vectors::LongVectorLists;
 use crate::{ApiView, Output};
 
@@ -30,13 +30,9 @@ impl Published {
         self.was_ever_ready
     }
 
-    pub fn update_view(
-        &mut self,
-        cx: &mut MemberContext,
-        all: &Collections,
-        long: &LongVectorLists,
-    ) {
-        let collections = all.open().iter().map(|(&id, o)| (id, searchable(cx, o, long))).collect();
+    pub fn update_view(&mut self, cx: &mut MemberContext, long: &LongVectorLists) {
+        let collections =
+            cx.collections.iter().map(|(&id, open)| (id, searchable(cx, open, long))).collect();
         let relays = cx.messenger.relay_routes.relays().clone();
         self.set_view(cx, View { format: cx.format, collections, loads: loads(cx), relays });
     }
@@ -48,15 +44,10 @@ impl Published {
         }
     }
 
-    pub fn update_lists(
-        &mut self,
-        cx: &mut MemberContext,
-        all: &Collections,
-        long: &LongVectorLists,
-    ) {
+    pub fn update_lists(&mut self, cx: &mut MemberContext, long: &LongVectorLists) {
         let mut view = View::clone(&self.view);
         for (id, collection) in &mut view.collections {
-            if let Some(open) = all.open().get(id) {
+            if let Some(open) = cx.collections.get(id) {
                 collection.long = long.of(&open.layout.partitions);
                 collection.unlisted = long.unlisted(open).collect();
             }
@@ -64,9 +55,9 @@ impl Published {
         self.set_view(cx, view);
     }
 
-    pub fn update_api_view(&mut self, cx: &mut MemberContext, all: &Collections, ready: bool) {
+    pub fn update_api_view(&mut self, cx: &mut MemberContext, ready: bool) {
         self.was_ever_ready |= ready;
-        let stages = || all.open().iter().map(|(&id, open)| (id, open.layout.stage));
+        let stages = || cx.collections.iter().map(|(&id, open)| (id, open.layout.stage));
         let leaving: Vec<_> = cx.liveness.leaving().collect();
         let is_current = |last: &Arc<ApiView>| {
             (last.ready, last.metadata.version) == (ready, cx.metadata.version)
@@ -74,7 +65,8 @@ impl Published {
                 && last.layouts.iter().map(|(&id, layout)| (id, layout.stage)).eq(stages())
         };
         if !self.api_view.as_ref().is_some_and(is_current) {
-            let layouts = all.open().iter().map(|(&id, open)| (id, open.layout.clone())).collect();
+            let layouts =
+                cx.collections.iter().map(|(&id, open)| (id, open.layout.clone())).collect();
             let (server, metadata) = (cx.me, cx.metadata.clone());
             self.api_view = Some(Arc::new(ApiView { server, metadata, layouts, ready, leaving }));
             cx.outputs.push(Output::ApiView(self.api_view.clone()));
@@ -108,10 +100,8 @@ pub fn update_topology(cx: &mut MemberContext) {
 }
 
 fn loads(cx: &MemberContext) -> BTreeMap<ServerId, f32> {
-    cx.liveness
-        .heartbeats()
-        .map(|(id, heartbeat)| (id, f32::from(heartbeat.load_percent) / 100.0))
-        .collect()
+    let heartbeats = cx.liveness.heartbeats();
+    heartbeats.map(|(id, heartbeat)| (id, f32::from(heartbeat.load_percent) / 100.0)).collect()
 }
 
 fn searchable(cx: &MemberContext, open: &Open, long: &LongVectorLists) -> CollectionView {

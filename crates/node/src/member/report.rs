@@ -31,8 +31,7 @@ impl Member {
 
     pub(super) fn is_ready(&self) -> bool {
         let (cx, was_ever_ready) = (&self.cx, self.published.was_ever_ready());
-        let visible =
-            || cx.metadata.visible_collections().map(|(id, _)| self.collections.open().get(&id));
+        let visible = || cx.metadata.visible_collections().map(|(id, _)| cx.collections.get(&id));
         // A short lapse of a lease does not make a server unready. On a starved host every server
         // keeps losing some lease, and a load balancer must not be left with no server.
         let had_lease_recently = |id| {
@@ -68,7 +67,7 @@ impl Member {
             let mut live = cx.metadata.placement(id).iter().filter(|&&server| cx.has_room(server));
             cx.has_leader(id) && live.all(|&server| cx.serves(server, id))
         };
-        let served = self.collections.open().iter().filter(|(_, open)| {
+        let served = cx.collections.iter().filter(|(_, open)| {
             open.layout.partitions.iter().all(is_served) && self.has_long_vectors(open)
         });
         let replica = |&partition| {

@@ -37,7 +37,7 @@ pub fn status(
         .filter_map(|&id| partition_status(cx, id, best_replicas.get(&id).copied(), last_count(id)))
         .collect();
 
-    let mut status = Status {
+    let status = Status {
         format: cx.metadata.format,
         is_format_held: cx.metadata.is_format_held,
         settings: cx.metadata.settings,
@@ -46,32 +46,31 @@ pub fn status(
         partitions,
         warnings: Vec::new(),
     };
-    status.warnings = warnings(&status);
-    status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
-    status.warnings.extend(balance::warnings(cx));
-    status.warnings.extend(drops::warnings(cx));
+    let mut warnings = warnings(&status);
+    warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
+    warnings.extend(balance::warnings(cx));
+    warnings.extend(drops::warnings(cx));
     for server in cx.messenger.relay_routes.indirect().filter(|&server| cx.liveness.is_up(server)) {
-        let warning = format!("server {} reaches server {server} only by way of another", cx.me);
-        status.warnings.push(warning);
+        warnings.push(format!("server {} reaches server {server} only by way of another", cx.me));
     }
     for (server, heartbeat) in cx.liveness.heartbeats() {
-        status.warnings.extend(heartbeat.condition.damaged.iter().map(|partition| {
+        warnings.extend(heartbeat.condition.damaged.iter().map(|partition| {
             format!("server {server} is repairing a damaged replica of partition {partition}")
         }));
-        status.warnings.extend(heartbeat.condition.forked.iter().map(|partition| {
+        warnings.extend(heartbeat.condition.forked.iter().map(|partition| {
             format!(
                 "saved writes are at stake: server {server} has another history of partition \
                  {partition} than its peers; see \"Two histories\" in docs/operations.md"
             )
         }));
-        status.warnings.extend(heartbeat.condition.awaited_witnesses.iter().map(|witness| {
+        warnings.extend(heartbeat.condition.awaited_witnesses.iter().map(|witness| {
             format!(
                 "server {server} takes no part until server {witness} confirms that its disk \
                  is not old; see \"Requiring a witness\" in docs/operations.md"
             )
         }));
     }
-    status
+    Status { warnings, ..status }
 }
 
 fn server_status(cx: &MemberContext, id: ServerId, summary: &ServerSummary) -> ServerStatus {

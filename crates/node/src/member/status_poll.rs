@@ -7,7 +7,6 @@ use std::time::Duration;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::MemberContext;
-use super::collections::Collections;
 use super::status::status;
 use crate::wire::{Message, ServerSummary};
 use crate::{Error, Reply, RequestId};
@@ -68,20 +67,14 @@ impl StatusPolls {
         self.current.take_if(|s| s.awaited.is_empty() || cx.now >= s.began + ANSWER_TIMEOUT)
     }
 
-    pub fn answer(
-        &mut self,
-        cx: &mut MemberContext,
-        collections: &Collections,
-        status_poll: StatusPoll,
-        own: ServerSummary,
-    ) {
+    pub fn answer(&mut self, cx: &mut MemberContext, status_poll: StatusPoll, own: ServerSummary) {
         let StatusPoll { requests, began, mut summaries, .. } = status_poll;
         summaries.insert(cx.me, own);
         let mut status = status(cx, &summaries, &self.counts);
         let is_slow = cx.now > began + BRIEF;
         let is_behind = lacks_partitions_of(cx, &summaries);
         for partition in &mut status.partitions {
-            let open = collections.open().get(&partition.collection);
+            let open = cx.collections.get(&partition.collection);
             let is_moving = open.is_some_and(|open| !open.layout.stage.is_stable());
             partition.count_is_current &= !(is_behind || (is_slow && is_moving));
         }
@@ -92,7 +85,7 @@ impl StatusPolls {
     pub fn fail_all(&mut self, cx: &mut MemberContext) {
         let current = self.current.take().into_iter().flat_map(|status_poll| status_poll.requests);
         for request in current.chain(self.queued.drain(..)) {
-            cx.reply(request, Reply::Failed(Error::not_a_member()));
+            cx.fail(request, Error::not_a_member());
         }
     }
 }

@@ -168,11 +168,13 @@ impl Transfers {
         &mut self,
         cx: &mut MemberContext,
         from: ServerId,
-        message: TransferMessage,
+        what: TransferMessage,
     ) {
-        match message {
+        match what {
+            TransferMessage::Want { .. } if self.chunks_being_read >= MAX_CHUNKS_BEING_READ => {}
             TransferMessage::Want { blob, offset, may_link } => {
-                self.serve(cx, from, blob, offset, may_link)
+                self.chunks_being_read += 1;
+                serve(cx, from, blob, offset, may_link);
             }
             TransferMessage::Chunk { blob, offset, bytes } => {
                 let is_next = |fetch: &Fetch| fetch.offset() == offset && !bytes.is_empty();
@@ -236,35 +238,6 @@ impl Transfers {
         self.fetches.values().map(timeout).min().unwrap_or(Moment::NEVER)
     }
 
-    fn serve(
-        &mut self,
-        cx: &mut MemberContext,
-        to: ServerId,
-        blob: BlobId,
-        offset: u64,
-        may_link: bool,
-    ) {
-        if self.chunks_being_read >= MAX_CHUNKS_BEING_READ {
-            return;
-        }
-        self.chunks_being_read += 1;
-        let blobs = cx.blobs(blob.owner);
-        let shared_dir = cx.config.shared_dir.clone().filter(|_| may_link);
-        let read = move || -> Result<_, Error> {
-            let source = blobs.open(&blob)?;
-            Ok(match shared_dir {
-                Some(directory) => TransferMessage::Shared { blob, directory },
-                None => {
-                    let bytes = source.read_range(offset, CHUNK_BYTES)?.into();
-                    TransferMessage::Chunk { blob, offset, bytes }
-                }
-            })
-        };
-        cx.spawn(Lane::Transfer, move || {
-            JobResult::Transfer(blob.owner, Done::Read(to, blob, read()))
-        });
-    }
-
     fn awaiting(&mut self, blob: &BlobId) -> Option<&mut Fetch> {
         let fetch = self.fetches.get_mut(&blob.owner)?;
         (matches!(fetch.step, FetchStep::Asked { .. }) && fetch.missing.last() == Some(blob))
@@ -281,6 +254,21 @@ impl Transfers {
     fn finish(&mut self, owner: PartitionId, result: Result<(), TransferFailure>) {
         self.finished.extend(self.fetches.remove(&owner).map(|fetch| (fetch.then)(result)));
     }
+}
+
+/// Starts the job that answers a peer's request for a chunk.
+fn serve(cx: &mut MemberContext, to: ServerId, blob: BlobId, offset: u64, may_link: bool) {
+    let blobs = cx.blobs(blob.owner);
+    let shared_dir = cx.config.shared_dir.clone().filter(|_| may_link);
+    let read = move || {
+        let source = blobs.open(&blob)?;
+        if let Some(directory) = shared_dir {
+            return Ok(TransferMessage::Shared { blob, directory });
+        }
+        let bytes = source.read_range(offset, CHUNK_BYTES)?.into();
+        Ok(TransferMessage::Chunk { blob, offset, bytes })
+    };
+    cx.spawn(Lane::Transfer, move || JobResult::Transfer(blob.owner, Done::Read(to, blob, read())));
 }
 
 impl Fetch {

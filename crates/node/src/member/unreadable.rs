@@ -31,28 +31,23 @@ pub struct Unreadables {
 
 /// Takes a group's replica out of service until the server restarts, and leaves its files as they
 /// are. Returns whether this server had a replica of the group.
-pub fn halt(
-    cx: &mut MemberContext,
-    group: PartitionId,
-    at: impl Display,
-    error: &Unreadable,
-) -> bool {
-    let name = match group {
+pub fn halt(cx: &mut MemberContext, id: PartitionId, at: impl Display, error: &Unreadable) -> bool {
+    let name = match id {
         METADATA_GROUP => "the metadata".to_owned(),
         partition => format!("partition {partition}"),
     };
-    if cx.groups.status(group).is_none() {
+    if cx.groups.status(id).is_none() {
         // The replica was to be built from a peer's checkpoint, which will be offered again.
         cx.report_unreadable(format_args!("{at} of {name}"), error);
         return false;
     }
-    cx.groups.halt(group);
-    cx.partitions.remove(group);
+    cx.groups.halt(id);
+    cx.partitions.remove(id);
     cx.is_stale = true;
     let me = cx.me;
     let warning = format!("server {me} has stopped its replica of {name}: {at}: {error}; {ADVICE}");
     tracing::error!("{warning}");
-    cx.unreadables.halted.insert(group, warning);
+    cx.unreadables.halted.insert(id, warning);
     true
 }
 

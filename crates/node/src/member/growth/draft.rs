@@ -214,13 +214,10 @@ impl Draft {
 /// The servers that may hold new partitions: those that are up and not being drained. Returns
 /// `None` if they span fewer zones than the collection does, because vectors would then move to
 /// partitions with a narrower spread.
-fn servers_for_new_partitions(
-    cx: &MemberContext,
-    collection: CollectionId,
-) -> Option<Vec<ServerId>> {
+fn servers_for_new_partitions(cx: &MemberContext, id: CollectionId) -> Option<Vec<ServerId>> {
     let (metadata, mut able) = (&cx.metadata, cx.liveness.live_servers());
     able.retain(|server| !metadata.draining.contains(server));
-    let partitions = &metadata.collections.get(&collection)?.layout.as_ref()?.partitions;
+    let partitions = &metadata.collections.get(&id)?.layout.as_ref()?.partitions;
     let widest = partitions.iter().map(|&id| metadata.spread(metadata.voters(id))).max()?;
     (metadata.spread(&able) >= widest.min(able.len())).then_some(able)
 }

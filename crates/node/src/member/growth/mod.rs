@@ -19,7 +19,7 @@ use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId, Stage};
 use self::draft::{Draft, PlanAdditions};
 use super::MemberContext;
 use super::changes::MetadataChanges;
-use super::collections::Collections;
+use super::collections::Routers;
 use crate::job::JobResult;
 use crate::wire::{GrowthMessage, GrowthReport, Message};
 use crate::{Channel, Lane};
@@ -60,7 +60,7 @@ impl Grower {
     pub fn tick(
         &mut self,
         cx: &mut MemberContext,
-        collections: &mut Collections,
+        routers: &mut Routers,
         changes: &mut MetadataChanges,
     ) {
         if !cx.leads(METADATA_GROUP) || cx.config.growth.is_none() {
@@ -73,16 +73,15 @@ impl Grower {
         for (id, collection) in cx.metadata.clone().visible_collections() {
             let Some(stage) = collection.layout.as_ref().map(|l| l.stage) else { continue };
             is_busy |= !stage.is_stable();
-            let tolerance =
-                if self.is_idle(cx, collections, id) { Tolerance::IDLE } else { Tolerance::BUSY };
-            let Some(progress) = self.progress_of_all(cx, id) else { continue };
+            let tolerance = if self.is_idle(cx, id) { Tolerance::IDLE } else { Tolerance::BUSY };
+            let Some(progress) = self.all_progress(cx, id) else { continue };
             if !stage.is_stable() {
                 changes.propose_unasked(cx, MetadataCommand::Advance(id, stage));
-            } else if let (None, Some(open)) = (&self.draft, collections.open().get(&id)) {
+            } else if let (None, Some(open)) = (&self.draft, cx.collections.get(&id)) {
                 self.draft = Draft::begin(cx, open, &progress, tolerance);
             }
         }
-        self.advance_draft(cx, collections);
+        self.advance_draft(cx, routers);
         let offer = self.draft.as_ref().and_then(Draft::offer);
         let router_at = |server, id| self.report_of(server, id)?.latest_router;
         if let Some((id, _, router)) = offer
@@ -95,26 +94,26 @@ impl Grower {
             let is_busy = is_busy || self.draft.is_some();
             self.ask_at = cx.now + if is_busy { ASK_BUSY_EVERY } else { ASK_IDLE_EVERY };
             for server in cx.liveness.live_servers() {
-                self.send(cx, collections, server, GrowthMessage::Ask { offer });
+                self.send(cx, routers, server, GrowthMessage::Ask { offer });
             }
         }
     }
 
-    fn advance_draft(&mut self, cx: &mut MemberContext, collections: &mut Collections) {
+    fn advance_draft(&mut self, cx: &mut MemberContext, routers: &mut Routers) {
         self.draft.take_if(|draft| draft.is_stale(cx));
         if let Some((leader, question)) = self.draft.as_mut().and_then(|draft| draft.advance(cx)) {
-            self.send(cx, collections, leader, question);
+            self.send(cx, routers, leader, question);
         }
     }
 
     /// Whether a collection has had no write for [`IDLE_AFTER`]. It is not idle until every
     /// partition's leader has reported its count of writes.
-    fn is_idle(&mut self, cx: &MemberContext, collections: &Collections, id: CollectionId) -> bool {
+    fn is_idle(&mut self, cx: &MemberContext, id: CollectionId) -> bool {
         let reports = cx.liveness.heartbeats().filter_map(|(server, _)| self.report_of(server, id));
         let led: BTreeMap<_, _> = reports.flat_map(|r| &r.led).map(|(p, led)| (p, led)).collect();
         let add = |sum: u64, partition| Some(sum.saturating_add(led.get(partition)?.writes_ever));
         let writes =
-            collections.open().get(&id).and_then(|o| o.layout.partitions.iter().try_fold(0, add));
+            cx.collections.get(&id).and_then(|o| o.layout.partitions.iter().try_fold(0, add));
         let Some(writes) = writes else { return false };
         let (last_writes, since) = self.writes.entry(id).or_insert((writes, cx.now));
         if std::mem::replace(last_writes, writes) != writes {
@@ -125,11 +124,7 @@ impl Grower {
 
     /// Every partition's progress, provided that all partitions have finished the present stage and
     /// all live servers have reached it.
-    fn progress_of_all(
-        &self,
-        cx: &MemberContext,
-        id: CollectionId,
-    ) -> Option<Vec<&GrowthProgress>> {
+    fn all_progress(&self, cx: &MemberContext, id: CollectionId) -> Option<Vec<&GrowthProgress>> {
         let layout = cx.metadata.collections.get(&id)?.layout.as_ref()?;
         let mut finished = BTreeMap::new();
         for server in cx.liveness.live_servers().into_iter().chain([cx.me]) {
@@ -160,18 +155,18 @@ impl Grower {
     pub fn handle_message(
         &mut self,
         cx: &mut MemberContext,
-        collections: &mut Collections,
+        routers: &mut Routers,
         from: ServerId,
         message: GrowthMessage,
     ) {
         match message {
             GrowthMessage::Ask { offer } => {
                 if let Some((id, stage, router)) = offer
-                    && collections.open().get(&id).is_some_and(|open| open.layout.stage == stage)
+                    && cx.collections.get(&id).is_some_and(|open| open.layout.stage == stage)
                 {
-                    collections.router(cx, id, router, Some(from));
+                    routers.router(cx, id, router, Some(from));
                 }
-                self.send(cx, collections, from, GrowthMessage::Reports(reports(cx, collections)));
+                self.send(cx, routers, from, GrowthMessage::Reports(reports(cx, routers)));
             }
             GrowthMessage::Reports(reports) => _ = self.reports.insert(from, reports),
             GrowthMessage::WantSample { partition, one_in } => {
@@ -181,22 +176,17 @@ impl Grower {
                 if let Some(draft) = &mut self.draft
                     && draft.add_sample(cx.now, partition, one_in, points)
                 {
-                    self.advance_draft(cx, collections);
+                    self.advance_draft(cx, routers);
                 }
             }
         }
     }
 
-    pub fn handle_done(
-        &mut self,
-        cx: &mut MemberContext,
-        collections: &mut Collections,
-        done: Done,
-    ) {
+    pub fn handle_done(&mut self, cx: &mut MemberContext, routers: &mut Routers, done: Done) {
         match done {
             Done::Sampled(asker, sample) => {
                 self.is_sampling = false;
-                self.send(cx, collections, asker, sample);
+                self.send(cx, routers, asker, sample);
             }
             Done::Revised(id, from, additions) => {
                 if let Some(draft) = self.draft.take_if(|draft| draft.is_revising(id, from)) {
@@ -211,7 +201,7 @@ impl Grower {
     fn sample(
         &mut self,
         cx: &mut MemberContext,
-        asker: ServerId,
+        to: ServerId,
         partition: PartitionId,
         one_in: u32,
     ) {
@@ -225,19 +215,19 @@ impl Grower {
             let chosen = live.step_by(one_in.max(1) as usize);
             let points = chosen.filter_map(|address| graph.point(address)).flatten().collect();
             let sample = GrowthMessage::Sample { partition, one_in, points };
-            JobResult::Growth(Done::Sampled(asker, sample))
+            JobResult::Growth(Done::Sampled(to, sample))
         });
     }
 
     fn send(
         &mut self,
         cx: &mut MemberContext,
-        collections: &mut Collections,
+        routers: &mut Routers,
         to: ServerId,
         what: GrowthMessage,
     ) {
         match what {
-            _ if to == cx.me => self.handle_message(cx, collections, to, what),
+            _ if to == cx.me => self.handle_message(cx, routers, to, what),
             GrowthMessage::Sample { .. } => {
                 cx.messenger.send(to, Channel::Bulk, &Message::Growth(what))
             }
@@ -252,18 +242,12 @@ pub fn pace_moves(cx: &mut MemberContext, search_load: f32) {
     cx.partitions.pace_moves((most as f32 / slowness) as u32);
 }
 
-fn reports(cx: &MemberContext, collections: &Collections) -> BTreeMap<CollectionId, GrowthReport> {
+fn reports(cx: &MemberContext, routers: &Routers) -> BTreeMap<CollectionId, GrowthReport> {
     let progress = |&partition| Some((partition, cx.partitions.progress(partition)?));
-    let reports = collections.open().iter().map(|(&id, open)| {
+    let reports = cx.collections.iter().map(|(&id, open)| {
         let led = open.layout.partitions.iter().filter_map(progress).collect();
-        (
-            id,
-            GrowthReport {
-                stage: open.layout.stage,
-                latest_router: collections.latest_router(id),
-                led,
-            },
-        )
+        let stage = open.layout.stage;
+        (id, GrowthReport { stage, latest_router: routers.latest_router(id), led })
     });
     reports.collect()
 }

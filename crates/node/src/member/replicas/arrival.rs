@@ -8,7 +8,6 @@ use bytes::Bytes;
 use trellis_cluster::{PartitionOrigin, REPLICAS};
 use trellis_consensus::Snapshot;
 use trellis_replica::Stored;
-use trellis_store::Error;
 use trellis_types::{PartitionId, ServerId};
 
 use super::checkpoints::blobs_of;
@@ -16,7 +15,7 @@ use super::repair::Damage;
 use super::{Done, FileTask, LocalReplica, Replicas, layout_of};
 use crate::job::JobResult;
 use crate::member::MemberContext;
-use crate::member::transfer::{self, TransferFailure, TransferPurpose};
+use crate::member::transfer::{self, TransferPurpose};
 
 /// How many replicas may be fetched at once.
 const MAX_ARRIVALS: usize = 3;
@@ -30,14 +29,15 @@ pub enum Arrival {
     PeerCheckpoint { index: u64, manifest: Bytes },
 }
 
+/// A state from another server that has been fetched and read, and how it came.
+pub type Arrived = (Arrival, Stored);
+
 impl Arrival {
     /// The checkpoint's manifest, after the index of the last entry that it covers.
     pub(super) fn checkpoint(&self) -> (u64, Bytes) {
         match self {
             Self::First(origin) => (1, origin.manifest.clone()),
-            Self::Snapshot(Snapshot { checkpoint, .. }) => {
-                (checkpoint.index, checkpoint.manifest.clone())
-            }
+            Self::Snapshot(Snapshot { checkpoint: at, .. }) => (at.index, at.manifest.clone()),
             Self::PeerCheckpoint { index, manifest } => (*index, manifest.clone()),
         }
     }
@@ -55,14 +55,16 @@ impl Replicas {
     ) {
         let placement = cx.metadata.placement(id);
         let is_move = cx.servers_serving(id).count() >= REPLICAS && placement.len() > REPLICAS;
+        let purpose = match arrival {
+            Arrival::First(_) => TransferPurpose::Start,
+            _ if is_move => TransferPurpose::Move,
+            _ => TransferPurpose::Repair,
+        };
         // A voter that the placement has given up may still be needed for a majority. So may an
         // initial member that was away when an empty partition began.
-        let (purpose, is_needed) = match &arrival {
-            Arrival::First(origin) => (
-                TransferPurpose::Start,
-                origin.manifest.is_empty() && cx.groups.leader(id).is_none(),
-            ),
-            _ => (if is_move { TransferPurpose::Move } else { TransferPurpose::Repair }, true),
+        let is_needed = match &arrival {
+            Arrival::First(origin) => origin.manifest.is_empty() && cx.groups.leader(id).is_none(),
+            _ => true,
         };
         let can_begin = (placement.contains(&cx.me) || is_needed)
             && layout_of(cx, id).is_some()
@@ -84,26 +86,8 @@ impl Replicas {
         transfer::fetch(cx, id, wanted, sources, purpose, then);
     }
 
-    pub(super) fn handle_fetch_failed(
-        &mut self,
-        cx: &mut MemberContext,
-        id: PartitionId,
-        why: &TransferFailure,
-    ) {
-        if let TransferFailure::Disk(error @ Error::Unreadable(_)) = why {
-            self.handle_damage(cx, id, error);
-        }
-        self.try_again_later(cx, id, why);
-    }
-
     /// Switches to a peer's state, if it is still wanted. Raft's events must be drained first.
-    pub fn install(
-        &mut self,
-        cx: &mut MemberContext,
-        id: PartitionId,
-        arrival: Arrival,
-        stored: Stored,
-    ) {
+    pub fn install(&mut self, cx: &mut MemberContext, id: PartitionId, (arrival, stored): Arrived) {
         let (index, manifest) = arrival.checkpoint();
         let is_peer_checkpoint = matches!(arrival, Arrival::PeerCheckpoint { .. });
         if !self.accept(cx, id, arrival) {

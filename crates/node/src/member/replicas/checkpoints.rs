@@ -34,11 +34,8 @@ pub struct Checkpoints {
 
 impl Checkpoints {
     pub(super) fn found(first: &trellis_consensus::Checkpoint) -> Self {
-        Self {
-            kept: vec![(first.index, first.manifest.clone())],
-            has_garbage: true,
-            ..Self::default()
-        }
+        let kept = vec![(first.index, first.manifest.clone())];
+        Self { kept, has_garbage: true, ..Self::default() }
     }
 
     pub(super) fn newest(&self) -> Option<&(u64, Bytes)> {
@@ -89,9 +86,8 @@ pub(super) fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
 fn blobs_for_late_initial_members(cx: &MemberContext, id: PartitionId) -> Option<Vec<BlobId>> {
     let partition = cx.metadata.partitions.get(&id)?;
     let origin = partition.origin.as_ref()?;
-    let is_late = |&(initial_member, _): &(_, _)| {
-        partition.placement.contains(&initial_member)
-            && cx.servers_serving(id).all(|s| s != initial_member)
+    let is_late = |&(member, _): &(_, _)| {
+        partition.placement.contains(&member) && cx.servers_serving(id).all(|s| s != member)
     };
     origin.initial_members.iter().any(is_late).then(|| blobs_of(&origin.manifest))
 }
@@ -110,10 +106,8 @@ impl Replicas {
             let (blobs, started) = (cx.blobs(id), cx.now);
             cx.spawn(Lane::Slow, move || {
                 let checkpoint = capture.write(&blobs).map(Box::new);
-                JobResult::Replica(
-                    id,
-                    Done::Checkpointed(WrittenCheckpoint { mark, started, checkpoint }),
-                )
+                let written = WrittenCheckpoint { mark, started, checkpoint };
+                JobResult::Replica(id, Done::Checkpointed(written))
             });
         }
     }
@@ -123,11 +117,8 @@ impl Replicas {
     /// replica with the most is chosen. That staggers the checkpoints of replicas that change at
     /// the same rate.
     fn next_to_checkpoint(&self, cx: &MemberContext) -> Option<PartitionId> {
-        let ready = self.all.values().filter(|r| {
-            r.is_current()
-                && cx.now >= r.checkpoints.retry_at
-                && !self.file_tasks.contains_key(&r.id)
-        });
+        let free = self.all.values().filter(|r| !self.file_tasks.contains_key(&r.id));
+        let ready = free.filter(|r| r.is_current() && cx.now >= r.checkpoints.retry_at);
         let is_due =
             |r: &&LocalReplica| r.checkpoints.is_wanted || cx.partitions.checkpoint_due(r.id);
         let turn =
@@ -160,13 +151,9 @@ impl Replicas {
         }
     }
 
-    pub(super) fn handle_written(
-        &mut self,
-        cx: &mut MemberContext,
-        id: PartitionId,
-        written: WrittenCheckpoint,
-    ) {
+    pub(super) fn handle_written(&mut self, cx: &mut MemberContext, written: WrittenCheckpoint) {
         let WrittenCheckpoint { mark, started, checkpoint } = written;
+        let id = mark.group;
         let Some(LocalReplica { checkpoints, .. }) = self.all.get_mut(&id) else { return };
         checkpoints.is_wanted = checkpoint.is_err();
         checkpoints.is_awaited = false;

@@ -22,7 +22,7 @@ use trellis_store::{Error, Manifest};
 use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
 
-use self::arrival::Arrival;
+use self::arrival::{Arrival, Arrived};
 use self::repair::DamagedBlob;
 pub use self::replica::LocalReplica;
 use self::replica::Presence;
@@ -65,7 +65,7 @@ enum FileTask {
 pub enum Done {
     Fetched(Arrival, Result<(), TransferFailure>),
     /// The state is `None` if the collection was gone before it could be read.
-    Read(CheckpointSource, Option<Result<Box<Stored>, Error>>),
+    Read(Source, Option<Result<Box<Stored>, Error>>),
     Checkpointed(checkpoints::WrittenCheckpoint),
     Collected(Result<(), Error>),
     Examined(Vec<DamagedBlob>),
@@ -75,7 +75,7 @@ pub enum Done {
 }
 
 /// Whose checkpoint is being read.
-pub enum CheckpointSource {
+pub enum Source {
     Own { index: u64 },
     Peer(Arrival),
 }
@@ -125,24 +125,27 @@ impl Replicas {
         cx: &mut MemberContext,
         id: PartitionId,
         done: Done,
-    ) -> Option<(Arrival, Stored)> {
+    ) -> Option<Arrived> {
         // Every step but these is the last of its file task.
         if !matches!(done, Done::Fetched(_, Ok(())) | Done::Examined(_) | Done::Refetched(_)) {
             self.file_tasks.remove(&id);
         }
         match done {
             Done::Fetched(arrival, Ok(())) => {
-                read_checkpoint(cx, id, arrival.checkpoint().1, CheckpointSource::Peer(arrival))
+                read_checkpoint(cx, id, arrival.checkpoint().1, Source::Peer(arrival))
             }
-            Done::Fetched(_, Err(failure)) => self.handle_fetch_failed(cx, id, &failure),
+            Done::Fetched(_, Err(failure)) => {
+                if let TransferFailure::Disk(error @ Error::Unreadable(_)) = &failure {
+                    self.handle_damage(cx, id, error);
+                }
+                self.try_again_later(cx, id, &failure);
+            }
             Done::Read(source, stored) => {
                 cx.is_stale = true;
                 match (source, stored.filter(|_| !cx.metadata.is_dropped(id))?) {
-                    (CheckpointSource::Own { .. }, _) if !self.all.contains_key(&id) => {}
-                    (CheckpointSource::Own { index }, Ok(stored)) => {
-                        self.start(cx, id, index, *stored)
-                    }
-                    (CheckpointSource::Peer(arrival), Ok(stored)) => {
+                    (Source::Own { .. }, _) if !self.all.contains_key(&id) => {}
+                    (Source::Own { index }, Ok(stored)) => self.start(cx, id, index, *stored),
+                    (Source::Peer(arrival), Ok(stored)) => {
                         return Some((arrival, *stored));
                     }
                     (_, Err(error)) => {
@@ -151,7 +154,7 @@ impl Replicas {
                     }
                 }
             }
-            Done::Checkpointed(written) => self.handle_written(cx, id, written),
+            Done::Checkpointed(written) => self.handle_written(cx, written),
             Done::Collected(Ok(())) => {}
             Done::Collected(Err(error)) => {
                 tracing::warn!(owner = %id, "cannot remove old blobs: {error}")
@@ -187,14 +190,13 @@ impl Replicas {
     /// Loads the replicas that are on disk, and creates those of which this server is an initial
     /// member.
     pub fn start_missing(&mut self, cx: &mut MemberContext) {
-        let initial_member = (cx.me, cx.groups.incarnation());
+        let me = (cx.me, cx.groups.incarnation());
         for (&id, partition) in &cx.metadata.clone().partitions {
             match (self.all.get(&id), &partition.origin) {
                 _ if self.retry_at.get(&id).is_some_and(|&at| cx.now < at) => {}
                 (Some(replica), _) if replica.presence() == Presence::OnDisk => self.load(cx, id),
                 (None, Some(origin))
-                    if origin.initial_members.contains(&initial_member)
-                        && !self.founded.contains(&id) =>
+                    if origin.initial_members.contains(&me) && !self.founded.contains(&id) =>
                 {
                     self.receive(cx, id, origin.builder, Arrival::First(origin.clone()))
                 }
@@ -228,7 +230,7 @@ impl Replicas {
             && layout_of(cx, id).is_some()
             && self.begin(id, FileTask::Load)
         {
-            read_checkpoint(cx, id, manifest, CheckpointSource::Own { index });
+            read_checkpoint(cx, id, manifest, Source::Own { index });
         }
     }
 
@@ -261,12 +263,7 @@ impl Replicas {
     }
 }
 
-fn read_checkpoint(
-    cx: &mut MemberContext,
-    id: PartitionId,
-    manifest: Bytes,
-    source: CheckpointSource,
-) {
+fn read_checkpoint(cx: &mut MemberContext, id: PartitionId, manifest: Bytes, source: Source) {
     let (blobs, layout) = (cx.blobs(id), layout_of(cx, id));
     let lane = if manifest.is_empty() { Lane::Quick } else { Lane::Slow };
     let read = move |layout: Arc<WriteLayout>| {

@@ -87,7 +87,7 @@ impl Replicas {
         }
     }
 
-    pub fn handle_peer_checkpoint_message(
+    pub fn handle_message(
         &mut self,
         cx: &mut MemberContext,
         from: ServerId,
@@ -106,11 +106,8 @@ impl Replicas {
                 }
             }
             PeerCheckpointMessage::Offer { partition, index, manifest } => {
-                if self
-                    .all
-                    .get(&partition)
-                    .is_some_and(|own| own.can_take_peer_checkpoint(cx, index))
-                {
+                let own = self.all.get(&partition);
+                if own.is_some_and(|own| own.can_take_peer_checkpoint(cx, index)) {
                     self.receive(cx, partition, from, Arrival::PeerCheckpoint { index, manifest });
                 }
             }
@@ -133,10 +130,8 @@ impl LocalReplica {
         if let Some(source) = source
             && let Some(at_least) = self.prepare_for_peer_checkpoint(status.applied)
         {
-            cx.send(
-                source,
-                Message::PeerCheckpoint(PeerCheckpointMessage::Want { partition, at_least }),
-            );
+            let want = PeerCheckpointMessage::Want { partition, at_least };
+            cx.send(source, Message::PeerCheckpoint(want));
         }
     }
 

@@ -124,14 +124,10 @@ impl LocalReplica {
     /// Applies entries from the backlog, within the budget. The state is given its lease and its
     /// leadership only after the last one, since until then it is behind what Raft has reported as
     /// applied. Returns `None` if the replica has halted.
-    pub(super) fn replay(
-        &mut self,
-        cx: &mut MemberContext,
-        budget_bytes: &mut usize,
-    ) -> Option<()> {
-        while let Some((index, data)) = self.backlog.pop_front_if(|_| *budget_bytes > 0) {
+    pub(super) fn replay(&mut self, cx: &mut MemberContext, bytes_left: &mut usize) -> Option<()> {
+        while let Some((index, data)) = self.backlog.pop_front_if(|_| *bytes_left > 0) {
             self.apply(cx, index, &data)?;
-            *budget_bytes = budget_bytes.saturating_sub(data.len());
+            *bytes_left = bytes_left.saturating_sub(data.len());
         }
         if self.backlog.is_empty() {
             self.presence = Presence::Current;

@@ -24,13 +24,8 @@ pub(crate) struct Effects {
 
 impl Effects {
     pub fn new(log: LogBatcher, witness: Witness) -> Self {
-        Self {
-            outputs: VecDeque::new(),
-            format: FormatVersion::OLDEST,
-            log,
-            witness,
-            outbox: BTreeMap::new(),
-        }
+        let (outputs, outbox) = Default::default();
+        Self { outputs, format: FormatVersion::OLDEST, log, witness, outbox }
     }
 
     pub fn emit(&mut self, output: Output) {

@@ -7,7 +7,7 @@ use raft::eraftpb::{
 };
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
-use trellis_types::format::Format;
+use trellis_types::format::{self, Format, Unreadable};
 
 use crate::witness::Incarnation;
 
@@ -125,6 +125,12 @@ impl Membership {
             && self.new_voters().next().is_some()
             && self.last_serial < u32::MAX
             && self.ids().all(|id| (1..=self.last_serial).contains(&id.serial))
+    }
+
+    /// Decodes the data of a log entry, and checks that it [is valid](Self::is_valid).
+    pub fn decode(data: &[u8]) -> Result<Self, Unreadable> {
+        let invalid = || Unreadable::new(Self::NAME, "it breaks the rules of a membership");
+        Some(format::decode(data)?).filter(Self::is_valid).ok_or_else(invalid)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = MemberId> + Clone {
@@ -252,9 +258,7 @@ impl Membership {
             MembershipChange::Promote(id) => next.set_role(id, Role::Voter),
             MembershipChange::License(id) => next.set_role(id, Role::ReadReplica),
             MembershipChange::Demote(id) => next.set_role(id, Role::Learner),
-            MembershipChange::Remove(id) => {
-                next.infos.remove(&id);
-            }
+            MembershipChange::Remove(id) => _ = next.infos.remove(&id),
             MembershipChange::Rebuild(id, incarnation) => {
                 next.infos.remove(&id);
                 next.add_member(id.server, MemberInfo { incarnation, role: Role::Learner });
@@ -305,11 +309,8 @@ impl Membership {
                 node_id: id.to_raft(),
                 ..Default::default()
             };
-            ConfChangeV2 {
-                transition,
-                changes: changes.iter().map(single).collect(),
-                ..Default::default()
-            }
+            let changes = changes.iter().map(single).collect();
+            ConfChangeV2 { transition, changes, ..Default::default() }
         };
         // Raft takes a step with no changes as the request to leave.
         let leave = self.is_joint().then(|| step(ConfChangeTransition::Auto, &[]));

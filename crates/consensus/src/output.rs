@@ -135,7 +135,6 @@ pub struct Mark {
 /// A local replica's view of its group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupStatus {
-    pub term: u64,
     pub leader: Option<ServerId>,
     /// The replica has heard no leader for longer than an election takes.
     pub is_leaderless: bool,
@@ -143,10 +142,6 @@ pub struct GroupStatus {
     /// up, the member that it replaces on the same server may still be listed there as a voter.
     pub votes: bool,
     pub applied: u64,
-    pub checkpointed: u64,
-    /// The size of the entries that a restart would apply again.
-    pub bytes_since_checkpoint: u64,
-    pub lease_until: Moment,
     pub replicas: Vec<ReplicaStatus>,
 }
 

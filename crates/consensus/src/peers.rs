@@ -63,9 +63,13 @@ impl Peer {
     fn live_heartbeat(&self) -> Option<&ServerHeartbeat> {
         self.recent_heartbeat().filter(|heartbeat| heartbeat.echo.is_some() && !self.suspected)
     }
+
+    fn is_up(&self) -> bool {
+        self.live_heartbeat().is_some()
+    }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Peers {
     me: ServerId,
     peers: BTreeMap<ServerId, Peer>,
@@ -88,22 +92,7 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(me: ServerId) -> Self {
-        let (peers, listed, heartbeats_due, roles, payload, leaders, version) = Default::default();
-        let (is_unsteady, unsteady_at, spiking_peer, known_spiking_peers) = Default::default();
-        Self {
-            me,
-            peers,
-            listed,
-            heartbeats_due,
-            roles,
-            payload,
-            leaders,
-            version,
-            is_unsteady,
-            unsteady_at,
-            spiking_peer,
-            known_spiking_peers,
-        }
+        Self { me, ..Self::default() }
     }
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {
@@ -178,9 +167,7 @@ impl Peers {
     }
 
     pub fn suspect(&mut self, server: ServerId) {
-        if let Some(peer) =
-            self.peers.get_mut(&server).filter(|peer| peer.live_heartbeat().is_some())
-        {
+        if let Some(peer) = self.peers.get_mut(&server).filter(|peer| peer.is_up()) {
             peer.suspected = true;
             self.refresh();
         }
@@ -215,18 +202,14 @@ impl Peers {
         if peer.recent_heartbeat().is_none() {
             self.heartbeats_due.insert(from);
         }
-        if let Some(echo) =
-            heartbeat.echo.filter(|echo| peer.shares_group && echo.sent.boot_id == now.boot_id)
-        {
+        let echo = heartbeat.echo.filter(|echo| echo.sent.boot_id == now.boot_id);
+        if let Some(echo) = echo.filter(|_| peer.shares_group) {
             peer.latency.record(echo.sent.at, echo.held, heartbeat.disk_wait, now.at);
         }
         peer.heard_at = now.at;
         let unchanged = peer.live_heartbeat().map(|last| &last.roles)
             == heartbeat.echo.map(|_| &heartbeat.roles)
-            && peer
-                .heard
-                .as_ref()
-                .is_some_and(|(last_incarnation, _)| *last_incarnation == incarnation);
+            && peer.heard.as_ref().is_some_and(|(last, _)| *last == incarnation);
         peer.heard = Some((incarnation, heartbeat));
         peer.silent_ticks = 0;
         peer.suspected = false;
@@ -270,16 +253,13 @@ impl Peers {
         sent: Stamp,
         disk_wait: Duration,
     ) -> BTreeMap<ServerId, ServerHeartbeat> {
+        let distant_ticks = distant_heartbeat_ticks(self.peers.len());
         let heartbeat = |server| {
             let peer = self.peers.get(&server)?;
             let held = sent.at - peer.heard_at;
             let heartbeat = ServerHeartbeat {
                 sent,
-                period_ticks: if peer.shares_group {
-                    1
-                } else {
-                    distant_heartbeat_ticks(self.peers.len())
-                },
+                period_ticks: if peer.shares_group { 1 } else { distant_ticks },
                 echo: peer.recent_heartbeat().map(|last| Echo { sent: last.sent, held }),
                 disk_wait,
                 spiking_peer: self.spiking_peer,
@@ -296,7 +276,7 @@ impl Peers {
         let peer = self.peers.get(&server)?;
         let (incarnation, heartbeat) = peer.heard.as_ref()?;
         Some(PeerStatus {
-            up: peer.live_heartbeat().is_some(),
+            up: peer.is_up(),
             silent_for: TICK * peer.silent_ticks,
             incarnation: *incarnation,
             payload: &heartbeat.payload,
@@ -305,28 +285,19 @@ impl Peers {
 
     /// The voters and read replicas of a group that are too slow to wait for. `disk_wait` is how
     /// long this server's own log has been waiting for its disk.
-    pub fn slow_in(
-        &self,
-        membership: &Membership,
-        disk_wait: Duration,
-        now: Moment,
-    ) -> Vec<ServerId> {
-        let latency_of = |server| {
-            self.peers
-                .get(&server)
-                .filter(|peer| peer.live_heartbeat().is_some())
-                .map(|peer| &peer.latency)
-        };
+    pub fn slow_in(&self, members: &Membership, disk_wait: Duration, now: Moment) -> Vec<ServerId> {
+        let live_peer = |server| self.peers.get(&server).filter(|peer| peer.is_up());
+        let latency_of = |server| live_peer(server).map(|peer| &peer.latency);
         let peak = |voter: MemberId| match voter.server == self.me {
             true => peer_latency::undue(disk_wait),
             false => latency_of(voter.server).and_then(PeerLatency::peak).unwrap_or(Duration::MAX),
         };
-        let Reverse(of_majority) = membership.majority_value(|voter| Reverse(peak(voter)));
+        let Reverse(of_majority) = members.majority_value(|voter| Reverse(peak(voter)));
         let is_steady = |voter: MemberId| {
             let is_up = voter.server == self.me || latency_of(voter.server).is_some();
             is_up && !self.known_spiking_peers.contains(&voter.server)
         };
-        let has_steady_majority = !self.is_unsteady && membership.majority_value(is_steady);
+        let has_steady_majority = !self.is_unsteady && members.majority_value(is_steady);
         // A slow server still counts as slow while it is down. Otherwise each stall that is long
         // enough to make it look down would end with a new lease for it.
         let is_slow = |server: &_| {
@@ -335,7 +306,7 @@ impl Peers {
             has_steady_majority && self.known_spiking_peers.contains(server)
                 || self.peers.get(server).is_some_and(lags)
         };
-        let holders = membership.ids().filter(|&id| membership.is_voter_or_read_replica(id));
+        let holders = members.ids().filter(|&id| members.is_voter_or_read_replica(id));
         holders.map(|holder| holder.server).filter(is_slow).collect()
     }
 

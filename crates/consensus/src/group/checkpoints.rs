@@ -55,13 +55,8 @@ fn with_empty_log(member: MemberId, checkpoint: Checkpoint, vote: (u64, u64)) ->
 
 impl Group {
     /// Starts a member that has never run, from the group's first checkpoint or a snapshot.
-    pub fn create(
-        snapshot: Snapshot,
-        boot_id: BootId,
-        tail_bytes: u64,
-        effects: &mut Effects,
-    ) -> Self {
-        let Snapshot { group, to, checkpoint } = snapshot;
+    pub fn create(from: Snapshot, boot_id: BootId, tail_bytes: u64, effects: &mut Effects) -> Self {
+        let Snapshot { group, to, checkpoint } = from;
         let durable = with_empty_log(to.id, checkpoint, (0, 0));
         let mut group = Self::new(group, durable, boot_id, tail_bytes);
         group.paused_until_batch = Some(group.save_checkpoint(effects));
@@ -157,20 +152,15 @@ impl Group {
     /// is too old to offer, or if the log has grown too long.
     pub fn tend_checkpoint(&mut self, effects: &mut Effects) {
         let overdue = self.needs_batch().is_some_and(|batch| effects.log.is_overdue(batch));
-        let needing_snapshot: Vec<_> =
-            self.others().filter(|&id| self.needs_snapshot(id)).collect();
+        let behind: Vec<_> = self.others().filter(|&id| self.needs_snapshot(id)).collect();
         // The tail must still reach back to the snapshot when the member has fetched it.
         let reachable = self.checkpoint().index + 1 >= self.node.raft.raft_log.first_index();
         let recent = reachable && self.bytes_since_checkpoint() < self.tail_bytes / 2;
-        let is_awaited = !needing_snapshot.is_empty() && !recent;
+        let is_awaited = !behind.is_empty() && !recent;
         if (overdue || is_awaited) && self.applied() > self.checkpoint().index {
             effects.emit(Output::CheckpointWanted { group: self.id, is_awaited });
         }
-        for to in needing_snapshot
-            .into_iter()
-            .filter(|_| reachable)
-            .flat_map(|id| self.membership.get(id))
-        {
+        for to in behind.into_iter().filter(|_| reachable).flat_map(|id| self.membership.get(id)) {
             let snapshot = Snapshot { group: self.id, to, checkpoint: self.checkpoint().clone() };
             self.send(to.id, GroupMessage::Offer(Box::new(snapshot)), effects);
         }
@@ -187,7 +177,7 @@ impl Group {
     /// Whether this replica must install a checkpoint, because its log lacks the checkpoint's last
     /// entry. If the log has that entry, this only commits up to it. The log must then be kept,
     /// since the replica may have acknowledged later entries.
-    fn needs(&mut self, checkpoint: &Checkpoint) -> bool {
+    pub(super) fn needs(&mut self, checkpoint: &Checkpoint) -> bool {
         if self.node.raft.state == StateRole::Leader {
             return false;
         }
@@ -195,17 +185,6 @@ impl Group {
         log.maybe_commit(checkpoint.index, checkpoint.term);
         self.needs_advance = true;
         log.committed < checkpoint.index
-    }
-
-    pub(super) fn handle_offer(
-        &mut self,
-        from: MemberId,
-        snapshot: Snapshot,
-        effects: &mut Effects,
-    ) {
-        if self.needs(&snapshot.checkpoint) {
-            effects.emit(Output::Fetch { from: from.server, snapshot });
-        }
     }
 
     /// Restarts Raft from a snapshot. No term is checked, because a checkpoint holds only committed

@@ -9,13 +9,12 @@ use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TURN_TICKS};
 use trellis_types::{Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Group;
+use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
 use crate::lease::Stamp;
 use crate::membership::{GroupMember, MemberId};
 use crate::output::Output;
 use crate::wire::{Commit, GroupHeartbeat, GroupMessage, MAX_COUNTER, SenderRole};
-use crate::witness::Incarnation;
 
 /// How long a new group waits for its preferred leader, whose server may be slower to create it.
 const INITIAL_LEADER_WAIT_TICKS: u32 = 30;
@@ -111,8 +110,7 @@ impl Group {
     }
 
     fn has_slow_leader(&self) -> bool {
-        let leader = self.node.raft.leader_id;
-        leader != raft::INVALID_ID && self.slow.contains(&MemberId::from_raft(leader).server)
+        self.leader().is_some_and(|leader| self.slow.contains(&leader.server))
     }
 
     /// Called when an election begins. If the leader is slow, this clears it, since Raft rejects
@@ -161,11 +159,7 @@ impl Group {
     }
 
     /// Shortens a new group's wait for its preferred leader, if that server is down or slow.
-    /// `incarnation_of` returns a server's incarnation if the server is up.
-    pub fn give_up_on_initial_leader(
-        &mut self,
-        incarnation_of: impl Fn(ServerId) -> Option<Incarnation>,
-    ) {
+    pub fn give_up_on_initial_leader(&mut self, incarnation_of: LiveIncarnation) {
         let is_unfit = |GroupMember { id, incarnation }| {
             id.serial == 1
                 && (incarnation_of(id.server) != Some(incarnation)
@@ -244,7 +238,7 @@ impl Group {
         }
         let raft = &self.node.raft;
         // A replica that is far behind may follow a leader that its membership has yet to include.
-        let leader = (raft.leader_id != 0).then(|| MemberId::from_raft(raft.leader_id));
+        let leader = self.leader();
         for to in self.others().chain(leader.filter(|&id| self.membership.get(id).is_none())) {
             let sender_role = match &self.leadership {
                 Some(leadership) => SenderRole::Leader(self.commit(), leadership.began),
@@ -284,30 +278,26 @@ impl Group {
             return;
         }
         self.hear_log_end(from, heartbeat.log_end);
-        let message = |msg_type| Message {
-            msg_type,
-            from: from.to_raft(),
-            term: heartbeat.term,
-            ..Message::new()
-        };
+        let term = heartbeat.term;
+        let message = |msg_type| Message { msg_type, from: from.to_raft(), term, ..Message::new() };
         let raft = &self.node.raft;
         match heartbeat.sender_role {
             SenderRole::Leader(..) if self.is_ignoring(from) => {}
             SenderRole::Leader(commit, began) => {
                 self.step(message(MessageType::MsgHeartbeat));
                 self.learn_commit(commit);
-                self.hear_of_succession(heartbeat.term, commit, began, effects);
+                self.hear_of_succession(term, commit, began, effects);
                 self.note_leader_heartbeat();
             }
-            SenderRole::Follower if heartbeat.term == raft.term => {
-                self.heard_follower(from, heartbeat.term);
+            SenderRole::Follower if term == raft.term => {
+                self.heard_follower(from, term);
                 self.match_applied(from, heartbeat.report.applied);
                 self.step(message(MessageType::MsgHeartbeatResponse));
             }
-            _ if heartbeat.term > raft.term && raft.state == StateRole::Leader => {
+            _ if term > raft.term && raft.state == StateRole::Leader => {
                 self.step(message(MessageType::MsgHeartbeatResponse));
             }
-            _ if heartbeat.term >= raft.term && raft.leader_id == from.to_raft() => {
+            _ if term >= raft.term && raft.leader_id == from.to_raft() => {
                 self.expect_leader_soon();
             }
             _ => {}
@@ -334,7 +324,7 @@ impl Group {
     pub fn release_lease(&mut self, effects: &mut Effects) {
         self.published_lease = Moment::ZERO;
         effects.emit(Output::Lease { group: self.id, until: Moment::ZERO });
-        self.others().for_each(|to| self.send(to, GroupMessage::Release(self.boot_id), effects));
+        self.broadcast(GroupMessage::Release(self.boot_id), effects);
     }
 
     fn note_leader_heartbeat(&mut self) {

@@ -76,16 +76,12 @@ impl Group {
     pub fn propose(&mut self, data: Bytes, urgency: Urgency) -> Result<u64, NotTaken> {
         assert!(!data.is_empty(), "an empty entry would never be applied");
         self.check_open()?;
-        self.propose_entry(LogEntry { term: 0, is_membership: false, data }, urgency)
+        self.add_entry(LogEntry { term: 0, is_membership: false, data }, urgency)
     }
 
     /// Appends an entry without sending it, so that all proposals up to the next `advance` share
     /// one message.
-    pub(super) fn propose_entry(
-        &mut self,
-        entry: LogEntry,
-        urgency: Urgency,
-    ) -> Result<u64, NotTaken> {
+    pub(super) fn add_entry(&mut self, entry: LogEntry, urgency: Urgency) -> Result<u64, NotTaken> {
         self.leadership_mut()?;
         let index = self.last_index() + 1;
         let raft = &mut self.node.raft;
@@ -256,12 +252,8 @@ impl Group {
         // let it stand, and proposals would be refused until the transfer was abandoned.
         let may_stand =
             |&id: &MemberId| self.leases.applied_by(id) >= self.node.raft.pending_conf_index;
-        let successor = self
-            .membership
-            .new_voters()
-            .filter(fit)
-            .filter(may_stand)
-            .max_by_key(|&id| self.matched(id));
+        let candidates = self.membership.new_voters().filter(fit).filter(may_stand);
+        let successor = candidates.max_by_key(|&id| self.matched(id));
         if let (Some(successor), None) = (successor, self.node.raft.lead_transferee) {
             self.node.transfer_leader(successor.to_raft());
             self.needs_advance = true;

@@ -28,17 +28,21 @@ use self::settle::{Announcements, OwedReplies};
 use self::tail::LogTail;
 use self::vote_guard::VoteGuard;
 use crate::GroupId;
+use crate::config::Config;
 use crate::effects::Effects;
 use crate::lease::Leases;
 use crate::log::{HardState, LogRecord, RecoveredGroup};
 use crate::membership::{MemberId, Membership};
 use crate::output::{GroupStatus, Output, Removal, ReplicaStatus};
 use crate::wire::{Commit, GroupEnvelope, GroupMessage, RaftMessage};
-use crate::witness::BootId;
+use crate::witness::{BootId, Incarnation};
 
 /// The most messages that may wait for the log to sync. If the disk stalls, further ones are
 /// dropped, which is as safe as the network losing them.
 pub(crate) const MAX_HELD_MESSAGES: usize = 4096;
+
+/// Returns a server's incarnation if the server is up.
+pub(crate) type LiveIncarnation<'a> = &'a dyn Fn(ServerId) -> Option<Incarnation>;
 
 pub(crate) struct Group {
     id: GroupId,
@@ -156,14 +160,8 @@ impl Group {
         }
     }
 
-    pub fn recover(
-        id: GroupId,
-        durable: RecoveredGroup,
-        boot_id: BootId,
-        tail_bytes: u64,
-        now: Moment,
-    ) -> Self {
-        let mut group = Self::new(id, durable, boot_id, tail_bytes);
+    pub fn recover(id: GroupId, durable: RecoveredGroup, config: &Config, now: Moment) -> Self {
+        let mut group = Self::new(id, durable, BootId(config.seed), config.tail_bytes);
         group.leases = Leases::after_restart(group.me, group.applied(), group.last_index(), now);
         group.expect_leader_soon();
         group.vote_guard = Some(VoteGuard::default());
@@ -210,12 +208,22 @@ impl Group {
         self.node.raft.raft_log.last_index()
     }
 
+    /// The leader, as far as this replica knows.
+    fn leader(&self) -> Option<MemberId> {
+        let leader = self.node.raft.leader_id;
+        (leader != raft::INVALID_ID).then(|| MemberId::from_raft(leader))
+    }
+
     fn others(&self) -> impl Iterator<Item = MemberId> {
         self.membership.ids().filter(|&id| id != self.me)
     }
 
     fn send(&self, to: MemberId, message: GroupMessage, effects: &mut Effects) {
         effects.send(GroupEnvelope { group: self.id, from: self.me, to, message });
+    }
+
+    fn broadcast(&self, message: GroupMessage, effects: &mut Effects) {
+        self.others().for_each(|to| self.send(to, message.clone(), effects));
     }
 
     fn state_record(&self) -> LogRecord {
@@ -225,41 +233,29 @@ impl Group {
     }
 
     pub fn status(&self) -> GroupStatus {
-        let raft = &self.node.raft;
         let replica = |id: MemberId| ReplicaStatus {
             server: id.server,
             voter: self.membership.is_voter(id) && !self.membership.is_outgoing(id),
             lag: self.applied().saturating_sub(self.leases.applied_by(id)),
         };
         GroupStatus {
-            term: raft.term,
-            leader: (raft.leader_id != 0).then(|| MemberId::from_raft(raft.leader_id).server),
+            leader: self.leader().map(|leader| leader.server),
             is_leaderless: self.is_leaderless(),
             votes: self.membership.is_voter(self.me),
             applied: self.applied(),
-            checkpointed: self.checkpoint().index,
-            bytes_since_checkpoint: self.bytes_since_checkpoint(),
-            lease_until: self.published_lease,
             replicas: self.membership.ids().map(replica).collect(),
         }
     }
 
-    pub fn handle_group_message(
-        &mut self,
-        from: MemberId,
-        message: GroupMessage,
-        now: Moment,
-        effects: &mut Effects,
-    ) {
+    pub fn handle_envelope(&mut self, envelope: GroupEnvelope, now: Moment, effects: &mut Effects) {
+        let GroupEnvelope { from, message, .. } = envelope;
         if self.paused_until_batch.is_some() || self.is_forked || self.is_halted {
             return;
         }
         self.needs_advance = true;
         match message {
             GroupMessage::Raft(message) => self.handle_raft(from, message, effects),
-            GroupMessage::Heartbeat(heartbeat) => {
-                self.handle_heartbeat(from, heartbeat, now, effects)
-            }
+            GroupMessage::Heartbeat(beat) => self.handle_heartbeat(from, beat, now, effects),
             GroupMessage::Settle(commit) => self.handle_settle(from, commit),
             GroupMessage::Settled(index) => self.handle_settled(index),
             GroupMessage::Release(boot_id) => {
@@ -272,7 +268,11 @@ impl Group {
                 unreachable!("it is for a server, and not for a member")
             }
             GroupMessage::Witnessed(index) => self.handle_witnessed(from, index),
-            GroupMessage::Offer(snapshot) => self.handle_offer(from, *snapshot, effects),
+            GroupMessage::Offer(snapshot) => {
+                if self.needs(&snapshot.checkpoint) {
+                    effects.emit(Output::Fetch { from: from.server, snapshot: *snapshot });
+                }
+            }
             GroupMessage::Absent => self.handle_absent(from),
             GroupMessage::Lost(incarnation) => self.handle_lost(from, incarnation),
             GroupMessage::Expelled => self.expelled = true,

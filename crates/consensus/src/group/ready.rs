@@ -8,7 +8,7 @@ use super::tail::entry_bytes;
 use super::{Group, MAX_HELD_MESSAGES};
 use crate::effects::Effects;
 use crate::log::LogRecord;
-use crate::membership::MemberId;
+use crate::membership::{MemberId, Membership};
 use crate::output::Output;
 use crate::wire::{GroupMessage, LogEntry, RaftMessage};
 
@@ -88,9 +88,12 @@ impl Group {
         self.leases.set_applied(index);
         self.applied_bytes += entry_bytes(&data);
         if is_membership {
-            if let Err(error) = self.apply_membership(&data, effects) {
-                self.halt(effects);
-                effects.emit(Output::Halted { group: self.id, index, error });
+            match Membership::decode(&data) {
+                Ok(next) => self.adopt_membership(next, effects),
+                Err(error) => {
+                    self.halt(effects);
+                    effects.emit(Output::Halted { group: self.id, index, error });
+                }
             }
         } else if !data.is_empty() {
             effects.emit(Output::Apply { group: self.id, index, data });

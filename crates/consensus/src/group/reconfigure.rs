@@ -12,28 +12,27 @@ use std::collections::BTreeSet;
 
 use raft::StateRole;
 use trellis_types::ServerId;
-use trellis_types::format::{self, Format, Unreadable};
+use trellis_types::format;
 use trellis_types::timing::{LINGER_TICKS, TICKS_PER_SECOND};
 
-use super::Group;
 use super::leader::Leadership;
+use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
-use crate::membership::{GroupMember, MemberId, Membership, MembershipChange};
+use crate::membership::{GroupMember, MemberId, Membership, MembershipChange as Change};
 use crate::output::Urgency;
 use crate::wire::LogEntry;
 use crate::witness::Incarnation;
 
 impl Group {
-    /// Proposes the next change of membership, if this replica leads. `incarnation_of` returns a
-    /// server's incarnation if the server is up.
-    pub fn reconfigure(&mut self, incarnation_of: impl Fn(ServerId) -> Option<Incarnation>) {
+    /// Proposes the next change of membership, if this replica leads.
+    pub fn reconfigure(&mut self, incarnation_of: LiveIncarnation) {
         let Some(leadership) = self.leadership_free_to_change() else { return };
         if self.membership.is_joint() {
             // An outgoing leader transfers the leadership first. If it left the joint configuration
             // itself it would have to step down, and writes would wait for an election.
             return match self.membership.is_outgoing(self.me) {
                 true => self.hand_over(|_| true),
-                false => self.propose_change(MembershipChange::LeaveJoint),
+                false => self.propose_change(Change::LeaveJoint),
             };
         }
         let is_placed = |id: &MemberId| !self.membership.is_read_replica(*id);
@@ -45,9 +44,8 @@ impl Group {
             .filter(|&&server| self.membership.on(server).is_none())
             .find_map(|&server| Some((server, incarnation_of(server)?)));
 
-        let change = (self.repair(leadership, is_kept, &incarnation_of))
-            .or(newcomer
-                .map(|(server, incarnation)| MembershipChange::AddLearner(server, incarnation)))
+        let change = (self.repair(leadership, is_kept, incarnation_of))
+            .or(newcomer.map(|(server, incarnation)| Change::AddLearner(server, incarnation)))
             .or_else(|| self.promotion(leadership, &wanted))
             .or_else(|| self.replacement(leadership, &wanted))
             .or_else(|| self.removal(leadership, is_kept));
@@ -62,7 +60,7 @@ impl Group {
             return false;
         }
         if !self.membership.is_closed() {
-            self.propose_change(MembershipChange::Close);
+            self.propose_change(Change::Close);
         }
         self.membership.is_closed()
     }
@@ -79,8 +77,8 @@ impl Group {
         &self,
         leadership: &Leadership,
         wanted: impl Fn(ServerId) -> bool,
-        incarnation_of: impl Fn(ServerId) -> Option<Incarnation>,
-    ) -> Option<MembershipChange> {
+        incarnation_of: LiveIncarnation,
+    ) -> Option<Change> {
         // A server that showed another disk may have got its former one back since. Its member is
         // then running again, and removing it would weaken the group for nothing.
         let is_back = |&(id, shown): &(MemberId, Incarnation)| {
@@ -89,11 +87,7 @@ impl Group {
         };
         let mut lost = self.others().filter_map(|id| Some((id, *leadership.lost.get(&id)?)));
         let (id, incarnation) = lost.find(|lost| !is_back(lost))?;
-        Some(if wanted(id.server) {
-            MembershipChange::Rebuild(id, incarnation)
-        } else {
-            MembershipChange::Remove(id)
-        })
+        Some(if wanted(id.server) { Change::Rebuild(id, incarnation) } else { Change::Remove(id) })
     }
 
     fn has_caught_up(&self, leadership: &Leadership, id: MemberId) -> bool {
@@ -102,27 +96,19 @@ impl Group {
 
     /// Makes a learner that has caught up a voter, if the group has too few voters, or else a read
     /// replica, if the host wants it as one.
-    fn promotion(
-        &self,
-        leadership: &Leadership,
-        wanted: &BTreeSet<ServerId>,
-    ) -> Option<MembershipChange> {
+    fn promotion(&self, leadership: &Leadership, wanted: &BTreeSet<ServerId>) -> Option<Change> {
         let ready = || self.membership.learners().filter(|&id| self.has_caught_up(leadership, id));
         let is_short = self.membership.voters().count() < wanted.len();
         let is_to_read = |&id: &MemberId| {
             self.desired_read_replicas.contains(&id.server) && !self.membership.is_read_replica(id)
         };
-        (ready().find(|id| is_short && wanted.contains(&id.server)).map(MembershipChange::Promote))
-            .or_else(|| ready().find(is_to_read).map(MembershipChange::License))
+        (ready().find(|id| is_short && wanted.contains(&id.server)).map(Change::Promote))
+            .or_else(|| ready().find(is_to_read).map(Change::License))
     }
 
     /// Replaces all unwanted voters at once, when every wanted server is ready to vote. The group
     /// therefore passes through no set of voters that the host did not choose.
-    fn replacement(
-        &self,
-        leadership: &Leadership,
-        wanted: &BTreeSet<ServerId>,
-    ) -> Option<MembershipChange> {
+    fn replacement(&self, leadership: &Leadership, wanted: &BTreeSet<ServerId>) -> Option<Change> {
         let is_ready = |&server: &ServerId| {
             self.membership.on(server).is_some_and(|GroupMember { id, .. }| {
                 self.membership.is_voter(id) || self.has_caught_up(leadership, id)
@@ -135,52 +121,35 @@ impl Group {
             && self.membership.voters().any(|id| !wanted.contains(&id.server))
             && !wanted.is_empty()
             && wanted.iter().all(is_ready);
-        let keeps_quorum = |change: &MembershipChange| {
+        let keeps_quorum = |change: &Change| {
             let after = self.membership.after(change.clone());
             after.majority_value(|id| id == self.me || leadership.is_responsive(id))
         };
         is_due
-            .then(|| MembershipChange::EnterJoint { voters: wanted.clone(), placement_version })
+            .then(|| Change::EnterJoint { voters: wanted.clone(), placement_version })
             .filter(keeps_quorum)
     }
 
     /// The next step in removing a non-voter that the host no longer wants. A read replica is
     /// demoted to a learner, and a learner is removed once its grants have lapsed.
-    fn removal(
-        &self,
-        leadership: &Leadership,
-        kept: impl Fn(ServerId) -> bool,
-    ) -> Option<MembershipChange> {
+    fn removal(&self, leadership: &Leadership, kept: impl Fn(ServerId) -> bool) -> Option<Change> {
         let unwanted = || self.membership.learners().filter(|id| !kept(id.server));
         if let Some(read_replica) = unwanted().find(|&id| self.membership.is_read_replica(id)) {
-            return Some(MembershipChange::Demote(read_replica));
+            return Some(Change::Demote(read_replica));
         }
         let lingered = leadership.ticks_since_change >= LINGER_TICKS;
-        unwanted().next().filter(|_| lingered).map(MembershipChange::Remove)
+        unwanted().next().filter(|_| lingered).map(Change::Remove)
     }
 
-    fn propose_change(&mut self, change: MembershipChange) {
+    fn propose_change(&mut self, change: Change) {
         let next = self.membership.after(change.clone());
         let data = format::encode(&next).into();
         let entry = LogEntry { term: 0, is_membership: true, data };
         // If the group is busy, the next tick tries again.
-        if let Ok(index) = self.propose_entry(entry, Urgency::Prompt) {
+        if let Ok(index) = self.add_entry(entry, Urgency::Prompt) {
             tracing::info!(group = %self.id, ?change, "changing the membership");
             self.node.raft.pending_conf_index = index;
         }
-    }
-
-    pub(super) fn apply_membership(
-        &mut self,
-        data: &[u8],
-        effects: &mut Effects,
-    ) -> Result<(), Unreadable> {
-        let next: Membership = format::decode(data)?;
-        if !next.is_valid() {
-            return Err(Unreadable::new(Membership::NAME, "it breaks the rules of a membership"));
-        }
-        self.adopt_membership(next, effects);
-        Ok(())
     }
 
     pub(super) fn adopt_membership(&mut self, next: Membership, effects: &mut Effects) {

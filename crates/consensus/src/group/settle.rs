@@ -116,8 +116,7 @@ impl Group {
             effects.emit(Output::Settled { group: self.id, index });
         }
         if newly_committed > 0 {
-            self.others()
-                .for_each(|to| self.send(to, GroupMessage::Settle(self.commit()), effects));
+            self.broadcast(GroupMessage::Settle(self.commit()), effects);
         }
         if seeks_witnesses {
             self.ask_for_witnesses(effects);
@@ -140,7 +139,7 @@ impl Group {
         let Announcements { wanted, made, .. } = self.announcements;
         if self.has_led && made < wanted.min(settled) {
             self.announcements.made = settled;
-            self.others().for_each(|to| self.send(to, GroupMessage::Settled(settled), effects));
+            self.broadcast(GroupMessage::Settled(settled), effects);
         }
     }
 
@@ -170,13 +169,10 @@ impl Group {
     /// Sends the outstanding witness requests. It is also called at every tick, in case a request
     /// or its reply was lost.
     pub(super) fn ask_for_witnesses(&self, effects: &mut Effects) {
-        let Some(Settlement { settled, sought, attested, .. }) =
-            self.leadership.as_ref().map(|leadership| &leadership.settlement)
-        else {
-            return;
-        };
+        let Some(Leadership { settlement, .. }) = &self.leadership else { return };
+        let Settlement { settled, sought, attested, .. } = settlement;
         if sought > settled {
-            self.others().for_each(|to| self.send(to, GroupMessage::Witness(*sought), effects));
+            self.broadcast(GroupMessage::Witness(*sought), effects);
         }
         if sought > settled.max(attested) {
             let followers = self.others().filter_map(|id| self.membership.get(id));

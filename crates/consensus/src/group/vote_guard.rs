@@ -8,11 +8,8 @@
 
 use std::collections::BTreeSet;
 
-use trellis_types::ServerId;
-
-use super::Group;
+use super::{Group, LiveIncarnation};
 use crate::membership::MemberId;
-use crate::witness::Incarnation;
 
 /// How long the guard lasts at most. The replica with the longest log may be unable to stand for
 /// election.
@@ -32,13 +29,12 @@ pub(super) struct VoteGuard {
 
 impl Group {
     /// Counts members that are down as accounted for, and ends the guard once there is a leader or
-    /// its time is up. `incarnation_of` returns a server's incarnation if the server is up.
-    pub fn tick_vote_guard(&mut self, incarnation_of: impl Fn(ServerId) -> Option<Incarnation>) {
+    /// its time is up.
+    pub fn tick_vote_guard(&mut self, incarnation_of: LiveIncarnation) {
         let Some(vote_guard) = &mut self.vote_guard else { return };
         let incarnation = |id| self.membership.get(id).map(|member| member.incarnation);
-        vote_guard.accounted.extend(
-            self.membership.ids().filter(|&id| incarnation_of(id.server) != incarnation(id)),
-        );
+        let down = self.membership.ids().filter(|&id| incarnation_of(id.server) != incarnation(id));
+        vote_guard.accounted.extend(down);
         vote_guard.ticks += 1;
         if vote_guard.ticks > VOTE_GUARD_TICKS || self.node.raft.leader_id != raft::INVALID_ID {
             self.vote_guard = None;
@@ -46,11 +42,9 @@ impl Group {
     }
 
     pub(super) fn hear_log_end(&mut self, from: MemberId, end: LogEnd) {
-        if let Some(vote_guard) =
-            self.vote_guard.as_mut().filter(|_| self.membership.is_voter(from))
-        {
-            vote_guard.accounted.insert(from);
-            vote_guard.longest = vote_guard.longest.max(end);
+        if let Some(guard) = self.vote_guard.as_mut().filter(|_| self.membership.is_voter(from)) {
+            guard.accounted.insert(from);
+            guard.longest = guard.longest.max(end);
         }
     }
 

@@ -30,12 +30,8 @@ impl Groups {
             return;
         }
         if let Some(heartbeat) = packet.heartbeat {
-            self.peers.handle_heartbeat(
-                from,
-                packet.claim.incarnation,
-                heartbeat,
-                Stamp { boot_id: self.boot_id, at: now },
-            );
+            let received = Stamp { boot_id: self.boot_id, at: now };
+            self.peers.handle_heartbeat(from, packet.claim.incarnation, heartbeat, received);
         }
         if self.is_admitted() {
             let genuine = |envelope: &GroupEnvelope| envelope.from.server == from;
@@ -94,28 +90,20 @@ impl Groups {
     }
 
     fn deliver(&mut self, envelope: GroupEnvelope, now: Moment) {
-        let id = envelope.group;
+        let GroupEnvelope { group: id, from, to, .. } = envelope;
+        let reply = |message| GroupEnvelope { group: id, from: to, to: from, message };
         if let GroupMessage::WitnessFromOutside(index, claims) = envelope.message {
-            let (from, to) = (envelope.to, envelope.from);
-            let answer =
-                GroupEnvelope { group: id, from, to, message: GroupMessage::Witnessed(index) };
-            return self.act_as_outside_witness(claims, answer);
+            return self.act_as_outside_witness(claims, reply(GroupMessage::Witnessed(index)));
         }
         if let GroupMessage::Offer(snapshot) = &envelope.message
-            && !(snapshot.checkpoint.is_valid()
-                && (snapshot.group, snapshot.to.id) == (id, envelope.to))
+            && !(snapshot.checkpoint.is_valid() && (snapshot.group, snapshot.to.id) == (id, to))
         {
             return;
         }
         let hosted = self.groups.get_mut(&id);
         let hosted_serial = hosted.as_ref().map(|group| group.me().serial);
-        if let Some(group) = hosted.filter(|group| group.me() == envelope.to) {
-            return group.handle_group_message(
-                envelope.from,
-                envelope.message,
-                now,
-                &mut self.effects,
-            );
+        if let Some(group) = hosted.filter(|group| group.me() == to) {
+            return group.handle_envelope(envelope, now, &mut self.effects);
         }
 
         let Some(member) = envelope.addressee() else { return };
@@ -124,17 +112,11 @@ impl Groups {
         } else if let GroupMessage::Offer(snapshot) = envelope.message {
             // A server has one member in a group, so any earlier member here has been removed.
             self.retire(id);
-            let from = envelope.from.server;
-            return self.effects.emit(Output::Fetch { from, snapshot: *snapshot });
+            return self.effects.emit(Output::Fetch { from: from.server, snapshot: *snapshot });
         } else {
             GroupMessage::Absent
         };
-        self.effects.send(GroupEnvelope {
-            group: id,
-            from: envelope.to,
-            to: envelope.from,
-            message: answer,
-        });
+        self.effects.send(reply(answer));
     }
 
     fn act_as_outside_witness(&mut self, claims: Vec<(ServerId, Claim)>, answer: GroupEnvelope) {
@@ -210,9 +192,9 @@ impl Groups {
             if self.may_revive {
                 group.revive(&mut self.effects);
             }
-            group.tick_vote_guard(incarnation_of);
-            group.give_up_on_initial_leader(incarnation_of);
-            group.reconfigure(incarnation_of);
+            group.tick_vote_guard(&incarnation_of);
+            group.give_up_on_initial_leader(&incarnation_of);
+            group.reconfigure(&incarnation_of);
             let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
             if its_turn || group.has_fresh_learner() {
                 group.tend_checkpoint(&mut self.effects);
@@ -301,16 +283,11 @@ impl Groups {
         if matches!(self.admission, Admission::New(_)) {
             return;
         }
+        let Self { incarnation, boot_id, started_at, .. } = *self;
         let synced = self.effects.log.synced_position();
-        let claim = Claim {
-            incarnation: self.incarnation,
-            boot_id: self.boot_id,
-            started_at: self.started_at,
-            synced,
-        };
+        let claim = Claim { incarnation, boot_id, started_at, synced };
         let disk_wait = self.disk_wait(now);
-        let mut heartbeats =
-            self.peers.take_heartbeats(Stamp { boot_id: self.boot_id, at: now }, disk_wait);
+        let mut heartbeats = self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait);
         if matches!(self.admission, Admission::Left) {
             // Peers count a server as down if its heartbeats echo none of theirs. So leaving out
             // the echo tells them at once that this server has left.

@@ -64,8 +64,7 @@ impl Groups {
         let Restart { incarnation, directory, mut log, groups, retired, witness } =
             recovery.finish(config.log_bytes)?;
         let boot_id = BootId(config.seed);
-        let recover =
-            |(id, durable)| (id, Group::recover(id, durable, boot_id, config.tail_bytes, now));
+        let recover = |(id, durable)| (id, Group::recover(id, durable, &config, now));
         let groups: BTreeMap<_, _> = groups.into_iter().map(recover).collect();
         let mut peers = Peers::new(config.server);
         let members = groups.values().flat_map(|group| group.membership().servers());
@@ -175,13 +174,8 @@ impl Groups {
     }
 
     /// Appends an entry, which must not be empty, and returns its index.
-    pub fn propose(
-        &mut self,
-        group: GroupId,
-        data: Bytes,
-        urgency: Urgency,
-    ) -> Result<u64, NotTaken> {
-        let group = self.groups.get_mut(&group).ok_or(NotTaken::NotLeader)?;
+    pub fn propose(&mut self, id: GroupId, data: Bytes, urgency: Urgency) -> Result<u64, NotTaken> {
+        let group = self.groups.get_mut(&id).ok_or(NotTaken::NotLeader)?;
         if self.effects.log.is_backlogged() {
             return Err(NotTaken::Busy);
         }
@@ -265,9 +259,8 @@ impl Groups {
     /// For each local replica, the index that it has applied and the voters as of that index. There
     /// are two sets while the group changes its voters, and a quorum is a majority of each.
     pub fn voter_sets(&self) -> impl Iterator<Item = (GroupId, u64, Vec<BTreeSet<ServerId>>)> {
-        self.groups
-            .iter()
-            .map(|(&id, group)| (id, group.applied(), group.membership().voter_sets()))
+        let groups = self.groups.iter();
+        groups.map(|(&id, group)| (id, group.applied(), group.membership().voter_sets()))
     }
 
     /// The local replicas that have no vote, or are in the middle of gaining or losing it.

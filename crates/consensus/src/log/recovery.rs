@@ -113,12 +113,8 @@ impl Recovery {
                 group.entries.extend(entries.into_iter().map(|entry| (entry, batch)));
             }
             LogRecord::Cleared { group } => self.groups.entry(group).or_default().entries.clear(),
-            LogRecord::Dropped { group } => {
-                self.groups.remove(&group);
-            }
-            LogRecord::Retired { group, serial } => {
-                self.retired.insert(group, serial);
-            }
+            LogRecord::Dropped { group } => _ = self.groups.remove(&group),
+            LogRecord::Retired { group, serial } => _ = self.retired.insert(group, serial),
             LogRecord::Directory(identity) => self.directory = Some(identity),
             LogRecord::Witnessed { server, incarnations } => {
                 self.witness.restore(server, incarnations)

@@ -146,20 +146,14 @@ impl LogBatcher {
         if !self.is_position_frozen && self.records.iter().any(advances_position) {
             self.position = self.next_batch;
         }
-        let records = std::mem::take(&mut self.records);
-        let batch = RecordBatch { number, incarnation, position: self.position, records };
-        let record = format::encode(&batch);
+        let (position, records) = (self.position, std::mem::take(&mut self.records));
+        let record = format::encode(&RecordBatch { number, incarnation, position, records });
         let bytes = record.len() as u64;
         if frees_before.is_none() {
             self.count_batch(bytes);
         }
         self.in_flight_bytes += bytes;
-        self.in_flight.push_back(InFlight {
-            sealed: now,
-            position: self.position,
-            bytes,
-            frees_before,
-        });
+        self.in_flight.push_back(InFlight { sealed: now, position, bytes, frees_before });
         Some(Output::Write { batch: number, record })
     }
 

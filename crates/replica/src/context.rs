@@ -25,22 +25,17 @@ pub(crate) const ROUND: Duration = Duration::from_millis(100);
 /// What the write path asks of the server around it.
 pub enum Output {
     /// A packet for another server. `to` is never this server.
-    Send {
-        to: ServerId,
-        message: ReplicaPacket,
-    },
+    Send { to: ServerId, message: ReplicaPacket },
     /// A job to run on any thread. Give its result to
     /// [`Partitions::handle_done`](crate::Partitions).
     Job(ReplicaJob),
     /// A linking search to run. Give its result to
     /// [`Partitions::handle_neighbours`](crate::Partitions).
     Link(LinkingTicket, LinkingRequest),
+    /// The reply to a request. Every request gets exactly one.
     Reply(RequestId, WritePathReply),
     /// The replica's files could not be read, and must be repaired or rebuilt.
-    Damaged {
-        partition: PartitionId,
-        error: trellis_store::Error,
-    },
+    Damaged { partition: PartitionId, error: trellis_store::Error },
 }
 
 pub(crate) struct WriteContext {

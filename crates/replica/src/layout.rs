@@ -46,13 +46,17 @@ impl WriteLayout {
 
     /// The partitions among which the directory is divided.
     pub fn directory_owners(&self) -> &[PartitionId] {
-        let former = self.former.as_ref().filter(|_| self.stage.phase < Phase::Moving);
-        former.map_or(&self.partitions, |former| &self.partitions[..former.partitions])
+        self.partitions_as_of(Phase::Moving)
     }
 
     /// The partitions that may hold vectors.
     pub fn partitions_in_use(&self) -> &[PartitionId] {
-        let former = self.former.as_ref().filter(|_| self.stage.phase == Phase::Preparing);
+        self.partitions_as_of(Phase::Announced)
+    }
+
+    /// The former generation's partitions before `phase`, and all partitions from then on.
+    fn partitions_as_of(&self, phase: Phase) -> &[PartitionId] {
+        let former = self.former.as_ref().filter(|_| self.stage.phase < phase);
         former.map_or(&self.partitions, |former| &self.partitions[..former.partitions])
     }
 

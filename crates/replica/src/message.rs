@@ -19,55 +19,23 @@ pub struct ReplicaPacket(pub(crate) Vec<ReplicaMessage>);
 pub(crate) enum ReplicaMessage {
     /// From a gateway to the leader of the id's directory. The leader refuses a request that it has
     /// not begun within `patience`.
-    Request {
-        partition: PartitionId,
-        request: ItemRequest,
-        patience: Duration,
-    },
+    Request { partition: PartitionId, request: ItemRequest, patience: Duration },
     /// From a gateway to a replica of the partition that stores the vector.
-    Fetch {
-        partition: PartitionId,
-        number: u64,
-        id: u64,
-        dir_entry: DirectoryEntry,
-    },
+    Fetch { partition: PartitionId, number: u64, id: u64, dir_entry: DirectoryEntry },
     /// To the gateway that issued the ticket with this number.
-    Response {
-        number: u64,
-        response: ItemResponse,
-    },
+    Response { number: u64, response: ItemResponse },
     /// Outbox messages, from the leader of `from` to the leader of `to`.
-    Batch {
-        from: PartitionId,
-        to: PartitionId,
-        batch: OutboxBatch,
-    },
+    Batch { from: PartitionId, to: PartitionId, batch: OutboxBatch },
     /// The answer to a `Batch`. Here `from` is the partition that has applied the messages.
-    Ack {
-        from: PartitionId,
-        to: PartitionId,
-        ack: OutboxAck,
-    },
+    Ack { from: PartitionId, to: PartitionId, ack: OutboxAck },
     /// The sender does not lead this partition.
-    Redirect {
-        partition: PartitionId,
-        leader: Option<ServerId>,
-    },
+    Redirect { partition: PartitionId, leader: Option<ServerId> },
     /// From a leader to every server: how far behind its linking is.
-    Congestion {
-        partition: PartitionId,
-        backlog: BacklogLevel,
-    },
-    CheckRequest {
-        partition: PartitionId,
-        attempt: u64,
-        request: CheckRequest,
-    },
-    CheckResponse {
-        partition: PartitionId,
-        attempt: u64,
-        response: CheckResponse,
-    },
+    Congestion { partition: PartitionId, backlog: BacklogLevel },
+    /// From the server that runs a check to a replica. `attempt` identifies the check's attempt.
+    CheckRequest { partition: PartitionId, attempt: u64, request: CheckRequest },
+    /// The answer to a `CheckRequest`.
+    CheckResponse { partition: PartitionId, attempt: u64, response: CheckResponse },
 }
 
 impl ReplicaMessage {

@@ -9,7 +9,7 @@ use trellis_consensus::Groups;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
 use trellis_store::{Located, Record, SharedIndex};
 use trellis_types::format::Unreadable;
-use trellis_types::{Moment, PartitionId};
+use trellis_types::{Address, Moment, PartitionId};
 
 use crate::check::{self, CheckRequest, CheckResponse, CheckResult};
 use crate::checkpoint::{Saver, Stored};
@@ -18,7 +18,7 @@ use crate::job::{Asker, Lane, Product, WantedVersion};
 use crate::leader::Leader;
 use crate::long_vectors::LongVectorTracker;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
-use crate::state::{DirectoryEntry, PartitionState, StateEvent};
+use crate::state::{PartitionState, StateEvent};
 use crate::{GrowthProgress, Output, ReplicaFigures, WriteLayout};
 
 /// The most disk reads for gets that may be under way. Further fetches are turned away, and their
@@ -134,15 +134,8 @@ impl Replica {
     }
 
     /// Answers a gateway that asks for the vector that it has located.
-    pub fn fetch(
-        &mut self,
-        cx: &mut WriteContext,
-        ticket: ItemTicket,
-        id: u64,
-        at: DirectoryEntry,
-    ) {
-        let wanted = WantedVersion { ticket, id, version: at.version };
-        match self.state.index.read().locate(at.address) {
+    pub fn handle_fetch(&mut self, cx: &mut WriteContext, wanted: WantedVersion, at: Address) {
+        match self.state.index.read().locate(at) {
             Some(Located::Memory(record)) => answer_fetch(cx, &wanted, Some(record)),
             Some(Located::Disk(record)) if self.fetches < MAX_FETCHES => {
                 self.fetches += 1;
@@ -154,14 +147,9 @@ impl Replica {
     }
 
     /// Does this replica's part in a `check`.
-    pub fn handle_check_request(
-        &mut self,
-        cx: &mut WriteContext,
-        asker: Asker,
-        step: CheckRequest,
-    ) {
+    pub fn handle_check(&mut self, cx: &mut WriteContext, asker: Asker, request: CheckRequest) {
         let entries = self.state.protocol.totals.entries;
-        let answer = match step {
+        let answer = match request {
             CheckRequest::Drain(stage) => {
                 let is_stable = stage.is_stable() && stage == self.state.stage();
                 let leader = self.leader.as_mut().filter(|_| is_stable);

@@ -42,13 +42,9 @@ pub(crate) enum CheckRequest {
     Drain(Stage),
     /// Asks a replica for a digest of its state. The response is `Busy` unless it has applied
     /// exactly `entries` entries.
-    Inventory {
-        entries: u64,
-        with_census: bool,
-    },
-    Tally {
-        targets: Vec<(Address, Occupancy)>,
-    },
+    Inventory { entries: u64, with_census: bool },
+    /// Asks a leader to count its edges, given the occupancy of the slabs that they point into.
+    Tally { targets: Vec<(Address, Occupancy)> },
 }
 
 impl CheckRequest {

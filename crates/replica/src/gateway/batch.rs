@@ -29,15 +29,10 @@ pub(super) enum Results {
 
 impl Results {
     /// Adds a write's outcome. `at` is the partition to report with it, if the outcome names one.
-    pub fn add_write(
-        &mut self,
-        item: &mut PendingItem,
-        end: WriteOutcome,
-        at: Option<PartitionId>,
-    ) {
+    pub fn add(&mut self, item: &mut PendingItem, outcome: WriteOutcome, at: Option<PartitionId>) {
         let partition = at.or_else(|| item.home_partition()).unwrap_or(item.awaited);
         if let Self::Written(outcomes) = self {
-            outcomes.insert(item.id, (end, partition));
+            outcomes.insert(item.id, (outcome, partition));
         }
     }
 }

@@ -68,16 +68,17 @@ impl Gateway {
     }
 
     pub(super) fn refuse(&mut self, cx: &mut WriteContext, number: u64, why: Refusal) {
-        let outcome = WriteOutcome::Refused(why);
-        self.end(cx, number, |item, all| all.add_write(item, outcome, why.partition()));
+        self.end(cx, number, |item, all| {
+            all.add(item, WriteOutcome::Refused(why), why.partition())
+        });
     }
 
     pub(super) fn end_saved(&mut self, cx: &mut WriteContext, number: u64, partition: PartitionId) {
-        self.end(cx, number, |item, all| all.add_write(item, WriteOutcome::Saved, Some(partition)));
+        self.end(cx, number, |item, all| all.add(item, WriteOutcome::Saved, Some(partition)));
     }
 
     pub(super) fn end_unknown(&mut self, cx: &mut WriteContext, number: u64) {
-        self.end(cx, number, |item, all| all.add_write(item, WriteOutcome::Unknown, None));
+        self.end(cx, number, |item, all| all.add(item, WriteOutcome::Unknown, None));
     }
 
     pub(super) fn end_get(&mut self, cx: &mut WriteContext, number: u64, stored: Option<&[u8]>) {

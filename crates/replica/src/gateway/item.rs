@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use trellis_types::{CellId, Moment, PartitionId, ServerId};
 
-use crate::message::{Action, Upsert};
+use crate::context::WriteContext;
+use crate::message::{Action, ReplicaMessage, Upsert};
 use crate::state::DirectoryEntry;
 use crate::{Refusal, RequestId, WriteLayout};
 
@@ -31,22 +32,15 @@ pub(super) struct PendingItem {
 
 pub(super) enum ItemTask {
     /// `home` is computed only when it is first needed, so that routing a large batch does not
-    /// stall the control thread.
-    Upsert {
-        vector: Bytes,
-        home: Option<CellId>,
-        /// Set for a move: the directory entry that the id must still have for the move to take
-        /// effect.
-        from: Option<DirectoryEntry>,
-    },
+    /// stall the control thread. `from` is set for a move: it is the directory entry that the id
+    /// must still have for the move to take effect.
+    Upsert { vector: Bytes, home: Option<CellId>, from: Option<DirectoryEntry> },
+    /// A delete of the item's id.
     Delete,
+    /// A read of the id's vector: first located in the directory, and then fetched.
     Get,
     /// A request for one directory's page of ids.
-    List {
-        directory: PartitionId,
-        from: u64,
-        shares: usize,
-    },
+    List { directory: PartitionId, from: u64, shares: usize },
 }
 
 /// Each class of item has its own queues, so that a flood of one class does not hold up the others.
@@ -107,6 +101,18 @@ impl PendingItem {
             ItemTask::Delete => Action::Delete,
             ItemTask::Get => Action::Locate,
             &mut ItemTask::List { from, shares, .. } => Action::List { from, shares },
+        }
+    }
+
+    /// Asks for the vector that a get has located. The vector of a given version never changes, so
+    /// the replica that answers needs no lease.
+    pub fn fetch(&mut self, cx: &mut WriteContext, number: u64, dir_entry: DirectoryEntry) {
+        // A server that is a generation behind may not know the cell. The get will soon be retried.
+        let cell = dir_entry.address.cell;
+        let Some(&partition) = self.layout.owners.get(cell.0 as usize) else { return };
+        self.awaited = partition;
+        if let Some(server) = cx.topology.leader(partition) {
+            cx.send(server, ReplicaMessage::Fetch { partition, number, id: self.id, dir_entry });
         }
     }
 

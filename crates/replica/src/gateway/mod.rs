@@ -23,7 +23,7 @@ use trellis_types::{Moment, PartitionId};
 
 use self::batch::{RequestBatch, Results};
 use self::item::{Class, ItemTask, PendingItem};
-use self::sending::{Congestion, DirectoryQueue, fetch};
+use self::sending::{Congestion, DirectoryQueue};
 use crate::context::WriteContext;
 use crate::leader::{Misplaced, MoveBatch};
 use crate::message::ItemResponse;
@@ -180,7 +180,7 @@ impl Gateway {
                 }
             }),
             (ItemResponse::Located(None), true) => self.end_get(cx, number, None),
-            (ItemResponse::Located(Some(dir_entry)), true) => fetch(cx, number, item, dir_entry),
+            (ItemResponse::Located(Some(dir_entry)), true) => item.fetch(cx, number, dir_entry),
             (ItemResponse::Fetched(Some(stored)), true) => self.end_get(cx, number, Some(&stored)),
             (ItemResponse::Elsewhere(owner), _) => self.redirect(cx, number, owner),
             (ItemResponse::NotTaken, _)

@@ -8,10 +8,9 @@ use std::time::Duration;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Gateway;
-use super::item::{Class, PendingItem};
+use super::item::Class;
 use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ItemRequest, ItemTicket, ReplicaMessage};
-use crate::state::DirectoryEntry;
 
 /// How many requests one directory's leader may hold from this gateway.
 const WINDOW: usize = 128;
@@ -51,6 +50,14 @@ impl DirectoryQueue {
         !self.window.is_empty() || self.waiting.iter().any(|queue| !queue.is_empty())
     }
 
+    /// Empties the window when the partition's leader changes, so that items held by the former
+    /// leader do not block those for the new one.
+    fn follow_leader(&mut self, leader: Option<ServerId>) {
+        if std::mem::replace(&mut self.leader, leader) != leader {
+            self.window.clear();
+        }
+    }
+
     /// Takes the item whose turn it is.
     fn pop(&mut self) -> Option<u64> {
         Class::ALL.iter().find_map(|_| {
@@ -78,14 +85,9 @@ pub(super) struct Congestion {
 }
 
 impl Gateway {
-    pub fn handle_backlog(
-        &mut self,
-        cx: &mut WriteContext,
-        of: PartitionId,
-        backlog: BacklogLevel,
-    ) {
+    pub fn handle_backlog(&mut self, cx: &mut WriteContext, of: PartitionId, level: BacklogLevel) {
         let now = cx.now;
-        let until = |level| if backlog >= level { now + CONGESTION_LAPSES } else { now };
+        let until = |at_least| if level >= at_least { now + CONGESTION_LAPSES } else { now };
         self.congestion.entry(of).or_default().until = until(BacklogLevel::Congested);
         cx.topology.set_busy(of, until(BacklogLevel::Busy));
     }
@@ -106,22 +108,12 @@ impl Gateway {
         let busy: Vec<_> = busy.map(|(&partition, _)| partition).collect();
         let share = ITEMS_PER_TURN.div_ceil(busy.len().max(1));
         for partition in busy {
-            self.follow_leader(cx, partition);
             self.drain_queue(cx, partition, share);
         }
     }
 
-    /// Empties the window when a partition's leader changes, so that items held by the former
-    /// leader do not block those for the new one.
-    fn follow_leader(&mut self, cx: &mut WriteContext, partition: PartitionId) {
-        let queue = self.queues.entry(partition).or_default();
-        let leader = cx.topology.leader(partition);
-        if std::mem::replace(&mut queue.leader, leader) != leader {
-            queue.window.clear();
-        }
-    }
-
     fn drain_queue(&mut self, cx: &mut WriteContext, partition: PartitionId, most: usize) {
+        self.queues.entry(partition).or_default().follow_leader(cx.topology.leader(partition));
         for _ in 0..most {
             let queue = self.queues.entry(partition).or_default();
             if queue.window.len() >= WINDOW || !cx.due(queue.paused_until) {
@@ -196,23 +188,5 @@ impl Gateway {
         if to <= from {
             queue.paused_until = cx.now + RETRY_PAUSE;
         }
-    }
-}
-
-/// Asks for the vector that a get has located. The vector of a given version never changes, so the
-/// replica that answers needs no lease.
-pub(super) fn fetch(
-    cx: &mut WriteContext,
-    number: u64,
-    item: &mut PendingItem,
-    at: DirectoryEntry,
-) {
-    // A server that is a generation behind may not know the cell. The get will soon be retried.
-    let Some(&partition) = item.layout.owners.get(at.address.cell.0 as usize) else {
-        return;
-    };
-    item.awaited = partition;
-    if let Some(server) = cx.topology.leader(partition) {
-        cx.send(server, ReplicaMessage::Fetch { partition, number, id: item.id, dir_entry: at });
     }
 }

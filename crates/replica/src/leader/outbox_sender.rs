@@ -88,19 +88,14 @@ impl OutboxSender {
         }
     }
 
-    pub fn handle_batch(
-        &mut self,
-        turn: &mut LeaderTurn,
-        from: PartitionId,
-        mut batch: OutboxBatch,
-    ) {
+    pub fn handle_batch(&mut self, turn: &mut LeaderTurn, from: PartitionId, batch: OutboxBatch) {
         let applied = turn.state.protocol.mailboxes.expected(from);
         if batch.first < applied {
             // The source has missed an ack.
             self.owe_ack(turn.state, from);
         }
         let accepted = self.accepted.entry(from).or_insert(applied);
-        batch.skip_to(*accepted);
+        let batch = batch.skip_to(*accepted);
         *accepted += batch.messages.len() as u64;
         if batch.messages.iter().any(OutboxMessage::is_urgent) {
             turn.proposals.push(PartitionCommand::Deliver { from, batch });

@@ -4,7 +4,7 @@
 use trellis_types::{PartitionId, ServerId};
 
 use super::Partitions;
-use crate::job::Asker;
+use crate::job::{Asker, WantedVersion};
 use crate::leader::LeaderEvent;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 
@@ -27,8 +27,9 @@ impl Partitions {
             }
             ReplicaMessage::Fetch { partition, number, id, dir_entry } => {
                 let ticket = ItemTicket { gateway: sender, number };
+                let wanted = WantedVersion { ticket, id, version: dir_entry.version };
                 match self.replicas.get_mut(&partition) {
-                    Some(replica) => replica.fetch(&mut self.cx, ticket, id, dir_entry),
+                    Some(replica) => replica.handle_fetch(&mut self.cx, wanted, dir_entry.address),
                     None => {
                         self.redirect(sender, partition);
                         self.cx.respond(ticket, ItemResponse::Fetched(None));
@@ -60,7 +61,7 @@ impl Partitions {
                 }
                 if let Some(replica) = self.replicas.get_mut(&partition) {
                     let asker = Asker { server: sender, attempt };
-                    replica.handle_check_request(&mut self.cx, asker, request);
+                    replica.handle_check(&mut self.cx, asker, request);
                 }
             }
             ReplicaMessage::CheckResponse { partition, attempt, response } => {

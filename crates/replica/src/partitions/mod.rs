@@ -173,13 +173,9 @@ impl Partitions {
 
     /// Begins to switch to a checkpoint's files, and to free the RAM of what it saved. Pass `None`
     /// if writing the checkpoint failed.
-    pub fn finish_checkpoint(
-        &mut self,
-        partition: PartitionId,
-        written: Option<ReplicaCheckpoint>,
-    ) {
+    pub fn finish_checkpoint(&mut self, partition: PartitionId, saved: Option<ReplicaCheckpoint>) {
         if let Some(replica) = self.replicas.get_mut(&partition) {
-            replica.saver.finish(&mut replica.state, written);
+            replica.saver.finish(&mut replica.state, saved);
         }
     }
 }

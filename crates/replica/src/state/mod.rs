@@ -95,22 +95,17 @@ pub(crate) struct Totals {
 
 /// Something that a command did, and that a leader must follow up.
 pub(crate) enum StateEvent {
-    Intended {
-        ticket: ItemTicket,
-        id: u64,
-    },
+    /// A write of the id has begun, so it is certain to finish.
+    Intended { ticket: ItemTicket, id: u64 },
     /// The id's write has finished, so its next write may begin.
-    Finished {
-        id: u64,
-    },
+    Finished { id: u64 },
     /// A message that a client waits for is in the outbox.
-    Enqueued {
-        to: PartitionId,
-    },
-    Delivered {
-        from: PartitionId,
-    },
+    Enqueued { to: PartitionId },
+    /// A batch of outbox messages was applied, and is owed an ack.
+    Delivered { from: PartitionId },
+    /// A fresh vertex was stored, and must be linked.
     Inserted(Address),
+    /// A vertex has too few edges, and must be linked again.
     UnderLinked(Address),
     /// A `Link` command was applied, whether or not the vertex was still there.
     Linked(Address),

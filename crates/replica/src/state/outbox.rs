@@ -103,10 +103,10 @@ pub(crate) struct OutboxBatch {
 impl OutboxBatch {
     /// Discards the messages before number `next`. If the batch begins after `next`, there is a
     /// gap, and all of its messages are discarded.
-    pub fn skip_to(&mut self, next: u64) {
+    pub fn skip_to(mut self, next: u64) -> Self {
         let known = next.checked_sub(self.first).map_or(usize::MAX, |known| known as usize);
         self.messages.drain(..known.min(self.messages.len()));
-        self.first = next;
+        Self { first: next, ..self }
     }
 }
 
@@ -200,11 +200,11 @@ impl Inbox {
     /// Counts the new messages of `batch` as applied, and returns them with their numbers.
     pub fn open(
         &mut self,
-        mut batch: OutboxBatch,
+        batch: OutboxBatch,
     ) -> impl Iterator<Item = (u64, OutboxMessage)> + use<> {
         let recorded = self.answers.partition_point(|&(number, _)| number < batch.recorded);
         self.answers.drain(..recorded);
-        batch.skip_to(self.next);
+        let batch = batch.skip_to(self.next);
         self.next += batch.messages.len() as u64;
         (batch.first..).zip(batch.messages)
     }

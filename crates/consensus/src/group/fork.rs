@@ -13,7 +13,6 @@ use super::Group;
 use super::tail::checksum;
 use crate::effects::Effects;
 use crate::membership::MemberId;
-use crate::output::Output;
 use crate::witness::Incarnation;
 
 impl Group {
@@ -48,9 +47,8 @@ impl Group {
              see \"Two histories\" in docs/operations.md"
         );
         self.is_forked = true;
-        self.published_lease = Moment::ZERO;
-        effects.emit(Output::Lease { group: self.id, until: self.published_lease });
-        self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
+        self.publish_lease(Moment::ZERO, effects);
+        self.step_down();
     }
 
     /// Records that `member` has lost its disk, if its server now has another incarnation than the
@@ -66,7 +64,7 @@ impl Group {
     /// had committed without this replica is lost. The new membership is not a log entry, and is
     /// first replicated with the next change of membership that this replica makes as leader.
     pub fn revive(&mut self, effects: &mut Effects) {
-        let others: Vec<_> = self.membership.voters().filter(|&id| id != self.me).collect();
+        let others: Vec<_> = self.other_voters().collect();
         // Every voter must be in the host's placement. Otherwise this may be a replica that missed
         // its own removal, and whose membership is long out of date.
         let is_wanted =

@@ -37,7 +37,7 @@ impl Group {
         self.owed = Default::default();
 
         self.release_lease(effects);
-        self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
+        self.step_down();
         self.track_leadership(effects);
     }
 }

@@ -13,7 +13,6 @@ use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
 use crate::lease::Stamp;
 use crate::membership::{GroupMember, MemberId};
-use crate::output::Output;
 use crate::wire::{Commit, GroupHeartbeat, GroupMessage, MAX_COUNTER, SenderRole};
 
 /// How long a new group waits for its preferred leader, whose server may be slower to create it.
@@ -322,8 +321,7 @@ impl Group {
 
     /// Gives up the lease for the rest of this boot, and tells the grantors.
     pub fn release_lease(&mut self, effects: &mut Effects) {
-        self.published_lease = Moment::ZERO;
-        effects.emit(Output::Lease { group: self.id, until: Moment::ZERO });
+        self.publish_lease(Moment::ZERO, effects);
         self.broadcast(GroupMessage::Release(self.boot_id), effects);
     }
 

@@ -229,7 +229,7 @@ impl Group {
 
         let heard = |id| id == self.me || leadership.silent_ticks(id) <= QUORUM_SILENCE_TICKS;
         if !self.membership.majority_value(heard) {
-            return raft.become_follower(raft.term, raft::INVALID_ID);
+            return self.step_down();
         }
         if raft.pending_read_count() > 0 {
             raft.ping();

@@ -218,6 +218,20 @@ impl Group {
         self.membership.ids().filter(|&id| id != self.me)
     }
 
+    fn other_voters(&self) -> impl Iterator<Item = MemberId> {
+        self.membership.voters().filter(|&id| id != self.me)
+    }
+
+    fn publish_lease(&mut self, until: Moment, effects: &mut Effects) {
+        self.published_lease = until;
+        effects.emit(Output::Lease { group: self.id, until });
+    }
+
+    /// Becomes a follower in the present term, with no leader.
+    fn step_down(&mut self) {
+        self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
+    }
+
     fn send(&self, to: MemberId, message: GroupMessage, effects: &mut Effects) {
         effects.send(GroupEnvelope { group: self.id, from: self.me, to, message });
     }
@@ -280,27 +294,25 @@ impl Group {
     }
 
     fn handle_raft(&mut self, from: MemberId, message: RaftMessage, effects: &mut Effects) {
+        use MessageType::*;
         let checksum = message.checksum;
         let Some(message) = message.into_raft(from, self.last_index()) else { return };
-        let is_append = message.msg_type == MessageType::MsgAppend;
-        if is_append && self.is_contradicted_by(&message, checksum) {
+        if message.msg_type == MsgAppend && self.is_contradicted_by(&message, checksum) {
             return self.mark_forked(from, effects);
         }
         let refused = match message.msg_type {
-            MessageType::MsgAppend => effects.log.is_backlogged() || self.is_ignoring(from),
-            MessageType::MsgHeartbeat => self.is_ignoring(from),
-            MessageType::MsgTimeoutNow => !self.may_campaign(),
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+            MsgAppend => effects.log.is_backlogged() || self.is_ignoring(from),
+            MsgHeartbeat => self.is_ignoring(from),
+            MsgTimeoutNow => !self.may_campaign(),
+            MsgRequestPreVote | MsgRequestVote => {
                 !self.guard_allows((message.log_term, message.index))
             }
             _ => false,
         };
         match message.msg_type {
-            MessageType::MsgAppendResponse => self.heard_follower(from, message.term),
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
-                self.ignore_leader_if_slow();
-            }
-            MessageType::MsgRequestPreVoteResponse if message.reject => self.hear_rejection(from),
+            MsgAppendResponse => self.heard_follower(from, message.term),
+            MsgRequestPreVote | MsgRequestVote => self.ignore_leader_if_slow(),
+            MsgRequestPreVoteResponse if message.reject => self.hear_rejection(from),
             _ => {}
         }
         if !refused {
@@ -369,8 +381,7 @@ impl Group {
 
         let until = self.leases.lease_until(&self.membership);
         if admitted && until != self.published_lease {
-            self.published_lease = until;
-            effects.emit(Output::Lease { group: self.id, until });
+            self.publish_lease(until, effects);
         }
         if awake {
             self.observe_settlement(effects);

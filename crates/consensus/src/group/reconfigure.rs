@@ -153,9 +153,8 @@ impl Group {
     }
 
     pub(super) fn adopt_membership(&mut self, next: Membership, effects: &mut Effects) {
-        let raft = &mut self.node.raft;
-        if raft.state != StateRole::Follower && !next.is_voter(self.me) {
-            raft.become_follower(raft.term, raft::INVALID_ID);
+        if self.node.raft.state != StateRole::Follower && !next.is_voter(self.me) {
+            self.step_down();
         }
         for step in self.membership.raft_steps_to(&next) {
             self.node.apply_conf_change(&step).expect("every step leaves a voter");

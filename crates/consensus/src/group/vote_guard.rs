@@ -56,8 +56,7 @@ impl Group {
     /// itself with such a log.
     pub(super) fn guard_allows(&self, end: LogEnd) -> bool {
         self.vote_guard.as_ref().is_none_or(|VoteGuard { accounted, longest, .. }| {
-            let mut others = self.membership.voters().filter(|&id| id != self.me);
-            end >= *longest && others.all(|id| accounted.contains(&id))
+            end >= *longest && self.other_voters().all(|id| accounted.contains(&id))
         })
     }
 }

@@ -39,41 +39,21 @@ impl Format for RecordBatch {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum LogRecord {
     /// The replica exists, and would restart from this checkpoint.
-    Base {
-        group: GroupId,
-        member: MemberId,
-        checkpoint: Checkpoint,
-    },
-    State {
-        group: GroupId,
-        state: HardState,
-    },
+    Base { group: GroupId, member: MemberId, checkpoint: Checkpoint },
+    /// This replaces the replica's term, vote and commit index.
+    State { group: GroupId, state: HardState },
     /// These replace any entries from `first_index` on.
-    Entries {
-        group: GroupId,
-        first_index: u64,
-        entries: Vec<LogEntry>,
-    },
+    Entries { group: GroupId, first_index: u64, entries: Vec<LogEntry> },
     /// A snapshot has replaced all entries.
-    Cleared {
-        group: GroupId,
-    },
+    Cleared { group: GroupId },
     /// The replica is gone, and its earlier records are void.
-    Dropped {
-        group: GroupId,
-    },
+    Dropped { group: GroupId },
     /// This server will never again run the group's member with this serial, or an earlier one.
-    Retired {
-        group: GroupId,
-        serial: u32,
-    },
+    Retired { group: GroupId, serial: u32 },
     /// The log was known to be up to date in the directory with this identity.
     Directory(u64),
     /// How far a peer has claimed that its log is synced, in each of its recent incarnations.
-    Witnessed {
-        server: ServerId,
-        incarnations: Vec<Claim>,
-    },
+    Witnessed { server: ServerId, incarnations: Vec<Claim> },
 }
 
 /// Raft's durable variables. The commit index is saved only along with something else.

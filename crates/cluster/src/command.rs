@@ -32,11 +32,7 @@ pub enum MetadataCommand {
     /// build.
     Describe(ServerId, ServerMetadata),
     /// Creates an empty collection of one partition.
-    Create {
-        settings: Settings,
-        placement: Vec<ServerId>,
-        origin: PartitionOrigin,
-    },
+    Create { settings: Settings, placement: Vec<ServerId>, origin: PartitionOrigin },
     /// Begins to delete a collection. Its partitions' leaders then close them.
     Drop(CollectionId),
     /// Removes partitions that have been closed. Removing a collection's last partition also
@@ -68,13 +64,10 @@ pub enum MetadataCommand {
     Advance(CollectionId, Stage),
     /// Changes a group's placement to `to`, if it is still `from`, for which the change was
     /// planned.
-    Place {
-        group: PartitionId,
-        from: Vec<ServerId>,
-        to: Vec<ServerId>,
-    },
+    Place { group: PartitionId, from: Vec<ServerId>, to: Vec<ServerId> },
     /// Gives a partition a replica that answers searches, but has no vote.
     AddReadReplica(PartitionId, ServerId),
+    /// Takes such a replica away again.
     RetireReadReplica(PartitionId, ServerId),
     /// Sets the target placement that replicas move towards, or clears it with `None`.
     Aim(Option<TargetPlacement>),
@@ -93,7 +86,9 @@ pub enum MetadataCommand {
 }
 
 /// The result of a command. On success it names the collection that the command concerned, if any.
-pub type CommandOutcome = Result<Option<CollectionId>, Rejection>;
+pub type CommandOutcome = Result<Option<CollectionId>>;
+
+pub(crate) type Result<T> = std::result::Result<T, Rejection>;
 
 /// Why a command changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -125,105 +120,61 @@ impl Metadata {
         ticket: ProposalTicket,
         command: MetadataCommand,
     ) -> CommandOutcome {
-        let collection = match command {
-            MetadataCommand::Admit(server) => {
-                if !server.build.reads(self.format) {
-                    return Err(Rejection::OutOfOrder);
-                }
-                self.admit(server);
-                None
-            }
-            MetadataCommand::Describe(id, server) => {
-                *self.servers.get_mut(&id).ok_or(Rejection::OutOfOrder)? = server;
-                None
-            }
-            MetadataCommand::Create { settings, placement, origin } => {
-                Some(self.create(settings, placement, origin)?)
-            }
-            MetadataCommand::Drop(id) => {
-                self.visible_collection_mut(id)?.is_dropping = true;
+        use MetadataCommand::*;
+        let mut collection = match command {
+            Drop(id) | Forget(id) | Publish(id) | Abort(id) | Prepare(id, ..) | Advance(id, _) => {
                 Some(id)
             }
-            MetadataCommand::Closed(partitions) => {
-                partitions.into_iter().for_each(|partition| self.remove_closed(partition));
-                None
+            LayOut { collection, .. } => Some(collection),
+            _ => None,
+        };
+        match command {
+            Admit(server) if server.build.reads(self.format) => self.admit(server),
+            Admit(_) => return Err(Rejection::OutOfOrder),
+            Describe(id, server) => {
+                *self.servers.get_mut(&id).ok_or(Rejection::OutOfOrder)? = server
             }
-            MetadataCommand::Forget(id) => {
-                if !self.collection_mut(id)?.is_dropping {
-                    return Err(Rejection::OutOfOrder);
-                }
-                self.remove(id);
-                Some(id)
+            Create { settings, placement, origin } => {
+                collection = Some(self.create(settings, placement, origin)?)
             }
-            MetadataCommand::Reserve(settings) => Some(self.add(settings, Some(ticket))?),
-            MetadataCommand::LayOut { collection, router, owners, placements } => {
+            Drop(id) => self.visible_collection_mut(id)?.is_dropping = true,
+            Closed(partitions) => partitions.into_iter().for_each(|id| self.remove_closed(id)),
+            Forget(id) => self.remove(id, |collection| collection.is_dropping)?,
+            Reserve(settings) => collection = Some(self.add(settings, Some(ticket))?),
+            LayOut { collection, router, owners, placements } => {
                 self.lay_out(collection, Some(router), &owners, placements)?;
-                Some(collection)
             }
-            MetadataCommand::Attach(partition, origin) => Some(self.attach(partition, origin)?),
-            MetadataCommand::Publish(id) => {
-                self.publish(id)?;
-                Some(id)
-            }
-            MetadataCommand::Abort(id) => {
-                self.collection_mut(id)?.importer.ok_or(Rejection::OutOfOrder)?;
-                self.remove(id);
-                Some(id)
-            }
-            MetadataCommand::Prepare(id, from, generation) => {
-                self.prepare(id, from, generation)?;
-                Some(id)
-            }
-            MetadataCommand::Advance(id, from) => {
-                self.advance(id, from)?;
-                Some(id)
-            }
-            MetadataCommand::Place { group, from, to } => {
-                self.place(group, &from, to)?;
-                None
-            }
-            MetadataCommand::AddReadReplica(partition, server) => {
+            Attach(partition, origin) => collection = Some(self.attach(partition, origin)?),
+            Publish(id) => self.publish(id)?,
+            Abort(id) => self.remove(id, |collection| collection.importer.is_some())?,
+            Prepare(id, from, generation) => self.prepare(id, from, generation)?,
+            Advance(id, from) => self.advance(id, from)?,
+            Place { group, from, to } => self.place(group, &from, to)?,
+            AddReadReplica(partition, server) => {
                 let holders = self.partition_mut(partition)?.holders();
                 let holders: Vec<_> = holders.chain([server]).collect();
                 self.check_placement(&holders)?;
                 self.partition_mut(partition)?.read_replicas.push(server);
-                None
             }
-            MetadataCommand::RetireReadReplica(partition, server) => {
-                self.partition_mut(partition)?.read_replicas.retain(|&other| other != server);
-                None
+            RetireReadReplica(partition, server) => {
+                self.partition_mut(partition)?.read_replicas.retain(|&other| other != server)
             }
-            MetadataCommand::Aim(target_placement) => {
-                let mut placements =
-                    target_placement.iter().flat_map(|target| target.placements.values());
+            Aim(target) => {
+                let mut placements = target.iter().flat_map(|target| target.placements.values());
                 placements.try_for_each(|placement| self.check_placement(placement))?;
-                self.target_placement = target_placement.map(Arc::new);
-                None
+                self.target_placement = target.map(Arc::new);
             }
-            MetadataCommand::Drain(server) => {
-                self.drain(server)?;
-                None
-            }
-            MetadataCommand::Remove(server) => {
+            Drain(server) => self.drain(server)?,
+            Remove(server) => {
                 if self.needs(server) || !self.draining.remove(&server) {
                     return Err(Rejection::OutOfOrder);
                 }
                 self.servers.remove(&server);
-                None
             }
-            MetadataCommand::Finalize(format) => {
-                self.finalize(format)?;
-                None
-            }
-            MetadataCommand::HoldFormat(is_held) => {
-                self.is_format_held = is_held;
-                None
-            }
-            MetadataCommand::Configure(settings) => {
-                self.settings = settings;
-                None
-            }
-        };
+            Finalize(format) => self.finalize(format)?,
+            HoldFormat(is_held) => self.is_format_held = is_held,
+            Configure(settings) => self.settings = settings,
+        }
         self.version += 1;
         Ok(collection)
     }
@@ -240,7 +191,7 @@ impl Metadata {
         }
     }
 
-    fn drain(&mut self, server: ServerId) -> Result<(), Rejection> {
+    fn drain(&mut self, server: ServerId) -> Result<()> {
         if self.has_removed(server) {
             return Ok(());
         }
@@ -263,7 +214,7 @@ impl Metadata {
         settings: Settings,
         placement: Vec<ServerId>,
         origin: PartitionOrigin,
-    ) -> Result<CollectionId, Rejection> {
+    ) -> Result<CollectionId> {
         if let Some((id, existing)) = self.collection_named(&settings.name)
             && (existing.schema, existing.target_recall)
                 == (settings.schema, settings.target_recall)
@@ -280,15 +231,15 @@ impl Metadata {
         &mut self,
         settings: Settings,
         importer: Option<ProposalTicket>,
-    ) -> Result<CollectionId, Rejection> {
+    ) -> Result<CollectionId> {
         match self.collections.values().find(|holder| holder.name == settings.name) {
             Some(holder) if holder.is_dropping => return Err(Rejection::BeingDropped),
             Some(_) => return Err(Rejection::NameTaken),
             None => {}
         }
         let id = CollectionId(self.take_id());
-        self.collections
-            .insert(id, CollectionMetadata { importer, ..CollectionMetadata::new(settings) });
+        let collection = CollectionMetadata { importer, ..CollectionMetadata::new(settings) };
+        self.collections.insert(id, collection);
         Ok(id)
     }
 
@@ -298,7 +249,7 @@ impl Metadata {
         router: Option<BlobId>,
         owners: &[u32],
         placements: Vec<Vec<ServerId>>,
-    ) -> Result<Vec<PartitionId>, Rejection> {
+    ) -> Result<Vec<PartitionId>> {
         if self.collection_mut(collection)?.layout.is_some() {
             return Err(Rejection::OutOfOrder);
         }
@@ -307,12 +258,8 @@ impl Metadata {
         }
         placements.iter().try_for_each(|placement| self.check_placement(placement))?;
 
-        let mut partitions = Vec::new();
-        for placement in placements {
-            let id = PartitionId(self.take_id());
-            self.partitions.insert(id, PartitionMetadata::new(collection, placement, None));
-            partitions.push(id);
-        }
+        let add = |placement| self.add_partition(collection, placement, None);
+        let partitions: Vec<_> = placements.into_iter().map(add).collect();
         spread_leaders(&mut self.partitions);
         let owners = owners.iter().map(|&owner| partitions[owner as usize]).collect();
         let layout = StoredLayout {
@@ -327,11 +274,7 @@ impl Metadata {
         Ok(partitions)
     }
 
-    fn attach(
-        &mut self,
-        id: PartitionId,
-        origin: PartitionOrigin,
-    ) -> Result<CollectionId, Rejection> {
+    fn attach(&mut self, id: PartitionId, origin: PartitionOrigin) -> Result<CollectionId> {
         let partition = self.partitions.get_mut(&id).ok_or(Rejection::NoSuchCollection)?;
         if partition.origin.is_some() {
             return Err(Rejection::OutOfOrder);
@@ -340,7 +283,7 @@ impl Metadata {
         Ok(partition.collection)
     }
 
-    fn publish(&mut self, id: CollectionId) -> Result<(), Rejection> {
+    fn publish(&mut self, id: CollectionId) -> Result<()> {
         let unbuilt = self.partitions.values().any(|p| p.collection == id && p.origin.is_none());
         let collection = self.collection_mut(id)?;
         if unbuilt || collection.layout.is_none() {
@@ -350,12 +293,7 @@ impl Metadata {
         Ok(())
     }
 
-    fn place(
-        &mut self,
-        group: PartitionId,
-        from: &[ServerId],
-        to: Vec<ServerId>,
-    ) -> Result<(), Rejection> {
+    fn place(&mut self, group: PartitionId, from: &[ServerId], to: Vec<ServerId>) -> Result<()> {
         self.check_placement(&to)?;
         // Spreading leaders may have reordered the placement since the plan was made.
         if BTreeSet::from_iter(self.placement(group)) != BTreeSet::from_iter(from) {
@@ -383,12 +321,17 @@ impl Metadata {
         }
     }
 
-    fn remove(&mut self, id: CollectionId) {
+    /// Removes a collection and its partitions, provided that it `may_go`.
+    fn remove(&mut self, id: CollectionId, may_go: fn(&CollectionMetadata) -> bool) -> Result<()> {
+        if !may_go(self.collection_mut(id)?) {
+            return Err(Rejection::OutOfOrder);
+        }
         self.collections.remove(&id);
         self.partitions.retain(|_, partition| partition.collection != id);
+        Ok(())
     }
 
-    pub(crate) fn check_placement(&self, placement: &[ServerId]) -> Result<(), Rejection> {
+    pub(crate) fn check_placement(&self, placement: &[ServerId]) -> Result<()> {
         let known: BTreeSet<_> =
             placement.iter().filter(|s| self.servers.contains_key(s)).collect();
         if placement.is_empty() || known.len() < placement.len() {
@@ -400,23 +343,33 @@ impl Metadata {
     pub(crate) fn visible_collection_mut(
         &mut self,
         id: CollectionId,
-    ) -> Result<&mut CollectionMetadata, Rejection> {
+    ) -> Result<&mut CollectionMetadata> {
         let visible = self.collections.get_mut(&id).filter(|collection| collection.is_visible());
         visible.ok_or(Rejection::NoSuchCollection)
     }
 
-    pub(crate) fn collection_mut(
-        &mut self,
-        id: CollectionId,
-    ) -> Result<&mut CollectionMetadata, Rejection> {
+    pub(crate) fn collection_mut(&mut self, id: CollectionId) -> Result<&mut CollectionMetadata> {
         self.collections.get_mut(&id).ok_or(Rejection::NoSuchCollection)
     }
 
-    fn partition_mut(&mut self, id: PartitionId) -> Result<&mut PartitionMetadata, Rejection> {
+    fn partition_mut(&mut self, id: PartitionId) -> Result<&mut PartitionMetadata> {
         self.partitions.get_mut(&id).ok_or(Rejection::NoSuchCollection)
     }
 
-    pub(crate) fn take_id(&mut self) -> u32 {
+    pub(crate) fn add_partition(
+        &mut self,
+        collection: CollectionId,
+        placement: Vec<ServerId>,
+        origin: Option<Arc<PartitionOrigin>>,
+    ) -> PartitionId {
+        let id = PartitionId(self.take_id());
+        let read_replicas = Vec::new();
+        self.partitions
+            .insert(id, PartitionMetadata { collection, placement, read_replicas, origin });
+        id
+    }
+
+    fn take_id(&mut self) -> u32 {
         self.next_id += 1;
         self.next_id - 1
     }

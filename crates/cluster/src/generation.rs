@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::BlobId;
-use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
+use trellis_types::{CollectionId, ServerId, Stage};
 
+use crate::command::Result;
 use crate::planner::spread_leaders;
-use crate::{
-    Metadata, PartitionMetadata, PartitionOrigin, Rejection, StoredFormerLayout, StoredLayout,
-};
+use crate::{Metadata, PartitionOrigin, Rejection, StoredFormerLayout, StoredLayout};
 
 /// What a new generation adds to a layout.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,7 +28,7 @@ impl Metadata {
         collection: CollectionId,
         from: Stage,
         Generation { router, owners, partitions }: Generation,
-    ) -> Result<(), Rejection> {
+    ) -> Result<()> {
         let mut layout = self.layout_at(collection, from)?;
         if !from.is_stable() {
             return Err(Rejection::OutOfOrder);
@@ -44,10 +43,8 @@ impl Metadata {
         layout.router = Some(router);
         layout.stage = from.next();
         for (placement, origin) in partitions {
-            let id = PartitionId(self.take_id());
             let origin = Some(Arc::new(origin));
-            self.partitions.insert(id, PartitionMetadata::new(collection, placement, origin));
-            layout.partitions.push(id);
+            layout.partitions.push(self.add_partition(collection, placement, origin));
         }
         spread_leaders(&mut self.partitions);
         layout.owners.extend(owners.iter().map(|&at| layout.partitions[at as usize]));
@@ -55,7 +52,7 @@ impl Metadata {
         Ok(())
     }
 
-    pub(crate) fn advance(&mut self, id: CollectionId, from: Stage) -> Result<(), Rejection> {
+    pub(crate) fn advance(&mut self, id: CollectionId, from: Stage) -> Result<()> {
         let mut layout = self.layout_at(id, from)?;
         if from.is_stable() {
             return Err(Rejection::OutOfOrder);
@@ -66,7 +63,7 @@ impl Metadata {
         Ok(())
     }
 
-    fn layout_at(&mut self, id: CollectionId, stage: Stage) -> Result<StoredLayout, Rejection> {
+    fn layout_at(&mut self, id: CollectionId, stage: Stage) -> Result<StoredLayout> {
         let layout = self.visible_collection_mut(id)?.layout.as_deref();
         layout.filter(|layout| layout.stage == stage).cloned().ok_or(Rejection::OutOfOrder)
     }

@@ -154,14 +154,6 @@ pub struct PartitionMetadata {
 }
 
 impl PartitionMetadata {
-    pub(crate) fn new(
-        collection: CollectionId,
-        placement: Vec<ServerId>,
-        origin: Option<Arc<PartitionOrigin>>,
-    ) -> Self {
-        Self { collection, placement, read_replicas: Vec::new(), origin }
-    }
-
     pub(crate) fn voters(&self) -> &[ServerId] {
         &self.placement[..self.placement.len().min(REPLICAS)]
     }

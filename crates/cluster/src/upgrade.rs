@@ -38,13 +38,8 @@ impl Build {
 
 impl fmt::Display for Build {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "{}, which reads formats {} to {}",
-            self.name,
-            self.formats.start(),
-            self.formats.end()
-        )
+        let (oldest, newest) = (self.formats.start(), self.formats.end());
+        write!(f, "{}, which reads formats {oldest} to {newest}", self.name)
     }
 }
 

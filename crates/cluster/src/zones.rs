@@ -27,6 +27,11 @@ impl Metadata {
         self.spread(servers) == REPLICAS || self.partitions.keys().all(fits)
     }
 
+    /// Pairs each of these servers with its zone.
+    pub fn with_zones(&self, servers: &[ServerId]) -> Vec<(ServerId, Option<&str>)> {
+        servers.iter().map(|server| (*server, self.servers[server].zone.as_deref())).collect()
+    }
+
     /// Whether `to` may take the place of `from` among `voters`.
     pub(crate) fn may_move(&self, voters: &[ServerId], from: ServerId, to: ServerId) -> bool {
         self.share_zone(from, to) || self.in_zone_of(to, voters) == 0

@@ -35,13 +35,10 @@ pub enum Input {
 
 pub enum Output {
     /// A message for another node. The host need not guarantee its delivery.
-    Send {
-        to: Endpoint,
-        channel: Channel,
-        message: Bytes,
-    },
+    Send { to: Endpoint, channel: Channel, message: Bytes },
     /// A job to run on any thread, and to answer with [`Input::Done`]. Jobs may end in any order.
     Job(Job),
+    /// A linking search to run, and to answer with [`Input::Linked`].
     Link(LinkingTicket, LinkingRequest),
     /// The reply to a request. Every request gets exactly one.
     Reply(RequestId, Reply),

@@ -12,40 +12,22 @@ use crate::Status;
 
 #[derive(Debug)]
 pub enum Request {
-    Write {
-        collection: CollectionId,
-        writes: Vec<Write>,
-        timeout: Duration,
-    },
-    Get {
-        collection: CollectionId,
-        ids: Vec<u64>,
-        timeout: Duration,
-    },
+    /// Upserts and deletes, each of which has an outcome of its own.
+    Write { collection: CollectionId, writes: Vec<Write>, timeout: Duration },
+    /// Reads the vectors of these ids.
+    Get { collection: CollectionId, ids: Vec<u64>, timeout: Duration },
     /// Lists a page of ids, starting at `from`.
-    List {
-        collection: CollectionId,
-        from: u64,
-        timeout: Duration,
-    },
-    Check {
-        collection: CollectionId,
-        timeout: Duration,
-    },
+    List { collection: CollectionId, from: u64, timeout: Duration },
+    /// Waits for the collection's backlogs to drain, and audits its graph.
+    Check { collection: CollectionId, timeout: Duration },
     /// A linearizable read of which collection has this name or, with no name, of all the metadata.
-    Lookup {
-        name: Option<String>,
-        timeout: Duration,
-    },
+    Lookup { name: Option<String>, timeout: Duration },
     /// Polls every live server for the cluster's status.
     Status,
     /// Creates an empty collection. Repeating this with the same settings succeeds.
     Create(Settings),
     /// Begins an import. Unless it has been published, it is aborted once `importer` is dropped.
-    Reserve {
-        settings: Settings,
-        importer: Weak<()>,
-    },
+    Reserve { settings: Settings, importer: Weak<()> },
     /// Gives a partition its first checkpoint, whose blobs are on this server.
     Attach(PartitionId, Manifest),
     /// Any change to the metadata that needs nothing added by the node. A drop is answered only

@@ -23,15 +23,13 @@ use crate::{Channel, Output};
 #[derive(Serialize, Deserialize)]
 pub enum Envelope {
     /// From a server that belongs to no cluster, or has forgotten which.
-    JoinRequest {
-        server: ServerMetadata,
-        cookie: Option<u64>,
-    },
+    JoinRequest { server: ServerMetadata, cookie: Option<u64> },
     /// The answer to a new server's first join request. By asking again with the cookie, the server
     /// shows that it can be reached, so a wrong address or stray bytes never become a member.
     Cookie(u64),
     /// The answer to a join request, once the metadata lists the endpoint that asked.
     Welcome(Arc<Metadata>),
+    /// Any number of [`Message`]s follow.
     Messages(Header),
     /// Pass the bytes that follow on to this server, which the sender cannot reach.
     Relay(ServerId, Channel),
@@ -98,84 +96,54 @@ impl Format for Message {
 
 #[derive(Serialize, Deserialize)]
 pub enum MetadataMessage {
+    /// From a server that has heard of a newer version than its own.
     Want,
+    /// The answer to `Want`.
     Copy(Arc<Metadata>),
     /// For the leader of the metadata's group.
     Propose(ProposalTicket, MetadataCommand),
-    Decided {
-        ticket: ProposalTicket,
-        outcome: CommandOutcome,
-        version: u64,
-    },
+    /// The answer to `Propose`. `version` of the metadata includes the outcome.
+    Decided { ticket: ProposalTicket, outcome: CommandOutcome, version: u64 },
     /// Asks the metadata's leader for the newest version, or a replica of `collection` whether that
     /// still exists.
-    Confirm {
-        lookup: u64,
-        collection: Option<CollectionId>,
-    },
+    Confirm { lookup: u64, collection: Option<CollectionId> },
     /// The answer to `Confirm`: any copy of the metadata with at least this version may answer the
     /// lookup.
-    Confirmed {
-        lookup: u64,
-        version: u64,
-    },
+    Confirmed { lookup: u64, version: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum TransferMessage {
-    Want {
-        blob: BlobId,
-        offset: u64,
-        may_link: bool,
-    },
-    Chunk {
-        blob: BlobId,
-        offset: u64,
-        bytes: Bytes,
-    },
+    /// Asks for the chunk at `offset` or, if `may_link`, for a directory to hard-link from.
+    Want { blob: BlobId, offset: u64, may_link: bool },
+    /// The answer to `Want`. The source chooses how many bytes it has.
+    Chunk { blob: BlobId, offset: u64, bytes: Bytes },
     /// The blob may be hard-linked from this directory.
-    Shared {
-        blob: BlobId,
-        directory: PathBuf,
-    },
+    Shared { blob: BlobId, directory: PathBuf },
     /// The blob is missing here, or damaged at the offset asked for.
-    Lacking {
-        blob: BlobId,
-    },
+    Lacking { blob: BlobId },
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum PeerCheckpointMessage {
     /// From a damaged replica, which can use a checkpoint at index `at_least` or later, since it
     /// keeps the entries after that.
-    Want {
-        partition: PartitionId,
-        at_least: u64,
-    },
-    Offer {
-        partition: PartitionId,
-        index: u64,
-        manifest: Bytes,
-    },
+    Want { partition: PartitionId, at_least: u64 },
+    /// The answer to `Want`: the sender's newest checkpoint.
+    Offer { partition: PartitionId, index: u64, manifest: Bytes },
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum GrowthMessage {
     /// From the leader of the metadata, which asks for `Reports`. It may also offer the router of a
     /// generation that it has drafted.
-    Ask {
-        offer: Option<(CollectionId, Stage, BlobId)>,
-    },
+    Ask { offer: Option<(CollectionId, Stage, BlobId)> },
+    /// How far the sender has got with each collection.
     Reports(BTreeMap<CollectionId, GrowthReport>),
-    WantSample {
-        partition: PartitionId,
-        one_in: u32,
-    },
-    Sample {
-        partition: PartitionId,
-        one_in: u32,
-        points: Vec<f32>,
-    },
+    /// Asks a partition's leader for one in so many of its points.
+    WantSample { partition: PartitionId, one_in: u32 },
+    /// The answer to `WantSample`, with the points laid end to end.
+    Sample { partition: PartitionId, one_in: u32, points: Vec<f32> },
 }
 
 /// About one partition's list of its longest vectors.

@@ -126,8 +126,7 @@ fn choose_target_placement(
     plans: Vec<Planned>,
 ) -> TargetPlacement {
     let mut target_placement = balance::even_out(metadata, servers);
-    let zoned = |server: &ServerId| (*server, metadata.servers[server].zone.as_deref());
-    let servers: Vec<_> = servers.iter().map(zoned).collect();
+    let servers = metadata.with_zones(servers);
     for (partitions, plan) in plans {
         let dealt: Vec<_> =
             partitions.iter().map(|id| target_placement.placements[id].clone()).collect();

@@ -84,6 +84,11 @@ impl LivenessTable {
         self.up.keys().copied().collect()
     }
 
+    /// The other servers that are up.
+    pub fn live_peers(&self) -> impl Iterator<Item = ServerId> {
+        self.up.keys().copied().filter(|&server| server != self.me)
+    }
+
     /// The servers that are up.
     pub fn heartbeats(&self) -> impl Iterator<Item = (ServerId, &HeartbeatPayload)> {
         self.up.iter().map(|(&server, present)| (server, &present.heartbeat))

@@ -54,7 +54,7 @@ impl LongVectorLists {
         for (id, list) in cx.partitions.long_vectors() {
             if cx.has_lease(id) && (self.keep(id, list) || is_round) && cx.leads(id) {
                 let message = Message::LongVectors(id, LongVectorsMessage::Announce(list.digest()));
-                for (server, _) in cx.liveness.heartbeats().filter(|&(server, _)| server != cx.me) {
+                for server in cx.liveness.live_peers() {
                     cx.messenger.send(server, Channel::Control, &message);
                 }
             }
@@ -75,7 +75,7 @@ impl LongVectorLists {
         for (partition, is_in_use) in Vec::from_iter(unlisted) {
             let mut servers = Vec::from_iter(cx.servers_serving(partition));
             if servers.is_empty() && is_in_use {
-                servers.extend(cx.liveness.heartbeats().map(|(server, _)| server));
+                servers = cx.liveness.live_servers();
             }
             let server = servers.get(self.attempts % servers.len().max(1));
             if let Some(&server) = server.filter(|&&server| server != cx.me) {

@@ -84,7 +84,7 @@ impl Messenger {
     /// those. Returns whether the choice has changed.
     pub fn revise_relay_routes(&mut self, now: Moment) -> bool {
         let has_changed = self.relay_routes.revise(self.metadata.servers.keys().copied(), now);
-        for to in self.relay_routes.indirect().collect::<Vec<_>>() {
+        for to in self.relay_routes.relays().clone().into_keys() {
             let greeting = self.new_envelope(to);
             self.send_directly(to, Channel::Control, greeting);
         }
@@ -100,9 +100,8 @@ impl Messenger {
     pub fn receive(&mut self, header: &Header) -> bool {
         let peer = self.peers.entry(header.from).or_default();
         let known = peer.boot_ids.iter().position(|&(boot_id, _)| boot_id == header.boot_id);
-        let (boot_id, mut window) = known
-            .and_then(|at| peer.boot_ids.remove(at))
-            .unwrap_or((header.boot_id, Window::default()));
+        let earlier = known.and_then(|at| peer.boot_ids.remove(at));
+        let (boot_id, mut window) = earlier.unwrap_or((header.boot_id, Window::default()));
         let is_new = window.admit(header.sequence);
         peer.boot_ids.push_front((boot_id, window));
         peer.boot_ids.truncate(REMEMBERED_BOOTS);

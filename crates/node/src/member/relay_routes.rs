@@ -53,11 +53,6 @@ impl RelayRoutes {
         &self.relays
     }
 
-    /// The servers that are reached only through another.
-    pub fn indirect(&self) -> impl Iterator<Item = ServerId> {
-        self.relays.keys().copied()
-    }
-
     pub fn hear(&mut self, from: ServerId, unheard: &[ServerId], is_direct: bool, now: Moment) {
         let until = now + silence(self.peers.len());
         let Some(peer) = self.peers.get_mut(&from) else { return };

@@ -50,7 +50,7 @@ pub fn status(
     warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
     warnings.extend(balance::warnings(cx));
     warnings.extend(drops::warnings(cx));
-    for server in cx.messenger.relay_routes.indirect().filter(|&server| cx.liveness.is_up(server)) {
+    for server in cx.messenger.relay_routes.relays().keys().filter(|&&to| cx.liveness.is_up(to)) {
         warnings.push(format!("server {} reaches server {server} only by way of another", cx.me));
     }
     for (server, heartbeat) in cx.liveness.heartbeats() {

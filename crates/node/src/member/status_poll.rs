@@ -57,8 +57,7 @@ impl StatusPolls {
     pub fn poll(&mut self, cx: &mut MemberContext) -> Option<StatusPoll> {
         if self.current.is_none() && !self.queued.is_empty() {
             self.round = self.round.wrapping_add(1);
-            let others = cx.liveness.live_servers().into_iter().filter(|&server| server != cx.me);
-            let awaited: BTreeSet<_> = others.collect();
+            let awaited: BTreeSet<_> = cx.liveness.live_peers().collect();
             awaited.iter().for_each(|&to| cx.send(to, Message::StatusPoll { round: self.round }));
             let requests = std::mem::take(&mut self.queued);
             self.current =

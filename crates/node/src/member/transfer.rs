@@ -164,13 +164,8 @@ impl Transfers {
         None
     }
 
-    pub fn handle_message(
-        &mut self,
-        cx: &mut MemberContext,
-        from: ServerId,
-        what: TransferMessage,
-    ) {
-        match what {
+    pub fn handle(&mut self, cx: &mut MemberContext, from: ServerId, message: TransferMessage) {
+        match message {
             TransferMessage::Want { .. } if self.chunks_being_read >= MAX_CHUNKS_BEING_READ => {}
             TransferMessage::Want { blob, offset, may_link } => {
                 self.chunks_being_read += 1;

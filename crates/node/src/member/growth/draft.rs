@@ -161,8 +161,7 @@ impl Draft {
         let blobs = cx.blobs(Metadata::router_owner(collection));
         let revise = move || {
             let able = able.filter(|_| !points.is_empty())?;
-            let zoned = |server: &ServerId| (*server, metadata.servers[server].zone.as_deref());
-            let servers: Vec<_> = able.iter().map(zoned).collect();
+            let servers = metadata.with_zones(&able);
             let revised = plan.revise(shape, &sizes, &points, &servers, tolerance);
             Some(PlanAdditions {
                 router: blobs.write(&wire::encode(&*revised.router)).ok()?,

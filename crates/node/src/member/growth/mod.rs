@@ -198,24 +198,16 @@ impl Grower {
 
     /// Starts a job that samples a partition's points. They are decoded from their codes, which is
     /// accurate enough and needs no reads.
-    fn sample(
-        &mut self,
-        cx: &mut MemberContext,
-        to: ServerId,
-        partition: PartitionId,
-        one_in: u32,
-    ) {
-        let Some(index) = cx.partitions.index(partition).filter(|_| !self.is_sampling) else {
-            return;
-        };
+    fn sample(&mut self, cx: &mut MemberContext, asker: ServerId, of: PartitionId, one_in: u32) {
+        let Some(index) = cx.partitions.index(of).filter(|_| !self.is_sampling) else { return };
         self.is_sampling = true;
         let graph = index.read().graph.clone();
         cx.spawn(Lane::Transfer, move || {
             let live = graph.addresses(SlotState::Linked).chain(graph.addresses(SlotState::Fresh));
             let chosen = live.step_by(one_in.max(1) as usize);
             let points = chosen.filter_map(|address| graph.point(address)).flatten().collect();
-            let sample = GrowthMessage::Sample { partition, one_in, points };
-            JobResult::Growth(Done::Sampled(to, sample))
+            let sample = GrowthMessage::Sample { partition: of, one_in, points };
+            JobResult::Growth(Done::Sampled(asker, sample))
         });
     }
 

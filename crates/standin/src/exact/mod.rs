@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rayon::prelude::*;
 use trellis_types::Metric;
 
-use self::sieve::{QUERIES, ROWS, Tiles};
+use self::sieve::{QueryTiles, RowTiles};
 
 const BLOCK_ROWS: usize = 512;
 
@@ -72,7 +72,7 @@ impl ExactSearch<'_> {
     ) -> Vec<Vec<ExactNeighbour>> {
         assert!(self.k > 0);
         let none = || vec![Vec::new(); self.queries.len() / self.dim];
-        let queries = Tiles::<QUERIES>::new(self.metric, self.dim, self.queries);
+        let queries = QueryTiles::new(self.metric, self.dim, self.queries);
         let next = AtomicU64::new(ids.start);
         let scan = |_| {
             let mut nearest = none();
@@ -84,7 +84,7 @@ impl ExactSearch<'_> {
                 }
                 let mut rows = vec![0.0; BLOCK_ROWS.min((ids.end - first) as usize) * self.dim];
                 fill(first, &mut rows);
-                let tiles = Tiles::<ROWS>::new(self.metric, self.dim, &rows);
+                let tiles = RowTiles::new(self.metric, self.dim, &rows);
                 sieve::sift(&queries, &tiles, &mut limits, &mut |query, row| {
                     let (id, nearest) = (first + row as u64, &mut nearest[query]);
                     if visible(query, id) {

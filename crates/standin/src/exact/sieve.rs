@@ -13,8 +13,8 @@ use std::hint::black_box;
 use trellis_types::Metric;
 
 /// A tile's sums fill eight AVX-512 registers.
-pub const ROWS: usize = 32;
-pub const QUERIES: usize = 4;
+const ROWS: usize = 32;
+const QUERIES: usize = 4;
 const STAGE_COMPONENTS: usize = 16;
 /// A generous bound on the rounding error of a sum, relative to the squared norms.
 const ROUNDING: f32 = 1e-5;
@@ -25,6 +25,9 @@ pub struct Tiles<const N: usize> {
     stages_per_tile: usize,
     stages: Vec<SieveStage<N>>,
 }
+
+pub type QueryTiles = Tiles<QUERIES>;
+pub type RowTiles = Tiles<ROWS>;
 
 #[derive(Clone)]
 #[repr(C, align(64))]
@@ -71,25 +74,15 @@ impl<const N: usize> Tiles<N> {
 
 /// Calls `found` for every pair whose distance is at most its query's limit, and for a few more.
 #[allow(unsafe_code)]
-pub fn sift(queries: &Tiles<QUERIES>, rows: &Tiles<ROWS>, limits: &mut [f32], found: OnCandidate) {
+pub fn sift(queries: &QueryTiles, rows: &RowTiles, limits: &mut [f32], found: OnCandidate) {
     #[cfg(target_arch = "x86_64")]
     {
         #[target_feature(enable = "avx512f")]
-        fn avx512(
-            queries: &Tiles<QUERIES>,
-            rows: &Tiles<ROWS>,
-            limits: &mut [f32],
-            found: OnCandidate,
-        ) {
+        fn avx512(queries: &QueryTiles, rows: &RowTiles, limits: &mut [f32], found: OnCandidate) {
             sift_with(queries, rows, limits, found, f32::mul_add);
         }
         #[target_feature(enable = "avx2,fma")]
-        fn avx2(
-            queries: &Tiles<QUERIES>,
-            rows: &Tiles<ROWS>,
-            limits: &mut [f32],
-            found: OnCandidate,
-        ) {
+        fn avx2(queries: &QueryTiles, rows: &RowTiles, limits: &mut [f32], found: OnCandidate) {
             sift_with(queries, rows, limits, found, f32::mul_add);
         }
 
@@ -107,8 +100,8 @@ pub fn sift(queries: &Tiles<QUERIES>, rows: &Tiles<ROWS>, limits: &mut [f32], fo
 
 #[inline(always)]
 fn sift_with(
-    queries: &Tiles<QUERIES>,
-    rows: &Tiles<ROWS>,
+    queries: &QueryTiles,
+    rows: &RowTiles,
     limits: &mut [f32],
     found: OnCandidate,
     multiply_add: impl Fn(f32, f32, f32) -> f32 + Copy,

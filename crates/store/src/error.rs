@@ -1,7 +1,5 @@
 //! The ways in which storage fails. Each calls for a different remedy.
 
-use std::io;
-
 use trellis_types::format::Unreadable;
 
 use crate::BlobId;
@@ -33,15 +31,6 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn from_io(file: &str, error: impl Into<io::Error>) -> Self {
-        let error = error.into();
-        match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
-            io::ErrorKind::NotFound => Self::Missing(file.to_owned()),
-            _ => Self::io(file, error),
-        }
-    }
-
     pub(crate) fn io(file: &str, reason: impl ToString) -> Self {
         Self::Io { file: file.to_owned(), reason: reason.to_string() }
     }

@@ -29,13 +29,8 @@ impl Index {
     /// An index over a graph that has no vertices yet.
     pub fn new(schema: Schema, mut graph: Graph) -> Self {
         graph.turn_journal();
-        Self {
-            graph,
-            records: Records::new(schema),
-            generation: 0,
-            last_drop: 0,
-            saved: SavedLayers::default(),
-        }
+        let records = Records::new(schema);
+        Self { graph, records, generation: 0, last_drop: 0, saved: SavedLayers::default() }
     }
 
     /// Finds the record of the vertex at `address`, if that is live.

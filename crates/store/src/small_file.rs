@@ -6,8 +6,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::disk::TemporaryFile;
-use crate::{Disk, Error, PAGE_BYTES, Pages, Result};
+use crate::disk::{whole_pages, write_file};
+use crate::{Disk, Error, Pages, Result};
 
 /// Names the format and its version.
 const MAGIC: [u8; 8] = *b"TRLSFIL1";
@@ -29,13 +29,7 @@ impl SmallFileHeader {
 
 /// Durably replaces a file. A crash leaves either the old contents or the new.
 pub fn write_small_file(disk: &Arc<dyn Disk>, name: &str, contents: &[u8]) -> Result<()> {
-    let mut pages = Pages::zeroed(size_of::<SmallFileHeader>() + contents.len());
-    let (header, body) = pages.split_at_mut(size_of::<SmallFileHeader>());
-    header.copy_from_slice(SmallFileHeader::of(name, contents).as_bytes());
-    body[..contents.len()].copy_from_slice(contents);
-    let draft = TemporaryFile::new(disk)?;
-    draft.file.write_at(&pages, 0)?;
-    draft.publish(name).map(drop)
+    write_file(disk, name, &[SmallFileHeader::of(name, contents).as_bytes(), contents].concat())
 }
 
 /// Reads what [`write_small_file`] wrote, or `None` if there is no such file.
@@ -44,7 +38,7 @@ pub fn read_small_file(disk: &Arc<dyn Disk>, name: &str) -> Result<Option<Vec<u8
         Err(Error::Missing(_)) => return Ok(None),
         file => file?,
     };
-    let mut pages = Pages::zeroed(file.size_bytes()? as usize / PAGE_BYTES * PAGE_BYTES);
+    let mut pages = Pages::zeroed(whole_pages(&*file)?);
     file.read_at(&mut pages, 0)?;
     let verified = SmallFileHeader::ref_from_prefix(&pages).ok().and_then(|(header, body)| {
         let contents = body.get(..header.len.get() as usize)?;

@@ -157,8 +157,7 @@ impl Blobs {
     }
 
     pub fn read(&self, id: &BlobId) -> Result<Vec<u8>> {
-        let blob = self.open(id)?;
-        blob.read_range(0, id.len as usize)
+        self.open(id)?.read_range(0, id.len as usize)
     }
 
     /// Whether the blob's file exists and has the right size. [`Blob::verify`] checks its contents.

@@ -36,22 +36,15 @@ impl Blob {
 
     /// Reads `len` bytes of the contents, or fewer if they end first.
     pub fn read_range(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
-        let end = offset.saturating_add(len as u64).min(self.id.len);
-        if offset >= end {
-            return Ok(Vec::new());
-        }
-        let payload_bytes = self.id.payload_bytes() as u64;
-        let mut contents = Vec::with_capacity((end - offset) as usize);
-        self.visit(offset / payload_bytes..end.div_ceil(payload_bytes), |block, payload| {
-            let start = block * payload_bytes;
-            let wanted = offset.saturating_sub(start)..(end - start).min(payload_bytes);
-            contents.extend_from_slice(&payload[wanted.start as usize..wanted.end as usize]);
-        })?;
+        let len = len.min(self.id.len.saturating_sub(offset) as usize);
+        let mut contents = Vec::with_capacity(len);
+        self.stream(offset..offset + len as u64).append(len, &mut contents)?;
         Ok(contents)
     }
 
-    pub(crate) fn stream(self) -> BlobStream {
-        BlobStream { blob: self, offset: 0, chunk: Pages::default(), blocks: 0..0 }
+    /// Starts reading a range of the contents. No block outside the range is read.
+    pub(crate) fn stream(&self, unread: Range<u64>) -> BlobStream {
+        BlobStream { blob: self.clone(), unread, chunk: Pages::default(), blocks: 0..0 }
     }
 
     /// Reads the whole blob and checks every block.
@@ -95,7 +88,7 @@ impl Blob {
 /// Reads a blob from front to back, through one buffer.
 pub(crate) struct BlobStream {
     blob: Blob,
-    offset: u64,
+    unread: Range<u64>,
     chunk: Pages,
     /// The blocks that `chunk` holds.
     blocks: Range<u64>,
@@ -104,21 +97,22 @@ pub(crate) struct BlobStream {
 impl BlobStream {
     /// Appends the next `len` bytes of the contents.
     pub fn append(&mut self, len: usize, into: &mut Vec<u8>) -> Result<()> {
-        let (id, end) = (self.blob.id, self.offset + len as u64);
-        if end > id.len {
+        let Self { blob, unread, chunk, blocks } = self;
+        let (id, end) = (blob.id, unread.start + len as u64);
+        if end > unread.end {
             return Err(Error::bad_blob(&id, "it is cut short"));
         }
-        while self.offset < end {
-            let block = self.offset / id.payload_bytes() as u64;
-            if !self.blocks.contains(&block) {
-                self.blocks = self.blob.read_chunk(block..id.blocks(), &mut self.chunk)?;
+        let payload_bytes = id.payload_bytes() as u64;
+        while unread.start < end {
+            let block = unread.start / payload_bytes;
+            if !blocks.contains(&block) {
+                *blocks = blob.read_chunk(block..unread.end.div_ceil(payload_bytes), chunk)?;
             }
-            let start = (block - self.blocks.start) as usize * id.block_bytes();
-            let payload = &self.chunk[start..][..id.payload_bytes()];
-            let unread = &payload[(self.offset % id.payload_bytes() as u64) as usize..];
-            let piece = &unread[..unread.len().min((end - self.offset) as usize)];
-            into.extend_from_slice(piece);
-            self.offset += piece.len() as u64;
+            let payload = &chunk[(block - blocks.start) as usize * id.block_bytes()..];
+            let from = unread.start % payload_bytes;
+            let count = (payload_bytes - from).min(end - unread.start);
+            into.extend_from_slice(&payload[from as usize..][..count as usize]);
+            unread.start += count;
         }
         Ok(())
     }

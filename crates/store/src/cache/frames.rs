@@ -58,9 +58,8 @@ impl Frames {
         let first = self.next_candidate;
         self.next_candidate = (first + EVICTION_CANDIDATES).checked_rem(self.len())?;
         let candidates = (first..first + EVICTION_CANDIDATES).map(|frame| frame % self.len());
-        candidates
-            .filter_map(|frame| Some((self.pages[frame].as_ref()?.slot().heat(), frame)))
-            .min()
+        let with_heat = |frame: usize| Some((self.pages[frame].as_ref()?.slot().heat(), frame));
+        candidates.filter_map(with_heat).min()
     }
 
     pub fn evict(&mut self, frame: usize) {

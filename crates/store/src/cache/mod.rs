@@ -123,11 +123,8 @@ impl BlockCache {
         let mut state = self.state.lock();
         let CacheState { known, frames, crowded_out, misses, .. } = &mut *state;
         for gone in known.extract_if(.., |known| known.segment.strong_count() == 0) {
-            gone.slots
-                .pages
-                .iter()
-                .filter_map(PageSlot::frame)
-                .for_each(|frame| frames.evict(frame));
+            let cached = gone.slots.pages.iter().filter_map(PageSlot::frame);
+            cached.for_each(|frame| frames.evict(frame));
         }
         let demand = std::mem::take(crowded_out);
         *misses += demand;

@@ -34,12 +34,8 @@ impl Format for Outline {
 impl Outline {
     pub fn of(graph: &Graph) -> Self {
         let cells = graph.cells().into_iter().map(|cell| (cell, graph.slabs(cell).len() as u32));
-        Self {
-            epoch: graph.epoch,
-            dim: graph.dim(),
-            max_degree: graph.max_degree() as u8,
-            cells: cells.collect(),
-        }
+        let max_degree = graph.max_degree() as u8;
+        Self { epoch: graph.epoch, dim: graph.dim(), max_degree, cells: cells.collect() }
     }
 
     /// Writes a layer. `fill` is called for each slab in order, to give its changes.
@@ -71,7 +67,7 @@ impl Outline {
 /// Reads a whole stack of layers into a graph in RAM. An empty stack is an error.
 pub(super) fn read(blobs: &Blobs, layers: &[BlobId], dim: usize) -> Result<Graph> {
     let top = layers.last().ok_or_else(|| Error::damaged("a manifest", "it lists no graph"))?;
-    let outline = read_outline(&mut blobs.open(top)?.stream(), top)?;
+    let (outline, _) = open_layer(blobs, top)?;
     if outline.dim != dim {
         return Err(malformed(top));
     }
@@ -97,8 +93,8 @@ pub(super) struct LayerStack(Vec<(BlobStream, Slabs)>);
 impl LayerStack {
     pub fn open(blobs: &Blobs, layers: &[BlobId]) -> Result<Self> {
         let open = |id| {
-            let mut stream = blobs.open(id)?.stream();
-            let slabs = read_outline(&mut stream, id)?.cells.into_iter().flat_map(slabs_of);
+            let (outline, stream) = open_layer(blobs, id)?;
+            let slabs = outline.cells.into_iter().flat_map(slabs_of);
             Ok((stream, (Box::new(slabs) as Box<dyn Iterator<Item = _>>).peekable()))
         };
         layers.iter().map(open).collect::<Result<_>>().map(Self)
@@ -126,14 +122,14 @@ fn slabs_of((cell, count): (CellId, u32)) -> impl Iterator<Item = SlabId> {
     (0..count).map(move |number| SlabId { cell, number })
 }
 
-fn read_outline(stream: &mut BlobStream, id: &BlobId) -> Result<Outline> {
-    let mut bytes = Vec::new();
-    read_frame(stream, &mut bytes)?;
-    let is_sound = |outline: &Outline| {
-        Graph::DEGREES.contains(&outline.max_degree.into())
-            && outline.cells.is_sorted_by(|a, b| a.0 < b.0)
-    };
-    Some(format::decode(&bytes)?).filter(is_sound).ok_or_else(|| malformed(id))
+/// Reads a layer's outline, and returns it with the rest of the layer.
+fn open_layer(blobs: &Blobs, id: &BlobId) -> Result<(Outline, BlobStream)> {
+    let (mut stream, mut bytes) = (blobs.open(id)?.stream(0..id.len), Vec::new());
+    read_frame(&mut stream, &mut bytes)?;
+    let outline: Outline = format::decode(&bytes)?;
+    let is_sound = Graph::DEGREES.contains(&outline.max_degree.into())
+        && outline.cells.is_sorted_by(|a, b| a.0 < b.0);
+    is_sound.then_some((outline, stream)).ok_or_else(|| malformed(id))
 }
 
 fn malformed(id: &BlobId) -> Error {

@@ -151,8 +151,8 @@ impl IndexCapture {
         };
         let merge = plan.write(blobs, &records)?;
         let layers = match image {
-            Some(graph) => vec![write_image(blobs, &graph, merge.moves())?],
-            None => write_changes(blobs, &outline, &saved, merge.moves(), options.patience)?,
+            Some(graph) => vec![write_image(blobs, &graph, &merge.moves)?],
+            None => write_changes(blobs, &outline, &saved, &merge.moves, options.patience)?,
         };
         let manifest = Manifest { layers, segments: merge.entries(), attachments: Vec::new() };
         Ok(IndexCheckpoint { manifest, merge, installed_moves: 0 })
@@ -231,16 +231,15 @@ impl SharedIndex {
         if *installed_moves == 0 {
             merge.begin(&mut index.records);
         }
-        for &MovedRecord { address, from, to } in
-            merge.moves()[*installed_moves..].iter().take(MOVES_PER_HOLD)
-        {
+        let moves = merge.moves[*installed_moves..].iter().take(MOVES_PER_HOLD);
+        for &MovedRecord { address, from, to } in moves {
             // If the place differs, the slot has been freed since the capture, and perhaps reused.
             if index.graph.place(address) == Some(from) {
                 index.graph.set_place(address, to);
             }
             *installed_moves += 1;
         }
-        if *installed_moves < merge.moves().len() {
+        if *installed_moves < merge.moves.len() {
             return false;
         }
         let saved = SavedLayers { layers: manifest.layers.clone(), journals: Vec::new() };

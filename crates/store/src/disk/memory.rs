@@ -11,7 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Disk, File, PAGE_BYTES, Pages, TEMPORARY_PREFIX};
+use super::{Disk, File, PAGE_BYTES, Pages, TEMPORARY_PREFIX, write_file};
 use crate::{Error, Result};
 
 const SECTOR_BYTES: usize = 512;
@@ -100,16 +100,10 @@ impl MemoryDisk {
     /// A disk that durably holds these files, padded to whole pages.
     pub fn with_files<'a>(files: impl IntoIterator<Item = (&'a String, &'a Vec<u8>)>) -> Self {
         let disk = Self::new();
-        let write = |(name, bytes): (&String, &Vec<u8>)| {
-            let (temporary, file) = disk.create_temporary()?;
-            let mut pages = Pages::zeroed(bytes.len());
-            pages[..bytes.len()].copy_from_slice(bytes);
-            file.write_at(&pages, 0)?;
-            file.sync()?;
-            disk.rename(&temporary, name)?;
-            disk.sync_names()
-        };
-        files.into_iter().try_for_each(write).expect("a new disk has no faults");
+        let shared: Arc<dyn Disk> = Arc::new(disk.clone());
+        for (name, bytes) in files {
+            write_file(&shared, name, bytes).expect("a new disk has no faults");
+        }
         disk
     }
 

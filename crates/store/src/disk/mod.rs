@@ -69,10 +69,24 @@ pub trait File: Send + Sync {
     fn descriptor(&self) -> Option<BorrowedFd<'_>>;
 }
 
+/// Durably replaces the file `name` by `contents`, padded to whole pages.
+pub(crate) fn write_file(disk: &Arc<dyn Disk>, name: &str, contents: &[u8]) -> Result<()> {
+    let mut pages = Pages::zeroed(contents.len());
+    pages[..contents.len()].copy_from_slice(contents);
+    let draft = TemporaryFile::new(disk)?;
+    draft.file.write_at(&pages, 0)?;
+    draft.publish(name).map(drop)
+}
+
+/// A file's size, without any incomplete last page.
+pub(crate) fn whole_pages(file: &dyn File) -> Result<usize> {
+    Ok(file.size_bytes()? as usize / PAGE_BYTES * PAGE_BYTES)
+}
+
 /// A file that is being written. It gets its name when it is complete, or is removed when dropped.
-pub(crate) struct TemporaryFile {
+pub struct TemporaryFile {
     disk: Arc<dyn Disk>,
-    name: String,
+    pub name: String,
     pub file: Arc<dyn File>,
 }
 

@@ -2,8 +2,9 @@
 //! allocates and nothing lingers in the page cache.
 
 use std::cell::Cell;
+use std::fmt::Display;
 use std::fs::{self, TryLockError};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -40,15 +41,14 @@ pub struct RealDisk {
 impl RealDisk {
     /// Creates the directory if need be, and locks it against other servers.
     pub fn open(path: &Path) -> Result<Self> {
-        let label = path.display().to_string();
-        let failed = |error| Error::from_io(&label, error);
+        let failed = &failure_of(path.display());
         if !path.is_dir() {
             fs::create_dir_all(path).map_err(failed)?;
             fs::File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(failed)?;
         }
         let directory = fs::File::open(path).map_err(failed)?;
         directory.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => Error::Locked(label.clone()),
+            TryLockError::WouldBlock => Error::Locked(path.display().to_string()),
             TryLockError::Error(error) => failed(error),
         })?;
         let disk = Self { path: path.to_owned(), directory, temporaries: AtomicU64::new(0) };
@@ -71,7 +71,7 @@ impl RealDisk {
     fn open_file(&self, name: &str, create: bool) -> Result<Arc<dyn File>> {
         let path = self.path.join(name);
         let file = fs::File::options().read(true).write(true).create_new(create).open(path);
-        let file = file.map_err(|error| Error::from_io(name, error))?;
+        let file = file.map_err(failure_of(name))?;
         // The shared lock stops the freeing thread from truncating the file while it is open here:
         // see `Drop for RealFile`.
         if let Err(TryLockError::WouldBlock) = file.try_lock_shared() {
@@ -81,9 +81,14 @@ impl RealDisk {
         let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT | OFlags::NOATIME);
         Ok(Arc::new(RealFile { name: name.to_owned(), file }))
     }
+}
 
-    fn failed(&self, error: impl Into<std::io::Error>) -> Error {
-        Error::from_io(&self.path.display().to_string(), error)
+/// Converts the system's errors about `file`, for `map_err`.
+fn failure_of(file: impl Display) -> impl Fn(io::Error) -> Error {
+    move |error| match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Error::Full,
+        ErrorKind::NotFound => Error::Missing(file.to_string()),
+        _ => Error::io(&file.to_string(), error),
     }
 }
 
@@ -100,50 +105,48 @@ impl Disk for RealDisk {
     }
 
     fn list(&self) -> Result<Vec<String>> {
+        let failed = &failure_of(self.path.display());
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path).map_err(|error| self.failed(error))? {
-            names.extend(entry.map_err(|error| self.failed(error))?.file_name().into_string());
+        for entry in fs::read_dir(&self.path).map_err(failed)? {
+            names.extend(entry.map_err(failed)?.file_name().into_string());
         }
         names.sort();
         Ok(names)
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
-            .map_err(|error| Error::from_io(from, error))
+        fs::rename(self.path.join(from), self.path.join(to)).map_err(failure_of(from))
     }
 
     fn remove(&self, name: &str) -> Result<()> {
         let _freed_gradually_when_closed = self.open(name);
         match fs::remove_file(self.path.join(name)) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(Error::from_io(name, error)),
-            _ => Ok(()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.map_err(failure_of(name)),
         }
     }
 
     fn link_from(&self, directory: &Path, name: &str) -> Result<()> {
         match fs::hard_link(directory.join(name), self.path.join(name)) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => {
-                Err(Error::from_io(name, error))
-            }
-            _ => Ok(()),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            linked => linked.map_err(failure_of(name)),
         }
     }
 
     fn sync_names(&self) -> Result<()> {
-        self.directory.sync_all().map_err(|error| self.failed(error))
+        self.directory.sync_all().map_err(failure_of(self.path.display()))
     }
 
     fn free_bytes(&self) -> Result<u64> {
-        let usage = rustix::fs::fstatvfs(&self.directory).map_err(|error| self.failed(error))?;
+        let usage = rustix::fs::fstatvfs(&self.directory).map_err(io::Error::from);
+        let usage = usage.map_err(failure_of(self.path.display()))?;
         Ok(usage.f_bavail * usage.f_frsize)
     }
 
     /// Hashes the inode number and the change time. Copying tools cannot preserve a change time,
     /// whereas an inode number alone may be reused at once.
     fn identity(&self, name: &str) -> Result<u64> {
-        let file =
-            fs::metadata(self.path.join(name)).map_err(|error| Error::from_io(name, error))?;
+        let file = fs::metadata(self.path.join(name)).map_err(failure_of(name))?;
         let marks = [file.ino(), file.ctime() as u64, file.ctime_nsec() as u64];
         Ok(xxh3_64(marks.map(u64::to_le_bytes).as_flattened()))
     }
@@ -170,18 +173,16 @@ impl Drop for RealFile {
 
 impl File for RealFile {
     fn size_bytes(&self) -> Result<u64> {
-        Ok(self.file.metadata().map_err(|error| Error::from_io(&self.name, error))?.len())
+        Ok(self.file.metadata().map_err(failure_of(&self.name))?.len())
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
-        self.file.read_exact_at(buffer, offset).map_err(|error| Error::from_io(&self.name, error))
+        self.file.read_exact_at(buffer, offset).map_err(failure_of(&self.name))
     }
 
     fn write_at(&self, buffer: &[u8], offset: u64) -> Result<()> {
         let began = Instant::now();
-        self.file
-            .write_all_at(buffer, offset)
-            .map_err(|error| Error::from_io(&self.name, error))?;
+        self.file.write_all_at(buffer, offset).map_err(failure_of(&self.name))?;
         if IS_BACKGROUND.get() {
             thread::sleep((began.elapsed() * REST_PER_WRITE).min(MAX_REST));
         }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::batch::BatchPosition;
-use crate::disk::TemporaryFile;
-use crate::{Disk, Error, File, PAGE_BYTES, Pages, Result};
+use crate::disk::{TemporaryFile, whole_pages};
+use crate::{Disk, Error, File, Pages, Result};
 
 const FILE_PREFIX: &str = "log-";
 const RESERVE_FILE: &str = "log-reserve";
@@ -204,8 +204,4 @@ impl Log {
             self.spares.pop_front();
         }
     }
-}
-
-fn whole_pages(file: &dyn File) -> Result<usize> {
-    Ok(file.size_bytes()? as usize / PAGE_BYTES * PAGE_BYTES)
 }

@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 
 use super::batch::{self, BatchPosition};
-use super::{FILE_PREFIX, Replay, file_name, whole_pages};
+use super::{FILE_PREFIX, Replay, file_name};
+use crate::disk::whole_pages;
 use crate::{Disk, Error, PAGE_BYTES, Pages, Result};
 
 pub(super) struct RecoveredLog {

@@ -59,12 +59,10 @@ impl Backend for Ring {
             let index = completion.user_data() as usize;
             let transfer = self.transfers[index].take().expect("a completion has a transfer");
             self.vacant.push(index);
-            let read = match usize::try_from(completion.result()) {
-                Ok(bytes) if bytes == transfer.buffer.len() => Ok(()),
-                Ok(_) => Err(Error::io("read", "the file is too short")),
-                Err(_) => {
-                    Err(Error::io("read", io::Error::from_raw_os_error(-completion.result())))
-                }
+            let read = match completion.result() {
+                errno @ ..0 => Err(Error::io("read", io::Error::from_raw_os_error(-errno))),
+                bytes if bytes as usize == transfer.buffer.len() => Ok(()),
+                _ => Err(Error::io("read", "the file is too short")),
             };
             finished.push((transfer, read));
         }

@@ -30,7 +30,7 @@ pub(crate) struct Merge {
     written: Option<Arc<Segment>>,
     tail_end_row: u64,
     /// In address order.
-    moves: Vec<MovedRecord>,
+    pub moves: Vec<MovedRecord>,
 }
 
 /// A merge whose segment is yet to be written.
@@ -94,10 +94,6 @@ impl Merge {
         MergePlan(Self { kept, written: None, tail_end_row: records.tail.end_row(), moves })
     }
 
-    pub fn moves(&self) -> &[MovedRecord] {
-        &self.moves
-    }
-
     pub fn entries(&self) -> Vec<SegmentEntry> {
         self.kept.iter().chain(&self.written).map(|segment| segment.entry).collect()
     }
@@ -125,8 +121,8 @@ fn is_wasteful(live: u64, rows: u64, patience: f64) -> bool {
 fn copy(blobs: &Blobs, records: &Records, moves: &mut [MovedRecord]) -> Result<Arc<Segment>> {
     let number = (TAIL + 1..).find(|&n| records.segment(n).is_none()).expect("a number is free");
     let mut writer = SegmentWriter::numbered(blobs, &records.schema, number)?;
-    let mut cursors: Vec<_> =
-        records.segments.iter().map(|segment| SegmentCursor::new(segment)).collect();
+    let cursor = |segment| SegmentCursor { segment, blocks: 0..0, payloads: Vec::new() };
+    let mut cursors: Vec<_> = records.segments.iter().map(Arc::as_ref).map(cursor).collect();
     for MovedRecord { from, to, .. } in moves {
         let (source, row) = split(*from);
         let record = match cursors.iter_mut().find(|c| c.segment.entry.number == source) {
@@ -146,11 +142,7 @@ struct SegmentCursor<'a> {
     payloads: Vec<u8>,
 }
 
-impl<'a> SegmentCursor<'a> {
-    fn new(segment: &'a Segment) -> Self {
-        Self { segment, blocks: 0..0, payloads: Vec::new() }
-    }
-
+impl SegmentCursor<'_> {
     fn seek(&mut self, row: u32) -> Result<Option<Record<'_>>> {
         let Segment { blob, layout, .. } = self.segment;
         let payload_bytes = blob.id().payload_bytes();

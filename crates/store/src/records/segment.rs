@@ -33,14 +33,13 @@ impl SegmentLayout {
     /// block.
     fn of(schema: &Schema) -> Self {
         let record_bytes = HEADER_BYTES + schema.vector_bytes();
-        (1..=u8::MAX)
-            .find_map(|block_pages| {
-                let block_bytes = usize::from(block_pages) * PAGE_BYTES;
-                let rows = (block_bytes - CHECKSUM_BYTES) / record_bytes;
-                let layout = Self { record_bytes, block_rows: rows as u32, block_pages };
-                (4 * rows * record_bytes >= 3 * block_bytes).then_some(layout)
-            })
-            .expect("a vector of the largest dimension fits in five pages")
+        let fit = |block_pages| {
+            let block_bytes = usize::from(block_pages) * PAGE_BYTES;
+            let rows = (block_bytes - CHECKSUM_BYTES) / record_bytes;
+            let layout = Self { record_bytes, block_rows: rows as u32, block_pages };
+            (4 * rows * record_bytes >= 3 * block_bytes).then_some(layout)
+        };
+        (1..=u8::MAX).find_map(fit).expect("a vector of the largest dimension fits in five pages")
     }
 }
 
@@ -86,9 +85,7 @@ pub struct RecordHandle {
 impl RecordHandle {
     /// Reads the record, blocking and bypassing the cache.
     pub fn read(&self) -> Result<OwnedRecord> {
-        let mut pages = Pages::zeroed(self.block_bytes());
-        let read = self.segment.blob.file().read_at(&mut pages, self.offset());
-        Ok(self.record_in(self.verify(read, &pages)?).into_owned())
+        Ok(self.record_in(self.read_block(&mut Pages::default())?).into_owned())
     }
 
     /// Reads many records, blocking and bypassing the cache. Each block is read once.
@@ -98,14 +95,18 @@ impl RecordHandle {
     ) -> Result<()> {
         let block_of = |(_, handle): &(T, Self)| (handle.segment.entry.number, handle.block);
         wanted.sort_by_key(block_of);
+        let mut pages = Pages::default();
         for together in wanted.chunk_by(|a, b| block_of(a) == block_of(b)) {
-            let first = &together[0].1;
-            let mut pages = Pages::zeroed(first.block_bytes());
-            let read = first.segment.blob.file().read_at(&mut pages, first.offset());
-            let payload = first.verify(read, &pages)?;
+            let payload = together[0].1.read_block(&mut pages)?;
             together.iter().for_each(|(tag, handle)| visit(tag, handle.record_in(payload)));
         }
         Ok(())
+    }
+
+    /// Reads the record's block into `pages`, and returns its verified payload.
+    fn read_block<'a>(&self, pages: &'a mut Pages) -> Result<&'a [u8]> {
+        pages.resize(self.block_bytes());
+        self.verify(self.segment.blob.file().read_at(pages, self.offset()), pages)
     }
 
     /// Whether the record's first page is in the cache at this moment.

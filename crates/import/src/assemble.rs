@@ -6,9 +6,9 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Graph, Slab, build_cell};
 use trellis_store::{Blobs, SegmentEntry, SegmentWriter};
-use trellis_types::Address;
+use trellis_types::{Address, CellId};
 
-use crate::builder::{BackEdgeOffer, Builder, PartitionBuild, Payload, records, split_row};
+use crate::builder::{BackEdgeOffer, Builder, CellBuild, Payload};
 use crate::error::{Error, Result, expect};
 use crate::link::{Edges, NO_EDGE};
 use crate::seal::SealedSlot;
@@ -28,6 +28,7 @@ pub struct Assembled {
 
 /// A cell's slabs, and its rows with the order in which to write them.
 struct AssembledCell {
+    id: CellId,
     slabs: Vec<Arc<Slab>>,
     rows: Vec<u8>,
     slots: Vec<SealedSlot>,
@@ -39,96 +40,63 @@ impl Builder {
     pub fn assemble(&self, partition: u32, blobs: &Blobs) -> Result<Assembled> {
         // The codes are dropped now, and this partition's spools on return, to free disk and memory
         // for the results.
-        let partition_build = self.partition_build(partition)?;
-        self.partition_builds.lock().remove(&partition);
+        let build = self.partition_build(partition)?;
+        self.builds.lock().remove(&partition);
         self.codes.lock().take();
 
         let schema = self.space.schema();
         let row_bytes = self.record_bytes(Payload::Rows);
-        let mut next_row = 0;
-        let mut number_rows = |position| {
-            let first_row = next_row;
-            next_row += (partition_build.rows.len(position) / row_bytes) as u32;
-            (position, first_row)
-        };
-        let cells: Vec<(usize, u32)> =
-            (0..partition_build.cells.len()).map(&mut number_rows).collect();
-
+        let cells = self.cells_of(&build);
         let mut graph = Graph::new(schema.dim, DEFAULT_MAX_DEGREE);
         let mut writer = SegmentWriter::new(blobs, &schema)?;
         for cells in cells.chunks(2 * rayon::current_num_threads()) {
-            let assemble =
-                |&(position, row): &_| self.assemble_cell(&partition_build, position, row);
-            let assembled = cells.par_iter().map(assemble).collect::<Result<Vec<_>>>()?;
-            for (&(position, _), cell) in cells.iter().zip(assembled) {
+            let assembled = cells.par_iter().map(|&cell| self.assemble_cell(cell));
+            for cell in assembled.collect::<Result<Vec<_>>>()? {
                 for slot in &cell.slots {
-                    let (id, stored) = split_row(
-                        &cell.rows[slot.arrival.get() as usize * row_bytes..][..row_bytes],
-                    );
+                    let (id, stored) = slot.row_in(&cell.rows, row_bytes);
                     writer.push(id, 0, stored)?;
                 }
-                graph.put_cell(partition_build.cells[position], cell.slabs);
+                graph.put_cell(cell.id, cell.slabs);
                 self.advance(cell.slots.len())?;
             }
         }
         let adopted = graph.adopt_orphans().len();
-        tracing::debug!(partition, rows = next_row, adopted, "assembled a partition");
-        Ok(Assembled {
-            graph,
-            segment: writer.finish()?,
-            directory: self.directory(&partition_build)?,
-        })
+        let rows: usize = cells.iter().map(|cell| cell.rows).sum();
+        tracing::debug!(partition, rows, adopted, "assembled a partition");
+        Ok(Assembled { graph, segment: writer.finish()?, directory: self.directory(&build)? })
     }
 
-    fn assemble_cell(
-        &self,
-        partition_build: &PartitionBuild,
-        position: usize,
-        first_row: u32,
-    ) -> Result<AssembledCell> {
-        let slots: Vec<SealedSlot> =
-            partition_build.slots.with(position, |bytes| records(bytes).to_vec())?;
-        let rows = partition_build.rows.read(position)?;
+    fn assemble_cell(&self, linked: CellBuild) -> Result<AssembledCell> {
+        let CellBuild { build, cell, position, first_row, .. } = linked;
+        let slots: Vec<SealedSlot> = build.slots.read(position)?;
+        let rows = build.rows.read(position)?;
         let row_bytes = self.record_bytes(Payload::Rows);
         expect(rows.len() == slots.len() * row_bytes, "rows came after sealing")?;
-        let point = |slot: &SealedSlot| {
-            let row = &rows[slot.arrival.get() as usize * row_bytes..][..row_bytes];
-            self.space.point_of_stored(split_row(row).1)
-        };
+        let point = |slot: &SealedSlot| self.space.point_of_stored(slot.row_in(&rows, row_bytes).1);
         let points: Vec<Vec<f32>> = slots.iter().map(point).collect();
-        let neighbours = self.neighbours(partition_build, position, &slots)?;
-        let vertices: Vec<BuiltVertex> = (first_row..)
-            .zip(points.iter().zip(&neighbours))
-            .map(|(row, (point, neighbours))| BuiltVertex {
-                point,
-                neighbours,
-                place: SegmentWriter::place_of_row(row),
-            })
-            .collect();
-        let slabs = build_cell(partition_build.cells[position], DEFAULT_MAX_DEGREE, &vertices);
-        Ok(AssembledCell { slabs, rows, slots })
+        let neighbours = self.neighbours(linked, &slots)?;
+        let mut vertices = Vec::with_capacity(slots.len());
+        for (row, (point, neighbours)) in (first_row as u32..).zip(points.iter().zip(&neighbours)) {
+            let place = SegmentWriter::place_of_row(row);
+            vertices.push(BuiltVertex { point, neighbours, place });
+        }
+        let slabs = build_cell(cell, DEFAULT_MAX_DEGREE, &vertices);
+        Ok(AssembledCell { id: cell, slabs, rows, slots })
     }
 
     /// The final edges of each of a cell's slots.
-    fn neighbours(
-        &self,
-        partition_build: &PartitionBuild,
-        position: usize,
-        slots: &[SealedSlot],
-    ) -> Result<Vec<Vec<Address>>> {
+    fn neighbours(&self, linked: CellBuild, slots: &[SealedSlot]) -> Result<Vec<Vec<Address>>> {
+        let CellBuild { build, cell, position, .. } = linked;
         let numbering = self.numbering.get().ok_or(Error::Malformed("linking has not begun"))?;
-        let cell = partition_build.cells[position];
-        let edges = partition_build.edges.read(position)?;
-        let edges: &[Edges] = records(&edges);
+        let edges: Vec<Edges> = build.edges.read(position)?;
         expect(edges.len() == numbering.of(cell).len(), "linking has not ended")?;
-        let mut offers: Vec<BackEdgeOffer> =
-            partition_build.offers.with(position, |bytes| records(bytes).to_vec())?;
+        let mut offers: Vec<BackEdgeOffer> = build.offers.read(position)?;
         expect(offers.iter().all(|offer| offer.from.get() < numbering.total()), "an offer")?;
         offers.sort_unstable_by_key(|offer| (offer.slot.get(), offer.rank, offer.from.get()));
 
         let mut offers = &offers[..];
         let mut neighbours = Vec::with_capacity(slots.len());
-        for (slot, own) in (0..).zip(edges) {
+        for (slot, own) in (0..).zip(&edges) {
             let offered;
             (offered, offers) = offers.split_at(offers.partition_point(|offer| offer.slot == slot));
             let addresses = merge(own, offered).into_iter().map(|number| numbering.address(number));
@@ -143,9 +111,8 @@ impl Builder {
             let end = first + duplicates.len();
             let outside = neighbours[original].clone();
             let chained = |next: usize| {
-                let chain = (next..end)
-                    .take(DUPLICATE_EDGES)
-                    .map(|slot| Address { cell, slot: slot as u32 });
+                let chain = (next as u32..end as u32).take(DUPLICATE_EDGES);
+                let chain = chain.map(|slot| Address { cell, slot });
                 chain.chain(outside.iter().copied()).take(DEFAULT_MAX_DEGREE).collect()
             };
             let mut chain = (first..=end).map(chained);

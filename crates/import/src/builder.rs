@@ -94,6 +94,18 @@ pub(crate) struct PartitionBuild {
     pub directory: Spool,
 }
 
+/// A cell whose rows have all arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct CellBuild<'a> {
+    pub build: &'a PartitionBuild,
+    pub cell: CellId,
+    /// The cell's position in `build.cells`, which is also its bucket in each spool.
+    pub position: usize,
+    /// The row number of the cell's first record, in the partition's segment.
+    pub first_row: usize,
+    pub rows: usize,
+}
+
 /// Builds the partitions that a plan gives to one server. Dropping it removes its temporary files.
 ///
 /// Its stages use the current `rayon` pool. [`Self::accept`] and [`Self::codes`] never do, so two
@@ -104,7 +116,7 @@ pub struct Builder {
     pub(crate) memory_bytes: usize,
     /// Each cell's position among those of its partition.
     pub(crate) positions: Vec<u32>,
-    pub(crate) partition_builds: Mutex<BTreeMap<u32, Arc<PartitionBuild>>>,
+    pub(crate) builds: Mutex<BTreeMap<u32, Arc<PartitionBuild>>>,
     /// The codes of this builder's cells, in a spool with a bucket for every cell of the
     /// collection. It is dropped when assembling begins.
     pub(crate) codes: Mutex<Option<Arc<Spool>>>,
@@ -132,7 +144,7 @@ impl Builder {
             positions.push(cells[owner as usize].len() as u32);
             cells[owner as usize].push(CellId(cell));
         }
-        let mut partition_builds = BTreeMap::new();
+        let mut builds = BTreeMap::new();
         let own = (0..).zip(cells).filter(|&(partition, _)| plan.builder(partition) == me);
         for (partition, cells) in own {
             let spool = || Spool::new(disk, cells.len());
@@ -141,16 +153,15 @@ impl Builder {
             let edges = spool()?;
             let offers = spool()?;
             let directory = Spool::new(disk, 1)?;
-            let partition_build = PartitionBuild { cells, rows, slots, edges, offers, directory };
-            partition_builds.insert(partition, Arc::new(partition_build));
+            let build = PartitionBuild { cells, rows, slots, edges, offers, directory };
+            builds.insert(partition, Arc::new(build));
         }
-        let own_cells: usize =
-            partition_builds.values().map(|partition_build| partition_build.cells.len()).sum();
+        let own_cells: usize = builds.values().map(|build| build.cells.len()).sum();
         Ok(Self {
             space: Space::new(schema),
             memory_bytes,
             positions,
-            partition_builds: Mutex::new(partition_builds),
+            builds: Mutex::new(builds),
             codes: Mutex::new(Some(Arc::new(Spool::new(disk, plan.owners.len())?))),
             numbering: OnceLock::new(),
             buffer_bytes: (memory_bytes / 16 / own_cells.max(1)).clamp(8 << 10, 256 << 10),
@@ -169,7 +180,7 @@ impl Builder {
 
     /// The partitions that this builder has yet to assemble, as positions in the plan.
     pub fn partitions(&self) -> Vec<u32> {
-        self.partition_builds.lock().keys().copied().collect()
+        self.builds.lock().keys().copied().collect()
     }
 
     /// A progress counter. It rises by about one per row in each of sealing, linking and
@@ -200,22 +211,19 @@ impl Builder {
 
     /// Spools the records that another builder has sent.
     pub fn accept(&self, delivery: &Delivery) -> Result<()> {
-        let mut rest = &delivery.bytes[..];
-        for &(key, len) in &delivery.runs {
+        let Delivery { payload, runs, bytes } = delivery;
+        let mut rest = &bytes[..];
+        for &(key, len) in runs {
             let run;
             (run, rest) = rest.split_at_checked(len as usize).ok_or(Error::Malformed("a run"))?;
-            expect(
-                run.len().is_multiple_of(self.record_bytes(delivery.payload)),
-                "a run's length",
-            )?;
-            if delivery.payload == Payload::DirEntries {
+            expect(run.len().is_multiple_of(self.record_bytes(*payload)), "a run's length")?;
+            if *payload == Payload::DirEntries {
                 self.partition_build(key)?.directory.append(0, run, 256 << 10)?;
                 continue;
             }
             let owner = self.plan.owners.get(key as usize).ok_or(Error::Malformed("a cell"))?;
-            let partition_build = self.partition_build(*owner)?;
-            let is_rows = delivery.payload == Payload::Rows;
-            let spool = if is_rows { &partition_build.rows } else { &partition_build.offers };
+            let build = self.partition_build(*owner)?;
+            let spool = if *payload == Payload::Rows { &build.rows } else { &build.offers };
             spool.append(self.positions[key as usize] as usize, run, self.buffer_bytes)?;
         }
         Ok(())
@@ -276,19 +284,30 @@ impl Builder {
 
     pub(crate) fn send_dir_entries(
         &self,
-        dir_entries: &[DirectoryRow],
+        entries: &[DirectoryRow],
         peers: &dyn BuilderPeers,
     ) -> Result<()> {
         let share = |id: U64<LE>| directory_share(id.get(), self.plan.placement.len()) as u32;
-        let mut keyed: Vec<_> =
-            dir_entries.iter().map(|one| (share(one.id), one.as_bytes())).collect();
+        let mut keyed: Vec<_> = entries.iter().map(|one| (share(one.id), one.as_bytes())).collect();
         keyed.sort_unstable_by_key(|&(partition, _)| partition);
         self.send(Payload::DirEntries, keyed, peers)
     }
 
     pub(crate) fn partition_build(&self, partition: u32) -> Result<Arc<PartitionBuild>> {
-        let partition_build = self.partition_builds.lock().get(&partition).cloned();
-        partition_build.ok_or(Error::Malformed("that partition is not being built here"))
+        let build = self.builds.lock().get(&partition).cloned();
+        build.ok_or(Error::Malformed("that partition is not being built here"))
+    }
+
+    /// A partition's cells, in the order in which their records are written.
+    pub(crate) fn cells_of<'a>(&self, build: &'a PartitionBuild) -> Vec<CellBuild<'a>> {
+        let mut cells = Vec::new();
+        let mut first_row = 0;
+        for (position, &cell) in build.cells.iter().enumerate() {
+            let rows = build.rows.len(position) / self.record_bytes(Payload::Rows);
+            cells.push(CellBuild { build, cell, position, first_row, rows });
+            first_row += rows;
+        }
+        cells
     }
 
     pub(crate) fn code_spool(&self) -> Result<Arc<Spool>> {
@@ -321,24 +340,19 @@ pub(crate) fn split_row(row: &[u8]) -> (u64, &[u8]) {
     (u64::from_le_bytes(*id), stored)
 }
 
-/// Views a spool's bucket as records. Only whole records are ever appended to a bucket.
-pub(crate) fn records<T: FromBytes + Immutable + Unaligned>(bytes: &[u8]) -> &[T] {
-    <[T]>::ref_from_bytes(bytes).expect("whole records")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn golden_bytes_are_unchanged() {
-        let dir_entry = DirectoryRow { id: 1.into(), cell: 2.into(), slot: 3.into() };
+        let entry = DirectoryRow { id: 1.into(), cell: 2.into(), slot: 3.into() };
         let offer = BackEdgeOffer { slot: 4.into(), from: 5.into(), rank: 6 };
         let [point, centroid] =
             [1, 2].map(|seed| Vec::from_iter(trellis_golden::floats(seed).take(9)));
         let mut code = Vec::new();
         crate::codes::encode(&point, &centroid, &mut code);
-        let samples = [dir_entry.as_bytes(), offer.as_bytes(), &code].map(<[u8]>::to_vec);
+        let samples = [entry.as_bytes(), offer.as_bytes(), &code].map(<[u8]>::to_vec);
         trellis_golden::pin(
             "import-records",
             ["directory", "edge", "code"].into_iter().zip(samples),

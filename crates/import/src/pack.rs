@@ -48,10 +48,9 @@ pub fn pack(codes: &[u8], centroid: &[f32], first_row: usize, block_rows: usize)
         };
         placed[vertex as usize] = true;
         order.push(vertex);
+        let block = row / block_rows;
         for &query in &readers[vertex as usize] {
-            if std::mem::replace(&mut last_block_fetched[query], row / block_rows)
-                == row / block_rows
-            {
+            if std::mem::replace(&mut last_block_fetched[query], block) == block {
                 continue;
             }
             for other in reads.of(query).filter(|&other| !placed[other as usize]) {

@@ -9,12 +9,13 @@ use trellis_types::{Address, CellId};
 use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unaligned};
 
 use crate::builder::{
-    Builder, BuilderPeers, DirectoryRow, PartitionBuild, Payload, records, split_row,
+    Builder, BuilderPeers, CellBuild, DirectoryRow, PartitionBuild, Payload, split_row,
 };
 use crate::codes::{code_bytes, encode};
 use crate::duplicates;
 use crate::error::{Error, Result};
 use crate::pack::pack;
+use crate::spool::records;
 
 /// How many cells are sealed before their ids are sent to the directories.
 const CELLS_PER_SEND: usize = 128;
@@ -50,69 +51,53 @@ pub(crate) struct SealedSlot {
     pub original: U32<LE>,
 }
 
-/// A cell whose rows have all arrived.
-struct Unsealed<'a> {
-    partition_build: &'a PartitionBuild,
-    /// The cell's position in `partition_build.cells`.
-    position: usize,
-    /// The row number of the cell's first record, in the partition's segment.
-    first_row: usize,
+impl SealedSlot {
+    /// The slot's id and stored vector, from the contents of its cell's bucket.
+    pub fn row_in<'a>(&self, rows: &'a [u8], row_bytes: usize) -> (u64, &'a [u8]) {
+        split_row(&rows[self.arrival.get() as usize * row_bytes..][..row_bytes])
+    }
 }
 
 impl Builder {
     /// Seals this builder's cells. Call this once every [`Self::route`], on every builder, has
     /// returned.
     pub fn seal(&self, peers: &dyn BuilderPeers) -> Result<Sealed> {
-        let partition_builds: Vec<_> = self.partition_builds.lock().values().cloned().collect();
-        let mut cells = Vec::new();
-        let mut rows = 0;
-        for partition_build in &partition_builds {
-            let mut first_row = 0;
-            for position in 0..partition_build.cells.len() {
-                cells.push(Unsealed { partition_build, position, first_row });
-                first_row += partition_build.rows.len(position) / self.record_bytes(Payload::Rows);
-            }
-            rows += first_row;
-        }
+        let builds: Vec<_> = self.builds.lock().values().cloned().collect();
+        let cells: Vec<_> = builds.iter().flat_map(|build| self.cells_of(build)).collect();
+        let rows: usize = cells.iter().map(|cell| cell.rows).sum();
 
         // Other builders fetch codes repeatedly, so as many as fit in a third of the memory are
         // kept there.
         let size = code_bytes(self.space.schema().dim);
         let cells_in_memory = cells.len() * (self.memory_bytes / 3 / size) / rows.max(1);
         let (spool, mut sizes) = (self.code_spool()?, vec![0; self.positions.len()]);
-        let seal = |(number, unsealed): (usize, &Unsealed)| {
-            let (codes, dir_entries) = self.seal_cell(unsealed)?;
-            let cell = unsealed.partition_build.cells[unsealed.position].0 as usize;
+        let seal = |(number, &unsealed): (usize, &CellBuild)| {
+            let (codes, entries) = self.seal_cell(unsealed)?;
+            let cell = unsealed.cell.0 as usize;
             let buffer_bytes = if number < cells_in_memory { codes.len() } else { 0 };
             spool.append(cell, &codes, buffer_bytes)?;
-            self.advance(dir_entries.len())?;
-            Ok((cell, codes.len() / size, dir_entries))
+            self.advance(entries.len())?;
+            Ok((cell, codes.len() / size, entries))
         };
         for (first, cells) in (0..).step_by(CELLS_PER_SEND).zip(cells.chunks(CELLS_PER_SEND)) {
             let numbered = (first..first + cells.len()).into_par_iter().zip(cells);
-            let mut dir_entries = Vec::new();
+            let mut entries = Vec::new();
             for (cell, distinct, more) in numbered.map(seal).collect::<Result<Vec<_>>>()? {
                 sizes[cell] = distinct as u32;
-                dir_entries.extend(more);
+                entries.extend(more);
             }
-            self.send_dir_entries(&dir_entries, peers)?;
+            self.send_dir_entries(&entries, peers)?;
         }
         Ok(Sealed { rows: rows as u64, sizes })
     }
 
     /// The ids that a partition's directory lists, ascending. Complete once all builders have sealed.
-    pub(crate) fn directory(
-        &self,
-        partition_build: &PartitionBuild,
-    ) -> Result<Vec<(u64, Address)>> {
-        let entry = |dir_entry: &DirectoryRow| {
-            let address =
-                Address { cell: CellId(dir_entry.cell.get()), slot: dir_entry.slot.get() };
-            (dir_entry.id.get(), address)
+    pub(crate) fn directory(&self, build: &PartitionBuild) -> Result<Vec<(u64, Address)>> {
+        let entry = |&DirectoryRow { id, cell, slot }: &DirectoryRow| {
+            (id.get(), Address { cell: CellId(cell.get()), slot: slot.get() })
         };
-        let mut entries: Vec<_> = partition_build
-            .directory
-            .with(0, |bytes| records(bytes).iter().map(entry).collect())?;
+        let read = |bytes: &[u8]| records(bytes).iter().map(entry).collect();
+        let mut entries: Vec<_> = build.directory.with(0, read)?;
         entries.par_sort_unstable_by_key(|&(id, _)| id);
         match entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
             Some(pair) => Err(Error::RepeatedId(pair[0].0)),
@@ -121,12 +106,11 @@ impl Builder {
     }
 
     /// Returns the codes of the cell's distinct vertices, and the addresses of all its rows.
-    fn seal_cell(&self, unsealed: &Unsealed) -> Result<(Vec<u8>, Vec<DirectoryRow>)> {
-        let Unsealed { partition_build, position, first_row } = *unsealed;
-        let cell = partition_build.cells[position];
+    fn seal_cell(&self, unsealed: CellBuild) -> Result<(Vec<u8>, Vec<DirectoryRow>)> {
+        let CellBuild { build, cell, position, first_row, .. } = unsealed;
         let centroid = self.plan.router.centroid(cell);
         let (dim, size) = (centroid.len(), code_bytes(centroid.len()));
-        let bytes = partition_build.rows.read(position)?;
+        let bytes = build.rows.read(position)?;
         let rows: Vec<_> =
             bytes.chunks_exact(self.record_bytes(Payload::Rows)).map(split_row).collect();
         let mut points = Vec::with_capacity(rows.len() * dim);
@@ -153,20 +137,18 @@ impl Builder {
             arrival: arrival.into(),
             original: original.into(),
         };
-        let mut slots: Vec<SealedSlot> =
-            (0..).zip(&originals).map(|(own, &arrival)| slot(arrival, own)).collect();
+        let mut slots: Vec<_> = (0..).zip(&originals).map(|(own, &row)| slot(row, own)).collect();
         for (original, &at) in (0..).zip(&order) {
-            slots.extend(
-                groups[at as usize].duplicates.iter().map(|&duplicate| slot(duplicate, original)),
-            );
+            let duplicates = &groups[at as usize].duplicates;
+            slots.extend(duplicates.iter().map(|&duplicate| slot(duplicate, original)));
         }
-        partition_build.slots.append(position, slots.as_bytes(), 0)?;
+        build.slots.append(position, slots.as_bytes(), 0)?;
 
-        let dir_entry = |(slot, SealedSlot { arrival, .. }): (u32, &SealedSlot)| DirectoryRow {
+        let entry = |(slot, SealedSlot { arrival, .. }): (u32, &SealedSlot)| DirectoryRow {
             id: rows[arrival.get() as usize].0.into(),
             cell: cell.0.into(),
             slot: slot.into(),
         };
-        Ok((codes_of(&originals), (0..).zip(&slots).map(dir_entry).collect()))
+        Ok((codes_of(&originals), (0..).zip(&slots).map(entry).collect()))
     }
 }

@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use trellis_store::{Disk, Error, File, PAGE_BYTES, Pages, Result};
+use trellis_store::{Disk, Error, PAGE_BYTES, Pages, Result, TemporaryFile};
+use zerocopy::{FromBytes, Immutable, Unaligned};
 
 /// Numbered buckets of bytes in one temporary file, which is removed when the spool is dropped.
 pub struct Spool {
-    disk: Arc<dyn Disk>,
-    name: String,
-    file: Arc<dyn File>,
+    temporary: TemporaryFile,
     end: AtomicU64,
     buckets: Vec<Mutex<Bucket>>,
 }
@@ -30,9 +29,8 @@ struct Extent {
 
 impl Spool {
     pub fn new(disk: &Arc<dyn Disk>, buckets: usize) -> Result<Self> {
-        let (name, file) = disk.create_temporary()?;
         let buckets = (0..buckets).map(|_| Mutex::default()).collect();
-        Ok(Self { disk: disk.clone(), name, file, end: AtomicU64::new(0), buckets })
+        Ok(Self { temporary: TemporaryFile::new(disk)?, end: AtomicU64::new(0), buckets })
     }
 
     /// Adds to a bucket, which keeps up to `buffer_bytes` of its latest bytes in memory.
@@ -51,7 +49,7 @@ impl Spool {
         pages[..bucket.tail.len()].copy_from_slice(&bucket.tail);
         pages[bucket.tail.len()..len].copy_from_slice(bytes);
         let offset = self.end.fetch_add(pages.len() as u64, Ordering::Relaxed);
-        self.file.write_at(&pages, offset)?;
+        self.temporary.file.write_at(&pages, offset)?;
         bucket.written.push(Extent { offset, len, checksum: crc32fast::hash(&pages[..len]) });
         bucket.tail.clear();
         Ok(())
@@ -61,8 +59,12 @@ impl Spool {
         self.buckets[bucket].lock().len()
     }
 
-    pub fn read(&self, bucket: usize) -> Result<Vec<u8>> {
-        self.with(bucket, <[u8]>::to_vec)
+    /// A copy of a bucket, as bytes or as larger records.
+    pub fn read<T>(&self, bucket: usize) -> Result<Vec<T>>
+    where
+        T: FromBytes + Immutable + Unaligned + Copy,
+    {
+        self.with(bucket, |bytes| records(bytes).to_vec())
     }
 
     /// Calls `visit` with the whole of a bucket. It makes no copy if the bucket is all in memory.
@@ -75,10 +77,10 @@ impl Spool {
         let mut pages = Pages::zeroed(PAGE_BYTES);
         for extent in &bucket.written {
             pages.resize(extent.len);
-            self.file.read_at(&mut pages, extent.offset)?;
+            self.temporary.file.read_at(&mut pages, extent.offset)?;
             if crc32fast::hash(&pages[..extent.len]) != extent.checksum {
                 let reason = format!("wrong checksum at byte {}", extent.offset);
-                return Err(Error::Damaged { file: self.name.clone(), reason });
+                return Err(Error::Damaged { file: self.temporary.name.clone(), reason });
             }
             bytes.extend_from_slice(&pages[..extent.len]);
         }
@@ -93,11 +95,9 @@ impl Bucket {
     }
 }
 
-impl Drop for Spool {
-    fn drop(&mut self) {
-        // If this fails, the next start removes the file.
-        let _ = self.disk.remove(&self.name);
-    }
+/// Views a bucket as records. Only whole records are ever appended to a bucket.
+pub fn records<T: FromBytes + Immutable + Unaligned>(bytes: &[u8]) -> &[T] {
+    <[T]>::ref_from_bytes(bytes).expect("whole records")
 }
 
 #[cfg(test)]
@@ -116,9 +116,11 @@ mod tests {
             spool.append(piece % 2, &bytes, 5000).unwrap();
             expected[piece % 2].extend(bytes);
         }
-        assert_eq!([0, 1].map(|bucket| spool.read(bucket).unwrap()), expected);
+        assert_eq!([0, 1].map(|bucket| spool.read::<u8>(bucket).unwrap()), expected);
 
-        spool.file.write_at(&Pages::zeroed(PAGE_BYTES), 0).unwrap();
-        assert!((0..2).any(|bucket| matches!(spool.read(bucket), Err(Error::Damaged { .. }))));
+        spool.temporary.file.write_at(&Pages::zeroed(PAGE_BYTES), 0).unwrap();
+        assert!(
+            (0..2).any(|bucket| matches!(spool.read::<u8>(bucket), Err(Error::Damaged { .. })))
+        );
     }
 }

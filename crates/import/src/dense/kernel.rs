@@ -34,6 +34,26 @@ pub struct Factors {
     pub norm: [f32; LANES],
 }
 
+/// Targets in the form that the kernels take, in groups of [`LANES`].
+pub struct PackedTargets {
+    /// Each group's components, group after group.
+    pub quads: Vec<Quads>,
+    pub factors: Vec<Factors>,
+}
+
+impl PackedTargets {
+    /// Each group's `depth` quads and its factors.
+    fn groups(&self, depth: usize) -> impl Iterator<Item = (&[Quads], &Factors)> {
+        self.quads.chunks_exact(depth).zip(&self.factors)
+    }
+}
+
+/// Takes a query, a target and their score. Returns the query's new limit, which must be no higher
+/// than the old.
+pub trait OnHit: FnMut(usize, usize, f32) -> f32 {}
+
+impl<F: FnMut(usize, usize, f32) -> f32> OnHit for F {}
+
 /// Queries in the form that the kernels take.
 pub struct PackedQueries {
     /// The queries' levels, interleaved: each element holds the same four components of every
@@ -93,35 +113,22 @@ impl PackedQueries {
     }
 }
 
-/// Calls `hit(query, target, score)` for each score below its query's limit. `hit` returns the
-/// query's new limit, which must be no higher than the old.
-pub fn scan(
-    queries: &mut PackedQueries,
-    quads: &[Quads],
-    factors: &[Factors],
-    hit: impl FnMut(usize, usize, f32) -> f32,
-) {
-    assert_eq!(quads.len(), queries.quads.len() * factors.len());
+/// Calls `hit` for each score below its query's limit.
+pub fn scan(queries: &mut PackedQueries, packed: &PackedTargets, hit: impl OnHit) {
+    assert_eq!(packed.quads.len(), queries.quads.len() * packed.factors.len());
     #[cfg(target_arch = "x86_64")]
     if x86::has_vnni() {
         // SAFETY: the CPU has the features that the function was compiled for.
-        return unsafe { x86::scan_vnni(queries, quads, factors, hit) };
+        return unsafe { x86::scan_vnni(queries, packed, hit) };
     } else if is_x86_feature_detected!("avx2") {
         // SAFETY: as above.
-        return unsafe { x86::scan_avx2(queries, quads, factors, hit) };
+        return unsafe { x86::scan_avx2(queries, packed, hit) };
     }
-    scan_portable(queries, quads, factors, hit);
+    scan_portable(queries, packed, hit);
 }
 
-fn scan_portable(
-    queries: &mut PackedQueries,
-    quads: &[Quads],
-    factors: &[Factors],
-    mut hit: impl FnMut(usize, usize, f32) -> f32,
-) {
-    for (group, (quads, factors)) in
-        quads.chunks_exact(queries.quads.len()).zip(factors).enumerate()
-    {
+fn scan_portable(queries: &mut PackedQueries, packed: &PackedTargets, mut hit: impl OnHit) {
+    for (group, (quads, factors)) in packed.groups(queries.quads.len()).enumerate() {
         for query in 0..QUERIES {
             let mut dots = factors.bias;
             for (targets, own) in quads.iter().zip(&queries.quads) {
@@ -147,21 +154,15 @@ mod x86 {
 
     use zerocopy::transmute;
 
-    use super::{Factors, LANES, PackedQueries, QUERIES, Quads};
+    use super::{LANES, OnHit, PackedQueries, PackedTargets, QUERIES};
 
     pub fn has_vnni() -> bool {
         is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vnni")
     }
 
     #[target_feature(enable = "avx512f,avx512vnni")]
-    pub fn scan_vnni(
-        queries: &mut PackedQueries,
-        quads: &[Quads],
-        factors: &[Factors],
-        mut hit: impl FnMut(usize, usize, f32) -> f32,
-    ) {
-        let groups = quads.chunks_exact(queries.quads.len()).zip(factors);
-        for (group, (quads, factors)) in groups.enumerate() {
+    pub fn scan_vnni(queries: &mut PackedQueries, packed: &PackedTargets, mut hit: impl OnHit) {
+        for (group, (quads, factors)) in packed.groups(queries.quads.len()).enumerate() {
             let mut dots: [__m512i; QUERIES] = [transmute!(factors.bias); QUERIES];
             for (targets, own) in quads.iter().zip(&queries.quads) {
                 let targets: __m512i = transmute!(targets.0);
@@ -187,14 +188,8 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx2")]
-    pub fn scan_avx2(
-        queries: &mut PackedQueries,
-        quads: &[Quads],
-        factors: &[Factors],
-        mut hit: impl FnMut(usize, usize, f32) -> f32,
-    ) {
-        let groups = quads.chunks_exact(queries.quads.len()).zip(factors);
-        for (group, (quads, factors)) in groups.enumerate() {
+    pub fn scan_avx2(queries: &mut PackedQueries, packed: &PackedTargets, mut hit: impl OnHit) {
+        for (group, (quads, factors)) in packed.groups(queries.quads.len()).enumerate() {
             let bias: [__m256i; 2] = transmute!(factors.bias);
             let scale: [__m256; 2] = transmute!(factors.scale);
             let norm: [__m256; 2] = transmute!(factors.norm);
@@ -232,7 +227,7 @@ mod x86 {
         scores: &[f32; QUERIES * LANES],
         group: usize,
         limits: &mut [f32; QUERIES],
-        hit: &mut impl FnMut(usize, usize, f32) -> f32,
+        hit: &mut impl OnHit,
     ) {
         while below != 0 {
             let at = below.trailing_zeros() as usize;
@@ -257,9 +252,7 @@ mod tests {
 
     type Hit<'a> = &'a mut dyn FnMut(usize, usize, f32) -> f32;
 
-    fn hits(
-        kernel: impl Fn(&mut PackedQueries, &[Quads], &[Factors], Hit),
-    ) -> Vec<(usize, usize, u32)> {
+    fn hits(kernel: impl Fn(&mut PackedQueries, &PackedTargets, Hit)) -> Vec<(usize, usize, u32)> {
         let mut rng = SmallRng::seed_from_u64(1);
         // The extremes, at which a narrow sum would overflow, come up often.
         let mut draw =
@@ -277,7 +270,7 @@ mod tests {
         let mut queries =
             PackedQueries { quads: own, weight: [-0.3; QUERIES], ..PackedQueries::new(28) };
         let mut hits = Vec::new();
-        kernel(&mut queries, &quads, &factors, &mut |query, target, score| {
+        kernel(&mut queries, &PackedTargets { quads, factors }, &mut |query, target, score| {
             hits.push((query, target, score.to_bits()));
             -500.0 * hits.len() as f32
         });
@@ -295,17 +288,12 @@ mod tests {
 
     #[test]
     fn every_kernel_that_the_cpu_can_run_reports_the_same_hits() {
-        let expected =
-            hits(|queries, quads, factors, hit| scan_portable(queries, quads, factors, hit));
+        let expected = hits(|queries, packed, hit| scan_portable(queries, packed, hit));
         assert!(expected.len() > 4 * QUERIES);
-        assert_eq!(
-            hits(|queries, quads, factors, hit| scan(queries, quads, factors, hit)),
-            expected
-        );
+        assert_eq!(hits(|queries, packed, hit| scan(queries, packed, hit)), expected);
         if is_x86_feature_detected!("avx2") {
             // SAFETY: the CPU has AVX2.
-            let avx2 =
-                hits(|q, quads, factors, hit| unsafe { x86::scan_avx2(q, quads, factors, hit) });
+            let avx2 = hits(|q, packed, hit| unsafe { x86::scan_avx2(q, packed, hit) });
             assert_eq!(avx2, expected);
         }
     }

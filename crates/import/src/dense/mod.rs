@@ -9,7 +9,7 @@ use std::array::from_fn;
 
 use trellis_vector::prefetch;
 
-use self::kernel::{Factors, LANES, PackedQueries, QUERIES, QUERY_OFFSET, Quads};
+use self::kernel::{Factors, LANES, PackedQueries, PackedTargets, QUERIES, QUERY_OFFSET, Quads};
 use crate::codes::{self, code_bytes};
 
 /// A cell's codes, arranged for the kernel.
@@ -19,8 +19,7 @@ pub struct Targets<'a> {
     /// target's number to the next.
     first: u32,
     step: u32,
-    quads: Vec<Quads>,
-    factors: Vec<Factors>,
+    packed: PackedTargets,
 }
 
 impl<'a> Targets<'a> {
@@ -50,15 +49,14 @@ impl<'a> Targets<'a> {
                 quads[depth - 1].0[lane][at] = level as i8;
             }
             let levels = || levels.iter().map(|&level| i16::from(level as i8));
-            let squares: i32 = levels()
-                .map(|level| i32::from(level.wrapping_mul(level)))
-                .fold(0, i32::wrapping_add);
-            factors[group].bias[lane] =
-                -QUERY_OFFSET * levels().map(i32::from).fold(0, i32::wrapping_add);
+            let squares = levels().map(|level| i32::from(level.wrapping_mul(level)));
+            let squares = squares.fold(0, i32::wrapping_add);
+            let sum = levels().map(i32::from).fold(0, i32::wrapping_add);
+            factors[group].bias[lane] = -QUERY_OFFSET * sum;
             factors[group].scale[lane] = scale;
             factors[group].norm[lane] = squares as f32 * scale * scale;
         }
-        Self { centroid, first, step, quads, factors }
+        Self { centroid, first, step, packed: PackedTargets { quads, factors } }
     }
 }
 
@@ -95,7 +93,7 @@ impl Points<'_> {
                 queries.limit = from_fn(|query| {
                     if query < rows.len() { limit(lists, query) } else { f32::NEG_INFINITY }
                 });
-                kernel::scan(&mut queries, &targets.quads, &targets.factors, |query, at, score| {
+                kernel::scan(&mut queries, &targets.packed, |query, at, score| {
                     let number = targets.first + targets.step * at as u32;
                     lists.offer(rows[query] as usize, number, score + norms[query]);
                     limit(lists, query)

@@ -67,10 +67,8 @@ impl<'a> Halo<'a> {
             wanted[home].slots.get_or_insert_default().push(number - numbers.start);
             homes.push(home as u32);
         }
-        let cells: Vec<CellId> = wanted.iter().map(|wanted| wanted.cell).collect();
-        let fetched = linker.fetch(wanted, |_, codes| codes)?;
-        let cells = cells.into_iter().zip(firsts).zip(fetched);
-        let cells = cells.map(|((cell, first), codes)| (cell, first, codes)).collect();
+        let fetched = linker.fetch(wanted, |_, codes| codes)?.into_iter().zip(firsts);
+        let cells = fetched.map(|((cell, codes), first)| (cell, first, codes)).collect();
 
         let mut before = 0;
         let count = |word: u64| {

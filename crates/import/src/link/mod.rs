@@ -55,30 +55,23 @@ impl Builder {
     /// the sizes of all cells.
     pub fn link(&self, sizes: &[u32], peers: &dyn BuilderPeers) -> Result<()> {
         expect(sizes.len() == self.positions.len(), "the cells' sizes")?;
-        expect(
-            self.numbering.set(VertexNumbering::new(sizes)?).is_ok(),
-            "linking has begun already",
-        )?;
+        let is_first_call = self.numbering.set(VertexNumbering::new(sizes)?).is_ok();
+        expect(is_first_call, "linking has begun already")?;
         let numbering = self.numbering.get().expect("it was just set");
         let linker = Linker { builder: self, numbering, peers };
-        let partition_builds: Vec<_> = self.partition_builds.lock().values().cloned().collect();
+        let builds: Vec<_> = self.builds.lock().values().cloned().collect();
         // Checks the directories now, so that a repeated id ends the import before its longest
         // stage rather than after.
-        partition_builds
-            .iter()
-            .try_for_each(|partition_build| self.directory(partition_build).map(drop))?;
+        builds.iter().try_for_each(|build| self.directory(build).map(drop))?;
 
         let vertex_bytes =
             Candidates::BYTES_PER_VERTEX + linker.code_bytes() + 4 * cells_visited(sizes.len());
-        for partition_build in &partition_builds {
-            let vertices: usize =
-                partition_build.cells.iter().map(|&cell| numbering.of(cell).len()).sum();
+        for build in &builds {
+            let vertices: usize = build.cells.iter().map(|&cell| numbering.of(cell).len()).sum();
             let batches = (vertices * vertex_bytes).div_ceil(self.memory_bytes * 2 / 5 + 1).max(1);
-            for cells in
-                partition_build.cells.chunks(partition_build.cells.len().div_ceil(batches).max(1))
-            {
+            for cells in build.cells.chunks(build.cells.len().div_ceil(batches).max(1)) {
                 let sources = linker.find_candidates(cells)?;
-                linker.choose_edges(partition_build, sources)?;
+                linker.choose_edges(build, sources)?;
             }
         }
         Ok(())
@@ -114,7 +107,7 @@ impl Linker<'_> {
         let wave_bytes = WAVE_BYTES.min(self.builder.memory_bytes / 16);
         let fetch = |wave: &[CellId]| {
             let wanted = wave.iter().map(|&cell| Wanted { cell, slots: None }).collect();
-            self.fetch(wanted, |cell, codes| (cell, self.visited(cell, &codes)))
+            self.fetch(wanted, |cell, codes| self.visited(cell, &codes))
         };
 
         let vertices: usize = cells.iter().map(|&cell| self.numbering.of(cell).len()).sum();
@@ -139,7 +132,7 @@ impl Linker<'_> {
         let points = Points { codes: &codes, centroid: self.centroid(cell) };
         let mut candidates = Candidates::new(slots.len());
         candidates.visit(&self.visited(cell, &codes), points, &slots);
-        let visit_plan = visit_plan::plan(&self.builder.plan.router, self.numbering, cell, points);
+        let visit_plan = self.plan_visits(cell, points, &slots);
         Ok(SourceCell { cell, codes, visit_plan, candidates })
     }
 
@@ -156,11 +149,7 @@ impl Linker<'_> {
 
     /// Prunes the cells' candidates into edges, in groups of cells whose candidates' codes fit in
     /// memory.
-    fn choose_edges(
-        &self,
-        partition_build: &PartitionBuild,
-        mut sources: Vec<SourceCell>,
-    ) -> Result<()> {
+    fn choose_edges(&self, build: &PartitionBuild, mut sources: Vec<SourceCell>) -> Result<()> {
         let room = self.builder.memory_bytes / 5 / self.code_bytes();
         while !sources.is_empty() {
             let mut members = Members::new(self.numbering.total());
@@ -177,7 +166,7 @@ impl Linker<'_> {
             }
             let halo = Halo::fetch(self, members)?;
             for sources in group.chunks(CELLS_PER_SEND) {
-                let prune = |source| self.prune_cell(partition_build, source, &halo);
+                let prune = |source| self.prune_cell(build, source, &halo);
                 let offers = sources.par_iter().with_max_len(1).map(prune);
                 let mut offers = offers.collect::<Result<Vec<_>>>()?.concat();
                 offers.par_sort_unstable_by_key(|&(cell, _)| cell);
@@ -191,20 +180,20 @@ impl Linker<'_> {
     /// Chooses and spools a cell's edges, and returns the offers of back-edges.
     fn prune_cell(
         &self,
-        partition_build: &PartitionBuild,
+        build: &PartitionBuild,
         source: &SourceCell,
         halo: &Halo,
     ) -> Result<Vec<(CellId, BackEdgeOffer)>> {
         let mut all_edges = Vec::<Edges>::new();
         let mut offers = Vec::new();
         let mut columns = Columns::new(self.builder.plan.router.dim());
+        let scoring = self.builder.space.scoring();
         let (mut point, mut points) = (Vec::new(), Vec::new());
         for (slot, own) in self.numbering.of(source.cell).enumerate() {
             halo.decode(&[own], &mut point);
             let mut choose = |numbers: Vec<u32>, most: usize| -> Vec<u32> {
                 halo.decode(&numbers, &mut points);
-                let chosen =
-                    prune(&point, &points, most, self.builder.space.scoring(), &mut columns);
+                let chosen = prune(&point, &points, most, scoring, &mut columns);
                 chosen.iter().map(|&at| numbers[at]).collect()
             };
             let near = source.candidates.near(slot).filter(|&number| number != own);
@@ -219,7 +208,7 @@ impl Linker<'_> {
             }
         }
         let position = self.builder.positions[source.cell.0 as usize] as usize;
-        partition_build.edges.append(position, all_edges.as_bytes(), 0)?;
+        build.edges.append(position, all_edges.as_bytes(), 0)?;
         self.builder.carry_on()?;
         Ok(offers)
     }
@@ -230,14 +219,12 @@ impl Linker<'_> {
         &self,
         wanted: Vec<Wanted>,
         convert: impl Fn(CellId, Bytes) -> T + Sync,
-    ) -> Result<Vec<T>> {
+    ) -> Result<Vec<(CellId, T)>> {
         let bytes = |wanted: &Wanted| {
-            let count =
-                wanted.slots.as_ref().map_or(self.numbering.of(wanted.cell).len(), Vec::len);
-            count * self.code_bytes()
+            let all = self.numbering.of(wanted.cell).len();
+            wanted.slots.as_ref().map_or(all, Vec::len) * self.code_bytes()
         };
-        let order: FxHashMap<CellId, usize> =
-            wanted.iter().map(|wanted| wanted.cell).zip(0..).collect();
+        let order: FxHashMap<_, usize> = wanted.iter().map(|wanted| wanted.cell).zip(0..).collect();
         let mut by_server = BTreeMap::<ServerId, Vec<Wanted>>::new();
         for wanted in wanted {
             let server = self.builder.plan.builder_of_cell(wanted.cell);
@@ -249,14 +236,14 @@ impl Linker<'_> {
         let fetch = |(server, wanted): (ServerId, &[Wanted])| {
             let mut codes = self.peers.fetch(server, wanted)?;
             expect(codes.len() == wanted.iter().map(bytes).sum::<usize>(), "the codes' length")?;
-            let mut convert = |wanted: &Wanted| convert(wanted.cell, codes.split_to(bytes(wanted)));
-            Ok(wanted.iter().map(|wanted| (order[&wanted.cell], convert(wanted))).collect())
+            let pieces = wanted.iter().map(|wanted| (wanted.cell, codes.split_to(bytes(wanted))));
+            Ok(pieces.map(|(cell, codes)| (cell, convert(cell, codes))).collect())
         };
         let replies = requests.collect::<Vec<_>>().into_par_iter().map(fetch);
-        let mut converted: Vec<(usize, T)> =
-            replies.collect::<Result<Vec<Vec<_>>>>()?.into_iter().flatten().collect();
-        converted.sort_unstable_by_key(|&(position, _)| position);
-        Ok(converted.into_iter().map(|(_, converted)| converted).collect())
+        let replies: Vec<Vec<_>> = replies.collect::<Result<_>>()?;
+        let mut converted: Vec<_> = replies.into_iter().flatten().collect();
+        converted.sort_by_cached_key(|(cell, _)| order[cell]);
+        Ok(converted)
     }
 
     fn visited(&self, cell: CellId, codes: &[u8]) -> Visited<'_> {

@@ -5,11 +5,10 @@
 //! such a cell costs more than comparing with it, so it is left out.
 
 use rustc_hash::FxHashMap;
-use trellis_graph::Router;
 use trellis_types::CellId;
 use trellis_vector::squared_distance;
 
-use super::VertexNumbering;
+use super::Linker;
 use crate::codes::encode;
 use crate::dense::{Lists, Points, Targets};
 
@@ -27,54 +26,48 @@ pub fn cells_visited(cells: usize) -> usize {
     cells.isqrt().clamp(24, 128)
 }
 
-pub fn plan(
-    router: &Router,
-    numbering: &VertexNumbering,
-    cell: CellId,
-    points: Points,
-) -> VisitPlan {
-    let slots: Vec<u32> = (0..numbering.of(cell).len() as u32).collect();
-    let (nearby, centroids) = nearby_cells(router, numbering, cell);
-    let last_rank = cells_visited(router.cell_count());
-    let mut nearest = Lists::new(slots.len(), last_rank);
-    points.compare(&slots, &mut [(&Targets::new(&centroids, points.centroid, 0), &mut nearest)]);
+impl Linker<'_> {
+    /// Plans the visits of a cell's `slots`, whose codes are `points`.
+    pub fn plan_visits(&self, cell: CellId, points: Points, slots: &[u32]) -> VisitPlan {
+        let (nearby, centroids) = self.nearby_cells(cell);
+        let last_rank = cells_visited(self.builder.plan.router.cell_count());
+        let mut nearest = Lists::new(slots.len(), last_rank);
+        points.compare(slots, &mut [(&Targets::new(&centroids, points.centroid, 0), &mut nearest)]);
 
-    // The share of a vertex's neighbours that a cell holds falls with the square of its rank, and a
-    // visit of the last rank is just worth its cost.
-    let profit = |rank: usize| (last_rank as f32 / rank as f32).powi(2) - 1.0;
-    let mut visits = vec![(-FETCH_COST * last_rank as f32, Vec::new()); nearby.len()];
-    for slot in slots {
-        for (rank, position) in (1..).zip(nearest.of(slot as usize)) {
-            let (balance, visitors) = &mut visits[position as usize];
-            *balance += profit(rank);
-            visitors.push(slot);
+        // The share of a vertex's neighbours that a cell holds falls with the square of its rank,
+        // and a visit of the last rank is just worth its cost.
+        let profit = |rank: usize| (last_rank as f32 / rank as f32).powi(2) - 1.0;
+        let mut visits = vec![(-FETCH_COST * last_rank as f32, Vec::new()); nearby.len()];
+        for &slot in slots {
+            for (rank, position) in (1..).zip(nearest.of(slot as usize)) {
+                let (balance, visitors) = &mut visits[position as usize];
+                *balance += profit(rank);
+                visitors.push(slot);
+            }
         }
+        let worthwhile = nearby.into_iter().zip(visits).filter(|(_, (balance, _))| *balance >= 0.0);
+        worthwhile.map(|(other, (_, visitors))| (other, visitors.as_slice().into())).collect()
     }
-    let worthwhile = nearby.into_iter().zip(visits).filter(|(_, (balance, _))| *balance >= 0.0);
-    worthwhile.map(|(other, (_, visitors))| (other, visitors.as_slice().into())).collect()
-}
 
-/// The other cells that a cell's vertices may visit, and their centroids as codes. This measures
-/// every centroid, because the router reliably finds the nearest few but misses many of the nearest
-/// hundred.
-fn nearby_cells(
-    router: &Router,
-    numbering: &VertexNumbering,
-    cell: CellId,
-) -> (Vec<CellId>, Vec<u8>) {
-    let own = router.centroid(cell);
-    // Non-negative floats order as their bits do.
-    let mut others: Vec<(u32, CellId)> = (0..router.cell_count() as u32)
-        .map(CellId)
-        .filter(|&other| other != cell && !numbering.of(other).is_empty())
-        .map(|other| (squared_distance(own, router.centroid(other)).to_bits(), other))
-        .collect();
-    if others.len() > NEARBY_CELLS {
-        others.select_nth_unstable(NEARBY_CELLS);
-        others.truncate(NEARBY_CELLS);
+    /// The other cells that a cell's vertices may visit, and their centroids as codes. This
+    /// measures every centroid, because the router reliably finds the nearest few but misses many
+    /// of the nearest hundred.
+    fn nearby_cells(&self, cell: CellId) -> (Vec<CellId>, Vec<u8>) {
+        let router = &self.builder.plan.router;
+        let own = router.centroid(cell);
+        // Non-negative floats order as their bits do.
+        let mut others: Vec<(u32, CellId)> = (0..router.cell_count() as u32)
+            .map(CellId)
+            .filter(|&other| other != cell && !self.numbering.of(other).is_empty())
+            .map(|other| (squared_distance(own, router.centroid(other)).to_bits(), other))
+            .collect();
+        if others.len() > NEARBY_CELLS {
+            others.select_nth_unstable(NEARBY_CELLS);
+            others.truncate(NEARBY_CELLS);
+        }
+        others.sort_unstable();
+        let mut centroids = Vec::new();
+        others.iter().for_each(|&(_, other)| encode(router.centroid(other), own, &mut centroids));
+        (others.into_iter().map(|(_, other)| other).collect(), centroids)
     }
-    others.sort_unstable();
-    let mut centroids = Vec::new();
-    others.iter().for_each(|&(_, other)| encode(router.centroid(other), own, &mut centroids));
-    (others.into_iter().map(|(_, other)| other).collect(), centroids)
 }

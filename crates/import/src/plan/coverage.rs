@@ -120,11 +120,8 @@ impl Coverage {
 impl CoverageChange {
     fn new(from: &[u32], to: &[u32], stride: usize) -> Self {
         let only = |these: &[u32], those: &[u32]| -> Vec<usize> {
-            these
-                .iter()
-                .filter(|server| !those.contains(server))
-                .map(|&server| server as usize)
-                .collect()
+            let rest = these.iter().filter(|server| !those.contains(server));
+            rest.map(|&server| server as usize).collect()
         };
         let (losers, gainers, mut loser_mask) = (only(from, to), only(to, from), vec![0; stride]);
         losers.iter().for_each(|&server| loser_mask[server] = u8::MAX);

@@ -94,13 +94,12 @@ impl Plan {
         let space = Space::new(schema);
         let mut points = vec![0.0; vectors.len()];
         let rows = ids.par_iter().zip(vectors.par_chunks_exact(schema.dim));
-        rows.zip(points.par_chunks_exact_mut(schema.dim)).try_for_each(
-            |((&id, vector), point)| {
-                let stored = space.store(vector).map_err(|reason| Error::BadRow { id, reason })?;
-                point.copy_from_slice(&space.point_of_stored(&stored));
-                Ok::<_, Error>(())
-            },
-        )?;
+        let to_point = |((&id, vector), point): ((&u64, &[f32]), &mut [f32])| {
+            let stored = space.store(vector).map_err(|reason| Error::BadRow { id, reason })?;
+            point.copy_from_slice(&space.point_of_stored(&stored));
+            Ok::<_, Error>(())
+        };
+        rows.zip(points.par_chunks_exact_mut(schema.dim)).try_for_each(to_point)?;
         let router = Router::train(schema.dim, &points, shape.cells.min(ids.len()));
         let neighbourhoods = Neighbourhoods::of_points(&router, &points);
         drop(points);
@@ -114,9 +113,7 @@ impl Plan {
         place::choose_builders(&mut placement, servers.len());
         tracing::info!(shape.cells, shape.partitions, coverage, "planned an import");
 
-        let name =
-            |replicas: Vec<u32>| replicas.into_iter().map(|at| servers[at as usize].0).collect();
-        let placement = placement.into_iter().map(name).collect();
+        let placement = place::named(placement, |at| servers[at as usize].0);
         Ok(Self { router: Arc::new(router), owners, placement })
     }
 

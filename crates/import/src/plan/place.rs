@@ -6,6 +6,7 @@
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use trellis_types::ServerId;
 
 use super::coverage::Coverage;
 use super::neighbourhood::{Neighbourhoods, WHOLE};
@@ -32,6 +33,11 @@ const STIFFNESS: f32 = 1.0;
 
 /// The servers of each partition, as positions in `zones`, which numbers each server's zone.
 pub type Placement = Vec<Vec<u32>>;
+
+/// The placement with each server's id in place of its position.
+pub fn named(placement: Placement, id_of: impl Fn(u32) -> ServerId) -> Vec<Vec<ServerId>> {
+    placement.into_iter().map(|servers| servers.into_iter().map(&id_of).collect()).collect()
+}
 
 /// The initial placement. It deals replicas out evenly, and spreads each partition's over as many
 /// zones as possible.

@@ -103,11 +103,8 @@ struct Fills<'a> {
 impl<'a> Fills<'a> {
     fn new(placement: &'a Placement) -> Self {
         let servers = placement.iter().flatten().max().map_or(0, |&last| last as usize + 1);
-        Self {
-            placement,
-            of_partitions: vec![0.0; placement.len()],
-            of_servers: vec![0.0; servers],
-        }
+        let (of_partitions, of_servers) = (vec![0.0; placement.len()], vec![0.0; servers]);
+        Self { placement, of_partitions, of_servers }
     }
 
     /// Adds rows to a partition and its servers. `share` is their fraction of all the rows.

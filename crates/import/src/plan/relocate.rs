@@ -42,14 +42,12 @@ impl Plan {
         let points = synthetic_queries(&self.router, &mut rng);
         let neighbourhoods = Neighbourhoods::of_points(&self.router, &points);
         let name = |server: u32| servers[server as usize].0;
-        let cost =
-            |partition: usize, server| match self.placement[partition].contains(&name(server)) {
-                true => 0.0,
-                false => COPY_COST,
-            };
+        let cost = |partition: usize, server| {
+            if self.placement[partition].contains(&name(server)) { 0.0 } else { COPY_COST }
+        };
         let zones = zones(servers);
         place::anneal(&mut placement, &neighbourhoods, &self.owners, &zones, cost, &mut rng);
-        Some(placement.into_iter().map(|held| held.into_iter().map(name).collect()).collect())
+        Some(place::named(placement, name))
     }
 }
 

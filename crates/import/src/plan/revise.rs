@@ -14,7 +14,8 @@ use trellis_types::{CellId, ServerId};
 use trellis_vector::{Clustering, Scoring, kmeans, squared_distance};
 
 use super::neighbourhood::Neighbourhoods;
-use super::{Plan, Shape, place, rebalance, zones};
+use super::rebalance::{add_partitions, rebalance};
+use super::{Plan, Shape, place, zones};
 
 /// Cell sizes are in units of the shape's mean cell. The sizes that trigger a revision, those
 /// outside `FITTING`, are well beyond the sizes that a revision leaves alone, so that one revision
@@ -103,17 +104,11 @@ impl Plan {
         let mut placement: place::Placement =
             self.placement.iter().map(|held| held.iter().map(&mut number).collect()).collect();
         let mut rng = SmallRng::seed_from_u64(cells.len() as u64);
-        rebalance::add_partitions(&mut placement, shape.partitions, &zones(servers), &mut rng);
+        add_partitions(&mut placement, shape.partitions, &zones(servers), &mut rng);
         let mut owners: Vec<u32> = cells.iter().map(|cell| cell.owner).collect();
         let existing = self.owners.len();
-        let coverage = rebalance::rebalance(
-            &mut owners,
-            existing,
-            moving_cost,
-            &neighbourhoods,
-            &placement,
-            &mut rng,
-        );
+        let coverage =
+            rebalance(&mut owners, existing, moving_cost, &neighbourhoods, &placement, &mut rng);
 
         for (at, owner) in owners.into_iter().enumerate() {
             if at >= existing {
@@ -124,11 +119,10 @@ impl Plan {
             }
         }
         tracing::info!(shape.cells, opened = cells.len() - existing, coverage, "revised a plan");
-        let name = |held: Vec<u32>| held.into_iter().map(|at| names[at as usize]).collect();
         Self {
             router: Arc::new(router_of(&cells)),
             owners: cells.iter().map(|cell| cell.owner).collect(),
-            placement: placement.into_iter().map(name).collect(),
+            placement: place::named(placement, |at| names[at as usize]),
         }
     }
 
@@ -181,8 +175,7 @@ impl Plan {
     /// retired, so that a region of small cells thins out and does not vanish.
     fn retire_small(&self, cells: &mut [Cell], sizes: &[u64], least: f64) {
         let mut is_heir = vec![false; cells.len()];
-        let mut small: Vec<usize> =
-            (0..cells.len()).filter(|&at| (sizes[at] as f64) < least).collect();
+        let mut small = Vec::from_iter((0..cells.len()).filter(|&at| (sizes[at] as f64) < least));
         small.sort_by_key(|&at| sizes[at]);
         for at in small {
             if cells[at].is_retired || is_heir[at] {
@@ -209,10 +202,8 @@ fn split(cells: &mut Vec<Cell>, at: usize, size: f64, members: &[u32], points: &
     let pieces = kmeans(&members, count, KMEANS_ROUNDS);
     let parent = cells[at].clone();
     let centroids = pieces.centroids.chunks_exact(parent.centroid.len()).zip(&pieces.members);
-    let mut centroids: Vec<&[f32]> = centroids
-        .filter(|(_, members)| !members.is_empty())
-        .map(|(centroid, _)| centroid)
-        .collect();
+    let occupied = centroids.filter(|(_, members)| !members.is_empty());
+    let mut centroids: Vec<&[f32]> = occupied.map(|(centroid, _)| centroid).collect();
     let distance = |centroid| squared_distance(centroid, &parent.centroid);
     centroids.sort_by(|a, b| distance(b).total_cmp(&distance(a)));
     let piece = |centroid: &[f32]| Cell { centroid: centroid.to_vec(), is_recut: true, ..parent };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use trellis_api::limits::{DEFAULT_DEADLINE_MS, DEFAULT_K, DEFAULT_TARGET_RECALL};
+use trellis_client::{Access, SearchRequest};
 use trellis_types::{Datatype, Metric};
 
 use crate::data::{StateFile, TrafficShape};
@@ -42,7 +43,7 @@ pub enum BenchCommand {
     /// Send a share of the searches for a `run` or `rated` on another machine.
     Assist {
         #[command(flatten)]
-        access: trellis_client::Access,
+        access: Access,
         /// The host:port to listen on for requests. Anyone who can reach it can make this process send load.
         #[arg(long, value_name = "ADDR")]
         listen: String,
@@ -65,7 +66,7 @@ pub struct Generate {
 #[derive(Debug, clap::Args)]
 pub struct CollectionArgs {
     #[command(flatten)]
-    pub access: trellis_client::Access,
+    pub access: Access,
     #[arg(long, default_value = "bench")]
     pub collection: String,
     /// The file that remembers what earlier runs wrote. [default: COLLECTION.bench.json]
@@ -118,6 +119,11 @@ pub struct Asking {
 }
 
 impl Asking {
+    pub fn request(&self, vector: Vec<f32>) -> SearchRequest {
+        let Self { k, deadline_ms, beam, .. } = *self;
+        SearchRequest { vector, k, deadline_ms, beam, trace: false }
+    }
+
     pub fn deadline(&self) -> Duration {
         Duration::from_millis(self.deadline_ms.into())
     }

@@ -10,7 +10,7 @@ use trellis_standin::{DIM, Fbin, Standin};
 use trellis_types::{Metric, Schema};
 
 use crate::args::CollectionArgs;
-use crate::data::{Population, StateFile, Traffic, TrafficShape, Vectors, WriteKind};
+use crate::data::{Population, Queries, StateFile, Traffic, TrafficShape, Vectors, WriteKind};
 use crate::load::Writer;
 use crate::measure::Backlogs;
 
@@ -41,6 +41,10 @@ impl BenchClient {
 
     pub fn cluster(&self) -> Result<ClusterStatus> {
         Ok(self.runtime.block_on(self.client.cluster())?)
+    }
+
+    pub fn collection(&self, name: &str) -> Result<Collection> {
+        Ok(self.runtime.block_on(self.client.collection(name))?)
     }
 }
 
@@ -73,9 +77,7 @@ impl Target {
             state_file.0.display(),
         );
         ensure!(collection.dim as usize == DIM, advice);
-        let vectors = Vectors::Standin(Arc::new(Standin::new(population.seed)));
-        let mut target = Self::new(place, control, &collection, vectors, population);
-        target.state_file = Some(state_file);
+        let target = Self::new(place, control, &collection, None, population);
         target.verify().context(advice)?;
         Ok(target)
     }
@@ -91,39 +93,27 @@ impl Target {
             base.dim,
         );
         let population = Population::new(place.seed, base.rows);
-        Ok(Self::new(place, control, &collection, Vectors::File(base), population))
+        Ok(Self::new(place, control, &collection, Some(base), population))
     }
 
-    /// An empty collection, which the caller is to fill with `population`.
-    pub fn to_fill(
+    /// A collection that holds `population`, or is to be filled with it. Its vectors are those of
+    /// `base`, in which case it is only read, or else the stand-in's.
+    pub fn new(
         place: &CollectionArgs,
         control: BenchClient,
         collection: &Collection,
+        base: Option<Fbin>,
         population: Population,
     ) -> Self {
-        let vectors = Vectors::Standin(Arc::new(Standin::new(population.seed)));
-        let target = Self::new(place, control, collection, vectors, population);
-        Self { state_file: Some(place.state_file()), ..target }
-    }
-
-    fn new(
-        place: &CollectionArgs,
-        control: BenchClient,
-        collection: &Collection,
-        vectors: Vectors,
-        population: Population,
-    ) -> Self {
-        let access = place.access.clone();
-        let name = place.collection.clone();
-        let schema = collection.settings().schema();
+        let standin = || Vectors::Standin(Arc::new(Standin::new(population.seed)));
         Self {
-            access,
-            name,
-            schema,
+            access: place.access.clone(),
+            name: place.collection.clone(),
+            schema: collection.settings().schema(),
             control,
-            vectors,
+            state_file: base.is_none().then(|| place.state_file()),
+            vectors: base.map_or_else(standin, Vectors::File),
             population,
-            state_file: None,
             assistants: Vec::new(),
         }
     }
@@ -136,9 +126,9 @@ impl Target {
     }
 
     /// Queries that no earlier run has asked.
-    pub fn new_traffic(&mut self, shape: TrafficShape) -> Result<Traffic> {
+    pub fn new_traffic(&mut self, shape: TrafficShape) -> Result<Queries> {
         let set = self.take_query_set()?;
-        Ok(Traffic::new(self.standin(), set, shape))
+        Ok(Queries::Endless(Traffic::new(self.standin(), set, shape)))
     }
 
     pub fn take_query_set(&mut self) -> Result<u32> {
@@ -185,11 +175,10 @@ impl Target {
     /// Spot-checks the population against the cluster, where it is most likely to be wrong: at the
     /// ids on either side of each counter.
     fn verify(&self) -> Result<()> {
-        let population = &self.population;
+        let Self { population, control, .. } = self;
         let [inserts, deletes] = WriteKind::BOTH.map(|write| population.progress(write));
-        let mut expected = Vec::new();
         let in_doubt = inserts.owed.len() + deletes.owed.len() > 0;
-        expected.push((population.id_of(WriteKind::Insert, inserts.next), false));
+        let mut expected = vec![(population.id_of(WriteKind::Insert, inserts.next), false)];
         if let Some(last) = deletes.next.checked_sub(1).filter(|_| !in_doubt) {
             expected.push((population.id_of(WriteKind::Delete, last), false));
         }
@@ -198,8 +187,7 @@ impl Target {
             expected.extend((!in_doubt).then(|| (population.live_id(last), true)));
         }
         for (id, live) in expected {
-            let found =
-                self.control.runtime.block_on(self.control.client.get(&self.name, vec![id]))?;
+            let found = control.runtime.block_on(control.client.get(&self.name, vec![id]))?;
             let differs = |v| trellis_standin::distance(Metric::L2, v, &self.vectors.of(id)) > 1e-4;
             match found.first() {
                 None if live => bail!("id {id} is missing"),
@@ -214,7 +202,7 @@ impl Target {
 
 fn describe(place: &CollectionArgs) -> Result<(BenchClient, Collection)> {
     let control = BenchClient::shared(&place.access)?;
-    let collection = control.runtime.block_on(control.client.collection(&place.collection))?;
+    let collection = control.collection(&place.collection)?;
     ensure!(collection.count > 0, "`{}` is empty; use `trellis bench load`", place.collection);
     Ok((control, collection))
 }

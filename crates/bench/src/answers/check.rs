@@ -9,35 +9,22 @@ use super::{FIRST_PROBE_ID, SearchSpan, WriteHistory};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum AnswerBreach {
-    TooManyHits {
-        hits: usize,
-    },
-    Duplicate {
-        id: u64,
-    },
-    OutOfOrder {
-        id: u64,
-    },
+    /// The reply has more than `k` hits.
+    TooManyHits { hits: usize },
+    /// The id is in the reply twice.
+    Duplicate { id: u64 },
+    /// The id's distance is less than that of the hit before it, or is not a number.
+    OutOfOrder { id: u64 },
     /// The id's delete was saved before the search was sent.
-    Deleted {
-        id: u64,
-    },
-    NeverWritten {
-        id: u64,
-    },
-    WrongDistance {
-        id: u64,
-        reported: f32,
-        actual: f32,
-    },
+    Deleted { id: u64 },
+    /// No insert of the id had been sent when the search was answered.
+    NeverWritten { id: u64 },
+    /// The id's distance is off by more than rounding.
+    WrongDistance { id: u64, reported: f32, actual: f32 },
     /// A full reply to a search for a saved vector did not include that vector's id.
-    Missed {
-        id: u64,
-    },
+    Missed { id: u64 },
     /// The id was ranked by a vector that a saved write had replaced.
-    Stale {
-        id: u64,
-    },
+    Stale { id: u64 },
 }
 
 /// How many answers were wrong, with the first few of them.
@@ -54,6 +41,11 @@ impl AnswerBreaches {
         self.merge(Self { count: 1, examples: vec![breach] });
     }
 
+    /// Why the command should exit with an error, if any answer was wrong.
+    pub fn failure(&self) -> Option<String> {
+        (self.count > 0).then(|| format!("wrong answers: {self}"))
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.count += other.count;
         self.examples.extend(other.examples);
@@ -66,14 +58,14 @@ pub fn check(
     hits: &[Hit],
     k: usize,
     search: SearchSpan,
-    write_history: &WriteHistory,
+    history: &WriteHistory,
 ) -> Result<(), AnswerBreach> {
     check_order(hits, k)?;
     for &Hit { id, .. } in hits.iter().filter(|hit| hit.id < FIRST_PROBE_ID) {
-        if !write_history.may_exist(id, search) {
+        if !history.may_exist(id, search) {
             return Err(AnswerBreach::NeverWritten { id });
         }
-        if write_history.was_deleted(id, search) {
+        if history.was_deleted(id, search) {
             return Err(AnswerBreach::Deleted { id });
         }
     }
@@ -128,9 +120,9 @@ mod tests {
 
     #[test]
     fn a_deleted_id_is_rejected_once_the_delete_is_saved_and_not_before() {
-        let write_history = WriteHistory::new(Population::new(1, 100), 0, 5);
-        let id = write_from_10_to_20_ms(&write_history, WriteKind::Delete, 3);
-        let verdict = |search| check(&hits(&[(id, 0.5)]), 10, search, &write_history);
+        let history = WriteHistory::new(Population::new(1, 100), 0, 5);
+        let id = write_from_10_to_20_ms(&history, WriteKind::Delete, 3);
+        let verdict = |search| check(&hits(&[(id, 0.5)]), 10, search, &history);
         assert_eq!(verdict(span_ms(19, 30)), Ok(()));
         assert_eq!(verdict(span_ms(21, 30)), Err(AnswerBreach::Deleted { id }));
     }
@@ -140,16 +132,16 @@ mod tests {
         let mut population = Population::new(1, 100);
         population.progress_mut(WriteKind::Delete).next = 7;
         let [id, spared] = [6, 7].map(|number| population.id_of(WriteKind::Delete, number));
-        let write_history = WriteHistory::new(population, 0, 0);
-        let verdict = check(&hits(&[(spared, 0.1), (id, 0.5)]), 10, span_ms(0, 1), &write_history);
+        let history = WriteHistory::new(population, 0, 0);
+        let verdict = check(&hits(&[(spared, 0.1), (id, 0.5)]), 10, span_ms(0, 1), &history);
         assert_eq!(verdict, Err(AnswerBreach::Deleted { id }));
     }
 
     #[test]
     fn an_id_is_rejected_until_its_insert_has_been_sent() {
-        let write_history = WriteHistory::new(Population::new(1, 100), 5, 0);
-        let id = write_from_10_to_20_ms(&write_history, WriteKind::Insert, 0);
-        let verdict = |id, search| check(&hits(&[(id, 0.5)]), 10, search, &write_history);
+        let history = WriteHistory::new(Population::new(1, 100), 5, 0);
+        let id = write_from_10_to_20_ms(&history, WriteKind::Insert, 0);
+        let verdict = |id, search| check(&hits(&[(id, 0.5)]), 10, search, &history);
         assert_eq!(verdict(id, span_ms(5, 11)), Ok(()));
         assert_eq!(verdict(id, span_ms(5, 9)), Err(AnswerBreach::NeverWritten { id }));
         assert_eq!(verdict(9999, span_ms(5, 11)), Err(AnswerBreach::NeverWritten { id: 9999 }));

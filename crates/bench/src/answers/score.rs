@@ -39,16 +39,16 @@ pub struct RecallScorer<'a> {
 
 impl RecallScorer<'_> {
     /// For each sample, the distance of the k-th nearest id that was live throughout its search.
-    pub fn radii(&self, samples: &[Sample], write_history: &WriteHistory) -> Vec<f32> {
+    pub fn radii(&self, samples: &[Sample], history: &WriteHistory) -> Vec<f32> {
         if samples.is_empty() {
             return Vec::new();
         }
         let queries: Vec<f32> = samples.iter().flat_map(|sample| self.query(sample)).collect();
         let Schema { metric, dim, .. } = self.schema;
         let truth = ExactSearch { metric, dim, queries: &queries, k: self.k }.run(
-            write_history.ids(),
+            history.ids(),
             |first, out| self.vectors.fill(first, out),
-            |query, id| write_history.was_live(id, samples[query].span),
+            |query, id| history.was_live(id, samples[query].span),
         );
         let kth = truth.iter().map(|nearest| nearest.get(self.k - 1));
         kth.map(|neighbour| neighbour.map_or(f32::INFINITY, |kth| kth.distance)).collect()
@@ -124,11 +124,8 @@ mod tests {
     fn grade(hits: Vec<Hit>, span: SearchSpan) -> Grade {
         let file = tempfile::NamedTempFile::new().unwrap();
         write_fbin(&file, 6, 1, [LINE.to_vec()]).unwrap();
-        let write_history = WriteHistory::new(Population::new(1, 5), 1, 1);
-        assert_eq!(
-            WriteKind::BOTH.map(|write| write_from_10_to_20_ms(&write_history, write, 0)),
-            [5, 0]
-        );
+        let history = WriteHistory::new(Population::new(1, 5), 1, 1);
+        assert_eq!(WriteKind::BOTH.map(|write| write_from_10_to_20_ms(&history, write, 0)), [5, 0]);
         let scorer = RecallScorer {
             schema: Schema { dim: 1, metric: Metric::L2, datatype: Datatype::F32 },
             k: 2,
@@ -136,7 +133,7 @@ mod tests {
             queries: &Queries::Listed { dim: 1, vectors: vec![0.0] },
         };
         let samples = [Sample { span, hits, ..Sample::default() }];
-        scorer.grade_all(&samples, &scorer.radii(&samples, &write_history))[0]
+        scorer.grade_all(&samples, &scorer.radii(&samples, &history))[0]
     }
 
     #[test]

@@ -5,7 +5,8 @@
 //! in the times favours the server.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::data::{Population, WriteKind};
@@ -45,18 +46,16 @@ impl WriteHistory {
     pub fn new(population: Population, inserts: u64, deletes: u64) -> Self {
         assert!(WriteKind::BOTH.iter().all(|&write| population.progress(write).owed.is_empty()));
         let blank = |_| WriteTimes { sent_ns: NEVER.into(), saved_ns: NEVER.into() };
-        Self {
-            population,
-            entries: [inserts, deletes].map(|count| (0..count).map(blank).collect()),
-        }
+        let entries = [inserts, deletes].map(|count| (0..count).map(blank).collect());
+        Self { population, entries }
     }
 
     pub fn note_sent(&self, write: WriteKind, number: u64, now: Duration) {
-        self.entry(write, number).sent_ns.store(nanos(now), Ordering::SeqCst);
+        self.entry(write, number).sent_ns.store(nanos(now), SeqCst);
     }
 
     pub fn note_saved(&self, write: WriteKind, number: u64, now: Duration) {
-        self.entry(write, number).saved_ns.store(nanos(now), Ordering::SeqCst);
+        self.entry(write, number).saved_ns.store(nanos(now), SeqCst);
     }
 
     pub fn is_saved(&self, write: WriteKind, id: u64) -> bool {
@@ -82,7 +81,7 @@ impl WriteHistory {
     /// Every id that has been live at some time of the run is in this range.
     pub fn ids(&self) -> Range<u64> {
         let inserts = &self.entries[WriteKind::Insert as usize];
-        let sent = inserts.iter().rposition(|entry| entry.sent_ns.load(Ordering::SeqCst) != NEVER);
+        let sent = inserts.iter().rposition(|entry| entry.sent_ns.load(SeqCst) != NEVER);
         let next = self.first(WriteKind::Insert) + sent.map_or(0, |last| last as u64 + 1);
         self.population.first_id()..self.population.id_of(WriteKind::Insert, next)
     }
@@ -91,7 +90,7 @@ impl WriteHistory {
     pub fn unsaved(&self, write: WriteKind, end: u64) -> Vec<Range<u64>> {
         let mut ranges: Vec<Range<u64>> = Vec::new();
         for number in self.first(write)..end {
-            if self.entry(write, number).saved_ns.load(Ordering::SeqCst) == NEVER {
+            if self.entry(write, number).saved_ns.load(SeqCst) == NEVER {
                 match ranges.last_mut() {
                     Some(range) if range.end == number => range.end += 1,
                     _ => ranges.push(number..number + 1),
@@ -115,10 +114,9 @@ impl WriteHistory {
             return Times { sent: 0, saved: 0 };
         };
         match self.entries[write as usize].get(index as usize) {
-            Some(WriteTimes { sent_ns, saved_ns }) => Times {
-                sent: sent_ns.load(Ordering::SeqCst),
-                saved: saved_ns.load(Ordering::SeqCst),
-            },
+            Some(WriteTimes { sent_ns, saved_ns }) => {
+                Times { sent: sent_ns.load(SeqCst), saved: saved_ns.load(SeqCst) }
+            }
             None => Times { sent: NEVER, saved: NEVER },
         }
     }
@@ -137,40 +135,30 @@ pub mod tests {
     }
 
     /// Notes a write that is sent at 10 ms and saved at 20 ms, and returns its id.
-    pub fn write_from_10_to_20_ms(
-        write_history: &WriteHistory,
-        write: WriteKind,
-        number: u64,
-    ) -> u64 {
-        write_history.note_sent(write, number, Duration::from_millis(10));
-        write_history.note_saved(write, number, Duration::from_millis(20));
-        write_history.population.id_of(write, number)
+    pub fn write_from_10_to_20_ms(history: &WriteHistory, write: WriteKind, number: u64) -> u64 {
+        history.note_sent(write, number, Duration::from_millis(10));
+        history.note_saved(write, number, Duration::from_millis(20));
+        history.population.id_of(write, number)
     }
 
     #[test]
     fn an_id_is_certainly_live_only_from_its_saved_insert_until_its_delete_is_sent() {
-        let write_history = WriteHistory::new(Population::new(1, 100), 5, 5);
-        let inserted = write_from_10_to_20_ms(&write_history, WriteKind::Insert, 2);
-        let deleted = write_from_10_to_20_ms(&write_history, WriteKind::Delete, 2);
+        let history = WriteHistory::new(Population::new(1, 100), 5, 5);
+        let inserted = write_from_10_to_20_ms(&history, WriteKind::Insert, 2);
+        let deleted = write_from_10_to_20_ms(&history, WriteKind::Delete, 2);
         let searches = [span_ms(1, 9), span_ms(9, 11), span_ms(19, 21), span_ms(21, 22)];
-        assert_eq!(
-            searches.map(|s| write_history.was_live(inserted, s)),
-            [false, false, false, true]
-        );
-        assert_eq!(
-            searches.map(|s| write_history.was_live(deleted, s)),
-            [true, false, false, false]
-        );
-        assert_eq!(write_history.ids(), 0..103);
+        assert_eq!(searches.map(|s| history.was_live(inserted, s)), [false, false, false, true]);
+        assert_eq!(searches.map(|s| history.was_live(deleted, s)), [true, false, false, false]);
+        assert_eq!(history.ids(), 0..103);
     }
 
     #[test]
     fn writes_that_were_never_acknowledged_are_listed_for_repeating() {
-        let write_history = WriteHistory::new(Population::new(1, 100), 10, 0);
-        write_history.note_sent(WriteKind::Insert, 1, Duration::from_millis(1));
+        let history = WriteHistory::new(Population::new(1, 100), 10, 0);
+        history.note_sent(WriteKind::Insert, 1, Duration::from_millis(1));
         for number in [0, 3, 4] {
-            write_from_10_to_20_ms(&write_history, WriteKind::Insert, number);
+            write_from_10_to_20_ms(&history, WriteKind::Insert, number);
         }
-        assert_eq!(write_history.unsaved(WriteKind::Insert, 7), [1..3, 5..7]);
+        assert_eq!(history.unsaved(WriteKind::Insert, 7), [1..3, 5..7]);
     }
 }

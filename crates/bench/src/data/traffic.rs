@@ -28,12 +28,10 @@ pub enum TrafficShape {
 }
 
 pub enum Queries {
+    /// Stand-in queries, which are generated as they are asked.
     Endless(Traffic),
     /// Vectors of `dim` components, each of which is asked once.
-    Listed {
-        dim: usize,
-        vectors: Vec<f32>,
-    },
+    Listed { dim: usize, vectors: Vec<f32> },
 }
 
 impl Queries {

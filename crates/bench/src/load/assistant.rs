@@ -12,6 +12,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
@@ -19,11 +20,9 @@ use serde::{Deserialize, Serialize};
 use trellis_client::Access;
 use trellis_standin::Standin;
 
-use super::pace::TrialClock;
 use super::searches::{Searches, connect_threads};
 use super::trial::Trial;
 use crate::data::{Queries, Traffic, TrafficShape};
-use crate::measure::SearchTally;
 use crate::target::Target;
 
 #[derive(Serialize, Deserialize)]
@@ -37,19 +36,17 @@ struct Assignment {
     generator: u64,
 }
 
-/// The principal's end of one trial's connection.
-pub struct Assistant(AssistantConnection);
+/// Either end of one trial's connection between the principal and an assistant.
+pub struct Connection(BufReader<TcpStream>);
 
-impl Assistant {
+impl Connection {
     /// Sends the trial to each of the target's assistants, and returns once all have connected to
     /// the cluster.
     pub fn assign_all(target: &Target, trial: &Trial, queries: &Queries) -> Result<Vec<Self>> {
         let Queries::Endless(traffic) = queries else { return Ok(Vec::new()) };
         let assign = |(generator, address): (u64, &String)| {
-            let stream = TcpStream::connect(address).with_context(|| {
-                format!("reaching {address}; start `trellis bench assist` there")
-            })?;
-            let mut connection = AssistantConnection::new(stream)?;
+            let advice = || format!("reaching {address}; start `trellis bench assist` there");
+            let mut connection = Self::new(TcpStream::connect(address).with_context(advice)?)?;
             connection.send(&Assignment {
                 collection: target.name.clone(),
                 seed: target.population.seed,
@@ -58,19 +55,31 @@ impl Assistant {
                 trial: Trial { samples: 0, ..*trial },
                 generator,
             })?;
-            Ok(Self(connection))
+            Ok(connection)
         };
         let mut all: Vec<_> = (1..).zip(&target.assistants).map(assign).collect::<Result<_>>()?;
-        all.iter_mut().try_for_each(|assistant| assistant.0.receive::<()>())?;
+        all.iter_mut().try_for_each(Self::receive::<()>)?;
         Ok(all)
     }
 
-    pub fn start(&mut self) -> Result<()> {
-        self.0.send(&())
+    fn new(stream: TcpStream) -> Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self(BufReader::new(stream)))
     }
 
-    pub fn finish(mut self) -> Result<SearchTally> {
-        self.0.receive()
+    /// Sends the signal to start, or from an assistant the signal that it is ready.
+    pub fn signal(&mut self) -> Result<()> {
+        self.send(&())
+    }
+
+    fn send(&mut self, message: &impl Serialize) -> Result<()> {
+        Ok(self.0.get_mut().write_all((serde_json::to_string(message)? + "\n").as_bytes())?)
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let mut text = String::new();
+        self.0.read_line(&mut text)?;
+        serde_json::from_str(&text).context("the other generator gave up; see its output")
     }
 }
 
@@ -87,40 +96,21 @@ pub fn assist(access: &Access, address: &str) -> Result<()> {
 }
 
 fn take_part(access: &Access, stream: TcpStream) -> Result<()> {
-    let mut connection = AssistantConnection::new(stream)?;
+    let mut connection = Connection::new(stream)?;
     let Assignment { collection, seed, query_set, shape, trial, generator } =
         connection.receive()?;
     let traffic = Traffic::new(Arc::new(Standin::new(seed)), query_set, shape);
     let connections = connect_threads(&trial, access, &collection)?;
-    connection.send(&())?;
+    connection.signal()?;
     connection.receive::<()>()?;
     let searches = Searches {
         trial: &trial,
         collection: &collection,
         queries: &Queries::Endless(traffic),
-        write_history: None,
-        clock: TrialClock::start(),
+        history: None,
+        began: Instant::now(),
         stop: &AtomicBool::new(false),
         generator,
     };
     connection.send(&searches.drive(&connections)?)
-}
-
-struct AssistantConnection(BufReader<TcpStream>);
-
-impl AssistantConnection {
-    fn new(stream: TcpStream) -> Result<Self> {
-        stream.set_nodelay(true)?;
-        Ok(Self(BufReader::new(stream)))
-    }
-
-    fn send(&mut self, message: &impl Serialize) -> Result<()> {
-        Ok(self.0.get_mut().write_all((serde_json::to_string(message)? + "\n").as_bytes())?)
-    }
-
-    fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let mut text = String::new();
-        self.0.read_line(&mut text)?;
-        serde_json::from_str(&text).context("the other generator gave up; see its output")
-    }
 }

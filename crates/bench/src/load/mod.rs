@@ -7,6 +7,5 @@ mod trial;
 mod writes;
 
 pub use assistant::assist;
-pub use pace::TrialClock;
-pub use trial::{Pace, Trial};
+pub use trial::{Pace, RunningTrial, Trial};
 pub use writes::Writer;

@@ -1,6 +1,5 @@
 //! Open-loop pacing: requests leave on a schedule, whether or not earlier ones have been answered.
 
-use std::future::Future;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
@@ -24,20 +23,6 @@ const MIN_SLEEP: Duration = Duration::from_micros(100);
 /// replies before it sends more.
 const MAX_BURST: usize = 256;
 
-/// Time since a run began.
-#[derive(Clone, Copy)]
-pub struct TrialClock(Instant);
-
-impl TrialClock {
-    pub fn start() -> Self {
-        Self(Instant::now())
-    }
-
-    pub fn now(self) -> Duration {
-        self.0.elapsed()
-    }
-}
-
 /// The times of Poisson arrivals until `end`. Evenly spaced arrivals would never bunch up, and so
 /// would understate the tail latency. The number of arrivals is exact, so that no trial is lighter
 /// than its stated rate.
@@ -52,9 +37,10 @@ pub fn poisson(per_s: f64, end: Duration, seed: u64) -> impl Iterator<Item = Dur
     })
 }
 
-/// Starts `request(due)` at each time of the schedule and hands each result to `record`.
+/// Starts `request(due)` at each time of the schedule, counted from `began`, and hands each result
+/// to `record`.
 pub async fn open_loop<F: Future>(
-    clock: TrialClock,
+    began: Instant,
     schedule: impl Iterator<Item = Duration>,
     mut request: impl FnMut(Duration) -> F,
     mut record: impl FnMut(F::Output),
@@ -63,7 +49,7 @@ pub async fn open_loop<F: Future>(
     let mut schedule = schedule.peekable();
     let mut in_flight = FuturesUnordered::new();
     while let Some(&next) = schedule.peek() {
-        alarm.set(next.saturating_sub(clock.now()).max(MIN_SLEEP))?;
+        alarm.set(next.saturating_sub(began.elapsed()).max(MIN_SLEEP))?;
         loop {
             tokio::select! {
                 biased;
@@ -71,7 +57,7 @@ pub async fn open_loop<F: Future>(
                 rung = alarm.rings() => break rung?,
             }
         }
-        let now = clock.now();
+        let now = began.elapsed();
         let due = std::iter::from_fn(|| schedule.next_if(|&due| due <= now));
         in_flight.extend(due.take(MAX_BURST).map(&mut request));
     }
@@ -128,14 +114,14 @@ mod tests {
     async fn requests_keep_leaving_while_none_is_answered_and_none_leaves_early() {
         let schedule = poisson(20_000.0, Duration::from_millis(50), 1);
         let all_sent = &Barrier::new(schedule.clone().count());
-        let clock = TrialClock::start();
+        let began = Instant::now();
         let request = |due| async move {
-            assert!(clock.now() >= due);
+            assert!(began.elapsed() >= due);
             all_sent.wait().await;
             due
         };
         let mut answered = Vec::new();
-        let run = open_loop(clock, schedule.clone(), request, |due| answered.push(due));
+        let run = open_loop(began, schedule.clone(), request, |due| answered.push(due));
         tokio::time::timeout(Duration::from_secs(30), run).await.unwrap().unwrap();
         answered.sort();
         assert_eq!(answered, schedule.collect::<Vec<_>>());

@@ -2,13 +2,13 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::StreamExt;
 use trellis_client::{Access, Client, SearchRequest};
 
-use super::pace::{TrialClock, open_loop, poisson};
+use super::pace::{open_loop, poisson};
 use super::trial::{Pace, Trial, join};
 use crate::answers::{Sample, SearchSpan, WriteHistory, check, check_order};
 use crate::data::Queries;
@@ -20,8 +20,8 @@ pub struct Searches<'a> {
     pub collection: &'a str,
     pub queries: &'a Queries,
     /// The history of writes. Only the principal generator, which makes the writes, has one.
-    pub write_history: Option<&'a WriteHistory>,
-    pub clock: TrialClock,
+    pub history: Option<&'a WriteHistory>,
+    pub began: Instant,
     pub stop: &'a AtomicBool,
     /// Which of the trial's generators this is.
     pub generator: u64,
@@ -60,7 +60,7 @@ impl Searches<'_> {
     /// Sends one thread's share of the searches. `thread` is its number among the threads of all
     /// generators.
     async fn drive_thread(&self, client: &Client, thread: u64) -> Result<SearchTally> {
-        let Self { trial, queries, clock, stop, .. } = self;
+        let Self { trial, queries, began, stop, .. } = self;
         let threads = trial.generators * trial.threads();
         let deadline = trial.asking.deadline();
         let samples = trial.samples.div_ceil(trial.threads());
@@ -70,20 +70,16 @@ impl Searches<'_> {
         match trial.pace {
             Pace::Open { per_s } => {
                 let schedule = poisson(per_s / threads as f64, trial.end(), thread);
-                open_loop(
-                    *clock,
-                    schedule.take_while(|_| goes_on()),
-                    |due| {
-                        let number = numbers.next().expect("open loops have endless queries");
-                        self.search(client, number, due)
-                    },
-                    |(sample, ending)| tally.record(sample, ending),
-                )
-                .await?;
+                let search = |due| {
+                    let number = numbers.next().expect("open loops have endless queries");
+                    self.search(client, number, due)
+                };
+                let record = |(sample, ending)| tally.record(sample, ending);
+                open_loop(*began, schedule.take_while(|_| goes_on()), search, record).await?;
             }
             Pace::Closed { in_flight } => {
                 let searches = numbers
-                    .map(|number| (number, clock.now()))
+                    .map(|number| (number, began.elapsed()))
                     .take_while(|&(_, now)| now < trial.end() && goes_on())
                     .map(|(number, now)| self.search(client, number, now));
                 let share = ((in_flight + thread) / threads).max(1);
@@ -97,7 +93,7 @@ impl Searches<'_> {
     }
 
     async fn search(&self, client: &Client, number: u64, due: Duration) -> (Sample, Ending) {
-        let Self { trial, collection, queries, write_history, clock, .. } = self;
+        let Self { trial, collection, queries, history, began, .. } = self;
         let asking = trial.asking;
         let too_late = due + asking.deadline();
         let failed = |span, reason| {
@@ -105,26 +101,20 @@ impl Searches<'_> {
         };
         // A search that is already past its deadline is not sent, so that a generator that has
         // fallen behind can catch up.
-        let now = clock.now();
+        let now = began.elapsed();
         if now > too_late {
             return failed(SearchSpan { sent: now, answered: now }, "generator_behind");
         }
-        let request = SearchRequest {
-            vector: queries.get(number, due),
-            k: asking.k,
-            deadline_ms: asking.deadline_ms,
-            beam: asking.beam,
-            trace: true,
-        };
-        let sent = clock.now();
+        let request = SearchRequest { trace: true, ..asking.request(queries.get(number, due)) };
+        let sent = began.elapsed();
         let result = client.search(collection, request).await;
-        let span = SearchSpan { sent, answered: clock.now() };
+        let span = SearchSpan { sent, answered: began.elapsed() };
         let reply = match result {
             Ok(reply) => reply,
             Err(error) => return failed(span, error.code.name()),
         };
-        let checked = match write_history {
-            Some(write_history) => check(&reply.hits, asking.k as usize, span, write_history),
+        let checked = match history {
+            Some(history) => check(&reply.hits, asking.k as usize, span, history),
             None => check_order(&reply.hits, asking.k as usize),
         };
         match checked {

@@ -1,15 +1,16 @@
 //! One trial: its settings, and the threads that carry it out.
 
 use std::cell::RefCell;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, ScopedJoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use trellis_client::Client;
 
-use super::assistant::Assistant;
-use super::pace::{TrialClock, poisson};
+use super::assistant::Connection;
+use super::pace::poisson;
 use super::searches::{Searches, connect_threads};
 use super::writes::Writer;
 use crate::answers::WriteHistory;
@@ -55,16 +56,10 @@ pub struct Trial {
 pub struct RunningTrial<'a> {
     pub trial: &'a Trial,
     pub target: &'a Target,
-    pub write_history: &'a WriteHistory,
-    pub clock: TrialClock,
+    pub history: &'a WriteHistory,
+    pub began: Instant,
     pub unanswered_writes: AtomicU64,
-    stop: &'a AtomicBool,
-}
-
-impl RunningTrial<'_> {
-    pub fn is_stopped(&self) -> bool {
-        self.stop.load(Ordering::Relaxed)
-    }
+    pub stop: &'a AtomicBool,
 }
 
 impl Trial {
@@ -126,14 +121,14 @@ impl Trial {
         target: &mut Target,
         queries: &Queries,
     ) -> Result<Observed> {
-        let write_history = self.blank_write_history(target)?;
+        let history = self.blank_history(target)?;
         let writing = BenchClient::for_one_thread(&target.access)?;
         let searching = connect_threads(self, &target.access, &target.name)?;
-        let mut assistants = Assistant::assign_all(target, self, queries)?;
+        let mut assistants = Connection::assign_all(target, self, queries)?;
         let mut monitor = Monitor::start(target)?;
 
-        assistants.iter_mut().try_for_each(Assistant::start)?;
-        let clock = TrialClock::start();
+        assistants.iter_mut().try_for_each(Connection::signal)?;
+        let began = Instant::now();
         let unanswered_writes = AtomicU64::new(0);
         if let Pace::Open { .. } = self.pace {
             // `scripts/outage` times its fault from this line.
@@ -142,8 +137,8 @@ impl Trial {
         let run = &RunningTrial {
             trial: self,
             target,
-            write_history: &write_history,
-            clock,
+            history: &history,
+            began,
             unanswered_writes,
             stop,
         };
@@ -151,18 +146,16 @@ impl Trial {
             trial: self,
             collection: &target.name,
             queries,
-            write_history: Some(&write_history),
-            clock,
+            history: Some(&history),
+            began,
             stop,
             generator: 0,
         };
         let (searches, writes, elapsed) = thread::scope(|scope| {
-            let writer = scope.spawn(|| writing.runtime.block_on(write_both(run, &writing)));
+            let writer = scope.spawn(|| writing.runtime.block_on(write_both(run, &writing.client)));
             let searcher = scope.spawn(|| searches.drive(&searching));
-            let is_over =
-                || searcher.is_finished() && (writer.is_finished() || clock.now() >= self.end());
-            let elapsed =
-                monitor.watch(target, clock, self.warm_up, &run.unanswered_writes, is_over);
+            let writes_are_over = || writer.is_finished() || began.elapsed() >= self.end();
+            let elapsed = monitor.watch(run, || searcher.is_finished() && writes_are_over());
             (join(searcher), join(writer), elapsed)
         });
 
@@ -170,18 +163,18 @@ impl Trial {
         for (write, end) in [(WriteKind::Insert, inserts_end), (WriteKind::Delete, deletes_end)] {
             let progress = target.population.progress_mut(write);
             progress.next = end;
-            progress.owed = write_history.unsaved(write, end);
+            progress.owed = history.unsaved(write, end);
         }
         target.save(&target.population)?;
         let mut searches = searches?;
-        for assistant in assistants {
-            searches = searches.merge(assistant.finish()?);
+        for mut assistant in assistants {
+            searches = searches.merge(assistant.receive()?);
         }
         let measured = elapsed.min(self.end()).saturating_sub(self.warm_up);
-        Ok(Observed { trial: *self, measured, searches, inserts, deletes, monitor, write_history })
+        Ok(Observed { trial: *self, measured, searches, inserts, deletes, monitor, history })
     }
 
-    fn blank_write_history(&self, target: &Target) -> Result<WriteHistory> {
+    fn blank_history(&self, target: &Target) -> Result<WriteHistory> {
         let [inserts, deletes] =
             WriteKind::BOTH.map(|write| self.writes(write).count() as u64 * self.write_batch);
         let population = &target.population;
@@ -209,16 +202,10 @@ impl Trial {
     }
 }
 
-async fn write_both(
-    run: &RunningTrial<'_>,
-    connection: &BenchClient,
-) -> Result<[(WriteTally, u64); 2]> {
+async fn write_both(run: &RunningTrial<'_>, client: &Client) -> Result<[(WriteTally, u64); 2]> {
     let reserved = RefCell::new(run.target.population.clone());
-    let [inserts, deletes] = WriteKind::BOTH.map(|write| Writer {
-        target: run.target,
-        client: &connection.client,
-        write,
-    });
+    let writer = |write| Writer { target: run.target, client, write };
+    let [inserts, deletes] = WriteKind::BOTH.map(writer);
     Ok(futures::try_join!(inserts.drive(run, &reserved), deletes.drive(run, &reserved))?.into())
 }
 

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -53,11 +53,11 @@ impl Writer<'_> {
             if let Err(error) = self.reserve(&mut reserved.borrow_mut(), next) {
                 file_error = Some(error);
             }
-            async move { (due, self.send_once(run, numbers, calls).await, run.clock.now()) }
+            async move { (due, self.send_once(run, numbers, calls).await, run.began.elapsed()) }
         };
-        let schedule = run.trial.writes(self.write).take_while(|_| !run.is_stopped());
+        let schedule = run.trial.writes(self.write).take_while(|_| !run.stop.load(Relaxed));
         let record = |(due, outcomes, now): (_, Vec<_>, _)| tally.record(due, now, &outcomes);
-        open_loop(run.clock, schedule, request, record).await?;
+        open_loop(run.began, schedule, request, record).await?;
         file_error.map_or(Ok((tally, next)), Err)
     }
 
@@ -76,25 +76,25 @@ impl Writer<'_> {
         numbers: Range<u64>,
         calls: &Cell<usize>,
     ) -> Vec<Outcome> {
-        let RunningTrial { write_history, clock, unanswered_writes, .. } = run;
+        let RunningTrial { history, began, unanswered_writes, .. } = run;
         let ids = self.ids(numbers.clone());
         let count = ids.len();
         let overtakes_insert = self.write == WriteKind::Delete
-            && !ids.iter().all(|&id| write_history.is_saved(WriteKind::Insert, id));
+            && !ids.iter().all(|&id| history.is_saved(WriteKind::Insert, id));
         if overtakes_insert || calls.get() >= MAX_CALLS {
             return vec![Outcome::Refused; count];
         }
         calls.update(|calls| calls + 1);
-        unanswered_writes.fetch_add(count as u64, Ordering::Relaxed);
-        numbers.clone().for_each(|number| write_history.note_sent(self.write, number, clock.now()));
+        unanswered_writes.fetch_add(count as u64, Relaxed);
+        numbers.clone().for_each(|number| history.note_sent(self.write, number, began.elapsed()));
         let outcomes: Vec<_> = match self.send(ids).await {
             Ok(results) => results.iter().map(|result| result.outcome).collect(),
             Err(_) => vec![Outcome::Refused; count],
         };
         for (number, _) in numbers.zip(&outcomes).filter(|item| *item.1 == Outcome::Saved) {
-            write_history.note_saved(self.write, number, clock.now());
+            history.note_saved(self.write, number, began.elapsed());
         }
-        unanswered_writes.fetch_sub(count as u64, Ordering::Relaxed);
+        unanswered_writes.fetch_sub(count as u64, Relaxed);
         calls.update(|calls| calls - 1);
         outcomes
     }

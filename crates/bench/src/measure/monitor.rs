@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{TcpStream, ToSocketAddrs};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -10,7 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use trellis_api::ClusterStatus;
 
 use super::{Backlogs, Latencies};
-use crate::load::TrialClock;
+use crate::load::RunningTrial;
 use crate::target::Target;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -52,18 +52,12 @@ impl Monitor {
     }
 
     /// Takes readings until the trial is over, and returns the time at which it ended.
-    pub fn watch(
-        &mut self,
-        target: &Target,
-        clock: TrialClock,
-        warm_up: Duration,
-        unanswered_writes: &AtomicU64,
-        is_over: impl Fn() -> bool,
-    ) -> Duration {
-        let mut warming_up = !warm_up.is_zero();
-        let mut next_look = if warming_up { warm_up } else { LOOK_EVERY };
+    pub fn watch(&mut self, run: &RunningTrial, is_over: impl Fn() -> bool) -> Duration {
+        let RunningTrial { trial, target, began, unanswered_writes, .. } = run;
+        let mut warming_up = !trial.warm_up.is_zero();
+        let mut next_look = if warming_up { trial.warm_up } else { LOOK_EVERY };
         loop {
-            let (over, now) = (is_over(), clock.now());
+            let (over, now) = (is_over(), began.elapsed());
             if over || now >= next_look {
                 next_look = now + LOOK_EVERY;
                 let unanswered = unanswered_writes.load(Ordering::Relaxed);
@@ -99,11 +93,9 @@ impl Monitor {
 fn round_trips(cluster: &ClusterStatus) -> Latencies {
     const EACH: usize = 5;
     let mut times = Latencies::default();
-    let addresses = cluster
-        .servers
-        .iter()
-        .filter(|server| server.up)
-        .filter_map(|server| server.url.rsplit("//").next()?.to_socket_addrs().ok()?.next());
+    let up = cluster.servers.iter().filter(|server| server.up);
+    let addresses =
+        up.filter_map(|server| server.url.rsplit("//").next()?.to_socket_addrs().ok()?.next());
     for address in addresses.flat_map(|address| [address; EACH]) {
         let started = Instant::now();
         if let Ok(_open) = TcpStream::connect_timeout(&address, Duration::from_secs(1)) {

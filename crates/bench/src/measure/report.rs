@@ -25,7 +25,7 @@ pub struct Observed {
     pub inserts: WriteTally,
     pub deletes: WriteTally,
     pub monitor: Monitor,
-    pub write_history: WriteHistory,
+    pub history: WriteHistory,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -137,11 +137,8 @@ impl RecallFigures {
         let samples = grades.clone().count();
         let mean = grades.clone().map(|grade| grade.recall).sum::<f64>() / samples as f64;
         let squares: f64 = grades.map(|grade| (grade.recall - mean).powi(2)).sum();
-        (samples > 0).then(|| Self {
-            mean,
-            standard_error: squares.sqrt() / samples as f64,
-            samples,
-        })
+        let standard_error = squares.sqrt() / samples as f64;
+        (samples > 0).then_some(Self { mean, standard_error, samples })
     }
 }
 
@@ -150,7 +147,7 @@ impl Observed {
     /// report.
     pub fn score(&self, target: &Target, queries: &Queries) -> TrialReport {
         let scorer = self.scorer(target, queries);
-        self.score_within(&scorer, &scorer.radii(&self.searches.samples, &self.write_history))
+        self.score_within(&scorer, &scorer.radii(&self.searches.samples, &self.history))
     }
 
     /// Like [`Self::score`], but skips recall if the trial has already failed another condition,
@@ -172,43 +169,40 @@ impl Observed {
 
     /// Makes the report, given the distance of each sample's true k-th neighbour.
     pub fn score_within(&self, scorer: &RecallScorer, radii: &[f32]) -> TrialReport {
-        let grades = scorer.grade_all(&self.searches.samples, radii);
+        let Self { trial, searches, monitor, .. } = self;
+        let grades = scorer.grade_all(&searches.samples, radii);
         let seconds = self.measured.as_secs_f64();
         let mut figures = Figures {
             recall: RecallFigures::of(grades.iter()),
             searches: self.searches(seconds),
             writes: self.writes(seconds),
-            backlog: Trend::of(
-                &self.monitor.backlogs,
-                self.trial.inserts_per_s + self.trial.deletes_per_s,
-            ),
-            wrong_answers: self.searches.breaches.clone(),
+            backlog: Trend::of(&monitor.backlogs, trial.inserts_per_s + trial.deletes_per_s),
+            wrong_answers: searches.breaches.clone(),
         };
-        grades
-            .iter()
-            .filter_map(|grade| grade.breach)
-            .for_each(|b| figures.wrong_answers.record(b));
+        for breach in grades.iter().filter_map(|grade| grade.breach) {
+            figures.wrong_answers.record(breach);
+        }
 
-        let Monitor { first, last, round_trips, .. } = &self.monitor;
+        let Monitor { first, last, round_trips, .. } = monitor;
         let sent = figures.searches.sent;
         let own_cpu_s = (last.own_cpu - first.own_cpu).as_secs_f64();
         TrialReport {
-            pace: self.trial.pace,
+            pace: trial.pace,
             seconds,
-            k: self.trial.asking.k,
-            p99_under_ms: self.trial.p99_under_ms,
+            k: trial.asking.k,
+            p99_under_ms: trial.p99_under_ms,
             replicas: last.cluster.partitions.iter().map(|p| p.replicas.len()).min().unwrap_or(0),
-            servers: Costs::of(&self.monitor, seconds, sent, self.inserts.saved),
+            servers: Costs::of(monitor, seconds, sent, self.inserts.saved),
             generator: Generator {
-                count: self.trial.generators,
+                count: trial.generators,
                 cores: ratio(own_cpu_s, seconds),
-                cpu_us_per_search: ratio(own_cpu_s * 1e6, (sent / self.trial.generators) as f64),
-                lateness_ms: self.searches.lateness.in_ms(),
+                cpu_us_per_search: ratio(own_cpu_s * 1e6, (sent / trial.generators) as f64),
+                lateness_ms: searches.lateness.in_ms(),
             },
             network_round_trip_ms: round_trips.in_ms(),
             windows: self.windows(&grades),
-            timeline: self.searches.moments.iter().enumerate().map(TimelinePoint::of).collect(),
-            unmet: conditions::unmet(&figures, self.trial.p99_under_ms),
+            timeline: searches.moments.iter().enumerate().map(TimelinePoint::of).collect(),
+            unmet: conditions::unmet(&figures, trial.p99_under_ms),
             figures,
         }
     }

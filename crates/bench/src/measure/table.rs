@@ -2,8 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use super::backlog::Backlogs;
 use super::distribution::{Latency, Spread};
-use super::report::{Figures, RecallFigures, ReportWindow, TrialReport};
+use super::report::{Figures, Generator, RecallFigures, ReportWindow, TrialReport};
 use super::servers::Costs;
 use crate::answers::AnswerBreaches;
 use crate::load::Pace;
@@ -52,25 +53,13 @@ impl Display for TrialReport {
             row!(f, "refused, unknown", "{}, {}", writes.refused, writes.unknown)?;
             row!(f, "write latency", "{} (batches of {})", writes.latency_ms, writes.batch)?;
             row!(f, "written to disk", "{:.0} B an insert", servers.written_bytes_per_insert)?;
-            for (label, b) in [("backlog, early", backlog.early), ("backlog, late", backlog.late)] {
-                let queues = format!("{} unanswered, {} unlinked", b.unanswered, b.unlinked);
-                let (outbox_messages, lag, tombstones) = (b.outbox_messages, b.lag, b.tombstones);
-                row!(
-                    f,
-                    label,
-                    "{queues}, {outbox_messages} outbox messages, lag {lag}, {tombstones} tombstones"
-                )?;
-            }
+            row!(f, "backlog, early", "{}", backlog.early)?;
+            row!(f, "backlog, late", "{}", backlog.late)?;
         }
         servers.fmt(f)?;
-        let (cpu_us, cores) = (generator.cpu_us_per_search, generator.cores);
-        row!(
-            f,
-            "generator CPU",
-            "{cpu_us:.0} µs a search, {cores:.1} cores (1 of {})",
-            generator.count
-        )?;
-        row!(f, "generator lateness", "{}", generator.lateness_ms)?;
+        let Generator { count, cores, cpu_us_per_search: cpu_us, lateness_ms } = generator;
+        row!(f, "generator CPU", "{cpu_us:.0} µs a search, {cores:.1} cores (1 of {count})")?;
+        row!(f, "generator lateness", "{lateness_ms}")?;
         row!(f, "network round trip", "{}", self.network_round_trip_ms)?;
         if let Pace::Open { .. } = pace {
             row!(f, "conditions", "{}", verdict(&self.unmet))?;
@@ -105,13 +94,8 @@ impl TrialReport {
 
 impl Display for Costs {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        row!(
-            f,
-            "server CPU",
-            "{:.0} µs a search, {:.1} cores",
-            self.cpu_us_per_search,
-            self.cores
-        )?;
+        let (cpu_us, cores) = (self.cpu_us_per_search, self.cores);
+        row!(f, "server CPU", "{cpu_us:.0} µs a search, {cores:.1} cores")?;
         let reads = self.reads_per_search;
         let hit_rate = 100.0 * self.cache_hit_rate;
         row!(f, "server reads", "{reads:.1} a search, {hit_rate:.1}% of blocks cached")?;
@@ -122,15 +106,18 @@ impl Display for Costs {
         let tightest =
             self.each.iter().max_by_key(|s| s.peak_rss_bytes as i64 - s.ssd_profile_bytes as i64);
         let Some(server) = tightest else { return Ok(()) };
-        row!(
-            f,
-            "ssd profile",
-            "{}: server {} peaked at {} MiB, of {} allowed",
-            if self.within_ssd_profile { "within" } else { "OUTSIDE" },
-            server.id,
-            mebibytes(server.peak_rss_bytes),
-            mebibytes(server.ssd_profile_bytes),
-        )
+        let standing = if self.within_ssd_profile { "within" } else { "OUTSIDE" };
+        let [peak, allowed] = [server.peak_rss_bytes, server.ssd_profile_bytes].map(mebibytes);
+        let id = server.id;
+        row!(f, "ssd profile", "{standing}: server {id} peaked at {peak} MiB, of {allowed} allowed")
+    }
+}
+
+impl Display for Backlogs {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { unanswered, unlinked, outbox_messages, lag, tombstones, .. } = self;
+        write!(f, "{unanswered} unanswered, {unlinked} unlinked, ")?;
+        write!(f, "{outbox_messages} outbox messages, lag {lag}, {tombstones} tombstones")
     }
 }
 

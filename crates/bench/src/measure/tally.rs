@@ -19,13 +19,10 @@ pub const MOMENT: Duration = Duration::from_millis(500);
 /// How a search ended.
 pub enum Ending {
     /// The reply came in time, and passed the cheap checks.
-    Replied {
-        partial: bool,
-        trace: Trace,
-    },
-    Failed {
-        reason: &'static str,
-    },
+    Replied { partial: bool, trace: Trace },
+    /// There was an error, or no reply in time.
+    Failed { reason: &'static str },
+    /// The reply failed a cheap check.
     Wrong(AnswerBreach),
 }
 
@@ -60,7 +57,7 @@ impl IntervalTally {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct SearchTally {
     warm_up: Duration,
     deadline: Duration,
@@ -83,35 +80,15 @@ pub struct SearchTally {
     pub samples: Vec<Sample>,
     max_samples: usize,
     seen: usize,
-    #[serde(skip, default = "unused_random")]
-    random: Random,
-}
-
-/// A placeholder generator for a deserialised tally, which is only merged and so draws no more
-/// samples.
-fn unused_random() -> Random {
-    Random::seed_from_u64(0)
+    /// Absent in a deserialised tally, which is only merged and so draws no more samples.
+    #[serde(skip)]
+    random: Option<Random>,
 }
 
 impl SearchTally {
     pub fn new(warm_up: Duration, deadline: Duration, max_samples: usize, seed: u64) -> Self {
-        Self {
-            warm_up,
-            deadline,
-            windows: Vec::new(),
-            moments: Vec::new(),
-            error_reasons: BTreeMap::new(),
-            lateness: Latencies::default(),
-            handoffs: Counts::default(),
-            steps: Counts::default(),
-            scanned: Counts::default(),
-            reads: Counts::default(),
-            breaches: AnswerBreaches::default(),
-            samples: Vec::new(),
-            max_samples,
-            seen: 0,
-            random: Random::seed_from_u64(!seed),
-        }
+        let random = Some(Random::seed_from_u64(!seed));
+        Self { warm_up, deadline, max_samples, random, ..Self::default() }
     }
 
     /// The window of a search that was due at this time, or `None` during the warm-up.
@@ -153,7 +130,9 @@ impl SearchTally {
         self.seen += 1;
         if self.samples.len() < self.max_samples {
             self.samples.push(sample);
-        } else if let Some(kept) = self.samples.get_mut(self.random.random_range(0..self.seen)) {
+        } else if let Some(random) = &mut self.random
+            && let Some(kept) = self.samples.get_mut(random.random_range(0..self.seen))
+        {
             *kept = sample;
         }
     }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use trellis_client::{CheckReport, ImportOptions};
+use trellis_client::{CheckReport, Collection, ImportOptions};
 
 use super::WorkloadReport;
 use super::import::import_live_rows;
@@ -54,13 +54,11 @@ pub fn examine_fresh_import(
     queries: &Queries,
 ) -> Result<Examination> {
     let control = &target.control;
-    let original = control.runtime.block_on(control.client.collection(&target.name))?;
-    let metric = original.metric;
-    let datatype = original.datatype;
-    let target_recall = Some(original.target_recall);
-    target.name = format!("{}-fresh", original.name);
+    let Collection { name, metric, datatype, target_recall, .. } =
+        control.collection(&target.name)?;
+    let settings = ImportOptions { metric, datatype, target_recall: Some(target_recall) };
+    target.name = format!("{name}-fresh");
     target.state_file = None;
-    let settings = ImportOptions { metric, datatype, target_recall };
     let started = Instant::now();
     import_live_rows(control, &target.name, settings, &target.population)?;
     let found = examine(&mut target, asking, queries, started);

@@ -9,14 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use serde::Serialize;
-use trellis_client::{Access, Client, Hit, Outcome, Point, SearchReply, SearchRequest};
+use trellis_client::{Access, Client, Outcome, Point, SearchReply};
 use trellis_standin::{RowStream, Standin};
 use trellis_types::Schema;
 
 use super::WorkloadReport;
 use crate::answers::{AnswerBreach, AnswerBreaches, FIRST_PROBE_ID, check_order, verify_distance};
 use crate::args::{Asking, Freshness};
-use crate::data::Queries;
 use crate::load::Trial;
 use crate::measure::{TrialReport, row};
 use crate::target::{BenchClient, Target};
@@ -51,7 +50,7 @@ struct RoundCounts {
 pub fn run(options: &Freshness) -> Result<Rounds> {
     let mut target = Target::of_standin(&options.place)?;
     target.settle()?;
-    let queries = Queries::Endless(target.new_traffic(options.job.traffic)?);
+    let queries = target.new_traffic(options.job.traffic)?;
     let samples = options.job.samples.unwrap_or(5000);
     let trial = Trial { samples, ..Trial::of_job(&options.job, options.rate, LONGEST) };
 
@@ -162,13 +161,10 @@ impl FreshnessRound<'_> {
         let (name, id) = (&self.prober.collection, self.id);
         for attempt in 0..TRIES {
             self.note(attempt).await;
-            let results = match vector {
-                Some(vector) => {
-                    self.next_server()
-                        .upsert(name, vec![Point { id, vector: vector.to_vec() }])
-                        .await
-                }
-                None => self.next_server().delete(name, vec![id]).await,
+            let server = self.next_server();
+            let results = match vector.map(<[f32]>::to_vec) {
+                Some(vector) => server.upsert(name, vec![Point { id, vector }]).await,
+                None => server.delete(name, vec![id]).await,
             };
             match results.ok()?.first()?.outcome {
                 Outcome::Saved => return Some(()),
@@ -183,13 +179,11 @@ impl FreshnessRound<'_> {
 
     async fn search(&self, query: &[f32], stored: Option<&[f32]>) -> Option<()> {
         let Prober { collection, schema, asking, counts, .. } = self.prober;
-        let Asking { k, deadline_ms, beam, .. } = *asking;
         for attempt in 0..TRIES {
             self.note(attempt).await;
-            let request =
-                SearchRequest { vector: query.to_vec(), k, deadline_ms, beam, trace: false };
+            let request = asking.request(query.to_vec());
             let Ok(reply) = self.next_server().search(collection, request).await else { continue };
-            let verdict = check_order(&reply.hits, k as usize)
+            let verdict = check_order(&reply.hits, asking.k as usize)
                 .and_then(|()| judge(*schema, self.id, query, stored, &reply));
             if let Err(breach) = verdict {
                 counts.borrow_mut().wrong_answers.record(breach);
@@ -218,23 +212,20 @@ fn judge(
     stored: Option<&[f32]>,
     reply: &SearchReply,
 ) -> Result<(), AnswerBreach> {
-    let hit: Option<&Hit> = reply.hits.iter().find(|hit| hit.id == id);
-    match (hit, stored) {
+    let must_be_found = stored == Some(query) && !reply.partial;
+    match (reply.hits.iter().find(|hit| hit.id == id), stored) {
         (Some(_), None) => Err(AnswerBreach::Deleted { id }),
-        (Some(&hit), Some(stored)) => verify_distance(schema, query, stored, hit)
-            .map(drop)
-            .or(Err(AnswerBreach::Stale { id })),
-        (None, Some(stored)) if stored == query && !reply.partial => {
-            Err(AnswerBreach::Missed { id })
+        (Some(&hit), Some(stored)) if verify_distance(schema, query, stored, hit).is_err() => {
+            Err(AnswerBreach::Stale { id })
         }
-        (None, _) => Ok(()),
+        (None, _) if must_be_found => Err(AnswerBreach::Missed { id }),
+        _ => Ok(()),
     }
 }
 
 impl WorkloadReport for Rounds {
     fn failure(&self) -> Option<String> {
-        let wrong = &self.counts.wrong_answers;
-        (wrong.count > 0).then(|| format!("wrong answers: {wrong}")).or(self.background.failure())
+        self.counts.wrong_answers.failure().or(self.background.failure())
     }
 }
 
@@ -251,6 +242,8 @@ impl Display for Rounds {
 
 #[cfg(test)]
 mod tests {
+    use trellis_client::Hit;
+
     use super::*;
 
     const ID: u64 = 7;

@@ -60,8 +60,8 @@ pub fn run(options: &Grow) -> Result<Grown> {
     let create = control.client.create_collection(&place.collection, settings);
     let collection = control.runtime.block_on(create)?;
     ensure!(collection.count == 0, "`{}` is not empty; delete it first", place.collection);
-    let mut target =
-        Target::to_fill(place, control, &collection, Population::new(place.seed, *rows));
+    let population = Population::new(place.seed, *rows);
+    let mut target = Target::new(place, control, &collection, None, population);
 
     let ids = by_region(&target.standin(), *rows);
     let mut quiz = Quiz::new(&mut target, options.count)?;
@@ -189,15 +189,10 @@ impl Quiz {
             let request = SearchRequest { deadline_ms, ..SearchRequest::new(query.to_vec()) };
             let answer = target.control.client.search(&target.name, request).await;
             let is_full = answer.as_ref().is_ok_and(|answer| !answer.partial);
-            let is_near = |id: &u64| {
-                Some(&distance(Metric::L2, query, &target.vectors.of(*id))) <= nearest.last()
-            };
-            let hits = answer.iter().flat_map(|answer| &answer.hits).map(|hit| hit.id);
-            (
-                self.regions[number],
-                hits.filter(is_near).count() as f64 / nearest.len() as f64,
-                is_full,
-            )
+            let hits = answer.iter().flat_map(|answer| &answer.hits);
+            let distances = hits.map(|hit| distance(Metric::L2, query, &target.vectors.of(hit.id)));
+            let found = distances.filter(|distance| Some(distance) <= nearest.last()).count();
+            (self.regions[number], found as f64 / nearest.len() as f64, is_full)
         });
         let scores: Vec<_> = searches.buffer_unordered(SEARCHES_AT_ONCE).collect().await;
         let failed = scores.iter().filter(|&&(.., is_full)| !is_full).count();
@@ -212,10 +207,9 @@ impl Quiz {
 }
 
 fn wait_for_rest(target: &Target) -> Result<()> {
-    let control = &target.control;
     let mut quiet_since = Instant::now();
     while quiet_since.elapsed() < QUIET {
-        if control.runtime.block_on(control.client.collection(&target.name))?.rebalancing {
+        if target.control.collection(&target.name)?.rebalancing {
             quiet_since = Instant::now();
         }
         std::thread::sleep(Duration::from_millis(250));

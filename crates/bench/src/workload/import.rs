@@ -50,7 +50,7 @@ pub fn import_live_rows(
     };
     control.runtime.block_on(control.client.import(name, settings, source, announce))?;
     let seconds = started.elapsed().as_secs_f64();
-    let made = control.runtime.block_on(control.client.collection(name))?;
+    let made = control.collection(name)?;
     Ok(Imported { rows: made.count, seconds, partitions: made.partitions })
 }
 

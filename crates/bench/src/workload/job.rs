@@ -33,7 +33,7 @@ pub fn observe(
     shape: TrafficShape,
 ) -> Result<(Observed, Queries)> {
     target.settle()?;
-    let queries = Queries::Endless(target.new_traffic(shape)?);
+    let queries = target.new_traffic(shape)?;
     let trial = Trial { generators: 1 + target.assistants.len() as u64, ..*trial };
     Ok((trial.run(target, &queries)?, queries))
 }
@@ -42,7 +42,6 @@ impl WorkloadReport for TrialReport {
     /// Only a wrong answer is a failure. A condition that was not met is a result of the
     /// measurement.
     fn failure(&self) -> Option<String> {
-        let wrong = &self.figures.wrong_answers;
-        (wrong.count > 0).then(|| format!("wrong answers: {wrong}"))
+        self.figures.wrong_answers.failure()
     }
 }

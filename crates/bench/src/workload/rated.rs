@@ -48,13 +48,12 @@ pub fn run(options: &Rated) -> Result<Rating> {
     prime(&mut target, options)?;
     let mut trials = Vec::new();
     let rated_per_s = find(options.from as f64, |stage, per_s| {
+        let of_job = |seconds| Trial::of_job(&options.job, per_s, seconds);
         let trial = match stage {
             // Probes do not score recall: exact search takes longer than a probe does, and recall
             // hardly depends on the rate.
-            RatingStage::Probe => {
-                Trial { samples: 0, ..Trial::of_job(&options.job, per_s, options.probe_seconds) }
-            }
-            RatingStage::Hold => Trial::of_job(&options.job, per_s, options.seconds),
+            RatingStage::Probe => Trial { samples: 0, ..of_job(options.probe_seconds) },
+            RatingStage::Hold => of_job(options.seconds),
         };
         let mut attempt = || -> Result<TrialReport> {
             let (observed, queries) = observe(&mut target, &trial, traffic)?;

@@ -92,9 +92,8 @@ impl WorkloadReport for Recalled {
     fn failure(&self) -> Option<String> {
         let recall = self.report.figures.recall.unwrap_or_default().mean;
         let least = self.at_least;
-        let low =
-            (recall < least).then(|| format!("recall is {recall:.4}, which is under {least}"));
-        self.report.failure().or(low)
+        let low = || format!("recall is {recall:.4}, which is under {least}");
+        self.report.failure().or((recall < least).then(low))
     }
 }
 

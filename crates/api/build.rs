@@ -3,7 +3,12 @@
 const PROTO_FILES: &[&str] = &["trellis.proto", "import.proto"];
 
 /// The protobuf messages whose generated types are also used, unchanged, for JSON.
-const REPORTS: &[&str] = &[
+const JSON_MESSAGES: &[&str] = &[
+    "Point",
+    "StoredPoint",
+    "GetReply",
+    "Hit",
+    "SearchReply",
     "Trace",
     "ClusterStatus",
     "ClusterSettings",
@@ -20,15 +25,24 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     // Default stubs let a test stand in for a server with only the calls that it needs.
     let mut builder =
         tonic_prost_build::configure().bytes(".").btree_map(".").generate_default_stubs(true);
-    for report in REPORTS {
+    for message in JSON_MESSAGES {
         builder = builder.type_attribute(
-            format!(".trellis.v1.{report}"),
+            format!(".trellis.v1.{message}"),
             "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]",
         );
     }
+    for id in ["Point.id", "StoredPoint.id", "Hit.id", "IdPage.next"] {
+        builder =
+            builder.field_attribute(format!(".trellis.v1.{id}"), r#"#[schema(format = "uint64")]"#);
+    }
+    let vector =
+        "#[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]";
+    let omit_if_none = r#"#[serde(default, skip_serializing_if = "Option::is_none")]"#;
     let builder = builder
+        .type_attribute(".trellis.v1.Point", "#[serde(deny_unknown_fields)]")
+        .field_attribute(".trellis.v1.Point.vector", vector)
+        .field_attribute("SearchReply.trace", omit_if_none)
         .type_attribute(".trellis.v1.ClusterSettings", "#[serde(deny_unknown_fields)]")
-        .field_attribute("IdPage.ids", "#[schema(schema_with = crate::point::list_of_ids)]")
-        .field_attribute("IdPage.next", r#"#[schema(format = "uint64")]"#);
+        .field_attribute("IdPage.ids", "#[schema(schema_with = crate::point::list_of_ids)]");
     Ok(builder.compile_fds(protox::compile(PROTO_FILES, ["proto"])?)?)
 }

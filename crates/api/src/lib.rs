@@ -1,7 +1,8 @@
 //! The messages of Trellis's API, which servers and clients share.
 //!
-//! Each is a plain Rust type with the shape that it has in JSON, converts to and from its protobuf
-//! form in [`proto`], and validates its own fields. Every failure is an [`Error`].
+//! A message that has the same shape in JSON and in protobuf is the generated type in [`proto`].
+//! Any other is a plain Rust type with the shape that it has in JSON, which converts to and from
+//! its protobuf form, and validates its own fields. Every failure is an [`Error`].
 
 mod collection;
 mod error;
@@ -16,15 +17,12 @@ pub mod proto {
 
 pub use collection::{Collection, CollectionList, CollectionSettings, validate_name};
 pub use error::{Error, ErrorBody, ErrorCode};
-pub use point::{
-    GetReply, IdsRequest, ListIdsRequest, Outcome, Point, StoredPoint, UpsertRequest, WriteReply,
-    WriteResult,
-};
+pub use point::{IdsRequest, ListIdsRequest, Outcome, UpsertRequest, WriteReply, WriteResult};
 pub use proto::{
-    CheckReport, ClusterSettings, ClusterStatus, DrainReport, Health, IdPage, PartitionStatus,
-    ServerStatus, Trace,
+    CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health, Hit, IdPage,
+    PartitionStatus, Point, SearchReply, ServerStatus, StoredPoint, Trace,
 };
-pub use search::{Hit, SearchReply, SearchRequest, pack_vector, unpack_vector};
+pub use search::{SearchRequest, pack_vector, unpack_vector};
 pub use trellis_types::{Datatype, Metric};
 
 impl CheckReport {
@@ -35,9 +33,4 @@ impl CheckReport {
             && self.diverged_replicas == 0
             && self.unlisted == 0
     }
-}
-
-/// Converts every item of a repeated field.
-fn convert_all<A, B: From<A>>(items: Vec<A>) -> Vec<B> {
-    items.into_iter().map(B::from).collect()
 }

@@ -5,17 +5,7 @@ use utoipa::ToSchema;
 use utoipa::openapi::{ArrayBuilder, ObjectBuilder, SchemaFormat, Type};
 
 use crate::limits::MAX_BATCH;
-use crate::{convert_all, proto};
-
-/// A vector and its id.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Point {
-    #[schema(format = "uint64")]
-    pub id: u64,
-    #[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]
-    pub vector: Vec<f32>,
-}
+use crate::{Point, proto};
 
 /// Points to insert, or to overwrite where their ids exist.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -86,33 +76,6 @@ pub struct WriteReply {
     pub results: Vec<WriteResult>,
 }
 
-/// A point as it is stored: rounded to the collection's datatype, but otherwise as it was given.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct StoredPoint {
-    #[schema(format = "uint64")]
-    pub id: u64,
-    pub vector: Vec<f32>,
-    pub partition: u32,
-}
-
-/// The points that exist, in the order of the request.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct GetReply {
-    pub points: Vec<StoredPoint>,
-}
-
-impl From<Point> for proto::Point {
-    fn from(Point { id, vector }: Point) -> Self {
-        Self { id, vector }
-    }
-}
-
-impl From<proto::Point> for Point {
-    fn from(proto::Point { id, vector }: proto::Point) -> Self {
-        Self { id, vector }
-    }
-}
-
 impl From<WriteResult> for proto::WriteResult {
     fn from(WriteResult { id, outcome, partition, reason }: WriteResult) -> Self {
         let outcome = match outcome {
@@ -137,36 +100,6 @@ impl From<proto::WriteResult> for WriteResult {
 
 impl From<WriteReply> for proto::WriteReply {
     fn from(reply: WriteReply) -> Self {
-        Self { results: convert_all(reply.results) }
-    }
-}
-
-impl From<proto::WriteReply> for WriteReply {
-    fn from(reply: proto::WriteReply) -> Self {
-        Self { results: convert_all(reply.results) }
-    }
-}
-
-impl From<StoredPoint> for proto::StoredPoint {
-    fn from(StoredPoint { id, vector, partition }: StoredPoint) -> Self {
-        Self { id, vector, partition }
-    }
-}
-
-impl From<proto::StoredPoint> for StoredPoint {
-    fn from(proto::StoredPoint { id, vector, partition }: proto::StoredPoint) -> Self {
-        Self { id, vector, partition }
-    }
-}
-
-impl From<GetReply> for proto::GetReply {
-    fn from(reply: GetReply) -> Self {
-        Self { points: convert_all(reply.points) }
-    }
-}
-
-impl From<proto::GetReply> for GetReply {
-    fn from(reply: proto::GetReply) -> Self {
-        Self { points: convert_all(reply.points) }
+        Self { results: reply.results.into_iter().map(Into::into).collect() }
     }
 }

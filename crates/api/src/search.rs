@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::limits::{self, DEFAULT_DEADLINE_MS, DEFAULT_K};
 use crate::proto::{self, tagged_answer};
-use crate::{Error, Trace, convert_all};
+use crate::{Error, ErrorCode, SearchReply};
 
 /// A search for the `k` points nearest to `vector`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -45,28 +45,6 @@ impl SearchRequest {
     }
 }
 
-/// One of the nearest points.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Hit {
-    #[schema(format = "uint64")]
-    pub id: u64,
-    /// Exact, under the collection's metric. Smaller is nearer.
-    pub distance: f32,
-}
-
-/// What a search found.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct SearchReply {
-    /// Distinct ids, nearest first.
-    pub hits: Vec<Hit>,
-    /// Whether the search ended for any reason but its normal stopping rule.
-    pub partial: bool,
-    /// The partitions that the search needed and could not reach.
-    pub missing_partitions: Vec<u32>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub trace: Option<Trace>,
-}
-
 /// Encodes a vector as little-endian floats, the form that search streams and imports carry.
 pub fn pack_vector(vector: &[f32]) -> Bytes {
     let components: Vec<[u8; 4]> = vector.iter().map(|x| x.to_le_bytes()).collect();
@@ -101,36 +79,10 @@ impl From<proto::SearchRequest> for SearchRequest {
     }
 }
 
-impl From<Hit> for proto::Hit {
-    fn from(Hit { id, distance }: Hit) -> Self {
-        Self { id, distance }
-    }
-}
-
-impl From<proto::Hit> for Hit {
-    fn from(proto::Hit { id, distance }: proto::Hit) -> Self {
-        Self { id, distance }
-    }
-}
-
-impl From<SearchReply> for proto::SearchReply {
-    fn from(reply: SearchReply) -> Self {
-        let SearchReply { hits, partial, missing_partitions, trace } = reply;
-        Self { hits: convert_all(hits), partial, missing_partitions, trace }
-    }
-}
-
-impl From<proto::SearchReply> for SearchReply {
-    fn from(reply: proto::SearchReply) -> Self {
-        let proto::SearchReply { hits, partial, missing_partitions, trace } = reply;
-        Self { hits: convert_all(hits), partial, missing_partitions, trace }
-    }
-}
-
 impl proto::TaggedAnswer {
     pub fn new(tag: u64, result: Result<SearchReply, Error>) -> Self {
         let outcome = match result {
-            Ok(reply) => tagged_answer::Outcome::Reply(reply.into()),
+            Ok(reply) => tagged_answer::Outcome::Reply(reply),
             Err(error) => tagged_answer::Outcome::Error(error.into()),
         };
         Self { tag, outcome: Some(outcome) }
@@ -138,11 +90,9 @@ impl proto::TaggedAnswer {
 
     pub fn into_result(self) -> Result<SearchReply, Error> {
         match self.outcome {
-            Some(tagged_answer::Outcome::Reply(reply)) => Ok(reply.into()),
+            Some(tagged_answer::Outcome::Reply(reply)) => Ok(reply),
             Some(tagged_answer::Outcome::Error(error)) => Err(error.into()),
-            None => {
-                Err(proto::Error { code: String::new(), message: "empty answer".into() }.into())
-            }
+            None => Err(Error::new(ErrorCode::Internal, "empty answer")),
         }
     }
 }

@@ -139,7 +139,7 @@ impl Client {
     /// The points with these ids. Absent ids are left out.
     pub async fn get(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<StoredPoint>, Error> {
         let request = proto::IdsRequest { collection: collection.to_owned(), ids };
-        Ok(trellis_api::GetReply::from(call!(self, get(request), Always, READ_TIMEOUT)?).points)
+        Ok(call!(self, get(request), Always, READ_TIMEOUT)?.points)
     }
 
     /// A page of ids, in ascending order from `from`. Its `next` is where the following one begins.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_api::{Error, Outcome, Point, WriteReply, WriteResult, limits, proto};
+use trellis_api::{Error, Outcome, Point, WriteResult, limits, proto};
 
 use crate::Client;
 use crate::call::{Failure, call};
@@ -17,10 +17,7 @@ impl Client {
         points: Vec<Point>,
     ) -> Result<Vec<WriteResult>, Error> {
         let ids: Vec<u64> = points.iter().map(|point| point.id).collect();
-        let request = proto::UpsertRequest {
-            collection: collection.to_owned(),
-            points: points.into_iter().map(Into::into).collect(),
-        };
+        let request = proto::UpsertRequest { collection: collection.to_owned(), points };
         limits::size(prost::Message::encoded_len(&request), limits::MAX_BODY_BYTES)?;
         results(&ids, call!(self, upsert(request), IfNotTaken, timeout(&ids)))
     }
@@ -46,14 +43,12 @@ fn results(
     reply: Result<proto::WriteReply, Failure>,
 ) -> Result<Vec<WriteResult>, Error> {
     let (outcome, error) = match reply {
-        Ok(reply) => return Ok(WriteReply::from(reply).results),
+        Ok(reply) => return Ok(reply.results.into_iter().map(Into::into).collect()),
         Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),
         Err(Failure::NotTaken(error)) => (Outcome::Refused, error),
         Err(Failure::InDoubt(error)) => (Outcome::Unknown, error),
     };
     let reason = Some(error.message);
-    Ok(ids
-        .iter()
-        .map(|&id| WriteResult { id, outcome, partition: None, reason: reason.clone() })
-        .collect())
+    let result = |&id| WriteResult { id, outcome, partition: None, reason: reason.clone() };
+    Ok(ids.iter().map(result).collect())
 }

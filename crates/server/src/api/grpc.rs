@@ -5,7 +5,8 @@ use std::sync::Arc;
 use tonic::codegen::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 use trellis_api::proto::trellis_server::{Trellis, TrellisServer};
-use trellis_api::{Error, limits, proto};
+use trellis_api::proto::*;
+use trellis_api::{Error, limits};
 
 use super::call::Call;
 use super::service::Service;
@@ -32,68 +33,53 @@ fn extension<E: Clone + Send + Sync + 'static, T>(request: &mut Request<T>) -> E
 impl Trellis for Grpc {
     async fn create_collection(
         &self,
-        request: Request<proto::CreateCollectionRequest>,
-    ) -> GrpcResult<proto::Collection> {
-        let proto::CreateCollectionRequest { collection, settings } = request.into_inner();
+        request: Request<CreateCollectionRequest>,
+    ) -> GrpcResult<Collection> {
+        let CreateCollectionRequest { collection, settings } = request.into_inner();
         reply(self.0.create_collection(&collection, settings.unwrap_or_default().try_into()?).await)
     }
 
-    async fn get_collection(
-        &self,
-        request: Request<proto::CollectionName>,
-    ) -> GrpcResult<proto::Collection> {
+    async fn get_collection(&self, request: Request<CollectionName>) -> GrpcResult<Collection> {
         reply(self.0.collection(&request.get_ref().collection).await)
     }
 
     async fn delete_collection(
         &self,
-        request: Request<proto::DeleteCollectionRequest>,
-    ) -> GrpcResult<proto::Collection> {
-        let proto::DeleteCollectionRequest { collection, force } = request.into_inner();
+        request: Request<DeleteCollectionRequest>,
+    ) -> GrpcResult<Collection> {
+        let DeleteCollectionRequest { collection, force } = request.into_inner();
         reply(self.0.delete_collection(&collection, force).await)
     }
 
-    async fn list_collections(
-        &self,
-        _: Request<proto::Empty>,
-    ) -> GrpcResult<proto::CollectionList> {
+    async fn list_collections(&self, _: Request<Empty>) -> GrpcResult<CollectionList> {
         let collections = self.0.collections().await?.collections.into_iter().map(Into::into);
-        Ok(Response::new(proto::CollectionList { collections: collections.collect() }))
+        Ok(Response::new(CollectionList { collections: collections.collect() }))
     }
 
-    async fn upsert(
-        &self,
-        mut request: Request<proto::UpsertRequest>,
-    ) -> GrpcResult<proto::WriteReply> {
+    async fn upsert(&self, mut request: Request<UpsertRequest>) -> GrpcResult<WriteReply> {
         let call: Call = extension(&mut request);
-        let proto::UpsertRequest { collection, points } = request.into_inner();
-        reply(self.0.upsert(&call, &collection, points.into_iter().map(Into::into).collect()).await)
+        let UpsertRequest { collection, points } = request.into_inner();
+        reply(self.0.upsert(&call, &collection, points).await)
     }
 
-    async fn delete(
-        &self,
-        mut request: Request<proto::IdsRequest>,
-    ) -> GrpcResult<proto::WriteReply> {
+    async fn delete(&self, mut request: Request<IdsRequest>) -> GrpcResult<WriteReply> {
         let call: Call = extension(&mut request);
-        let proto::IdsRequest { collection, ids } = request.into_inner();
+        let IdsRequest { collection, ids } = request.into_inner();
         reply(self.0.delete(&call, &collection, ids).await)
     }
 
-    async fn get(&self, mut request: Request<proto::IdsRequest>) -> GrpcResult<proto::GetReply> {
+    async fn get(&self, mut request: Request<IdsRequest>) -> GrpcResult<GetReply> {
         let call: Call = extension(&mut request);
-        let proto::IdsRequest { collection, ids } = request.into_inner();
+        let IdsRequest { collection, ids } = request.into_inner();
         reply(self.0.get(&call, &collection, ids).await)
     }
 
-    async fn list_ids(&self, request: Request<proto::ListIdsRequest>) -> GrpcResult<proto::IdPage> {
-        let proto::ListIdsRequest { collection, from } = request.into_inner();
+    async fn list_ids(&self, request: Request<ListIdsRequest>) -> GrpcResult<IdPage> {
+        let ListIdsRequest { collection, from } = request.into_inner();
         reply(self.0.list_ids(&collection, from).await)
     }
 
-    async fn search(
-        &self,
-        mut request: Request<proto::SearchRequest>,
-    ) -> GrpcResult<proto::SearchReply> {
+    async fn search(&self, mut request: Request<SearchRequest>) -> GrpcResult<SearchReply> {
         let (searcher, call): (Searcher, Call) = (extension(&mut request), extension(&mut request));
         let mut search = request.into_inner();
         let collection = std::mem::take(&mut search.collection);
@@ -102,44 +88,35 @@ impl Trellis for Grpc {
 
     async fn search_stream(
         &self,
-        mut request: Request<Streaming<proto::SearchBatch>>,
-    ) -> GrpcResult<BoxStream<proto::AnswerBatch>> {
+        mut request: Request<Streaming<SearchBatch>>,
+    ) -> GrpcResult<BoxStream<AnswerBatch>> {
         let (searcher, call) = (extension(&mut request), extension(&mut request));
         let searches = request.into_inner();
         Ok(Response::new(Box::pin(Answers::new(self.0.clone(), searcher, call, searches))))
     }
 
-    async fn get_cluster(&self, _: Request<proto::Empty>) -> GrpcResult<proto::ClusterStatus> {
+    async fn get_cluster(&self, _: Request<Empty>) -> GrpcResult<ClusterStatus> {
         reply(self.0.cluster().await)
     }
 
-    async fn configure(
-        &self,
-        request: Request<proto::ClusterSettings>,
-    ) -> GrpcResult<proto::ClusterSettings> {
+    async fn configure(&self, request: Request<ClusterSettings>) -> GrpcResult<ClusterSettings> {
         reply(self.0.configure(request.into_inner()).await)
     }
 
-    async fn drain(&self, request: Request<proto::DrainRequest>) -> GrpcResult<proto::DrainReport> {
+    async fn drain(&self, request: Request<DrainRequest>) -> GrpcResult<DrainReport> {
         let server = request.get_ref().server.ok_or_else(|| Error::invalid("name a `server`"))?;
         reply(self.0.drain(server).await)
     }
 
-    async fn get_usage(&self, _: Request<proto::Empty>) -> GrpcResult<proto::Usage> {
+    async fn get_usage(&self, _: Request<Empty>) -> GrpcResult<Usage> {
         Ok(Response::new(self.0.usage()))
     }
 
-    async fn check(
-        &self,
-        request: Request<proto::CollectionName>,
-    ) -> GrpcResult<proto::CheckReport> {
+    async fn check(&self, request: Request<CollectionName>) -> GrpcResult<CheckReport> {
         reply(self.0.check(&request.get_ref().collection).await)
     }
 
-    async fn get_routes(
-        &self,
-        mut request: Request<proto::RoutesRequest>,
-    ) -> GrpcResult<proto::Routes> {
+    async fn get_routes(&self, mut request: Request<RoutesRequest>) -> GrpcResult<Routes> {
         let call: Call = extension(&mut request);
         reply(self.0.routes(&call, request.into_inner()).await)
     }

@@ -8,6 +8,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
@@ -45,7 +46,7 @@ pub struct Control {
     poll: Poll,
     peers: PeerConnections,
     jobs: Jobs,
-    handle: Handle,
+    handle: Arc<Handle>,
     callers: HashMap<RequestId, Caller>,
     last_request: u64,
     measure_load_at: Moment,
@@ -64,12 +65,12 @@ fn turn_spacing(search_load: f32, peers_written: usize) -> Duration {
 }
 
 impl Control {
-    pub fn new(node: Node, poll: Poll, handle: Handle) -> io::Result<Self> {
-        let (inbox, transport) = (handle.inbox().clone(), handle.transport().clone());
+    pub fn new(node: Node, poll: Poll, handle: Arc<Handle>) -> io::Result<Self> {
+        let (inbox, transport) = (handle.inbox.clone(), handle.transport.clone());
         let nonce = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         Ok(Self {
             peers: PeerConnections::new(poll.registry().try_clone()?, inbox, transport, nonce),
-            jobs: Jobs::spawn(handle.inbox(), handle.threads())?,
+            jobs: Jobs::spawn(&handle.inbox, handle.threads())?,
             callers: HashMap::new(),
             last_request: 0,
             measure_load_at: Moment::ZERO,
@@ -96,7 +97,7 @@ impl Control {
             for socket in &ready {
                 self.peers.handle_ready(socket, |message| messages.push(message));
             }
-            let (events, turn) = (self.handle.inbox().take(), now());
+            let (events, turn) = (self.handle.inbox.take(), now());
             messages
                 .into_iter()
                 .for_each(|message| self.node.handle(Input::Message(message), turn));
@@ -134,7 +135,7 @@ impl Control {
         if !pause.is_zero() {
             std::thread::sleep(pause);
         }
-        let is_idle = self.handle.inbox().doze();
+        let is_idle = self.handle.inbox.doze();
         let timeout =
             if is_idle { self.node.next_timeout() - (start + pause) } else { Duration::ZERO };
         match self.poll.poll(ready, Some(timeout)) {
@@ -180,17 +181,17 @@ impl Control {
             Output::Send { to, channel, message } => self.peers.send(to, channel, &message),
             Output::Job(job) => self.jobs.run(job),
             Output::Link(ticket, request) => {
-                let inbox = self.handle.inbox().clone();
-                self.handle.searchers().link(request, move |found| {
-                    inbox.push(InboxEvent::Input(Input::Linked(ticket, found)))
-                });
+                let inbox = self.handle.inbox.clone();
+                self.handle
+                    .searchers()
+                    .link(request, move |found| inbox.input(Input::Linked(ticket, found)));
             }
             Output::Reply(id, reply) => {
                 let caller = self.callers.remove(&id).expect("a request is answered once");
                 // The caller may have stopped waiting.
                 let _ = caller.reply.send(reply);
             }
-            Output::View(view) => self.handle.shared_view().store(view),
+            Output::View(view) => self.handle.view.store(view),
             Output::ApiView(api_view) => self.handle.set_api_view(api_view),
             Output::Stopped => {}
         }

@@ -6,9 +6,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
-use trellis_cluster::{
-    ClusterSettings, Endpoint, Metadata, MetadataCommand, ServerMetadata, Settings,
-};
+use trellis_cluster::{ClusterSettings, Metadata, MetadataCommand, ServerMetadata, Settings};
 use trellis_node::{
     ApiView, CheckSummary, Error, Reply, Request, ServerStatus, Status, StoredVector, Write,
     Written,
@@ -19,35 +17,34 @@ use trellis_store::Disk;
 use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, ServerId};
 
-use crate::Searchers;
 use crate::inbox::{Caller, ControlInbox, InboxEvent};
 use crate::memory::Memory;
+use crate::searcher::{RecallMonitors, Searchers};
 use crate::transport::Transport;
 
 const MAX_REQUESTS: usize = 8192;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a committed metadata change is given to reach every live server. After that it is
 /// reported as successful anyway.
-pub(crate) const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
+pub const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const LONGEST_POLL: Duration = Duration::from_millis(200);
 
-#[derive(Clone)]
-pub struct Handle(Arc<HandleState>);
-
-struct HandleState {
-    server: ServerMetadata,
-    disk: Arc<dyn Disk>,
-    transport: Transport,
-    memory: Arc<Memory>,
-    inbox: ControlInbox,
+/// What all of a server's threads share.
+pub struct Handle {
+    pub server: ServerMetadata,
+    pub disk: Arc<dyn Disk>,
+    pub transport: Transport,
+    pub memory: Arc<Memory>,
+    pub inbox: ControlInbox,
+    pub view: ArcSwap<View>,
+    pub recall_monitors: RecallMonitors,
     /// Set after construction, because the search threads need a handle to start, but before any
     /// connection is accepted.
     searchers: OnceLock<Searchers>,
     /// Reads have separate permits, so that a flood of reads cannot get a write refused.
     read_permits: Arc<Semaphore>,
     permits: Arc<Semaphore>,
-    view: Arc<ArcSwap<View>>,
     api_view: watch::Sender<Option<Arc<ApiView>>>,
 }
 
@@ -63,52 +60,46 @@ macro_rules! ask {
 
 /// The server's settings, and the views that the control thread has published.
 impl Handle {
-    pub(crate) fn new(
+    pub fn new(
         server: ServerMetadata,
         disk: Arc<dyn Disk>,
         transport: Transport,
         inbox: ControlInbox,
     ) -> Self {
-        Self(Arc::new(HandleState {
+        Self {
             memory: Arc::new(Memory::new(server.memory_bytes)),
             read_permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
             permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
-            view: Arc::default(),
+            view: ArcSwap::default(),
+            recall_monitors: RecallMonitors::default(),
             searchers: OnceLock::new(),
             api_view: watch::Sender::new(None),
             server,
             disk,
             transport,
             inbox,
-        }))
-    }
-
-    pub fn endpoint(&self) -> &Endpoint {
-        &self.0.server.endpoint
-    }
-
-    pub fn memory_bytes(&self) -> u64 {
-        self.0.server.memory_bytes
+        }
     }
 
     pub fn threads(&self) -> usize {
-        self.0.server.threads as usize
-    }
-
-    pub fn disk(&self) -> &Arc<dyn Disk> {
-        &self.0.disk
+        self.server.threads as usize
     }
 
     pub fn searchers(&self) -> &Searchers {
-        self.0.searchers.wait()
+        self.searchers.wait()
     }
 
-    pub(crate) fn set_searchers(&self, searchers: Searchers) {
-        self.0.searchers.get_or_init(|| searchers);
+    pub fn set_searchers(&self, searchers: Searchers) {
+        self.searchers.get_or_init(|| searchers);
     }
 
     pub fn id(&self) -> Result<ServerId, Error> {
         Ok(self.api_view()?.server)
+    }
+
+    /// The cluster's id and this server's, once it has joined.
+    pub fn identity(&self) -> Option<(u64, ServerId)> {
+        self.api_view().ok().map(|api_view| (api_view.metadata.cluster.0, api_view.server))
     }
 
     pub fn metadata(&self) -> Result<Arc<Metadata>, Error> {
@@ -116,7 +107,7 @@ impl Handle {
     }
 
     pub fn view(&self) -> Arc<View> {
-        self.0.view.load_full()
+        self.view.load_full()
     }
 
     /// Whether this server has joined, and every replica placed on it may answer searches.
@@ -124,13 +115,13 @@ impl Handle {
         self.api_view().is_ok_and(|api_view| api_view.ready)
     }
 
-    pub(crate) fn api_view(&self) -> Result<Arc<ApiView>, Error> {
-        self.0.api_view.borrow().clone().ok_or_else(Error::not_a_member)
+    pub fn api_view(&self) -> Result<Arc<ApiView>, Error> {
+        self.api_view.borrow().clone().ok_or_else(Error::not_a_member)
     }
 
     /// Waits until `find` returns `Some` for the current API view.
-    pub(crate) async fn api_view_with<T>(&self, mut find: impl FnMut(&ApiView) -> Option<T>) -> T {
-        let mut changes = self.0.api_view.subscribe();
+    pub async fn api_view_with<T>(&self, mut find: impl FnMut(&ApiView) -> Option<T>) -> T {
+        let mut changes = self.api_view.subscribe();
         loop {
             if let Some(found) = changes.borrow_and_update().as_deref().and_then(&mut find) {
                 return found;
@@ -139,24 +130,8 @@ impl Handle {
         }
     }
 
-    pub(crate) fn set_api_view(&self, api_view: Option<Arc<ApiView>>) {
-        self.0.api_view.send_replace(api_view);
-    }
-
-    pub(crate) fn shared_view(&self) -> &Arc<ArcSwap<View>> {
-        &self.0.view
-    }
-
-    pub(crate) fn transport(&self) -> &Transport {
-        &self.0.transport
-    }
-
-    pub(crate) fn inbox(&self) -> &ControlInbox {
-        &self.0.inbox
-    }
-
-    pub(crate) fn memory(&self) -> &Arc<Memory> {
-        &self.0.memory
+    pub fn set_api_view(&self, api_view: Option<Arc<ApiView>>) {
+        self.api_view.send_replace(api_view);
     }
 }
 
@@ -292,11 +267,11 @@ impl Handle {
 
     /// Changes a collection's metadata, and returns the collection's id and a metadata version that
     /// includes the change.
-    pub(crate) async fn change(&self, request: Request) -> Result<(CollectionId, u64), Error> {
+    pub async fn change(&self, request: Request) -> Result<(CollectionId, u64), Error> {
         ask!(self, request, Reply::Changed { collection: Some(id), version } => (id, version))
     }
 
-    pub(crate) async fn change_everywhere(&self, command: MetadataCommand) -> Result<(), Error> {
+    pub async fn change_everywhere(&self, command: MetadataCommand) -> Result<(), Error> {
         let (_, version) = self.change(Request::Change(command)).await?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.metadata_version >= version).await;
         Ok(())
@@ -314,7 +289,7 @@ impl Handle {
 
     /// Waits until `is_so` holds for every live server, and returns whether that happened within
     /// `patience`.
-    pub(crate) async fn everywhere(
+    pub async fn everywhere(
         &self,
         patience: Duration,
         is_so: impl Fn(&ServerStatus) -> bool,
@@ -335,12 +310,12 @@ impl Handle {
             Request::Get { .. }
             | Request::List { .. }
             | Request::Lookup { .. }
-            | Request::Status => &self.0.read_permits,
-            _ => &self.0.permits,
+            | Request::Status => &self.read_permits,
+            _ => &self.permits,
         };
         let permit = permits.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
         let (reply, answer) = oneshot::channel();
-        self.0.inbox.push(InboxEvent::Request(request, Caller { reply, _permit: permit }));
+        self.inbox.push(InboxEvent::Request(request, Caller { reply, _permit: permit }));
         match answer.await {
             Ok(Reply::Failed(error)) => Err(error),
             Ok(reply) => Ok(reply),

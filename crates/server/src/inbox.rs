@@ -58,6 +58,11 @@ impl ControlInbox {
         }
     }
 
+    /// Queues an input for the node.
+    pub fn input(&self, input: Input) {
+        self.push(InboxEvent::Input(input));
+    }
+
     /// Returns whether the queue is empty, so that the control thread may sleep. If so, the next
     /// push wakes the thread.
     pub fn doze(&self) -> bool {

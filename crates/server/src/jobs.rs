@@ -9,7 +9,7 @@ use std::thread;
 use parking_lot::{Condvar, Mutex};
 use trellis_node::{Done, Input, Job, Lane};
 
-use crate::inbox::{ControlInbox, InboxEvent};
+use crate::inbox::ControlInbox;
 use crate::priority::Priority;
 
 /// A job queue for each lane. The queues need no bound, because the node limits how many jobs it
@@ -56,7 +56,7 @@ impl Jobs {
                     }
                     loop {
                         let job = queue.take();
-                        inbox.push(InboxEvent::Input(Input::Done(run(job, search_threads))));
+                        inbox.input(Input::Done(run(job, search_threads)));
                     }
                 })?;
             }

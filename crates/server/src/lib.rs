@@ -39,7 +39,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 use trellis_node::{Input, Node};
-use trellis_security::Keys;
 use trellis_store::{Disk, RealDisk, read_depth};
 
 use crate::api::{AllowedHosts, Api};
@@ -48,7 +47,7 @@ use crate::connections::{Budget, Connections};
 use crate::control::Control;
 use crate::gate::WalkGate;
 use crate::handle::Handle;
-use crate::inbox::{ControlInbox, InboxEvent};
+use crate::inbox::ControlInbox;
 use crate::memory::MemoryLoan;
 use crate::reservation::Reservation;
 use crate::searcher::Searchers;
@@ -68,31 +67,30 @@ pub fn serve(config: Config) -> anyhow::Result<()> {
 async fn run(config: Config) -> anyhow::Result<()> {
     let mut stop_signals = signals::listen()?;
     let listener = listener::bind(&config.listen).await?;
-    let max_connections = config.max_connections;
-    let build = config.build_name.clone();
-    let (handle, mut stopped) = start(config, &listener)?;
-    let memory_mib = handle.memory_bytes() >> 20;
-    let permits = connections::permits(max_connections, descriptors(), handle.memory_bytes());
-    let endpoint = handle.endpoint();
+    let (handle, mut stopped) = start(&config, &listener)?;
+    let memory_mib = handle.server.memory_bytes >> 20;
+    let permits =
+        connections::permits(config.max_connections, descriptors(), handle.server.memory_bytes);
+    let (endpoint, build) = (&handle.server.endpoint, &config.build_name);
     tracing::info!(%endpoint, memory_mib, max_connections = permits, build, "listening");
 
-    let connections = Connections::new(permits, Budget::new(handle.memory().clone()));
+    let connections = Connections::new(permits, Budget::new(handle.memory.clone()));
     tokio::spawn(connections.clone().keep_time());
     tokio::spawn(listener::accept_all(listener, handle.clone(), connections));
-    let memory = handle.memory().clone();
+    let memory = handle.memory.clone();
     std::thread::Builder::new().name("memory".into()).spawn(move || memory.keep_budget())?;
     loop {
         tokio::select! {
             signal = stop_signals.next() => tracing::info!(signal, "shutting down"),
             result = &mut stopped => return result?.context("the server cannot go on"),
         }
-        handle.inbox().push(InboxEvent::Input(Input::Shutdown));
+        handle.inbox.input(Input::Shutdown);
     }
 }
 
 type Stopped = oneshot::Receiver<std::io::Result<()>>;
 
-fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Stopped)> {
+fn start(config: &Config, listener: &TcpListener) -> anyhow::Result<(Arc<Handle>, Stopped)> {
     let (transport, keys) = config.protection(listener.local_addr()?)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&config.data_dir)?);
     let gate = Arc::new(WalkGate::default());
@@ -109,51 +107,18 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Stop
         .with_context(|| format!("cannot start from {}", config.data_dir.display()))?;
 
     let poll = mio::Poll::new()?;
-    let handle = Handle::new(server, disk, transport, ControlInbox::new(poll.registry())?);
-    handle.set_searchers(spawn_searchers(&config, &handle, gate, keys)?);
+    let handle =
+        Arc::new(Handle::new(server, disk, transport, ControlInbox::new(poll.registry())?));
+    let machine = rustix::system::uname();
+    let own_names =
+        [&*handle.server.endpoint, &config.listen, &machine.nodename().to_string_lossy()];
+    let api = Api::new(handle.clone(), keys, AllowedHosts::new(&own_names, &config.allow_hosts));
+    let depth = config.read_depth.map_or(read_depth(handle.threads()), |depth| depth.get().into());
+    handle.set_searchers(Searchers::spawn(handle.clone(), api, gate, depth)?);
     let control = Control::new(node, poll, handle.clone())?;
     let (report, stopped) = oneshot::channel();
     std::thread::Builder::new().name("control".into()).spawn(move || report.send(control.run()))?;
     Ok((handle, stopped))
-}
-
-fn spawn_searchers(
-    config: &Config,
-    handle: &Handle,
-    gate: Arc<WalkGate>,
-    keys: Option<Keys>,
-) -> std::io::Result<Searchers> {
-    let for_identity = handle.clone();
-    let for_addresses = handle.clone();
-    let inbox = handle.inbox().clone();
-    let machine = rustix::system::uname();
-    let own_names = [&**handle.endpoint(), &config.listen, &machine.nodename().to_string_lossy()];
-    let api = Api::new(handle.clone(), keys, AllowedHosts::new(&own_names, &config.allow_hosts));
-    let chosen_depth = config.read_depth.map(|depth| depth.get().into());
-    Searchers::spawn(searcher::Setup {
-        threads: handle.threads() as u16,
-        read_depth: chosen_depth.unwrap_or(read_depth(handle.threads())),
-        view: handle.shared_view().clone(),
-        gate,
-        cache: handle.memory().cache().clone(),
-        transport: handle.transport().clone(),
-        identity: Box::new(move || {
-            let api_view = for_identity.api_view().ok()?;
-            Some((api_view.metadata.cluster.0, api_view.server))
-        }),
-        address_of: Box::new(move |server| {
-            Some(for_addresses.metadata().ok()?.servers.get(&server)?.endpoint.to_string())
-        }),
-        on_damage: Box::new(move |_, error| {
-            if let trellis_store::Error::BadBlob { blob, .. } = error {
-                inbox.push(InboxEvent::Input(Input::Damaged(blob)));
-            }
-        }),
-        api: Box::new(move |searcher| {
-            let api = api.clone();
-            Box::new(move |client| Box::pin(api.clone().serve_connection(client, searcher.clone())))
-        }),
-    })
 }
 
 /// How many files and sockets the process may have open.

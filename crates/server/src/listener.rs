@@ -35,7 +35,7 @@ pub async fn bind(address: &str) -> anyhow::Result<TcpListener> {
     })
 }
 
-pub async fn accept_all(listener: TcpListener, handle: Handle, connections: Arc<Connections>) {
+pub async fn accept_all(listener: TcpListener, handle: Arc<Handle>, connections: Arc<Connections>) {
     loop {
         match listener.accept().await {
             Ok((socket, from)) => {
@@ -59,7 +59,7 @@ pub async fn accept_all(listener: TcpListener, handle: Handle, connections: Arc<
 }
 
 async fn hand_over(socket: TcpStream, handle: &Handle, permit: ConnectionPermit) -> io::Result<()> {
-    let accepted = permit.connection().unless_closed(handle.transport().accept(socket)).await;
+    let accepted = permit.connection().unless_closed(handle.transport.accept(socket)).await;
     let Some(Accepted { stream, trust, first_byte }) = accepted.unwrap_or(Ok(None))? else {
         return Ok(());
     };
@@ -67,7 +67,7 @@ async fn hand_over(socket: TcpStream, handle: &Handle, permit: ConnectionPermit)
         PEER_PREFIX | BATON_PREFIX if trust != Trust::Peer => {
             return Err(io::Error::other("it speaks as a server, without a server's certificate"));
         }
-        PEER_PREFIX => handle.inbox().push(InboxEvent::Accepted(Socket::accepted(stream)?, permit)),
+        PEER_PREFIX => handle.inbox.push(InboxEvent::Accepted(Socket::accepted(stream)?, permit)),
         BATON_PREFIX => handle.searchers().accept_batons(stream, permit),
         _ => handle.searchers().accept_api(ApiClient { stream, trust, permit }),
     }

@@ -14,9 +14,9 @@ use trellis_node::{ApiView, Error, Request};
 use trellis_replica::WriteLayout;
 use trellis_store::{Blobs, Manifest};
 use trellis_types::format;
-use trellis_types::{CollectionId, PartitionId, Schema, ServerId};
+use trellis_types::{CollectionId, PartitionId, ServerId};
 
-use crate::{Handle, MemoryLoan};
+use crate::Handle;
 
 /// How long an import waits for all of its replicas to be copied and to start serving.
 const SERVED_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -32,20 +32,14 @@ const ATTACH_PAUSE: Duration = Duration::from_secs(1);
 /// A name that is held for an import. Dropping it before [`publish`](Self::publish) aborts the
 /// import, as does the death of this server.
 pub struct Reservation {
-    handle: Handle,
-    collection: CollectionId,
+    handle: Arc<Handle>,
+    pub collection: CollectionId,
     _alive: Arc<()>,
 }
 
 impl Handle {
-    pub async fn reserve(
-        &self,
-        name: &str,
-        schema: Schema,
-        target_recall: f32,
-    ) -> Result<Reservation, Error> {
+    pub async fn reserve(self: &Arc<Self>, settings: Settings) -> Result<Reservation, Error> {
         let alive = Arc::new(());
-        let settings = Settings { name: name.to_owned(), schema, target_recall };
         let (collection, _) =
             self.change(Request::Reserve { settings, importer: Arc::downgrade(&alive) }).await?;
         Ok(Reservation { handle: self.clone(), collection, _alive: alive })
@@ -67,7 +61,7 @@ impl Handle {
 
     /// Where a partition's blobs go. They are removed if its import is aborted.
     pub fn blobs(&self, partition: PartitionId) -> Blobs {
-        Blobs::new(self.disk().clone(), partition)
+        Blobs::new(self.disk.clone(), partition)
     }
 
     /// Records a partition's first checkpoint, whose blobs are on this server, in the metadata. The
@@ -104,22 +98,9 @@ impl Handle {
     pub async fn import_ended(&self, collection: CollectionId) {
         self.api_view_with(|api_view| has_ended(api_view, collection).then_some(())).await;
     }
-
-    /// How much memory a build could have, if the block cache were emptied.
-    pub fn spare_memory_bytes(&self) -> u64 {
-        self.memory().spare_bytes()
-    }
-
-    pub fn borrow_memory(&self, bytes: u64) -> MemoryLoan {
-        self.memory().lend(bytes)
-    }
 }
 
 impl Reservation {
-    pub fn collection(&self) -> CollectionId {
-        self.collection
-    }
-
     /// Records the collection's router and partitions in the metadata. For each cell, `owners`
     /// gives its partition as an index into `placements`. Returns the partitions' ids, in the order
     /// of `placements`.

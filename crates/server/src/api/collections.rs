@@ -82,12 +82,7 @@ impl Service {
             partitions: partitions as u32,
             cells: cells.unwrap_or(0) as u32,
             rebalancing,
-            measured_recall: self
-                .handle
-                .searchers()
-                .recall_monitors()
-                .reading(id)
-                .and_then(|read| read.0),
+            measured_recall: self.handle.recall_monitors.reading(id).and_then(|read| read.0),
             deleting: stored.is_dropping,
         }
     }

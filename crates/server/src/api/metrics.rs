@@ -133,8 +133,7 @@ impl Service {
         let (recalls, strictnesses) = (ByCollection::default(), ByCollection::default());
         let metadata = self.handle.metadata().ok();
         for (&id, collection) in metadata.iter().flat_map(|metadata| &metadata.collections) {
-            let Some((recall, strictness)) = self.handle.searchers().recall_monitors().reading(id)
-            else {
+            let Some((recall, strictness)) = self.handle.recall_monitors.reading(id) else {
                 continue;
             };
             let label = [("collection", collection.name.clone())];

@@ -56,11 +56,8 @@ pub struct ApiClient {
 }
 
 /// Every route of one server. Its search threads share it.
-#[derive(Clone)]
-pub struct Api(Arc<ApiState>);
-
-struct ApiState {
-    handle: Handle,
+pub struct Api {
+    handle: Arc<Handle>,
     routes: TowerToHyperService<Router>,
     keys: Option<Keys>,
     hosts: AllowedHosts,
@@ -68,7 +65,7 @@ struct ApiState {
 
 /// What the requests of one connection have in common.
 struct ApiSession {
-    api: Api,
+    api: Arc<Api>,
     connection: Arc<Connection>,
     trust: Trust,
     is_tls: bool,
@@ -76,23 +73,23 @@ struct ApiSession {
 }
 
 impl Api {
-    pub fn new(handle: Handle, keys: Option<Keys>, hosts: AllowedHosts) -> Self {
+    pub fn new(handle: Arc<Handle>, keys: Option<Keys>, hosts: AllowedHosts) -> Self {
         let import = crate::import::service(handle.clone());
         let service = Arc::new(Service::new(handle.clone()));
         let grpc = grpc::server(service.clone());
         let routes = http::routes(service)
             .route_service(&grpc_path(&grpc), grpc)
             .route_service(&grpc_path(&import), import);
-        Self(Arc::new(ApiState { handle, routes: TowerToHyperService::new(routes), keys, hosts }))
+        Self { handle, routes: TowerToHyperService::new(routes), keys, hosts }
     }
 
     /// Serves HTTP/1.1 or HTTP/2 until the client leaves or is too slow. `searcher` belongs to the
     /// calling thread, so neither a search nor its reply has to change threads.
-    pub async fn serve_connection(self, client: ApiClient, searcher: Searcher) {
+    pub async fn serve_connection(self: Arc<Self>, client: ApiClient, searcher: Searcher) {
         let ApiClient { stream, trust, permit } = client;
         let Ok(stream) = transport::adopt(stream) else { return };
-        let (connection, is_tls) =
-            (permit.connection().clone(), matches!(stream, Either::Right(_)));
+        let connection = permit.connection().clone();
+        let is_tls = matches!(stream, Either::Right(_));
         let socket = TokioIo::new(Watched::new(stream, connection.clone(), WINDOW_BYTES as usize));
         let session = Arc::new(ApiSession { api: self, connection, trust, is_tls, searcher });
         let service = service_fn(move |request| session.clone().serve(request));
@@ -121,13 +118,13 @@ impl ApiSession {
         request: Request<Incoming>,
     ) -> Result<Response<ReplyBody>, Error> {
         self.connection.note_request(request.version() == Version::HTTP_2);
-        let is_importing = || self.api.0.handle.is_importing();
+        let is_importing = || self.api.handle.is_importing();
         let terms = Terms::of(request.method(), request.uri().path(), is_importing);
         let call = Call::begin(&self.connection, terms)?;
         let is_grpc = http::is_grpc(request.headers());
         let (response, shape) = match self.admit(request, &call, terms).await {
             Ok(request) => {
-                let Ok(response) = self.api.0.routes.call(request).await;
+                let Ok(response) = self.api.routes.call(request).await;
                 (response, terms.shape)
             }
             Err(refusal) => (http::refuse(is_grpc, refusal), CallShape::Unary),
@@ -142,7 +139,7 @@ impl ApiSession {
         call: &Call,
         terms: Terms,
     ) -> Result<Request<Body>, Error> {
-        let ApiState { keys, hosts, .. } = &*self.api.0;
+        let Api { keys, hosts, .. } = &*self.api;
         access::admit(&request, self.trust, keys.as_ref())?;
         // The checks on browsers are needed only without API keys. With keys, a foreign page is
         // refused for not having one.

@@ -30,7 +30,7 @@ impl Service {
         let completed = cluster.servers.into_iter().map(|server| async move {
             let usage = match server.up {
                 _ if Some(server.id) == me => Some(self.usage()),
-                true => self.peers.usage(self.handle.transport(), &server.url).await,
+                true => self.peers.usage(&self.handle.transport, &server.url).await,
                 false => None,
             };
             let Usage {
@@ -71,7 +71,7 @@ impl Service {
         let status = self.handle.status().await.map_err(from_node)?;
         let servers = status.servers.into_iter().map(|server| ServerStatus {
             id: server.id.0,
-            url: self.handle.transport().url(&server.endpoint),
+            url: self.handle.transport.url(&server.endpoint),
             up: server.up,
             ready: server.ready,
             zone: server.zone.unwrap_or_default(),
@@ -137,7 +137,7 @@ impl Service {
         let view = self.handle.view();
         let servers = api_view.metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
             id: id.0,
-            url: self.handle.transport().url(&server.endpoint),
+            url: self.handle.transport.url(&server.endpoint),
             load: view.loads.get(id).copied().filter(|_| !api_view.leaving.contains(id)),
             threads: server.threads,
         });

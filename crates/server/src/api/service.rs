@@ -3,6 +3,7 @@
 //! Each call validates its whole input before it changes anything, so an error never means that a
 //! request was partly applied.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -27,13 +28,13 @@ const BYTES_PER_ID: usize = 512;
 const BYTES_PER_FLOAT: usize = 20;
 
 pub struct Service {
-    pub handle: Handle,
+    pub handle: Arc<Handle>,
     pub metrics: Metrics,
     pub peers: UsageClients,
 }
 
 impl Service {
-    pub fn new(handle: Handle) -> Self {
+    pub fn new(handle: Arc<Handle>) -> Self {
         Self { handle, metrics: Metrics::default(), peers: UsageClients::default() }
     }
 

@@ -26,10 +26,7 @@ impl Service {
         let metadata = self.handle.metadata().ok();
         let collections = metadata.iter().flat_map(|metadata| metadata.visible_collections());
         let recalls = collections.filter_map(|(id, collection)| {
-            Some((
-                collection.name.clone(),
-                self.handle.searchers().recall_monitors().reading(id)?.0?,
-            ))
+            Some((collection.name.clone(), self.handle.recall_monitors.reading(id)?.0?))
         });
         Usage {
             cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,

@@ -87,7 +87,7 @@ impl ImportConnection {
         server: ServerId,
         url: &str,
     ) -> Result<Self, Error> {
-        let endpoint = handle.transport().grpc(url);
+        let endpoint = handle.transport.grpc(url);
         let channel = endpoint
             .map_err(|_| Error::invalid(format!("server {server} has the bad URL `{url}`")))?
             .connect_timeout(CONNECT_TIMEOUT)

@@ -28,13 +28,13 @@ pub use self::worker::pool;
 use crate::Handle;
 
 /// The gRPC service. Make one for a server, and clone it.
-pub fn service(handle: Handle) -> ImportServer<Imports> {
+pub fn service(handle: Arc<Handle>) -> ImportServer<Imports> {
     let imports = Imports { handle, workers: Arc::default() };
     ImportServer::new(imports).max_decoding_message_size(MAX_MESSAGE_BYTES)
 }
 
 pub struct Imports {
-    handle: Handle,
+    handle: Arc<Handle>,
     workers: Arc<Mutex<BTreeMap<CollectionId, Arc<Worker>>>>,
 }
 

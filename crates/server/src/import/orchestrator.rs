@@ -1,6 +1,7 @@
 //! An import from beginning to end, on the server that the importer called.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
 use trellis_api::{CollectionSettings, Error, validate_name};
+use trellis_cluster::{REPLICAS, ServerMetadata, Settings};
 use trellis_import::{Plan, Sealed, Shape};
 use trellis_types::{CollectionId, Schema, ServerId};
 
@@ -26,7 +28,7 @@ const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs one import, and sends the outcome to the importer. Afterwards the collection is either
 /// published or gone.
-pub async fn orchestrate(handle: Handle, steps: Streaming<ImportStep>, events: Events) {
+pub async fn orchestrate(handle: Arc<Handle>, steps: Streaming<ImportStep>, events: Events) {
     let (importer, gone) = Importer::new(steps, events.clone());
     let mut orchestrator = Orchestrator { handle, importer, reserved: None };
     let outcome = tokio::select! {
@@ -48,7 +50,7 @@ pub async fn orchestrate(handle: Handle, steps: Streaming<ImportStep>, events: E
 }
 
 struct Orchestrator {
-    handle: Handle,
+    handle: Arc<Handle>,
     importer: Importer,
     reserved: Option<CollectionId>,
 }
@@ -70,15 +72,19 @@ impl Orchestrator {
         if rows > u32::MAX.into() {
             return Err(build_failed(trellis_import::Error::TooManyRows));
         }
-        let reserved = self.handle.reserve(&start.collection, schema, settings.target_recall);
-        let reservation = reserved.await.map_err(from_node)?;
-        let collection = reservation.collection();
+        let (name, target_recall) = (start.collection.clone(), settings.target_recall);
+        let reservation = self
+            .handle
+            .reserve(Settings { name, schema, target_recall })
+            .await
+            .map_err(from_node)?;
+        let collection = reservation.collection;
         self.reserved = Some(collection);
 
         let members = self.members(collection).await?;
         let shape = Shape::new(rows, members.len());
         let memory_bytes = worker::memory_bytes(&self.handle);
-        let loan = self.handle.borrow_memory(memory_bytes as u64);
+        let loan = self.handle.memory.lend(memory_bytes as u64);
         let sample =
             self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
         let plan = plan(schema, shape, sample, &members).await?;
@@ -110,15 +116,15 @@ impl Orchestrator {
             sleep(REPORT_INTERVAL).await;
         }
         let (metadata, view) = (self.handle.metadata().map_err(from_node)?, self.handle.view());
-        let member = |(&id, server): (&ServerId, &trellis_cluster::ServerMetadata)| {
-            let url = self.handle.transport().url(&server.endpoint);
+        let member = |(&id, server): (&ServerId, &ServerMetadata)| {
+            let url = self.handle.transport.url(&server.endpoint);
             let connection = ImportConnection::new(&self.handle, collection, id, &url)?;
             Ok(Participant { connection, url, zone: server.zone.clone() })
         };
         let up = metadata.servers.iter().filter(|(id, _)| view.loads.contains_key(id));
         let up = up.filter(|(id, _)| !metadata.draining.contains(id));
         let members = up.map(member).collect::<Result<Vec<_>, Error>>()?;
-        let needed = metadata.servers.len().min(trellis_cluster::REPLICAS);
+        let needed = metadata.servers.len().min(REPLICAS);
         if members.len() < needed {
             let up = members.len();
             return Err(Error::unavailable(format!(

@@ -31,7 +31,7 @@ const MIN_MEMORY_BYTES: usize = 64 << 20;
 const REQUESTS_AT_ONCE: usize = 8;
 
 pub struct Worker {
-    handle: Handle,
+    handle: Arc<Handle>,
     layout: Arc<WriteLayout>,
     builders: Arc<RemoteBuilders>,
     pool: Arc<ThreadPool>,
@@ -53,7 +53,7 @@ struct RemoteBuilders {
 pub fn memory_bytes(handle: &Handle) -> usize {
     // Three fifths of the spare memory. The rest is for the allocator's slack, and for messages in
     // flight.
-    (handle.spare_memory_bytes() as usize / 5 * 3).max(MIN_MEMORY_BYTES)
+    (handle.memory.spare_bytes() as usize / 5 * 3).max(MIN_MEMORY_BYTES)
 }
 
 /// Threads of low priority: about one for each core, but no more than `most`.
@@ -82,7 +82,7 @@ pub async fn on_pool<T: Send + 'static>(
 
 impl Worker {
     pub async fn start(
-        handle: Handle,
+        handle: Arc<Handle>,
         collection: CollectionId,
         spec: ImportSpec,
     ) -> Result<Arc<Self>, Error> {
@@ -96,7 +96,7 @@ impl Worker {
         // Size the pool by the search threads and not by the cores, because servers that share a
         // host all build at the same time.
         let pool = pool(Builder::most_threads(schema.dim, memory_bytes).min(2 * handle.threads()))?;
-        let loan = Mutex::new(Some(handle.borrow_memory(handle.spare_memory_bytes())));
+        let loan = Mutex::new(Some(handle.memory.lend(handle.memory.spare_bytes())));
 
         // Gigabytes of codes come in over the connections to other builders, so those connections
         // get a thread that serves no searches.
@@ -116,7 +116,7 @@ impl Worker {
 
         let plan =
             Plan { router: layout.router.clone(), owners: spec.owners, placement: spec.placement };
-        let disk = handle.disk().clone();
+        let disk = handle.disk.clone();
         let open = move || Builder::new(me, schema, Arc::new(plan), &disk, memory_bytes);
         let builders = Arc::new(RemoteBuilders {
             me,

@@ -210,7 +210,7 @@ impl PeerConnections {
             if matches!(route, DialState::Linked(own) if *own == token) {
                 *route = DialState::Closed { dial_at: Instant::now() + REDIAL_AFTER };
                 if *channel == Channel::Control {
-                    self.inbox.push(InboxEvent::Input(Input::Disconnected(endpoint.clone())));
+                    self.inbox.input(Input::Disconnected(endpoint.clone()));
                 }
             }
         }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
+use trellis_node::Input;
 use trellis_search::{
     Answer, Engine, LinkCandidate, Output, Read, RecordReadId, SearchError, SearchTicket, ThreadId,
     View, affordable_wait,
@@ -21,8 +21,7 @@ use trellis_store::{Reader, RecordHandle};
 use trellis_types::Moment;
 
 use super::links::{self, Links};
-use super::recall::RecallMonitors;
-use super::{Callback, DriverReport, Searcher, SearcherEvent, ServeApi, Setup};
+use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared};
 use crate::clock::now;
 
 /// How long the driver works before it lets the thread's sockets be served.
@@ -39,15 +38,12 @@ pub(super) type ReadTag = (RecordReadId, bool);
 
 pub(super) struct Driver {
     thread: u16,
-    setup: Arc<Setup>,
-    searchers: Vec<Searcher>,
-    recall_monitors: Arc<RecallMonitors>,
-    serve_api: ServeApi,
+    shared: Arc<Shared>,
+    searcher: Searcher,
     reader: Reader<ReadTag>,
     /// One round of records, which are looked up together so that their cache misses overlap.
     wanted: Vec<(RecordReadId, RecordHandle)>,
     record_buffer: Vec<u8>,
-    report: Arc<Mutex<DriverReport>>,
     /// `None` until the server has joined a cluster.
     joined: Option<(Engine, Links)>,
     /// The events that start a walk, each with its arrival time. They are ordered by the latest
@@ -64,30 +60,23 @@ pub(super) struct Driver {
 impl Driver {
     pub fn new(
         thread: u16,
-        setup: Arc<Setup>,
-        searchers: Vec<Searcher>,
-        recall_monitors: Arc<RecallMonitors>,
+        shared: Arc<Shared>,
+        searcher: Searcher,
         reader: Reader<ReadTag>,
-        report: Arc<Mutex<DriverReport>>,
     ) -> Self {
-        let serve_api = (setup.api)(searchers[usize::from(thread)].clone());
-        let (joined, queue, enqueued, answers, linkings) = Default::default();
         Self {
             thread,
-            setup,
-            searchers,
-            recall_monitors,
-            serve_api,
+            shared,
+            searcher,
             reader,
             wanted: Vec::new(),
             record_buffer: Vec::new(),
-            report,
-            joined,
-            queue,
-            enqueued,
+            joined: None,
+            queue: BTreeMap::new(),
+            enqueued: 0,
             background_queue: VecDeque::new(),
-            answers,
-            linkings,
+            answers: FxHashMap::default(),
+            linkings: FxHashMap::default(),
         }
     }
 
@@ -123,23 +112,23 @@ impl Driver {
     /// Does one turn's work, and returns when the next is due if nothing else happens.
     fn turn(&mut self, events: impl Iterator<Item = (SearcherEvent, Moment)>) -> Moment {
         self.join();
-        let view = self.setup.view.load();
+        let view = self.shared.handle.view.load();
         for (event, arrived) in events {
             let (is_background, affordable) = match &event {
-                SearcherEvent::Search { request, .. } => {
+                SearcherEvent::Search(request, _) => {
                     (request.is_shadow, Some(affordable_wait(request.deadline)))
                 }
                 SearcherEvent::Message(message) => {
                     (message.is_background(), message.affordable_wait())
                 }
-                event => (matches!(event, SearcherEvent::Link { .. }), None),
+                event => (matches!(event, SearcherEvent::Link(..)), None),
             };
             match (event, affordable) {
                 (SearcherEvent::Message(_), _)
                     if is_background && self.background_queue.len() >= MAX_QUEUED => {}
                 (event, _) if is_background => self.background_queue.push_back((event, arrived)),
                 (event, None) => self.handle(&view, event, None),
-                (SearcherEvent::Search { reply, .. }, _) if self.queue.len() >= MAX_QUEUED => {
+                (SearcherEvent::Search(_, reply), _) if self.queue.len() >= MAX_QUEUED => {
                     reply(Err(SearchError::Overloaded));
                 }
                 // Drop the message. If it is a baton, its coordinator will send another copy.
@@ -186,12 +175,9 @@ impl Driver {
         let head = self.queue.first_key_value();
         engine.set_queue_wait(head.map_or(Duration::ZERO, |(_, &(_, since))| time - since));
         engine.set_queue_len(self.queue.len());
-        self.searchers[usize::from(self.thread)].backlog.store(engine.backlog(), Relaxed);
-        *self.report.lock() = DriverReport {
-            work: engine.work(),
-            wait: engine.wait(time),
-            shedder: engine.shedder(),
-        };
+        self.searcher.backlog.store(engine.backlog(), Relaxed);
+        let (work, wait, shedder) = (engine.work(), engine.wait(time), engine.shedder());
+        *self.searcher.report.lock() = DriverReport { work, wait, shedder };
         engine.poll_timeout()
     }
 
@@ -201,7 +187,7 @@ impl Driver {
 
     fn resume_walk(&mut self, view: &View) {
         let Some((engine, _)) = &mut self.joined else { return };
-        let gate_guard = self.setup.gate.enter();
+        let gate_guard = self.shared.gate.enter();
         let now = now();
         engine.resume_walk(view, gate_guard, now);
         self.carry_out(view, now);
@@ -209,12 +195,12 @@ impl Driver {
 
     fn join(&mut self) {
         if self.joined.is_none()
-            && let Some((cluster, server)) = (self.setup.identity)()
+            && let Some((cluster, server)) = self.shared.handle.identity()
         {
             let first_ticket = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
             let engine = Engine::new(ThreadId { server, thread: self.thread }, first_ticket);
-            let searcher = self.searchers[usize::from(self.thread)].clone();
-            let links = Links::new(cluster, engine.endpoint(), self.setup.clone(), searcher);
+            let (handle, searcher) = (self.shared.handle.clone(), self.searcher.clone());
+            let links = Links::new(cluster, engine.endpoint(), handle, searcher);
             self.joined = Some((engine, links));
         }
     }
@@ -222,7 +208,7 @@ impl Driver {
     /// Handles one event. `queued` is the arrival time of an event that has waited in a queue. Only
     /// those events can start a walk, so only they enter the gate.
     fn handle(&mut self, view: &View, event: SearcherEvent, queued: Option<Moment>) {
-        let gate_guard = queued.map(|_| self.setup.gate.enter());
+        let gate_guard = queued.map(|_| self.shared.gate.enter());
         // Read the clock afresh for each event, because a lease must be checked against a time
         // after the search arrived.
         let now = now();
@@ -231,19 +217,18 @@ impl Driver {
             engine.set_queue_len(self.queue.len());
         }
         match (event, self.joined.as_mut().map(|(engine, _)| engine)) {
-            (SearcherEvent::Search { mut request, reply }, Some(engine)) => {
+            (SearcherEvent::Search(mut request, reply), Some(engine)) => {
                 // Shadow searches are delayed on purpose, so their wait is no sign of overload.
                 if !request.is_shadow {
                     engine.set_queue_wait(waited);
                 }
                 request.deadline = request.deadline.saturating_sub(waited);
-                let searcher = &self.searchers[usize::from(self.thread)];
-                let me = engine.endpoint().server;
+                let (handle, me) = (&self.shared.handle, engine.endpoint().server);
                 let reply =
-                    self.recall_monitors.observe(&mut request, reply, (view, me, now), searcher);
+                    handle.observe_recall(&mut request, reply, (view, me, now), &self.searcher);
                 self.answers.insert(engine.search(view, request, now), reply);
             }
-            (SearcherEvent::Link { request, reply }, Some(engine)) => {
+            (SearcherEvent::Link(request, reply), Some(engine)) => {
                 self.linkings.insert(engine.link(view, request, now), reply);
             }
             (SearcherEvent::Message(mut message), Some(engine)) => {
@@ -256,21 +241,21 @@ impl Driver {
             (SearcherEvent::PeerLost(server), Some(engine)) => {
                 engine.handle_peer_lost(view, server, now)
             }
-            (SearcherEvent::Search { reply, .. }, None) => {
-                reply(Err(SearchError::UnknownCollection))
-            }
-            (SearcherEvent::Link { reply, .. }, None) => reply(None),
+            (SearcherEvent::Search(_, reply), None) => reply(Err(SearchError::UnknownCollection)),
+            (SearcherEvent::Link(_, reply), None) => reply(None),
             (SearcherEvent::Message(_) | SearcherEvent::PeerLost(_), None) => {}
             (SearcherEvent::ApiConnection(client), _) => {
-                drop(tokio::spawn((self.serve_api)(client)))
+                tokio::spawn(
+                    self.shared.api.clone().serve_connection(client, self.searcher.clone()),
+                );
             }
-            (SearcherEvent::BatonConnection { stream, from }, _) => {
+            (SearcherEvent::BatonConnection(stream, from), _) => {
                 if let Some((_, links)) = &self.joined {
                     links.accept(stream, from);
                 }
             }
             (SearcherEvent::Ungreeted(stream, permit), _) => {
-                let greet = links::greet(stream, (self.setup.identity)(), self.searchers.clone());
+                let greet = links::greet(stream, self.shared.handle.clone());
                 tokio::spawn(async move { permit.connection().unless_closed(greet).await });
             }
         }
@@ -286,7 +271,9 @@ impl Driver {
                 Ok(record) if first => Read::Fetched(record),
                 Ok(record) => Read::Shared(record),
                 Err(error) => {
-                    (self.setup.on_damage)(id.partition(), error);
+                    if let trellis_store::Error::BadBlob { blob, .. } = error {
+                        self.shared.handle.inbox.input(Input::Damaged(blob));
+                    }
                     Read::Failed
                 }
             };
@@ -307,7 +294,9 @@ impl Driver {
     fn look_up(&mut self, view: &View, now: Moment) {
         let (engine, _) = self.joined.as_mut().expect("an engine wanted them");
         for (id, record) in self.wanted.drain(..) {
-            if let Some(cached) = self.setup.cache.get(&record, &mut self.record_buffer) {
+            if let Some(cached) =
+                self.shared.handle.memory.cache().get(&record, &mut self.record_buffer)
+            {
                 engine.handle_record(view, id, Read::Cached(cached), now);
             } else {
                 let first = !self.reader.is_reading(&record);
@@ -321,11 +310,11 @@ impl Driver {
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Send { to, message } if to == engine.endpoint() => {
-                    self.searchers[usize::from(self.thread)].send(SearcherEvent::Message(message));
+                    self.searcher.send(SearcherEvent::Message(message));
                 }
                 Output::Send { to, message } => links.send(to, &message),
                 Output::Read { id, record } => {
-                    self.setup.cache.prefetch(&record);
+                    self.shared.handle.memory.cache().prefetch(&record);
                     self.wanted.push((id, record));
                 }
                 Output::Answer { ticket, result } => {

@@ -25,7 +25,8 @@ use trellis_search::{SearchMessage, ThreadId};
 use trellis_types::ServerId;
 use trellis_types::format::{self, Format};
 
-use super::{Searcher, SearcherEvent, Setup};
+use super::{Searcher, SearcherEvent};
+use crate::Handle;
 use crate::peers::frame;
 use crate::refusals;
 use crate::transport::{Stream, adopt, socket_of};
@@ -63,7 +64,7 @@ fn opening(cluster: u64, from: ThreadId, to: ThreadId) -> Vec<u8> {
 pub(super) struct Links {
     cluster: u64,
     me: ThreadId,
-    setup: Arc<Setup>,
+    handle: Arc<Handle>,
     searcher: Searcher,
     /// For each peer thread, the link to write to.
     current: Rc<RefCell<BTreeMap<ThreadId, Rc<BatonLink>>>>,
@@ -80,17 +81,18 @@ struct BatonLink {
 }
 
 impl Links {
-    pub fn new(cluster: u64, me: ThreadId, setup: Arc<Setup>, searcher: Searcher) -> Self {
-        Self { cluster, me, setup, searcher, current: Rc::default() }
+    pub fn new(cluster: u64, me: ThreadId, handle: Arc<Handle>, searcher: Searcher) -> Self {
+        Self { cluster, me, handle, searcher, current: Rc::default() }
     }
 
     /// Queues a message. All that one turn queues for a peer leaves in one write.
     pub fn send(&self, to: ThreadId, message: &SearchMessage) {
         let mut current = self.current.borrow_mut();
         if !current.contains_key(&to)
-            && let Some(address) = (self.setup.address_of)(to.server)
+            && let Ok(metadata) = self.handle.metadata()
+            && let Some(server) = metadata.servers.get(&to.server)
         {
-            let links = self.clone();
+            let (links, address) = (self.clone(), server.endpoint.clone());
             let link = current.entry(to).or_default().clone();
             spawn_local(async move {
                 let stream = links.dial(&address, to).await;
@@ -122,7 +124,7 @@ impl Links {
     async fn dial(&self, address: &str, to: ThreadId) -> io::Result<Stream> {
         let stream = timeout(STALL, TcpStream::connect(address)).await??;
         stream.set_nodelay(true)?;
-        let mut stream = timeout(STALL, self.setup.transport.protect(stream)).await??;
+        let mut stream = timeout(STALL, self.handle.transport.protect(stream)).await??;
         stream.write_all(&opening(self.cluster, self.me, to)).await?;
         Ok(stream)
     }
@@ -194,12 +196,8 @@ impl BatonLink {
 }
 
 /// Reads a new connection's greeting, and gives the connection to the thread that it names.
-pub(super) async fn greet(
-    stream: Stream,
-    identity: Option<(u64, ServerId)>,
-    searchers: Vec<Searcher>,
-) -> io::Result<()> {
-    let Some((cluster, me)) = identity else { return Ok(()) };
+pub(super) async fn greet(stream: Stream, handle: Arc<Handle>) -> io::Result<()> {
+    let Some((cluster, me)) = handle.identity() else { return Ok(()) };
     let mut stream = adopt(stream)?;
     let expected = greeting(cluster, me);
     let mut received = expected.clone();
@@ -214,8 +212,8 @@ pub(super) async fn greet(
         };
         let (thread, from) = timeout(STALL, rest).await??;
         // The thread number wraps around, because servers may differ in their numbers of threads.
-        let searcher = &searchers[usize::from(thread) % searchers.len()];
-        searcher.send(SearcherEvent::BatonConnection { stream, from });
+        let searcher = &handle.searchers().threads[usize::from(thread) % handle.threads()];
+        searcher.send(SearcherEvent::BatonConnection(stream, from));
     }
     Ok(())
 }

@@ -5,73 +5,53 @@ mod driver;
 mod links;
 mod recall;
 
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
-use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{self, Builder};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_search::{
     Answer, EngineRequest, LinkCandidate, LinkingRequest, SearchError, SearchMessage, Shedder,
-    ThreadId, View, WorkCounts, WriteQuota,
+    ThreadId, WorkCounts, WriteQuota,
 };
-use trellis_store::{BlockCache, Reader};
+use trellis_store::Reader;
 use trellis_types::{Moment, ServerId};
 
 use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
-use self::recall::RecallMonitors;
-use crate::api::ApiClient;
+pub use self::recall::RecallMonitors;
+use crate::Handle;
+use crate::api::{Api, ApiClient};
 use crate::clock::now;
 use crate::connections::ConnectionPermit;
 use crate::gate::WalkGate;
 use crate::priority::Priority;
-use crate::transport::{Stream, Transport};
+use crate::transport::Stream;
 
 type Callback<T> = Box<dyn FnOnce(T) + Send>;
-pub type Serving = Pin<Box<dyn Future<Output = ()> + Send>>;
-/// Serves one API connection to its end.
-pub type ServeApi = Box<dyn Fn(ApiClient) -> Serving>;
 
-pub struct Setup {
-    pub threads: u16,
-    pub read_depth: usize,
-    pub view: Arc<ArcSwap<View>>,
-    pub gate: Arc<WalkGate>,
-    pub cache: Arc<BlockCache>,
-    pub transport: Transport,
-    /// The cluster's id and this server's, once it has joined.
-    pub identity: Box<dyn Fn() -> Option<(u64, ServerId)> + Send + Sync>,
-    pub address_of: Box<dyn Fn(ServerId) -> Option<String> + Send + Sync>,
-    pub on_damage: Box<dyn Fn(trellis_types::PartitionId, trellis_store::Error) + Send + Sync>,
-    /// Makes the function that serves API connections. It is called once on each thread.
-    pub api: Box<dyn Fn(Searcher) -> ServeApi + Send + Sync>,
+/// What a server's search threads have in common.
+struct Shared {
+    handle: Arc<Handle>,
+    api: Arc<Api>,
+    gate: Arc<WalkGate>,
 }
 
 enum SearcherEvent {
-    Search {
-        request: EngineRequest,
-        reply: Callback<Result<Answer, SearchError>>,
-    },
-    Link {
-        request: LinkingRequest,
-        reply: Callback<Option<Vec<LinkCandidate>>>,
-    },
+    Search(EngineRequest, Callback<Result<Answer, SearchError>>),
+    Link(LinkingRequest, Callback<Option<Vec<LinkCandidate>>>),
     Message(SearchMessage),
     PeerLost(ServerId),
     ApiConnection(ApiClient),
     /// A baton connection whose greeting has yet to be read. It keeps its permit until then.
     Ungreeted(Stream, ConnectionPermit),
-    /// A baton connection whose greeting has been read, and names this thread.
-    BatonConnection {
-        stream: Stream,
-        from: ThreadId,
-    },
+    /// A baton connection whose greeting has been read, and names this thread; and the thread that
+    /// dialled it.
+    BatonConnection(Stream, ThreadId),
 }
 
 /// A handle for submitting searches to one search thread.
@@ -81,6 +61,7 @@ pub struct Searcher {
     /// have one.
     events: mpsc::UnboundedSender<(SearcherEvent, Moment)>,
     backlog: Arc<AtomicU32>,
+    report: Arc<Mutex<DriverReport>>,
 }
 
 impl Searcher {
@@ -90,7 +71,7 @@ impl Searcher {
         request: EngineRequest,
         reply: impl FnOnce(Result<Answer, SearchError>) + Send + 'static,
     ) {
-        self.send(SearcherEvent::Search { request, reply: Box::new(reply) });
+        self.send(SearcherEvent::Search(request, Box::new(reply)));
     }
 
     /// The searches that the thread had queued or running at the end of its last turn.
@@ -112,20 +93,15 @@ struct DriverReport {
     shedder: Shedder,
 }
 
-struct Thread {
-    searcher: Searcher,
-    runtime: Handle,
-    report: Arc<Mutex<DriverReport>>,
-}
-
 /// All of a server's search threads.
+#[derive(Default)]
 pub struct Searchers {
-    threads: Vec<Thread>,
+    threads: Vec<Searcher>,
+    runtimes: Vec<runtime::Handle>,
     next_for_api: AtomicUsize,
     next_for_others: AtomicUsize,
     load: Mutex<LoadMeter>,
     write_quota: Mutex<WriteQuota>,
-    recall_monitors: Arc<RecallMonitors>,
 }
 
 #[derive(Default)]
@@ -136,40 +112,32 @@ struct LoadMeter {
 }
 
 impl Searchers {
-    pub fn spawn(setup: Setup) -> io::Result<Self> {
-        let setup = Arc::new(setup);
-        let (searchers, inboxes): (Vec<_>, Vec<_>) = (0..setup.threads)
-            .map(|_| mpsc::unbounded_channel())
-            .map(|(events, inbox)| (Searcher { events, backlog: Arc::default() }, inbox))
-            .unzip();
-        let recall_monitors = Arc::new(RecallMonitors::new(setup.view.clone()));
-        let mut threads = Vec::new();
-        for (number, inbox) in (0..).zip(inboxes) {
+    pub fn spawn(
+        handle: Arc<Handle>,
+        api: Api,
+        gate: Arc<WalkGate>,
+        read_depth: usize,
+    ) -> io::Result<Self> {
+        let shared = Arc::new(Shared { handle, api: Arc::new(api), gate });
+        let mut searchers = Self::default();
+        for number in 0..shared.handle.threads() as u16 {
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            let reader = Reader::new(setup.cache.clone(), setup.read_depth)?;
-            let report = Arc::<Mutex<DriverReport>>::default();
-            threads.push(Thread {
-                searcher: searchers[usize::from(number)].clone(),
-                runtime: runtime.handle().clone(),
-                report: report.clone(),
-            });
-            let (setup, searchers, recall_monitors) =
-                (setup.clone(), searchers.clone(), recall_monitors.clone());
+            let reader = Reader::new(shared.handle.memory.cache().clone(), read_depth)?;
+            let (events, inbox) = mpsc::unbounded_channel();
+            let searcher = Searcher { events, backlog: Arc::default(), report: Arc::default() };
+            searchers.threads.push(searcher.clone());
+            searchers.runtimes.push(runtime.handle().clone());
+            let shared = shared.clone();
             thread::Builder::new().name(format!("search-{number}")).spawn(move || {
                 Priority::Search.assume();
                 trellis_allocator::keep_spares();
                 let tasks = LocalSet::new();
-                let run = async move {
-                    Driver::new(number, setup, searchers, recall_monitors, reader, report)
-                        .run(inbox)
-                        .await
-                };
-                let driver = tasks.spawn_local(run);
+                let driver = Driver::new(number, shared, searcher, reader);
+                let driver = tasks.spawn_local(driver.run(inbox));
                 tasks.block_on(&runtime, driver).expect("the driver does not panic");
             })?;
         }
-        let (next_for_api, next_for_others, load, write_quota) = Default::default();
-        Ok(Self { threads, next_for_api, next_for_others, load, write_quota, recall_monitors })
+        Ok(searchers)
     }
 
     /// Assigns an API connection to a thread, round robin, so that a client that opens one for each
@@ -188,10 +156,10 @@ impl Searchers {
         request: LinkingRequest,
         reply: impl FnOnce(Option<Vec<LinkCandidate>>) + Send + 'static,
     ) {
-        self.any().send(SearcherEvent::Link { request, reply: Box::new(reply) });
+        self.any().send(SearcherEvent::Link(request, Box::new(reply)));
     }
 
-    pub fn any(&self) -> &Searcher {
+    fn any(&self) -> &Searcher {
         self.next(&self.next_for_others)
     }
 
@@ -201,8 +169,8 @@ impl Searchers {
         const SMOOTHING: Duration = Duration::from_millis(400);
         let threads = &self.threads;
         let count = threads.len() as u32;
-        let busy_time = |thread: &Thread| thread.runtime.metrics().worker_total_busy_duration(0);
-        let busy = threads.iter().map(busy_time).sum::<Duration>() / count;
+        let busy = self.runtimes.iter().map(|each| each.metrics().worker_total_busy_duration(0));
+        let busy = busy.sum::<Duration>() / count;
         let wait = threads.iter().map(|thread| thread.report.lock().wait).sum::<Duration>() / count;
 
         let (mut meter, now) = (self.load.lock(), now());
@@ -224,10 +192,6 @@ impl Searchers {
         self.write_quota.lock().admits(share)
     }
 
-    pub fn recall_monitors(&self) -> &RecallMonitors {
-        &self.recall_monitors
-    }
-
     pub fn work(&self) -> WorkCounts {
         let works = self.threads.iter().map(|thread| thread.report.lock().work);
         works.fold(WorkCounts::default(), |sum, work| WorkCounts {
@@ -240,7 +204,6 @@ impl Searchers {
     }
 
     fn next(&self, round_robin: &AtomicUsize) -> &Searcher {
-        let threads = &self.threads;
-        &threads[round_robin.fetch_add(1, Ordering::Relaxed) % threads.len()].searcher
+        &self.threads[round_robin.fetch_add(1, Ordering::Relaxed) % self.threads.len()]
     }
 }

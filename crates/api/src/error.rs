@@ -107,6 +107,10 @@ impl Error {
         Self::new(ErrorCode::Unavailable, message)
     }
 
+    pub fn timed_out(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::DeadlineExceeded, message)
+    }
+
     pub fn no_such_collection(name: &str) -> Self {
         let advice = format!("create it with PUT /v1/collections/{name} or `trellis import`");
         Self::new(ErrorCode::NotFound, format!("there is no collection `{name}`; {advice}"))

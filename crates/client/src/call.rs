@@ -125,7 +125,7 @@ impl Server {
             None => {
                 self.eject();
                 let message = format!("{} did not answer within {:.1?}", self.url, began.elapsed());
-                Err(Failure::InDoubt(Error::new(ErrorCode::DeadlineExceeded, message)))
+                Err(Failure::InDoubt(Error::timed_out(message)))
             }
         }
     }

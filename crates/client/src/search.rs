@@ -113,7 +113,7 @@ impl ClientSearch<'_> {
         self.fallback.unwrap_or_else(|| {
             let message = "no server answered within the deadline; \
                            raise `deadline_ms`, or send fewer searches";
-            Err(Error::new(ErrorCode::DeadlineExceeded, message))
+            Err(Error::timed_out(message))
         })
     }
 

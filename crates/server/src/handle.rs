@@ -6,10 +6,11 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
+use trellis_api::{Error, ErrorCode};
 use trellis_cluster::{ClusterSettings, Metadata, MetadataCommand, ServerMetadata, Settings};
 use trellis_node::{
-    ApiView, CheckSummary, Error, Reply, Request, ServerStatus, Status, StoredVector, Write,
-    Written,
+    ApiView, CheckSummary, Error as NodeError, Reply, Request, ServerStatus, Status, StoredVector,
+    Write, Written,
 };
 use trellis_replica::IdPage;
 use trellis_search::View;
@@ -116,7 +117,7 @@ impl Handle {
     }
 
     pub fn api_view(&self) -> Result<Arc<ApiView>, Error> {
-        self.api_view.borrow().clone().ok_or_else(Error::not_a_member)
+        self.api_view.borrow().clone().ok_or_else(|| from_node(NodeError::not_a_member()))
     }
 
     /// Waits until `find` returns `Some` for the current API view.
@@ -167,13 +168,14 @@ impl Handle {
             metadata.collections.get(&id).is_some_and(|collection| collection.is_dropping)
         };
         match self.change_everywhere(MetadataCommand::Drop(id)).await {
-            Err(Error::TimedOut(_)) if force && self.metadata().is_ok_and(has_begun) => {
+            Err(Error { code: ErrorCode::DeadlineExceeded, .. })
+                if force && self.metadata().is_ok_and(has_begun) =>
+            {
                 // The drop has begun and may still finish, so any failure here is reported as a
                 // time-out, whose outcome is unknown.
-                self.forget_collection(id).await.or_else(|error| match error {
-                    Error::NoSuchCollection => Ok(()),
-                    error @ Error::TimedOut(_) => Err(error),
-                    error => Err(Error::TimedOut(error.to_string())),
+                self.forget_collection(id).await.or_else(|error| match error.code {
+                    ErrorCode::NotFound => Ok(()),
+                    _ => Err(Error::timed_out(error.message)),
                 })
             }
             outcome => outcome,
@@ -186,7 +188,7 @@ impl Handle {
     async fn forget_collection(&self, id: CollectionId) -> Result<(), Error> {
         match self.server_that_lacks(self.metadata()?.version).await? {
             None => self.change_everywhere(MetadataCommand::Forget(id)).await,
-            Some(server) => Err(Error::TimedOut(format!(
+            Some(server) => Err(Error::timed_out(format!(
                 "the collection is being deleted, but server {server} has not heard so; start it, \
                  with an empty directory if its disk is lost, and repeat this call"
             ))),
@@ -209,7 +211,7 @@ impl Handle {
         let request = Request::Change(MetadataCommand::Configure(settings));
         let version = ask!(self, request, Reply::Changed { version, .. } => version)?;
         match self.server_that_lacks(version).await? {
-            Some(id) if settings.require_witness => Err(Error::TimedOut(format!(
+            Some(id) if settings.require_witness => Err(Error::timed_out(format!(
                 "the setting is on, but old disks may still go unnoticed until server {id} has \
                      saved it; start or drain that server, and repeat this call"
             ))),
@@ -313,15 +315,30 @@ impl Handle {
             | Request::Status => &self.read_permits,
             _ => &self.permits,
         };
-        let permit = permits.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
+        let Ok(permit) = permits.clone().try_acquire_owned() else {
+            return Err(from_node(NodeError::Overloaded));
+        };
         let (reply, answer) = oneshot::channel();
         self.inbox.push(InboxEvent::Request(request, Caller { reply, _permit: permit }));
         match answer.await {
-            Ok(Reply::Failed(error)) => Err(error),
+            Ok(Reply::Failed(error)) => Err(from_node(error)),
             Ok(reply) => Ok(reply),
             // The control thread has stopped. It may already have forwarded the request, so the
             // outcome is unknown.
-            Err(_) => Err(Error::TimedOut("the server stopped before it knew the outcome".into())),
+            Err(_) => Err(Error::timed_out("the server stopped before it knew the outcome")),
         }
     }
+}
+
+/// The API's form of an error from the node.
+pub fn from_node(error: NodeError) -> Error {
+    let code = match error {
+        NodeError::NoSuchCollection => ErrorCode::NotFound,
+        NodeError::NameTaken => ErrorCode::AlreadyExists,
+        NodeError::Invalid(_) => ErrorCode::InvalidArgument,
+        NodeError::Unavailable(_) => ErrorCode::Unavailable,
+        NodeError::Overloaded => ErrorCode::Overloaded,
+        NodeError::TimedOut(_) => ErrorCode::DeadlineExceeded,
+    };
+    Error::new(code, error.to_string())
 }

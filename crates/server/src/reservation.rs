@@ -7,16 +7,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
+use trellis_api::{Error, ErrorCode};
 use trellis_cluster::{Metadata, MetadataCommand, Settings};
 use trellis_graph::Router;
-use trellis_node::{ApiView, Error, Request};
+use trellis_node::{ApiView, Request, ServerStatus};
 use trellis_replica::WriteLayout;
 use trellis_store::{Blobs, Manifest};
 use trellis_types::format;
 use trellis_types::{CollectionId, PartitionId, ServerId};
 
 use crate::Handle;
+use crate::handle::from_node;
 
 /// How long an import waits for all of its replicas to be copied and to start serving.
 const SERVED_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -51,10 +54,10 @@ impl Handle {
             let is_listed = api_view.metadata.collections.contains_key(&collection);
             (is_listed || is_dropped(api_view, collection)).then_some(())
         });
-        tokio::time::timeout(GOSSIP_TIMEOUT, known).await.map_err(|_| Error::NoSuchCollection)?;
+        tokio::time::timeout(GOSSIP_TIMEOUT, known).await.map_err(|_| gone())?;
         self.api_view_with(|api_view| match api_view.layouts.get(&collection) {
             Some(layout) => Some(Ok(layout.clone())),
-            None => is_dropped(api_view, collection).then_some(Err(Error::NoSuchCollection)),
+            None => is_dropped(api_view, collection).then_some(Err(gone())),
         })
         .await
     }
@@ -70,10 +73,12 @@ impl Handle {
         let is_attached = |api_view: &ApiView| {
             api_view.metadata.partitions.get(&partition)?.origin.is_some().then_some(())
         };
+        let is_transient =
+            |code| matches!(code, ErrorCode::DeadlineExceeded | ErrorCode::Unavailable);
         let insist = async {
             for _ in 1..ATTACH_TRIES {
                 match self.change(Request::Attach(partition, manifest.clone())).await {
-                    Err(Error::TimedOut(_) | Error::Unavailable(_)) => sleep(ATTACH_PAUSE).await,
+                    Err(error) if is_transient(error.code) => sleep(ATTACH_PAUSE).await,
                     outcome => return outcome.map(drop),
                 }
             }
@@ -113,32 +118,23 @@ impl Reservation {
         let collection = self.collection;
         let blobs = self.handle.blobs(Metadata::router_owner(collection));
         let bytes = format::encode(router);
-        let written = tokio::task::spawn_blocking(move || blobs.write(&bytes))
-            .await
-            .expect("a panic aborts the server");
-        let router = written.map_err(|error| Error::Unavailable(error.to_string()))?;
-        self.handle
-            .change(Request::Change(MetadataCommand::LayOut {
-                collection,
-                router,
-                owners,
-                placements,
-            }))
-            .await?;
+        let written = spawn_blocking(move || blobs.write(&bytes)).await;
+        let written = written.expect("a panic aborts the server");
+        let router = written.map_err(|error| Error::unavailable(error.to_string()))?;
+        let command = MetadataCommand::LayOut { collection, router, owners, placements };
+        self.handle.change(Request::Change(command)).await?;
         Ok(self.handle.layout(collection).await?.partitions.clone())
     }
 
     /// Waits until every live server can search the collection by its id.
     pub async fn served(&self) -> Result<(), Error> {
-        let served = self
-            .handle
-            .everywhere(SERVED_TIMEOUT, |server| server.served.contains(&self.collection));
-        let too_slow = || {
-            Error::Unavailable("the new replicas did not all start; see `trellis status`".into())
-        };
+        let is_served = |server: &ServerStatus| server.served.contains(&self.collection);
+        let too_slow = "the new replicas did not all start; see `trellis status`";
         tokio::select! {
-            served = served => served.then_some(()).ok_or_else(too_slow),
-            () = self.handle.import_ended(self.collection) => Err(Error::NoSuchCollection),
+            served = self.handle.everywhere(SERVED_TIMEOUT, is_served) => {
+                served.then_some(()).ok_or_else(|| Error::unavailable(too_slow))
+            }
+            () = self.handle.import_ended(self.collection) => Err(gone()),
         }
     }
 
@@ -146,6 +142,10 @@ impl Reservation {
     pub async fn publish(self) -> Result<(), Error> {
         self.handle.change_everywhere(MetadataCommand::Publish(self.collection)).await
     }
+}
+
+fn gone() -> Error {
+    from_node(trellis_node::Error::NoSuchCollection)
 }
 
 fn is_dropped(api_view: &ApiView, collection: CollectionId) -> bool {

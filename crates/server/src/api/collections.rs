@@ -14,7 +14,8 @@ use trellis_node::{PartitionStatus, Status};
 use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, Schema};
 
-use super::service::{Service, about, from_node};
+use super::service::{Service, about};
+use crate::handle::from_node;
 
 impl Service {
     pub async fn create_collection(
@@ -37,13 +38,13 @@ impl Service {
 
     pub async fn collection(&self, name: &str) -> Result<Collection, Error> {
         let (id, stored) = self.look_up(name, LOOKUP_TIMEOUT).await?;
-        let status = self.handle.status().await.map_err(from_node)?;
+        let status = self.handle.status().await?;
         Ok(self.describe(id, &stored, Some(&status)))
     }
 
     pub async fn collections(&self) -> Result<CollectionList, Error> {
-        let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await.map_err(from_node)?;
-        let status = self.handle.status().await.map_err(from_node)?;
+        let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
+        let status = self.handle.status().await?;
         let describe = |(id, stored)| self.describe(id, stored, Some(&status));
         let mut collections: Vec<_> = metadata.published_collections().map(describe).collect();
         collections.sort_by(|a, b| a.name.cmp(&b.name));
@@ -98,7 +99,7 @@ impl Service {
         patience: Duration,
         check: impl Fn(Schema) -> Result<(), Error>,
     ) -> Result<CollectionId, Error> {
-        let own_copy = self.handle.metadata().map_err(from_node)?;
+        let own_copy = self.handle.metadata()?;
         if let Some((id, stored)) = own_copy.collection_named(name)
             && check(stored.schema).is_ok()
         {
@@ -142,7 +143,7 @@ impl Service {
         patience: Duration,
     ) -> Result<(CollectionId, Stored), Error> {
         validate_name(name)?;
-        let metadata = self.handle.look_up(Some(name), patience).await.map_err(from_node)?;
+        let metadata = self.handle.look_up(Some(name), patience).await?;
         let found = metadata.published_as(name).map(|(id, stored)| (id, stored.clone()));
         found.ok_or_else(|| Error::no_such_collection(name))
     }

@@ -35,7 +35,6 @@ use self::bodies::ReplyBody;
 pub use self::browsers::AllowedHosts;
 use self::call::{Call, CallShape, Terms};
 use self::service::Service;
-pub use self::service::from_node;
 use crate::Handle;
 use crate::connections::{Connection, ConnectionPermit, Watched};
 use crate::searcher::Searcher;

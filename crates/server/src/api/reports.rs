@@ -11,7 +11,7 @@ use trellis_types::format;
 use trellis_types::timing::ROUTES_TIMEOUT;
 
 use super::call::Call;
-use super::service::{Service, from_node};
+use super::service::Service;
 
 impl Service {
     pub fn health(&self) -> Health {
@@ -68,7 +68,7 @@ impl Service {
     }
 
     pub async fn cluster_without_usage(&self) -> Result<ClusterStatus, Error> {
-        let status = self.handle.status().await.map_err(from_node)?;
+        let status = self.handle.status().await?;
         let servers = status.servers.into_iter().map(|server| ServerStatus {
             id: server.id.0,
             url: self.handle.transport.url(&server.endpoint),
@@ -108,21 +108,19 @@ impl Service {
     pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
         let ClusterSettings { require_witness, hold_format } = settings;
         if let Some(is_held) = hold_format {
-            self.handle.hold_format(is_held).await.map_err(from_node)?;
+            self.handle.hold_format(is_held).await?;
         }
         if let Some(require_witness) = require_witness {
-            let change =
-                self.handle.configure(trellis_cluster::ClusterSettings { require_witness });
-            change.await.map_err(from_node)?;
+            self.handle.configure(trellis_cluster::ClusterSettings { require_witness }).await?;
         }
-        let metadata = self.handle.metadata().map_err(from_node)?;
+        let metadata = self.handle.metadata()?;
         Ok(shown_settings(metadata.settings, metadata.is_format_held))
     }
 
     pub async fn drain(&self, server: u32) -> Result<DrainReport, Error> {
         let id = ServerId(server);
-        self.handle.drain(id).await.map_err(from_node)?;
-        let metadata = self.handle.metadata().map_err(from_node)?;
+        self.handle.drain(id).await?;
+        let metadata = self.handle.metadata()?;
         let replicas = metadata.replicas_on(id) as u32;
         let removed = metadata.has_removed(id);
         Ok(DrainReport { server, replicas, removed })
@@ -133,7 +131,7 @@ impl Service {
         call: &Call,
         request: proto::RoutesRequest,
     ) -> Result<proto::Routes, Error> {
-        let api_view = self.handle.api_view().map_err(from_node)?;
+        let api_view = self.handle.api_view()?;
         let view = self.handle.view();
         let servers = api_view.metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
             id: id.0,

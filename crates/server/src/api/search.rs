@@ -11,7 +11,8 @@ use trellis_types::CollectionId;
 use trellis_vector::Space;
 
 use super::call::Call;
-use super::service::{Service, from_node};
+use super::service::Service;
+use crate::handle::from_node;
 use crate::searcher::Searcher;
 
 const LOOKUP_SLACK: Duration = Duration::from_millis(100);
@@ -93,7 +94,7 @@ impl Service {
         let (id, collection) = tokio::time::timeout(patience, lookup).await.map_err(|_| {
             let message = "the collection could not be looked up within the deadline; try again, \
                            or raise `deadline_ms`";
-            Error::new(ErrorCode::DeadlineExceeded, message)
+            Error::timed_out(message)
         })??;
         Ok(SearchTarget { id, space: Arc::new(Space::new(collection.schema)) })
     }

@@ -156,23 +156,10 @@ fn result(Written { id, outcome, partition }: Written) -> WriteResult {
     WriteResult { id, outcome, partition: Some(partition.0), reason }
 }
 
-/// Like [`from_node`], for a call about the collection `name`.
-pub fn about(name: &str) -> impl Fn(trellis_node::Error) -> Error {
-    move |error| match error {
-        trellis_node::Error::NoSuchCollection => Error::no_such_collection(name),
-        error => from_node(error),
+/// Names the collection in an error that says that it does not exist.
+pub fn about(name: &str) -> impl Fn(Error) -> Error {
+    move |error| match error.code {
+        ErrorCode::NotFound => Error::no_such_collection(name),
+        _ => error,
     }
-}
-
-pub fn from_node(error: trellis_node::Error) -> Error {
-    use trellis_node::Error as Node;
-    let code = match error {
-        Node::NoSuchCollection => ErrorCode::NotFound,
-        Node::NameTaken => ErrorCode::AlreadyExists,
-        Node::Invalid(_) => ErrorCode::InvalidArgument,
-        Node::Unavailable(_) => ErrorCode::Unavailable,
-        Node::Overloaded => ErrorCode::Overloaded,
-        Node::TimedOut(_) => ErrorCode::DeadlineExceeded,
-    };
-    Error::new(code, error.to_string())
 }

@@ -19,7 +19,6 @@ use trellis_types::{CollectionId, Schema, ServerId};
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone, decode};
 use super::importer::{Events, Importer, RowSample, out_of_turn};
 use super::{build_failed, worker};
-use crate::api::from_node;
 use crate::{Handle, Reservation};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -73,11 +72,7 @@ impl Orchestrator {
             return Err(build_failed(trellis_import::Error::TooManyRows));
         }
         let (name, target_recall) = (start.collection.clone(), settings.target_recall);
-        let reservation = self
-            .handle
-            .reserve(Settings { name, schema, target_recall })
-            .await
-            .map_err(from_node)?;
+        let reservation = self.handle.reserve(Settings { name, schema, target_recall }).await?;
         let collection = reservation.collection;
         self.reserved = Some(collection);
 
@@ -98,9 +93,8 @@ impl Orchestrator {
 
         let stages = StageRunner { importer: &self.importer, members: &members, rows };
         stages.build().await?;
-        let served = async { reservation.served().await.map_err(from_node) };
-        stages.watch(ImportStage::Replicating, served).await?;
-        reservation.publish().await.map_err(from_node)?;
+        stages.watch(ImportStage::Replicating, reservation.served()).await?;
+        reservation.publish().await?;
         tracing::info!(start.collection, rows, "imported");
         Ok(Imported { rows, partitions })
     }
@@ -110,12 +104,11 @@ impl Orchestrator {
     async fn members(&self, collection: CollectionId) -> Result<Vec<Participant>, Error> {
         // Wait briefly for silent servers, because a server that is left out gets none of the
         // collection.
-        let (registered, asked) =
-            (self.handle.metadata().map_err(from_node)?.servers.len(), Instant::now());
+        let (registered, asked) = (self.handle.metadata()?.servers.len(), Instant::now());
         while self.handle.view().loads.len() < registered && asked.elapsed() < LATECOMER_TIMEOUT {
             sleep(REPORT_INTERVAL).await;
         }
-        let (metadata, view) = (self.handle.metadata().map_err(from_node)?, self.handle.view());
+        let (metadata, view) = (self.handle.metadata()?, self.handle.view());
         let member = |(&id, server): (&ServerId, &ServerMetadata)| {
             let url = self.handle.transport.url(&server.endpoint);
             let connection = ImportConnection::new(&self.handle, collection, id, &url)?;
@@ -141,7 +134,7 @@ impl Orchestrator {
         members: &[Participant],
     ) -> Result<(), Error> {
         let Plan { router, owners, placement } = plan;
-        reservation.lay_out(&router, owners.clone(), placement.clone()).await.map_err(from_node)?;
+        reservation.lay_out(&router, owners.clone(), placement.clone()).await?;
         let servers =
             members.iter().map(|member| (member.connection.server, member.url.clone())).collect();
         command_all(members, &ImportCommand::Begin(ImportSpec { owners, placement, servers }))

@@ -19,7 +19,6 @@ use trellis_types::{CollectionId, ServerId};
 
 use super::build_failed;
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone};
-use crate::api::from_node;
 use crate::{Handle, MemoryLoan};
 
 /// Import threads run at low priority, so that they hardly slow the searches of other collections.
@@ -86,8 +85,8 @@ impl Worker {
         collection: CollectionId,
         spec: ImportSpec,
     ) -> Result<Arc<Self>, Error> {
-        let me = handle.id().map_err(from_node)?;
-        let layout = handle.layout(collection).await.map_err(from_node)?;
+        let me = handle.id()?;
+        let layout = handle.layout(collection).await?;
         if spec.placement.len() != layout.partitions.len() {
             return Err(Error::invalid("the plan is not that of this collection"));
         }
@@ -170,7 +169,7 @@ impl Worker {
                 let manifest = Manifest::first(&blobs, &assembled.graph, assembled.segment)?;
                 Ok(complete_first_checkpoint(&blobs, manifest, assembled.directory)?)
             });
-            self.handle.attach(partition, manifest.await?).await.map_err(from_node)?;
+            self.handle.attach(partition, manifest.await?).await?;
         }
         self.loan.lock().take();
         Ok(())

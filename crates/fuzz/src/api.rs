@@ -116,9 +116,13 @@ static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
     let free = TcpListener::bind("127.0.0.1:0").and_then(|listener| listener.local_addr());
     let address = free.expect("a free port");
     let data = tempfile::tempdir().expect("a directory");
-    let mut config = Config::new(data.path(), address.to_string());
-    config.threads = Some(1);
-    config.memory_bytes = Some(4 << 30);
+    let config = Config {
+        data_dir: data.path().into(),
+        listen: address.to_string(),
+        threads: Some(1),
+        memory_bytes: Some(4 << 30),
+        ..Config::default()
+    };
     std::thread::spawn(move || {
         trellis_server::serve(config).expect("the server runs");
         drop(data);

@@ -25,7 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LOG_TAIL_LINES: usize = 10;
 
 /// What a new cluster should be like.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ClusterOptions {
     /// The `trellis` program.
     pub binary: PathBuf,
@@ -53,18 +53,7 @@ pub struct ClusterOptions {
 
 impl ClusterOptions {
     pub fn new(binary: impl Into<PathBuf>, servers: usize) -> Self {
-        Self {
-            binary: binary.into(),
-            servers,
-            base_port: None,
-            memory_bytes: None,
-            threads: None,
-            share_files: false,
-            zones: None,
-            tls: false,
-            flags: Vec::new(),
-            detached: false,
-        }
+        Self { binary: binary.into(), servers, ..Self::default() }
     }
 }
 

@@ -5,7 +5,7 @@ use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, Result, ensure};
 use trellis_cluster::{Build, Endpoint, ServerMetadata};
 use trellis_node::Growth;
 use trellis_security::{Identity, Keys};
@@ -18,7 +18,8 @@ use crate::transport::Transport;
 const MIN_MEMORY_BYTES: u64 = 64 << 20;
 const MAX_THREADS: usize = 256;
 
-#[derive(Clone, Debug)]
+/// A setting that is `None` takes its default.
+#[derive(Clone, Debug, Default)]
 pub struct Config {
     /// The name of this build, as `trellis status` shows it.
     pub build_name: String,
@@ -40,7 +41,7 @@ pub struct Config {
     /// Further domain names by which browsers may reach a server that has no keys.
     pub allow_hosts: Vec<String>,
     /// The most connections that the API keeps open, if there are descriptors and memory for them.
-    pub max_connections: u32,
+    pub max_connections: Option<u32>,
     /// This server's failure zone. Replicas of a partition go to different zones where they can.
     pub zone: Option<String>,
     /// The process's memory budget. By default, half of the machine's memory or of its cgroup's
@@ -52,9 +53,9 @@ pub struct Config {
     /// to one copy is then damage to all.
     pub share_files: bool,
     /// A server that is silent for this long has its replicas rebuilt elsewhere.
-    pub rebuild_after: Duration,
+    pub rebuild_after: Option<Duration>,
     /// How long every server must have been able to read a newer format before the cluster uses it.
-    pub finalize_after: Duration,
+    pub finalize_after: Option<Duration>,
     /// Whether a partition whose other voters have all lost their disks is recovered from this
     /// server's replica alone.
     pub revive: bool,
@@ -64,50 +65,19 @@ pub struct Config {
     /// How many reads each search thread keeps in flight.
     pub read_depth: Option<NonZeroU8>,
     /// How fast this server may fetch blobs to rebuild a replica.
-    pub rebuild_bytes_per_s: u64,
+    pub rebuild_bytes_per_s: Option<u64>,
     /// How many vectors this server may move to new cells each second, for each search thread. With
     /// zero, it starts no new generation while it leads the metadata.
-    pub moves_per_s: u32,
+    pub moves_per_s: Option<u32>,
     /// Writes are refused once less than this much disk is free, so that the log and checkpoints
     /// can go on. By default, 2% of the file system, from 16 MiB to 512 MiB.
     pub reserved_disk_bytes: Option<u64>,
 }
 
 impl Config {
-    pub fn new(data_dir: impl Into<PathBuf>, listen: impl Into<String>) -> Self {
-        let node = trellis_node::Config::new("");
-        Self {
-            build_name: env!("CARGO_PKG_VERSION").into(),
-            data_dir: data_dir.into(),
-            listen: listen.into(),
-            advertise: None,
-            join: Vec::new(),
-            tls_dir: None,
-            keys_file: None,
-            insecure: false,
-            allow_hosts: Vec::new(),
-            max_connections: 10_000,
-            zone: None,
-            memory_bytes: None,
-            threads: None,
-            share_files: false,
-            read_depth: None,
-            rebuild_after: node.rebuild_after,
-            finalize_after: node.finalize_after,
-            revive: false,
-            without_witnesses: Vec::new(),
-            rebuild_bytes_per_s: node.rebuild_bytes_per_s,
-            moves_per_s: Growth::default().moves_per_s,
-            reserved_disk_bytes: None,
-        }
-    }
-
     /// Loads the TLS identity and the API keys of a server that is listening on `bound`. Fails if
     /// the settings would leave it exposed.
-    pub(crate) fn protection(
-        &self,
-        bound: SocketAddr,
-    ) -> anyhow::Result<(Transport, Option<Keys>)> {
+    pub(crate) fn protection(&self, bound: SocketAddr) -> Result<(Transport, Option<Keys>)> {
         ensure!(
             self.tls_dir.is_some() || self.keys_file.is_none(),
             "--keys needs --tls, without which anyone could pose as a server"
@@ -128,7 +98,7 @@ impl Config {
     }
 
     /// Checks the settings and fills in the defaults, for a server that is listening on `bound`.
-    pub(crate) fn resolve(&self, bound: SocketAddr) -> anyhow::Result<trellis_node::Config> {
+    pub(crate) fn resolve(&self, bound: SocketAddr) -> Result<trellis_node::Config> {
         let endpoint = self.endpoint(bound)?;
         let memory_bytes = self.memory_bytes.map_or_else(memory::default_budget_bytes, Ok)?;
         ensure!(
@@ -141,39 +111,36 @@ impl Config {
         ensure!((1..=MAX_THREADS).contains(&threads), "--threads must be from 1 to {MAX_THREADS}");
 
         let shared_dir = self.share_files.then(|| std::path::absolute(&self.data_dir));
+        let join = self.join.iter().map(|address| self::endpoint(address));
+        let reserve = self.reserved_disk_bytes.map_or_else(|| self.default_reserve_bytes(), Ok);
+        let growth = Growth::default();
+        let moves_per_s = self.moves_per_s.unwrap_or(growth.moves_per_s);
+        let moves_per_s = moves_per_s.saturating_mul(threads as u32);
+        let defaults = trellis_node::Config::new(endpoint.clone());
         Ok(trellis_node::Config {
             server: ServerMetadata {
-                endpoint: endpoint.clone(),
+                endpoint,
                 zone: self.zone.clone(),
                 memory_bytes,
                 threads: threads as u32,
                 build: Build::current(&self.build_name),
             },
-            join: self
-                .join
-                .iter()
-                .map(|address| self::endpoint(address))
-                .collect::<Result<_, _>>()?,
+            join: join.collect::<Result<_>>()?,
             shared_dir: shared_dir.transpose().context("cannot resolve the data directory")?,
-            rebuild_after: self.rebuild_after,
-            finalize_after: self.finalize_after,
+            rebuild_after: self.rebuild_after.unwrap_or(defaults.rebuild_after),
+            finalize_after: self.finalize_after.unwrap_or(defaults.finalize_after),
             revive: self.revive,
             without_witnesses: self.without_witnesses.iter().copied().map(ServerId).collect(),
-            rebuild_bytes_per_s: self.rebuild_bytes_per_s,
-            reserved_disk_bytes: self
-                .reserved_disk_bytes
-                .map_or_else(|| self.default_reserve_bytes(), Ok)?,
+            rebuild_bytes_per_s: self.rebuild_bytes_per_s.unwrap_or(defaults.rebuild_bytes_per_s),
+            reserved_disk_bytes: reserve?,
             log_bytes: (memory_bytes / 8).min(256 << 20),
             tail_bytes: (memory_bytes / 128).min(64 << 20),
-            growth: (self.moves_per_s > 0).then(|| Growth {
-                moves_per_s: self.moves_per_s.saturating_mul(threads as u32),
-                ..Growth::default()
-            }),
-            ..trellis_node::Config::new(endpoint)
+            growth: (moves_per_s > 0).then_some(Growth { moves_per_s, ..growth }),
+            ..defaults
         })
     }
 
-    fn endpoint(&self, bound: SocketAddr) -> anyhow::Result<Endpoint> {
+    fn endpoint(&self, bound: SocketAddr) -> Result<Endpoint> {
         match &self.advertise {
             Some(advertise) => endpoint(advertise),
             None if bound.ip().is_unspecified() => {
@@ -197,13 +164,13 @@ impl Config {
         SocketAddr::new(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), bound.port())
     }
 
-    fn default_reserve_bytes(&self) -> anyhow::Result<u64> {
+    fn default_reserve_bytes(&self) -> Result<u64> {
         let usage = rustix::fs::statvfs(&self.data_dir).context("cannot measure the disk")?;
         Ok((usage.f_blocks * usage.f_frsize / 50).clamp(16 << 20, 512 << 20))
     }
 }
 
-fn endpoint(address: &str) -> anyhow::Result<Endpoint> {
+fn endpoint(address: &str) -> Result<Endpoint> {
     let has_port = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok();
     ensure!(
         address.rsplit_once(':').is_some_and(has_port),

@@ -69,8 +69,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
     let listener = listener::bind(&config.listen).await?;
     let (handle, mut stopped) = start(&config, &listener)?;
     let memory_mib = handle.server.memory_bytes >> 20;
-    let permits =
-        connections::permits(config.max_connections, descriptors(), handle.server.memory_bytes);
+    let permits = connections::permits(config.max_connections, handle.server.memory_bytes);
     let (endpoint, build) = (&handle.server.endpoint, &config.build_name);
     tracing::info!(%endpoint, memory_mib, max_connections = permits, build, "listening");
 

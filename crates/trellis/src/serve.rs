@@ -134,40 +134,36 @@ impl ServeSettings {
 
     /// These settings, with `file` filling the gaps and the defaults filling the rest.
     fn over(self, file: Self) -> Result<Config> {
-        let data = self.data.or(file.data).context("give the data directory with --data")?;
-        let listen = self.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.to_owned());
         let join = if self.join.is_empty() { file.join } else { self.join };
         // Accept a URL as well as `host:port`, because a URL is what users have at hand.
         let address = |peer: &String| {
             let without_scheme = peer.split_once("://").map_or(&**peer, |(_, rest)| rest);
             without_scheme.trim_end_matches('/').to_owned()
         };
-        let rebuild_after = self.rebuild_after_s.or(file.rebuild_after_s).map(Duration::from_secs);
-        let finalize_after =
-            self.finalize_after_s.or(file.finalize_after_s).map(Duration::from_secs);
-        let rebuild_rate = self.rebuild_rate.or(file.rebuild_rate).map(|size| size.as_u64());
-        let max_connections = self.max_connections.or(file.max_connections);
-        let defaults = Config::new(data, listen);
+        let bytes = |size: ByteSize| size.as_u64();
+        let seconds = Duration::from_secs;
         Ok(Config {
             build_name: crate::BUILD_NAME.to_owned(),
+            data_dir: self.data.or(file.data).context("give the data directory with --data")?,
+            listen: self.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.to_owned()),
             advertise: self.advertise.or(file.advertise),
             join: join.iter().map(address).collect(),
             tls_dir: self.tls.or(file.tls),
             keys_file: self.keys.or(file.keys),
             insecure: self.insecure || file.insecure,
             allow_hosts: if self.allow_host.is_empty() { file.allow_host } else { self.allow_host },
-            max_connections: max_connections.unwrap_or(defaults.max_connections),
+            max_connections: self.max_connections.or(file.max_connections),
             zone: self.zone.or(file.zone),
-            memory_bytes: self.memory.or(file.memory).map(|size| size.as_u64()),
+            memory_bytes: self.memory.or(file.memory).map(bytes),
             threads: self.threads.or(file.threads).map(NonZeroUsize::get),
             share_files: self.share_files || file.share_files,
-            rebuild_after: rebuild_after.unwrap_or(defaults.rebuild_after),
-            finalize_after: finalize_after.unwrap_or(defaults.finalize_after),
-            rebuild_bytes_per_s: rebuild_rate.unwrap_or(defaults.rebuild_bytes_per_s),
+            rebuild_after: self.rebuild_after_s.or(file.rebuild_after_s).map(seconds),
+            finalize_after: self.finalize_after_s.or(file.finalize_after_s).map(seconds),
+            rebuild_bytes_per_s: self.rebuild_rate.or(file.rebuild_rate).map(bytes),
             read_depth: self.read_depth.or(file.read_depth),
-            moves_per_s: self.move_rate.or(file.move_rate).unwrap_or(defaults.moves_per_s),
-            reserved_disk_bytes: self.reserve_disk.or(file.reserve_disk).map(|size| size.as_u64()),
-            ..defaults
+            moves_per_s: self.move_rate.or(file.move_rate),
+            reserved_disk_bytes: self.reserve_disk.or(file.reserve_disk).map(bytes),
+            ..Config::default()
         })
     }
 }

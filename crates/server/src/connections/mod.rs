@@ -27,6 +27,7 @@ pub use self::connection::{ClientTransfer, Connection, Direction, WorkGuard};
 pub use self::watched::Watched;
 use crate::clock::now;
 
+const DEFAULT_MAX_CONNECTIONS: u32 = 10_000;
 /// How long a client may keep the server waiting for a request, or with a reply unread. A transfer
 /// gets another second for every [`SLOWEST_BYTES_PER_S`] bytes that have moved.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -70,9 +71,9 @@ pub struct ConnectionPermit {
 }
 
 /// How many permits a server has. Half of its descriptors are left for files and peers.
-pub fn permits(max_connections: u32, descriptors: u64, memory_bytes: u64) -> usize {
-    u64::from(max_connections).min(descriptors / 2).min(memory_bytes / MEMORY_PER_PERMIT).max(1)
-        as _
+pub fn permits(max_connections: Option<u32>, memory_bytes: u64) -> usize {
+    let most = u64::from(max_connections.unwrap_or(DEFAULT_MAX_CONNECTIONS));
+    most.min(crate::descriptors() / 2).min(memory_bytes / MEMORY_PER_PERMIT).max(1) as usize
 }
 
 impl Connections {

@@ -6,10 +6,10 @@ use utoipa::ToSchema;
 use utoipa::openapi::{Object, ObjectBuilder, Type};
 
 use crate::limits::{self, DEFAULT_TARGET_RECALL, MAX_NAME_BYTES};
-use crate::{Error, proto};
+use crate::{Error, Result, proto};
 
 /// Checks a collection's name, which must be safe in a URL, a file name and a metric's label.
-pub fn validate_name(name: &str) -> Result<(), Error> {
+pub fn validate_name(name: &str) -> Result<()> {
     let allowed = |c: char| c.is_ascii_alphanumeric() || matches!(c, '_' | '-' | '.');
     let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
     if fits && name.chars().all(allowed) && !name.starts_with('.') {
@@ -47,7 +47,7 @@ impl CollectionSettings {
         Self { dim, metric: Metric::default(), datatype: Datatype::default(), target_recall }
     }
 
-    pub fn validate(&self) -> Result<(), Error> {
+    pub fn validate(&self) -> Result<()> {
         limits::within("dim", self.dim, limits::DIM)?;
         limits::within("target_recall", self.target_recall, limits::TARGET_RECALL)
     }
@@ -150,7 +150,7 @@ impl From<CollectionSettings> for proto::CollectionSettings {
 impl TryFrom<proto::CollectionSettings> for CollectionSettings {
     type Error = Error;
 
-    fn try_from(settings: proto::CollectionSettings) -> Result<Self, Error> {
+    fn try_from(settings: proto::CollectionSettings) -> Result<Self> {
         let metric = match settings.metric.try_into() {
             Ok(proto::Metric::L2) => Metric::L2,
             Ok(proto::Metric::Cosine) => Metric::Cosine,
@@ -187,7 +187,7 @@ impl From<Collection> for proto::Collection {
 impl TryFrom<proto::Collection> for Collection {
     type Error = Error;
 
-    fn try_from(collection: proto::Collection) -> Result<Self, Error> {
+    fn try_from(collection: proto::Collection) -> Result<Self> {
         let CollectionSettings { dim, metric, datatype, target_recall } =
             collection.settings.unwrap_or_default().try_into()?;
         Ok(Self {

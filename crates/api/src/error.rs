@@ -79,6 +79,8 @@ impl ErrorCode {
     }
 }
 
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize, ToSchema)]
 #[error("{message}")]

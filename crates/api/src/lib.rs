@@ -16,7 +16,7 @@ pub mod proto {
 }
 
 pub use collection::{Collection, CollectionList, CollectionSettings, validate_name};
-pub use error::{Error, ErrorBody, ErrorCode};
+pub use error::{Error, ErrorBody, ErrorCode, Result};
 pub use point::{IdsRequest, ListIdsRequest, Outcome, UpsertRequest, WriteReply, WriteResult};
 pub use proto::{
     CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health, Hit, IdPage,

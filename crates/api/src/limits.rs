@@ -8,7 +8,7 @@ use serde::de::{self, Deserialize, Deserializer, SeqAccess, Visitor};
 use trellis_types::timing::REQUEST_TIMEOUT;
 pub use trellis_types::{MAX_DIM, MAX_K};
 
-use crate::{Error, ErrorCode};
+use crate::{Error, ErrorCode, Result};
 
 /// The largest request that carries points, and the largest reply to a get.
 pub const MAX_BODY_BYTES: usize = 32 << 20;
@@ -43,7 +43,7 @@ pub fn search_time(deadline: Duration) -> Duration {
 }
 
 /// Checks the value of the field `name`.
-pub fn within<T>(name: &str, value: T, range: RangeInclusive<T>) -> Result<(), Error>
+pub fn within<T>(name: &str, value: T, range: RangeInclusive<T>) -> Result<()>
 where
     T: PartialOrd + Display,
 {
@@ -55,7 +55,7 @@ where
 }
 
 /// Checks the length of the list `name`.
-pub fn batch(name: &str, items: usize) -> Result<(), Error> {
+pub fn batch(name: &str, items: usize) -> Result<()> {
     if items <= MAX_BATCH {
         return Ok(());
     }
@@ -63,7 +63,7 @@ pub fn batch(name: &str, items: usize) -> Result<(), Error> {
 }
 
 /// Checks the size of a request against its limit, which is a whole number of MiB.
-pub fn size(bytes: usize, most: usize) -> Result<(), Error> {
+pub fn size(bytes: usize, most: usize) -> Result<()> {
     if bytes <= most {
         return Ok(());
     }
@@ -74,7 +74,7 @@ pub fn size(bytes: usize, most: usize) -> Result<(), Error> {
 /// Rejects a protobuf message with too many fields, before it is decoded. An empty list item takes
 /// two bytes on the wire and up to 64 in memory, so a message's size does not bound its memory. A
 /// list that is only a little too long is left to [`batch`], whose error can name the list.
-pub fn fields(mut message: &[u8]) -> Result<(), Error> {
+pub fn fields(mut message: &[u8]) -> Result<()> {
     use prost::encoding::{DecodeContext, decode_key, skip_field};
     for _ in 0..2 * MAX_BATCH {
         let skipped = decode_key(&mut message)

@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::limits::{self, DEFAULT_DEADLINE_MS, DEFAULT_K};
 use crate::proto::{self, tagged_answer};
-use crate::{Error, ErrorCode, SearchReply};
+use crate::{Error, ErrorCode, Result, SearchReply};
 
 /// A search for the `k` points nearest to `vector`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -38,7 +38,7 @@ impl SearchRequest {
 
     /// Checks every field but the vector, which can be checked only against the collection's
     /// schema.
-    pub fn validate(&self) -> Result<(), Error> {
+    pub fn validate(&self) -> Result<()> {
         limits::within("k", self.k, limits::K)?;
         limits::within("deadline_ms", self.deadline_ms, limits::DEADLINE_MS)?;
         self.beam.map_or(Ok(()), |beam| limits::within("beam", beam, limits::BEAM))
@@ -52,7 +52,7 @@ pub fn pack_vector(vector: &[f32]) -> Bytes {
 }
 
 /// The inverse of [`pack_vector`].
-pub fn unpack_vector(bytes: &[u8]) -> Result<Vec<f32>, Error> {
+pub fn unpack_vector(bytes: &[u8]) -> Result<Vec<f32>> {
     match bytes.as_chunks() {
         (components, []) => Ok(components.iter().copied().map(f32::from_le_bytes).collect()),
         _ => Err(Error::invalid("pack `vector` as little-endian floats of 4 bytes each")),
@@ -80,7 +80,7 @@ impl From<proto::SearchRequest> for SearchRequest {
 }
 
 impl proto::TaggedAnswer {
-    pub fn new(tag: u64, result: Result<SearchReply, Error>) -> Self {
+    pub fn new(tag: u64, result: Result<SearchReply>) -> Self {
         let outcome = match result {
             Ok(reply) => tagged_answer::Outcome::Reply(reply),
             Err(error) => tagged_answer::Outcome::Error(error.into()),
@@ -88,7 +88,7 @@ impl proto::TaggedAnswer {
         Self { tag, outcome: Some(outcome) }
     }
 
-    pub fn into_result(self) -> Result<SearchReply, Error> {
+    pub fn into_result(self) -> Result<SearchReply> {
         match self.outcome {
             Some(tagged_answer::Outcome::Reply(reply)) => Ok(reply),
             Some(tagged_answer::Outcome::Error(error)) => Err(error.into()),

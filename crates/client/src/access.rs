@@ -10,7 +10,7 @@ use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
-use trellis_api::Error;
+use trellis_api::{Error, Result};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often to send an HTTP/2 ping. A host that loses power closes no connection, so only
@@ -68,7 +68,7 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(access: &Access) -> Result<Self, Error> {
+    pub fn new(access: &Access) -> Result<Self> {
         let read = |path: &PathBuf| match std::fs::read(path) {
             Ok(pem) => Ok(Certificate::from_pem(pem)),
             Err(error) => Err(Error::invalid(format!("cannot read {}: {error}", path.display()))),
@@ -87,7 +87,7 @@ impl Dialer {
     }
 
     /// A connection that is made when it is first used, and again after it breaks.
-    pub fn channel(&self, url: &str, ping_timeout: Duration) -> Result<GrpcChannel, Error> {
+    pub fn channel(&self, url: &str, ping_timeout: Duration) -> Result<GrpcChannel> {
         let bad_url = || Error::invalid(format!("`{url}` is not a URL like http://127.0.0.1:7700"));
         let full = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
         let endpoint = Endpoint::from_shared(full)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use trellis_api::{CollectionSettings, Error, proto};
+use trellis_api::{CollectionSettings, Error, Result, proto};
 use trellis_graph::Router;
 use trellis_routing::{RoutingLayout, ServingReplicas};
 use trellis_types::format;
@@ -70,7 +70,7 @@ impl Layouts {
         proto::RoutesRequest { collection: collection.to_owned(), map_version }
     }
 
-    pub fn learn(&self, collection: &str, reply: proto::Routes) -> Result<(), Error> {
+    pub fn learn(&self, collection: &str, reply: proto::Routes) -> Result<()> {
         let mut next = match (reply.map, self.known(collection)) {
             (Some(map), _) => decode(map)?,
             (None, Some(known)) => known,
@@ -102,7 +102,7 @@ impl Layouts {
     }
 }
 
-fn decode(map: proto::CellMap) -> Result<Versioned, Error> {
+fn decode(map: proto::CellMap) -> Result<Versioned> {
     let settings = CollectionSettings::try_from(map.settings.unwrap_or_default())?;
     settings.validate()?;
     let schema = settings.schema();

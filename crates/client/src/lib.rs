@@ -33,12 +33,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use trellis_api::proto;
 pub use trellis_api::{
     CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings, Datatype,
     DrainReport, Error, ErrorCode, Hit, IdPage, Metric, Outcome, PartitionStatus, Point,
     SearchReply, SearchRequest, ServerStatus, StoredPoint, Trace, WriteResult,
 };
+use trellis_api::{Result, proto};
 use trellis_routing::Hedger;
 use trellis_types::timing::{CALL_TIMEOUT, READ_TIMEOUT};
 
@@ -63,12 +63,12 @@ pub struct Client {
 impl Client {
     /// Connects to a whole cluster through the server at a URL, or through the first that answers
     /// if it lists several with commas between.
-    pub async fn connect(access: impl Into<Access>) -> Result<Self, Error> {
+    pub async fn connect(access: impl Into<Access>) -> Result<Self> {
         Routes::discover(access.into(), false).await.map(Self::new)
     }
 
     /// Connects only to the server at a URL, which then coordinates every call.
-    pub async fn pinned(access: impl Into<Access>) -> Result<Self, Error> {
+    pub async fn pinned(access: impl Into<Access>) -> Result<Self> {
         Routes::discover(access.into(), true).await.map(Self::new)
     }
 
@@ -78,19 +78,19 @@ impl Client {
 
     /// Warms the client up, so that the first searches of `collection` are not slow: fetches its
     /// router, and connects to every search thread of every server that is up.
-    pub async fn prepare(&self, collection: &str) -> Result<(), Error> {
+    pub async fn prepare(&self, collection: &str) -> Result<()> {
         self.routes.follow(collection).await?;
         self.routes.connect_all().await;
         Ok(())
     }
 
     /// A new connection to a healthy server, for a transfer that should not hold up searches.
-    fn bulk_channel(&self) -> Result<GrpcChannel, Error> {
+    fn bulk_channel(&self) -> Result<GrpcChannel> {
         let server = self.routes.any_server(&[]).expect("a client knows at least one server");
         self.bulk_channel_to(&server.url)
     }
 
-    fn bulk_channel_to(&self, url: &str) -> Result<GrpcChannel, Error> {
+    fn bulk_channel_to(&self, url: &str) -> Result<GrpcChannel> {
         self.routes.dialer.channel(url, BULK_PING_TIMEOUT)
     }
 
@@ -99,7 +99,7 @@ impl Client {
         &self,
         name: &str,
         settings: CollectionSettings,
-    ) -> Result<Collection, Error> {
+    ) -> Result<Collection> {
         let request = proto::CreateCollectionRequest {
             collection: name.to_owned(),
             settings: Some(settings.into()),
@@ -108,11 +108,11 @@ impl Client {
     }
 
     /// A collection's settings and count.
-    pub async fn collection(&self, name: &str) -> Result<Collection, Error> {
+    pub async fn collection(&self, name: &str) -> Result<Collection> {
         call!(self, get_collection(named(name)), Always, READ_TIMEOUT)?.try_into()
     }
 
-    pub async fn collections(&self) -> Result<Vec<Collection>, Error> {
+    pub async fn collections(&self) -> Result<Vec<Collection>> {
         let list = call!(self, list_collections(proto::Empty {}), Always, READ_TIMEOUT)?;
         list.collections.into_iter().map(Collection::try_from).collect()
     }
@@ -120,51 +120,51 @@ impl Client {
     /// Deletes a collection with all its points, and returns what it was. If one of its partitions
     /// has no majority this times out, and the deletion finishes by itself once the majority is
     /// back.
-    pub async fn delete_collection(&self, name: &str) -> Result<Collection, Error> {
+    pub async fn delete_collection(&self, name: &str) -> Result<Collection> {
         self.send_deletion(name, false).await
     }
 
     /// Deletes a collection even if one of its partitions has lost the disks of a majority of its
     /// replicas. Every server must be up, since a server that is merely cut off would go on
     /// answering.
-    pub async fn force_delete_collection(&self, name: &str) -> Result<Collection, Error> {
+    pub async fn force_delete_collection(&self, name: &str) -> Result<Collection> {
         self.send_deletion(name, true).await
     }
 
-    async fn send_deletion(&self, name: &str, force: bool) -> Result<Collection, Error> {
+    async fn send_deletion(&self, name: &str, force: bool) -> Result<Collection> {
         let request = proto::DeleteCollectionRequest { collection: name.to_owned(), force };
         call!(self, delete_collection(request), IfNotTaken, CALL_TIMEOUT)?.try_into()
     }
 
     /// The points with these ids. Absent ids are left out.
-    pub async fn get(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<StoredPoint>, Error> {
+    pub async fn get(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<StoredPoint>> {
         let request = proto::IdsRequest { collection: collection.to_owned(), ids };
         Ok(call!(self, get(request), Always, READ_TIMEOUT)?.points)
     }
 
     /// A page of ids, in ascending order from `from`. Its `next` is where the following one begins.
-    pub async fn list_ids(&self, collection: &str, from: u64) -> Result<IdPage, Error> {
+    pub async fn list_ids(&self, collection: &str, from: u64) -> Result<IdPage> {
         let request = proto::ListIdsRequest { collection: collection.to_owned(), from };
         Ok(call!(self, list_ids(request), Always, READ_TIMEOUT)?)
     }
 
-    pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
+    pub async fn cluster(&self) -> Result<ClusterStatus> {
         Ok(call!(self, get_cluster(proto::Empty {}), Always, READ_TIMEOUT)?)
     }
 
     /// Changes the cluster settings that are given, and returns all of the settings.
-    pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
+    pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings> {
         Ok(call!(self, configure(settings), IfNotTaken, CALL_TIMEOUT)?)
     }
 
     /// Begins to move everything off a server, which is then removed. Call it again to see the
     /// progress.
-    pub async fn drain(&self, server: u32) -> Result<DrainReport, Error> {
+    pub async fn drain(&self, server: u32) -> Result<DrainReport> {
         Ok(call!(self, drain(proto::DrainRequest { server: Some(server) }), Always, CALL_TIMEOUT)?)
     }
 
     /// Waits for backlogs to drain, then audits a collection's graph.
-    pub async fn check(&self, collection: &str) -> Result<CheckReport, Error> {
+    pub async fn check(&self, collection: &str) -> Result<CheckReport> {
         Ok(call!(self, check(named(collection)), IfNotTaken, CHECK_TIMEOUT)?)
     }
 }

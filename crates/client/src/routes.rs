@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
-use trellis_api::{Error, proto};
+use trellis_api::{Error, Result, proto};
 use trellis_types::timing::{ROUTES_PERIOD, ROUTES_TIMEOUT};
 
 use crate::access::{Access, Dialer};
@@ -39,7 +39,7 @@ pub struct Routes {
 impl Routes {
     /// Fetches the list of servers from the first URL that answers. Unless `pinned`, a background
     /// task then keeps the list current.
-    pub async fn discover(access: Access, pinned: bool) -> Result<Arc<Self>, Error> {
+    pub async fn discover(access: Access, pinned: bool) -> Result<Arc<Self>> {
         let dialer = Dialer::new(&access)?;
         let mut failures = Vec::new();
         for url in access.url.split(',').map(str::trim) {
@@ -53,12 +53,7 @@ impl Routes {
         Err(Error::unavailable(format!("no Trellis server answers at {}", failures.join(" or "))))
     }
 
-    fn start(
-        dialer: Dialer,
-        url: &str,
-        pinned: bool,
-        reply: &proto::Routes,
-    ) -> Result<Arc<Self>, Error> {
+    fn start(dialer: Dialer, url: &str, pinned: bool, reply: &proto::Routes) -> Result<Arc<Self>> {
         let own = reply.servers.iter().find(|server| server.id == reply.answered_by);
         let (detector, threads) = (health::new_detector(), own.map_or(1, |own| own.threads));
         let seed = Server::new(&dialer, &detector, reply.answered_by, url, threads)?;
@@ -124,7 +119,7 @@ impl Routes {
     }
 
     /// Fetches the layout of a collection, and from then on keeps it current.
-    pub async fn follow(&self, collection: &str) -> Result<(), Error> {
+    pub async fn follow(&self, collection: &str) -> Result<()> {
         if self.pinned {
             return Ok(());
         }
@@ -161,7 +156,7 @@ impl Routes {
         &self,
         request: proto::RoutesRequest,
         timeout: Duration,
-    ) -> Result<proto::Routes, Error> {
+    ) -> Result<proto::Routes> {
         let up = |reply: &proto::Routes| reply.servers.iter().filter(|s| s.load.is_some()).count();
         let mut best = Err(Error::unavailable("no server is known"));
         let mut tried = Vec::new();

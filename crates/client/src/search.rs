@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 use trellis_api::{
-    Error, ErrorCode, SearchReply, SearchRequest, limits, pack_vector, validate_name,
+    Error, ErrorCode, Result, SearchReply, SearchRequest, limits, pack_vector, validate_name,
 };
 use trellis_routing::{Diagnosis, OWN_PAUSE};
 use trellis_types::Moment;
@@ -27,11 +27,7 @@ use crate::stream::{Asked, Query, SearchEnding};
 impl Client {
     /// Finds the points nearest to a vector. Ends within the request's deadline, in a reply or in
     /// an error, whatever the servers do.
-    pub async fn search(
-        &self,
-        collection: &str,
-        request: SearchRequest,
-    ) -> Result<SearchReply, Error> {
+    pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchReply> {
         let (start, deadline) = (Instant::now(), Duration::from_millis(request.deadline_ms.into()));
         request.validate()?;
         validate_name(collection)?;
@@ -64,7 +60,7 @@ struct ClientSearch<'a> {
     /// The attempts that are still waiting for an answer.
     open: Vec<(Arc<Server>, Asked)>,
     /// The best partial reply or error so far. It is returned if no full reply comes.
-    fallback: Option<Result<SearchReply, Error>>,
+    fallback: Option<Result<SearchReply>>,
 }
 
 enum AttemptEvent {
@@ -73,7 +69,7 @@ enum AttemptEvent {
 }
 
 impl ClientSearch<'_> {
-    async fn run(mut self, hedge_at: Instant, give_up_at: Instant) -> Result<SearchReply, Error> {
+    async fn run(mut self, hedge_at: Instant, give_up_at: Instant) -> Result<SearchReply> {
         let mut timer = pin!(sleep_until(hedge_at));
         // The timer first fires at `hedge_at`, when the search becomes overdue, and then at
         // `give_up_at`.
@@ -149,7 +145,7 @@ impl ClientSearch<'_> {
                 (result, is_first && self.client.hedger.lock().try_hedge(Diagnosis::Slow))
             }
         };
-        let hits = |result: &Result<SearchReply, Error>| result.as_ref().ok().map(|r| r.hits.len());
+        let hits = |result: &Result<SearchReply>| result.as_ref().ok().map(|r| r.hits.len());
         if self.fallback.as_ref().is_none_or(|best| hits(&result) >= hits(best)) {
             self.fallback = Some(result);
         }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use trellis_api::Error;
+use trellis_api::Result;
 use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::proto::{Routes, RoutesRequest};
 use trellis_routing::Diagnosis;
@@ -42,12 +42,12 @@ impl Server {
         id: u32,
         url: &str,
         threads: u32,
-    ) -> Result<Arc<Self>, Error> {
+    ) -> Result<Arc<Self>> {
         let health = Arc::new(ServerHealth::new(ServerId(id), detector.clone()));
         let connect =
             |_| Ok(SearchStream::new(stub(dialer.channel(url, PING_TIMEOUT)?), health.clone()));
         let streams = (0..(threads as usize).clamp(1, MAX_CONNECTIONS)).map(connect);
-        let streams = streams.collect::<Result<_, Error>>()?;
+        let streams = streams.collect::<Result<_>>()?;
         Ok(Arc::new(Self { id, url: url.to_owned(), health, streams, turn: 0.into() }))
     }
 

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedSearch};
-use trellis_api::{Error, ErrorCode, SearchReply};
+use trellis_api::{Error, ErrorCode, Result, SearchReply};
 
 use crate::health::ServerHealth;
 use crate::server::Stub;
@@ -40,7 +40,7 @@ pub struct Query {
 
 /// How a search on one server ended.
 pub enum SearchEnding {
-    Answered(Result<SearchReply, Error>),
+    Answered(Result<SearchReply>),
     /// The connection broke, or could not be made.
     Lost(Error),
 }
@@ -130,7 +130,7 @@ async fn run(mut stub: Stub, session: Arc<Mutex<StreamSession>>, health: Arc<Ser
         }
         Ok(())
     };
-    let ended: Result<(), Error> = receive.await;
+    let ended: Result<()> = receive.await;
     session.lock().close(&ended.err().unwrap_or_else(closed));
 }
 

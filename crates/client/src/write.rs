@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_api::{Error, Outcome, Point, WriteResult, limits, proto};
+use trellis_api::{Outcome, Point, Result, WriteResult, limits, proto};
 
 use crate::Client;
 use crate::call::{Failure, call};
@@ -11,11 +11,7 @@ impl Client {
     /// Inserts or overwrites points, and gives one result for each, in order.
     ///
     /// An error means that the request is at fault and changed nothing.
-    pub async fn upsert(
-        &self,
-        collection: &str,
-        points: Vec<Point>,
-    ) -> Result<Vec<WriteResult>, Error> {
+    pub async fn upsert(&self, collection: &str, points: Vec<Point>) -> Result<Vec<WriteResult>> {
         let ids: Vec<u64> = points.iter().map(|point| point.id).collect();
         let request = proto::UpsertRequest { collection: collection.to_owned(), points };
         limits::size(prost::Message::encoded_len(&request), limits::MAX_BODY_BYTES)?;
@@ -25,7 +21,7 @@ impl Client {
     /// Deletes points, and gives one result for each, in order. Deleting an absent id is saved.
     ///
     /// An error means that the request is at fault and changed nothing.
-    pub async fn delete(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<WriteResult>, Error> {
+    pub async fn delete(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<WriteResult>> {
         limits::batch("ids", ids.len())?;
         let request = proto::IdsRequest { collection: collection.to_owned(), ids: ids.clone() };
         results(&ids, call!(self, delete(request), IfNotTaken, timeout(&ids)))
@@ -38,10 +34,7 @@ fn timeout(ids: &[u64]) -> Duration {
     limits::write_timeout(ids.len()) + Duration::from_secs(1)
 }
 
-fn results(
-    ids: &[u64],
-    reply: Result<proto::WriteReply, Failure>,
-) -> Result<Vec<WriteResult>, Error> {
+fn results(ids: &[u64], reply: Result<proto::WriteReply, Failure>) -> Result<Vec<WriteResult>> {
     let (outcome, error) = match reply {
         Ok(reply) => return Ok(reply.results.into_iter().map(Into::into).collect()),
         Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),

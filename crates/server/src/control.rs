@@ -98,9 +98,9 @@ impl Control {
                 self.peers.handle_ready(socket, |message| messages.push(message));
             }
             let (events, turn) = (self.handle.inbox.take(), now());
-            messages
-                .into_iter()
-                .for_each(|message| self.node.handle(Input::Message(message), turn));
+            for message in messages {
+                self.node.handle(Input::Message(message), turn);
+            }
             events.into_iter().for_each(|event| self.handle_event(event, turn));
             if turn >= self.measure_load_at {
                 self.measure_load_at = turn + MEASURE_LOAD_EVERY;

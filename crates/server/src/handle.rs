@@ -6,7 +6,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
-use trellis_api::{Error, ErrorCode};
+use trellis_api::{Error, ErrorCode, Result, limits};
 use trellis_cluster::{ClusterSettings, Metadata, MetadataCommand, ServerMetadata, Settings};
 use trellis_node::{
     ApiView, CheckSummary, Error as NodeError, Reply, Request, ServerStatus, Status, StoredVector,
@@ -15,7 +15,7 @@ use trellis_node::{
 use trellis_replica::IdPage;
 use trellis_search::View;
 use trellis_store::Disk;
-use trellis_types::timing::LOOKUP_TIMEOUT;
+use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, ServerId};
 
 use crate::inbox::{Caller, ControlInbox, InboxEvent};
@@ -94,7 +94,7 @@ impl Handle {
         self.searchers.get_or_init(|| searchers);
     }
 
-    pub fn id(&self) -> Result<ServerId, Error> {
+    pub fn id(&self) -> Result<ServerId> {
         Ok(self.api_view()?.server)
     }
 
@@ -103,7 +103,7 @@ impl Handle {
         self.api_view().ok().map(|api_view| (api_view.metadata.cluster.0, api_view.server))
     }
 
-    pub fn metadata(&self) -> Result<Arc<Metadata>, Error> {
+    pub fn metadata(&self) -> Result<Arc<Metadata>> {
         Ok(self.api_view()?.metadata.clone())
     }
 
@@ -116,7 +116,7 @@ impl Handle {
         self.api_view().is_ok_and(|api_view| api_view.ready)
     }
 
-    pub fn api_view(&self) -> Result<Arc<ApiView>, Error> {
+    pub fn api_view(&self) -> Result<Arc<ApiView>> {
         self.api_view.borrow().clone().ok_or_else(|| from_node(NodeError::not_a_member()))
     }
 
@@ -140,22 +140,18 @@ impl Handle {
 impl Handle {
     /// A linearizable lookup. The metadata that it returns is current for the collection `name`, or
     /// with no name, for everything. This server's own copy may be arbitrarily stale.
-    pub async fn look_up(
-        &self,
-        name: Option<&str>,
-        timeout: Duration,
-    ) -> Result<Arc<Metadata>, Error> {
+    pub async fn look_up(&self, name: Option<&str>, timeout: Duration) -> Result<Arc<Metadata>> {
         let request = Request::Lookup { name: name.map(str::to_owned), timeout };
         ask!(self, request, Reply::Metadata(metadata) => metadata)
     }
 
     /// Creates a collection, and waits a while for every live server to serve it. Repeating the
     /// call with the same settings succeeds.
-    pub async fn create_collection(&self, settings: Settings) -> Result<CollectionId, Error> {
+    pub async fn create_collection(&self, settings: Settings) -> Result<CollectionId> {
         // Bring the local metadata up to date first. Replicas are placed from it, so it should list
         // every server.
         self.look_up(None, LOOKUP_TIMEOUT).await?;
-        let (id, _) = self.change(Request::Create(settings)).await?;
+        let id = self.change(Request::Create(settings)).await?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.served.contains(&id)).await;
         Ok(id)
     }
@@ -163,7 +159,7 @@ impl Handle {
     /// Drops a collection. Returns once no server can answer from it, and no live server shows it.
     /// With `force`, partitions that cannot be closed in time are abandoned, provided that every
     /// server has learned of the drop.
-    pub async fn drop_collection(&self, id: CollectionId, force: bool) -> Result<(), Error> {
+    pub async fn drop_collection(&self, id: CollectionId, force: bool) -> Result<()> {
         let has_begun = |metadata: Arc<Metadata>| {
             metadata.collections.get(&id).is_some_and(|collection| collection.is_dropping)
         };
@@ -185,7 +181,7 @@ impl Handle {
     /// Finishes a drop without closing its partitions, which is safe only if every server has saved
     /// the drop. A server that has saved it serves no client from those partitions, but any other
     /// may be merely cut off, and still serving.
-    async fn forget_collection(&self, id: CollectionId) -> Result<(), Error> {
+    async fn forget_collection(&self, id: CollectionId) -> Result<()> {
         match self.server_that_lacks(self.metadata()?.version).await? {
             None => self.change_everywhere(MetadataCommand::Forget(id)).await,
             Some(server) => Err(Error::timed_out(format!(
@@ -196,20 +192,19 @@ impl Handle {
     }
 
     /// Marks a server to be emptied and removed, and returns without waiting for that to happen.
-    pub async fn drain(&self, server: ServerId) -> Result<(), Error> {
+    pub async fn drain(&self, server: ServerId) -> Result<()> {
         let metadata = self.metadata()?;
         if metadata.draining.contains(&server) || metadata.has_removed(server) {
             return Ok(());
         }
-        ask!(self, Request::Change(MetadataCommand::Drain(server)), Reply::Changed { .. } => ())
+        self.commit(MetadataCommand::Drain(server)).await.map(drop)
     }
 
     /// Changes the cluster's settings. Turning `require_witness` on succeeds only once every server
     /// has saved it, since a witness without the setting could not tell a server with an old disk
     /// to wait.
-    pub async fn configure(&self, settings: ClusterSettings) -> Result<(), Error> {
-        let request = Request::Change(MetadataCommand::Configure(settings));
-        let version = ask!(self, request, Reply::Changed { version, .. } => version)?;
+    pub async fn configure(&self, settings: ClusterSettings) -> Result<()> {
+        let version = self.commit(MetadataCommand::Configure(settings)).await?;
         match self.server_that_lacks(version).await? {
             Some(id) if settings.require_witness => Err(Error::timed_out(format!(
                 "the setting is on, but old disks may still go unnoticed until server {id} has \
@@ -221,11 +216,8 @@ impl Handle {
 
     /// Forbids or allows raising the cluster's format version. Once a hold has succeeded, the
     /// version cannot rise.
-    pub async fn hold_format(&self, is_held: bool) -> Result<(), Error> {
-        let request = Request::Change(MetadataCommand::HoldFormat(is_held));
-        let version = ask!(self, request, Reply::Changed { version, .. } => version)?;
-        self.everywhere(SPREAD_TIMEOUT, |server| server.metadata_version >= version).await;
-        Ok(())
+    pub async fn hold_format(&self, is_held: bool) -> Result<()> {
+        self.change_everywhere(MetadataCommand::HoldFormat(is_held)).await
     }
 
     /// Returns one result for each write, in order. An error means that none was taken.
@@ -233,55 +225,50 @@ impl Handle {
         &self,
         collection: CollectionId,
         writes: Vec<Write>,
-        timeout: Duration,
-    ) -> Result<Vec<Written>, Error> {
-        let request = Request::Write { collection, writes, timeout };
-        ask!(self, request, Reply::Written(written) => written)
+    ) -> Result<Vec<Written>> {
+        let timeout = limits::write_timeout(writes.len());
+        ask!(self, Request::Write { collection, writes, timeout }, Reply::Written(written) => written)
     }
 
     /// Absent ids are left out.
-    pub async fn get(
-        &self,
-        collection: CollectionId,
-        ids: Vec<u64>,
-        timeout: Duration,
-    ) -> Result<Vec<StoredVector>, Error> {
-        ask!(self, Request::Get { collection, ids, timeout }, Reply::Found(found) => found)
+    pub async fn get(&self, collection: CollectionId, ids: Vec<u64>) -> Result<Vec<StoredVector>> {
+        let request = Request::Get { collection, ids, timeout: REQUEST_TIMEOUT };
+        ask!(self, request, Reply::Found(found) => found)
     }
 
-    pub async fn list(
-        &self,
-        collection: CollectionId,
-        from: u64,
-        timeout: Duration,
-    ) -> Result<IdPage, Error> {
-        ask!(self, Request::List { collection, from, timeout }, Reply::Listed(page) => page)
+    pub async fn list(&self, collection: CollectionId, from: u64) -> Result<IdPage> {
+        let request = Request::List { collection, from, timeout: REQUEST_TIMEOUT };
+        ask!(self, request, Reply::Listed(page) => page)
     }
 
-    pub async fn status(&self) -> Result<Status, Error> {
+    pub async fn status(&self) -> Result<Status> {
         ask!(self, Request::Status, Reply::Status(status) => status)
     }
 
-    pub async fn check(&self, collection: CollectionId) -> Result<CheckSummary, Error> {
+    pub async fn check(&self, collection: CollectionId) -> Result<CheckSummary> {
         let request = Request::Check { collection, timeout: CHECK_TIMEOUT };
         ask!(self, request, Reply::Report(report) => report)
     }
 
-    /// Changes a collection's metadata, and returns the collection's id and a metadata version that
-    /// includes the change.
-    pub async fn change(&self, request: Request) -> Result<(CollectionId, u64), Error> {
-        ask!(self, request, Reply::Changed { collection: Some(id), version } => (id, version))
+    /// Makes a request that creates or changes a collection, and returns the collection's id.
+    pub async fn change(&self, request: Request) -> Result<CollectionId> {
+        ask!(self, request, Reply::Changed { collection: Some(id), .. } => id)
     }
 
-    pub async fn change_everywhere(&self, command: MetadataCommand) -> Result<(), Error> {
-        let (_, version) = self.change(Request::Change(command)).await?;
+    /// Changes the metadata, and returns a version that includes the change.
+    pub async fn commit(&self, command: MetadataCommand) -> Result<u64> {
+        ask!(self, Request::Change(command), Reply::Changed { version, .. } => version)
+    }
+
+    pub async fn change_everywhere(&self, command: MetadataCommand) -> Result<()> {
+        let version = self.commit(command).await?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.metadata_version >= version).await;
         Ok(())
     }
 
     /// Waits for the live servers to save this version of the metadata. Returns a server, live or
     /// not, that is not known to have done so.
-    async fn server_that_lacks(&self, version: u64) -> Result<Option<ServerId>, Error> {
+    async fn server_that_lacks(&self, version: u64) -> Result<Option<ServerId>> {
         let has_saved =
             |server: &ServerStatus| server.metadata_version >= version && !server.disk_full;
         self.everywhere(SPREAD_TIMEOUT, has_saved).await;
@@ -307,7 +294,7 @@ impl Handle {
         false
     }
 
-    async fn request(&self, request: Request) -> Result<Reply, Error> {
+    async fn request(&self, request: Request) -> Result<Reply> {
         let permits = match request {
             Request::Get { .. }
             | Request::List { .. }

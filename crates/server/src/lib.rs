@@ -49,7 +49,6 @@ use crate::gate::WalkGate;
 use crate::handle::Handle;
 use crate::inbox::ControlInbox;
 use crate::memory::MemoryLoan;
-use crate::reservation::Reservation;
 use crate::searcher::Searchers;
 pub use crate::signals::log_fatal_signals;
 

@@ -59,7 +59,7 @@ pub async fn accept_all(listener: TcpListener, handle: Arc<Handle>, connections:
 }
 
 async fn hand_over(socket: TcpStream, handle: &Handle, permit: ConnectionPermit) -> io::Result<()> {
-    let accepted = permit.connection().unless_closed(handle.transport.accept(socket)).await;
+    let accepted = permit.connection.unless_closed(handle.transport.accept(socket)).await;
     let Some(Accepted { stream, trust, first_byte }) = accepted.unwrap_or(Ok(None))? else {
         return Ok(());
     };

@@ -32,8 +32,8 @@ const HOLES_PER_SPARE_BYTE: u64 = 4;
 
 pub struct Memory {
     /// The cache grows until the process is this large.
-    target_bytes: u64,
-    cache: Arc<BlockCache>,
+    pub target_bytes: u64,
+    pub cache: Arc<BlockCache>,
     /// What imports have borrowed, and what requests in flight have been charged.
     lent_bytes: AtomicU64,
 }
@@ -50,14 +50,6 @@ impl Memory {
         let target_bytes = budget_bytes - slack_bytes;
         let cache = Arc::new(BlockCache::new(target_bytes as usize));
         Self { target_bytes, cache, lent_bytes: AtomicU64::new(0) }
-    }
-
-    pub fn cache(&self) -> &Arc<BlockCache> {
-        &self.cache
-    }
-
-    pub fn target_bytes(&self) -> u64 {
-        self.target_bytes
     }
 
     /// What the process would have left if the cache were emptied.
@@ -127,8 +119,8 @@ pub fn default_budget_bytes() -> anyhow::Result<u64> {
     let machine_kib = number_in("/proc/meminfo", 1)
         .context("cannot tell how much memory there is; give --memory")?;
     let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
-    Ok(limits.into_iter().filter_map(|path| number_in(path, 0)).fold(machine_kib << 10, u64::min)
-        / 2)
+    let limits = limits.into_iter().filter_map(|path| number_in(path, 0));
+    Ok(limits.fold(machine_kib << 10, u64::min) / 2)
 }
 
 fn resident_bytes() -> u64 {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use trellis_api::{Error, ErrorCode};
+use trellis_api::{Error, ErrorCode, Result};
 use trellis_cluster::{Metadata, MetadataCommand, Settings};
 use trellis_graph::Router;
 use trellis_node::{ApiView, Request, ServerStatus};
@@ -41,15 +41,15 @@ pub struct Reservation {
 }
 
 impl Handle {
-    pub async fn reserve(self: &Arc<Self>, settings: Settings) -> Result<Reservation, Error> {
+    pub async fn reserve(self: &Arc<Self>, settings: Settings) -> Result<Reservation> {
         let alive = Arc::new(());
-        let (collection, _) =
+        let collection =
             self.change(Request::Reserve { settings, importer: Arc::downgrade(&alive) }).await?;
         Ok(Reservation { handle: self.clone(), collection, _alive: alive })
     }
 
     /// Waits until a collection's layout and router have reached this server.
-    pub async fn layout(&self, collection: CollectionId) -> Result<Arc<WriteLayout>, Error> {
+    pub async fn layout(&self, collection: CollectionId) -> Result<Arc<WriteLayout>> {
         let known = self.api_view_with(|api_view| {
             let is_listed = api_view.metadata.collections.contains_key(&collection);
             (is_listed || is_dropped(api_view, collection)).then_some(())
@@ -69,7 +69,7 @@ impl Handle {
 
     /// Records a partition's first checkpoint, whose blobs are on this server, in the metadata. The
     /// partition's replicas then fetch the blobs and start.
-    pub async fn attach(&self, partition: PartitionId, manifest: Manifest) -> Result<(), Error> {
+    pub async fn attach(&self, partition: PartitionId, manifest: Manifest) -> Result<()> {
         let is_attached = |api_view: &ApiView| {
             api_view.metadata.partitions.get(&partition)?.origin.is_some().then_some(())
         };
@@ -114,7 +114,7 @@ impl Reservation {
         router: &Router,
         owners: Vec<u32>,
         placements: Vec<Vec<ServerId>>,
-    ) -> Result<Vec<PartitionId>, Error> {
+    ) -> Result<Vec<PartitionId>> {
         let collection = self.collection;
         let blobs = self.handle.blobs(Metadata::router_owner(collection));
         let bytes = format::encode(router);
@@ -122,12 +122,12 @@ impl Reservation {
         let written = written.expect("a panic aborts the server");
         let router = written.map_err(|error| Error::unavailable(error.to_string()))?;
         let command = MetadataCommand::LayOut { collection, router, owners, placements };
-        self.handle.change(Request::Change(command)).await?;
+        self.handle.commit(command).await?;
         Ok(self.handle.layout(collection).await?.partitions.clone())
     }
 
     /// Waits until every live server can search the collection by its id.
-    pub async fn served(&self) -> Result<(), Error> {
+    pub async fn served(&self) -> Result<()> {
         let is_served = |server: &ServerStatus| server.served.contains(&self.collection);
         let too_slow = "the new replicas did not all start; see `trellis status`";
         tokio::select! {
@@ -139,7 +139,7 @@ impl Reservation {
     }
 
     /// Makes the collection visible, and waits a while for every live server to show it.
-    pub async fn publish(self) -> Result<(), Error> {
+    pub async fn publish(self) -> Result<()> {
         self.handle.change_everywhere(MetadataCommand::Publish(self.collection)).await
     }
 }

@@ -16,7 +16,7 @@ use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{
     Empty, ImportIntake, ImportStage, ImportStart, RowBatch, SendRowsRequest,
 };
-use trellis_api::{CollectionSettings, Datatype, Error, ErrorCode, Metric, pack_vector};
+use trellis_api::{CollectionSettings, Datatype, Error, ErrorCode, Metric, Result, pack_vector};
 
 use self::session::ImportSession;
 pub use self::source::{Progress, RowSource, Rows, SourceError};
@@ -57,7 +57,7 @@ impl Client {
         options: ImportOptions,
         source: Arc<dyn RowSource>,
         progress: impl Fn(Progress) + Send + Sync,
-    ) -> Result<ImportSummary, Error> {
+    ) -> Result<ImportSummary> {
         let settings = options.settings(source.dim().try_into().unwrap_or(u32::MAX));
         settings.validate()?;
         let settings = Some(settings.into());
@@ -75,7 +75,7 @@ async fn run(
     session: &mut ImportSession,
     source: &Arc<dyn RowSource>,
     progress: &(impl Fn(Progress) + Sync),
-) -> Result<ImportSummary, Error> {
+) -> Result<ImportSummary> {
     let Event::SampleRows(count) = session.next().await? else { return Err(out_of_turn()) };
     progress(Progress { stage: "planning", done: 0, total: 1 });
     for batch in read(source, move |source| source.sample(count)).await? {
@@ -120,7 +120,7 @@ async fn send_rows(
     import: u32,
     source: &Arc<dyn RowSource>,
     progress: &(impl Fn(Progress) + Sync),
-) -> Result<(), Error> {
+) -> Result<()> {
     let total = source.len();
     let batch_rows = source.batch_rows().max(1);
     let send = |batch: u64| {
@@ -147,7 +147,7 @@ async fn send_rows(
 
 /// Sends a batch, and retries while the server is overloaded. That is safe, because a server that
 /// has no memory for a batch refuses it without storing any row.
-async fn send_batch(server: &mut ImportStub, batch: SendRowsRequest) -> Result<(), Error> {
+async fn send_batch(server: &mut ImportStub, batch: SendRowsRequest) -> Result<()> {
     let give_up_at = Instant::now() + OVERLOAD_PATIENCE;
     loop {
         match server.send_rows(batch.clone()).await.map_err(Error::from) {
@@ -163,7 +163,7 @@ async fn send_batch(server: &mut ImportStub, batch: SendRowsRequest) -> Result<(
 async fn read(
     source: &Arc<dyn RowSource>,
     read: impl FnOnce(&dyn RowSource) -> Result<Rows, SourceError> + Send + 'static,
-) -> Result<Vec<RowBatch>, Error> {
+) -> Result<Vec<RowBatch>> {
     let source = source.clone();
     let batches = move || {
         let Rows { ids, vectors } =

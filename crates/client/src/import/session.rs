@@ -7,10 +7,10 @@ use futures::stream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tonic::Streaming;
-use trellis_api::Error;
 use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{Empty, ImportEvent, ImportStart, ImportStep};
+use trellis_api::{Error, Result};
 
 use super::{ImportStub, out_of_turn};
 
@@ -24,7 +24,7 @@ pub struct ImportSession {
 }
 
 impl ImportSession {
-    pub async fn open(mut stub: ImportStub, start: ImportStart) -> Result<Self, Error> {
+    pub async fn open(mut stub: ImportStub, start: ImportStart) -> Result<Self> {
         let (steps, queued) = mpsc::channel(2);
         steps.try_send(Step::Start(start)).expect("the queue is empty");
         let outgoing = stream::unfold(queued, |mut queued| async move {
@@ -43,7 +43,7 @@ impl ImportSession {
 
     /// Sends a step for which the server is waiting. Any event that arrives meanwhile is therefore
     /// an error.
-    pub async fn send(&mut self, step: Step) -> Result<(), Error> {
+    pub async fn send(&mut self, step: Step) -> Result<()> {
         let steps = self.steps.clone();
         tokio::select! {
             biased;
@@ -52,7 +52,7 @@ impl ImportSession {
         }
     }
 
-    pub async fn next(&mut self) -> Result<Event, Error> {
+    pub async fn next(&mut self) -> Result<Event> {
         let ended = || Error::unavailable("the server ended the import early; run it again");
         self.events.message().await?.ok_or_else(ended)?.event.ok_or_else(out_of_turn)
     }

@@ -3,14 +3,14 @@
 
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Method, Request};
-use trellis_api::{Error, ErrorCode};
+use trellis_api::{Error, ErrorCode, Result};
 use trellis_security::{Keys, Right};
 
 use crate::transport::Trust;
 
 /// Fails unless the caller may make this request. `connection` is the trust that the TLS handshake
 /// established, which an API key may raise.
-pub fn admit<B>(request: &Request<B>, connection: Trust, keys: Option<&Keys>) -> Result<(), Error> {
+pub fn admit<B>(request: &Request<B>, connection: Trust, keys: Option<&Keys>) -> Result<()> {
     let trust = match (connection, keys) {
         (Trust::Peer, _) => return Ok(()),
         (Trust::Anonymous, None) => Trust::Writer,

@@ -13,7 +13,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use hyper::body::{Body as HttpBody, Frame, SizeHint};
 use tonic::Status;
-use trellis_api::{Error, limits};
+use trellis_api::{Error, Result, limits};
 
 use super::call::{Call, CallShape, Terms};
 use super::http::is_grpc;
@@ -39,7 +39,7 @@ const GRPC_PREFIX_BYTES: usize = 5;
 
 /// Returns the request's body, with its memory charged to `call`. A unary call's body is read in
 /// full here, and a stream's is charged as it arrives.
-pub async fn receive(head: &Parts, body: Body, call: &Call, terms: Terms) -> Result<Body, Error> {
+pub async fn receive(head: &Parts, body: Body, call: &Call, terms: Terms) -> Result<Body> {
     match terms.shape {
         _ if body.is_end_stream() => Ok(body),
         CallShape::Build => Ok(body),
@@ -66,7 +66,7 @@ async fn read_whole(
     mut announced: Option<usize>,
     call: &Call,
     max_bytes: usize,
-) -> Result<Bytes, Error> {
+) -> Result<Bytes> {
     let is_grpc = is_grpc(&head.headers);
     let max_bytes = max_bytes + if is_grpc { GRPC_PREFIX_BYTES } else { 0 };
     // An HTTP/2 request never waits for memory. Its unread bytes would use up the flow-control
@@ -145,7 +145,7 @@ fn messages(body: Body, call: &Call, terms: Terms) -> Body {
 }
 
 impl Messages {
-    async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+    async fn next(&mut self) -> Result<Option<Bytes>> {
         let mut transfer = None;
         loop {
             if let Some(length) = grpc_length(&self.pending) {
@@ -161,9 +161,8 @@ impl Messages {
                 }
             }
             if !self.pending.is_empty() && transfer.is_none() {
-                let connection = self.charge.connection();
-                transfer =
-                    Some(connection.begin_transfer(Direction::Request, self.terms.max_bytes));
+                let (connection, bytes) = (&self.charge.connection, self.terms.max_bytes);
+                transfer = Some(connection.begin_transfer(Direction::Request, bytes));
             }
             let Some(chunk) = self.chunks.next().await else {
                 // Pass on any incomplete message, so that the gRPC decoder reports the error.
@@ -206,7 +205,7 @@ impl ReplyBody {
         Self { body, encoder: call.new_charge(), call, shape }
     }
 
-    fn charge_for(&mut self, bytes: Bytes) -> Result<Bytes, Error> {
+    fn charge_for(&mut self, bytes: Bytes) -> Result<Bytes> {
         let mut charge = match self.shape {
             CallShape::Build => return Ok(bytes),
             CallShape::Unary => self.call.take_charge(),

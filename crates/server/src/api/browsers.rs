@@ -16,7 +16,7 @@ use std::net::IpAddr;
 use axum::http::header::{ACCEPT_LANGUAGE, ORIGIN, REFERER, USER_AGENT};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, Method, Request};
-use trellis_api::{Error, ErrorCode};
+use trellis_api::{Error, ErrorCode, Result};
 
 /// The domain names by which browsers may reach this server.
 pub struct AllowedHosts {
@@ -37,7 +37,7 @@ impl AllowedHosts {
 
     /// Refuses a request that a foreign page may have made. Under TLS the browser has checked that
     /// the host name is the server's.
-    pub fn admit<B>(&self, request: &Request<B>, is_tls: bool) -> Result<(), Error> {
+    pub fn admit<B>(&self, request: &Request<B>, is_tls: bool) -> Result<()> {
         let headers = request.headers();
         if !is_from_browser(headers) {
             return Ok(());
@@ -109,6 +109,6 @@ fn name_in(authority: &str) -> Option<String> {
     Some(authority.parse::<Authority>().ok()?.host().to_ascii_lowercase())
 }
 
-fn refuse(message: String) -> Result<(), Error> {
+fn refuse(message: String) -> Result<()> {
     Err(Error::new(ErrorCode::PermissionDenied, message))
 }

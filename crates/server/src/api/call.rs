@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, Method};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BYTES};
-use trellis_api::{Error, ErrorCode};
+use trellis_api::{Error, ErrorCode, Result};
 
 use super::access;
 use crate::connections::{Charge, Connection, Side, WorkGuard};
@@ -91,7 +91,7 @@ struct CallState {
 impl Call {
     /// Charges a call's base memory. If even that is not available, no refusal can be sent, so this
     /// fails and closes the connection.
-    pub fn begin(connection: &Arc<Connection>, terms: Terms) -> Result<Self, Error> {
+    pub fn begin(connection: &Arc<Connection>, terms: Terms) -> Result<Self> {
         let mut base = Charge::new(connection.clone(), terms.side);
         base.resize_or_close(CALL_BYTES)?;
         let _work = (terms.shape != CallShape::SearchStream).then(|| connection.begin_work());
@@ -100,17 +100,16 @@ impl Call {
 
     /// Charges the rest of the route's base memory, and the headers if they are large. The body is
     /// charged separately.
-    pub fn admit(&self, terms: Terms, headers: &HeaderMap) -> Result<(), Error> {
+    pub fn admit(&self, terms: Terms, headers: &HeaderMap) -> Result<()> {
         let head_bytes: usize = headers.values().map(|value| value.len()).sum();
         // `begin` has already charged `CALL_BYTES`, which covers headers of up to a quarter of
         // that.
-        self.reserve_now(
-            (terms.base_bytes + head_bytes).saturating_sub(CALL_BYTES + CALL_BYTES / 4),
-        )
+        let covered = CALL_BYTES + CALL_BYTES / 4;
+        self.reserve_now((terms.base_bytes + head_bytes).saturating_sub(covered))
     }
 
     pub fn connection(&self) -> &Arc<Connection> {
-        self.0.base.connection()
+        &self.0.base.connection
     }
 
     /// An empty charge on this call's connection and pool.
@@ -133,7 +132,7 @@ impl Call {
     }
 
     /// Charges `bytes` more, or fails without waiting.
-    pub fn reserve_now(&self, bytes: usize) -> Result<(), Error> {
+    pub fn reserve_now(&self, bytes: usize) -> Result<()> {
         if bytes == 0 {
             return Ok(());
         }
@@ -145,7 +144,7 @@ impl Call {
 
     /// Once the body has been parsed, replaces its charge with one of `bytes` for the work and the
     /// reply. Waits briefly for the memory if need be.
-    pub async fn reserve(&self, bytes: usize) -> Result<(), Error> {
+    pub async fn reserve(&self, bytes: usize) -> Result<()> {
         let mut charge = self.take_charge();
         charge.resize_waiting(bytes, REPLY_PATIENCE).await?;
         self.keep(charge);
@@ -156,7 +155,7 @@ impl Call {
     pub async fn offload<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Error> {
+    ) -> Result<T> {
         let held = (self.clone(), OFFLOADED.acquire().await);
         let done = tokio::task::spawn_blocking(move || {
             let _held = held;
@@ -170,7 +169,7 @@ impl Call {
     pub async fn detach<T: Send + 'static>(
         &self,
         work: impl Future<Output = T> + Send + 'static,
-    ) -> Result<T, Error> {
+    ) -> Result<T> {
         let call = self.clone();
         let done = tokio::spawn(async move {
             let _call = call;

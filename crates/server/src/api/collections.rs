@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use trellis_api::{Collection, CollectionList, CollectionSettings, Error, validate_name};
+use trellis_api::{Collection, CollectionList, CollectionSettings, Error, Result, validate_name};
 use trellis_cluster::{CollectionMetadata as Stored, Rejection, Settings};
 use trellis_node::{PartitionStatus, Status};
 use trellis_types::timing::LOOKUP_TIMEOUT;
@@ -22,7 +22,7 @@ impl Service {
         &self,
         name: &str,
         settings: CollectionSettings,
-    ) -> Result<Collection, Error> {
+    ) -> Result<Collection> {
         validate_name(name)?;
         settings.validate()?;
         let (schema, target_recall) = (settings.schema(), settings.target_recall);
@@ -36,13 +36,13 @@ impl Service {
         Ok(self.describe(id, &stored.unwrap_or_else(|| Stored::new(settings)), status.as_ref()))
     }
 
-    pub async fn collection(&self, name: &str) -> Result<Collection, Error> {
+    pub async fn collection(&self, name: &str) -> Result<Collection> {
         let (id, stored) = self.look_up(name, LOOKUP_TIMEOUT).await?;
         let status = self.handle.status().await?;
         Ok(self.describe(id, &stored, Some(&status)))
     }
 
-    pub async fn collections(&self) -> Result<CollectionList, Error> {
+    pub async fn collections(&self) -> Result<CollectionList> {
         let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
         let status = self.handle.status().await?;
         let describe = |(id, stored)| self.describe(id, stored, Some(&status));
@@ -51,7 +51,7 @@ impl Service {
         Ok(CollectionList { collections })
     }
 
-    pub async fn delete_collection(&self, name: &str, force: bool) -> Result<Collection, Error> {
+    pub async fn delete_collection(&self, name: &str, force: bool) -> Result<Collection> {
         let collection = self.collection(name).await?;
         // Drop by id, so that a delayed request cannot drop a later collection of the same name.
         let dropped = self.handle.drop_collection(CollectionId(collection.id), force);
@@ -66,11 +66,10 @@ impl Service {
         // A drop removes partitions one by one, so some may be missing from the status.
         let is_complete = !own.is_empty() && own.len() >= partitions;
         let cells = self.handle.view().collections.get(&id).map(|c| c.layout.router.cells_in_use());
-        let rebalancing =
-            self.handle.metadata().is_ok_and(|metadata| {
-                let is_own = |partition| own.iter().any(|status| status.id == partition);
-                metadata.moving_partitions().any(is_own)
-            }) || stored.layout.as_ref().is_some_and(|layout| !layout.stage.is_stable());
+        let is_own = |partition| own.iter().any(|status| status.id == partition);
+        let metadata = self.handle.metadata();
+        let replicas_move = metadata.is_ok_and(|metadata| metadata.moving_partitions().any(is_own));
+        let vectors_move = stored.layout.as_ref().is_some_and(|layout| !layout.stage.is_stable());
         Collection {
             name: stored.name.clone(),
             id: id.0,
@@ -82,7 +81,7 @@ impl Service {
             count_is_current: is_complete && own.iter().all(|p| p.count_is_current),
             partitions: partitions as u32,
             cells: cells.unwrap_or(0) as u32,
-            rebalancing,
+            rebalancing: replicas_move || vectors_move,
             measured_recall: self.handle.recall_monitors.reading(id).and_then(|read| read.0),
             deleting: stored.is_dropping,
         }
@@ -97,8 +96,8 @@ impl Service {
         &self,
         name: &str,
         patience: Duration,
-        check: impl Fn(Schema) -> Result<(), Error>,
-    ) -> Result<CollectionId, Error> {
+        check: impl Fn(Schema) -> Result<()>,
+    ) -> Result<CollectionId> {
         let own_copy = self.handle.metadata()?;
         if let Some((id, stored)) = own_copy.collection_named(name)
             && check(stored.schema).is_ok()
@@ -115,8 +114,8 @@ impl Service {
         &self,
         name: &str,
         items: usize,
-        check: impl Fn(Schema) -> Result<(), Error>,
-    ) -> Result<CollectionId, Error> {
+        check: impl Fn(Schema) -> Result<()>,
+    ) -> Result<CollectionId> {
         match items {
             0 => Ok(self.look_up_in_service(name, LOOKUP_TIMEOUT).await?.0),
             _ => self.resolve(name, LOOKUP_TIMEOUT, check).await,
@@ -128,7 +127,7 @@ impl Service {
         &self,
         name: &str,
         patience: Duration,
-    ) -> Result<(CollectionId, Stored), Error> {
+    ) -> Result<(CollectionId, Stored)> {
         match self.look_up(name, patience).await? {
             (_, stored) if stored.is_dropping => Err(from_node(Rejection::BeingDropped.into())),
             found => Ok(found),
@@ -137,11 +136,7 @@ impl Service {
 
     /// Finds the collection `name` by a linearizable lookup: the answer was true at some moment
     /// during this call.
-    async fn look_up(
-        &self,
-        name: &str,
-        patience: Duration,
-    ) -> Result<(CollectionId, Stored), Error> {
+    async fn look_up(&self, name: &str, patience: Duration) -> Result<(CollectionId, Stored)> {
         validate_name(name)?;
         let metadata = self.handle.look_up(Some(name), patience).await?;
         let found = metadata.published_as(name).map(|(id, stored)| (id, stored.clone()));

@@ -6,14 +6,14 @@ use tonic::codegen::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 use trellis_api::proto::trellis_server::{Trellis, TrellisServer};
 use trellis_api::proto::*;
-use trellis_api::{Error, limits};
+use trellis_api::{Error, Result, limits};
 
 use super::call::Call;
 use super::service::Service;
 use super::stream::Answers;
 use crate::searcher::Searcher;
 
-type GrpcResult<T> = Result<Response<T>, Status>;
+pub type GrpcResult<T> = Result<Response<T>, Status>;
 
 pub struct Grpc(Arc<Service>);
 
@@ -21,7 +21,7 @@ pub fn server(service: Arc<Service>) -> TrellisServer<Grpc> {
     TrellisServer::new(Grpc(service)).max_decoding_message_size(limits::MAX_BODY_BYTES)
 }
 
-fn reply<T>(result: Result<impl Into<T>, Error>) -> GrpcResult<T> {
+fn reply<T>(result: Result<impl Into<T>>) -> GrpcResult<T> {
     Ok(Response::new(result?.into()))
 }
 

@@ -35,10 +35,8 @@ struct Outcomes {
 impl Outcomes {
     fn new(names: [&'static str; 3]) -> Self {
         let family = Family::<_, Counter>::default();
-        Self {
-            counters: names.map(|name| family.get_or_create_owned(&[("outcome", name)])),
-            family,
-        }
+        let counters = names.map(|name| family.get_or_create_owned(&[("outcome", name)]));
+        Self { family, counters }
     }
 }
 
@@ -90,25 +88,21 @@ impl Metrics {
     }
 
     fn register(&self, registry: &mut Registry) {
-        registry.register("searches", "Searches coordinated", self.searches.family.clone());
-        registry.register(
-            "writes",
-            "Items written through this server",
-            self.writes.family.clone(),
-        );
-        registry.register("search_seconds", "Time to answer", self.search_seconds.clone());
-        registry.register("write_seconds", "Time to answer a batch", self.write_seconds.clone());
-        registry.register("handoffs", "Baton moves in searches coordinated", self.handoffs.clone());
+        let Self { searches, writes, search_seconds, write_seconds, handoffs } = self;
+        registry.register("searches", "Searches coordinated", searches.family.clone());
+        registry.register("writes", "Items written through this server", writes.family.clone());
+        registry.register("search_seconds", "Time to answer", search_seconds.clone());
+        registry.register("write_seconds", "Time to answer a batch", write_seconds.clone());
+        registry.register("handoffs", "Baton moves in searches coordinated", handoffs.clone());
     }
 }
 
 impl Service {
     pub async fn render_metrics(&self) -> String {
         let (usage, me) = (self.usage(), self.health().server);
-        let ClusterStatus { servers, mut partitions, .. } =
-            self.cluster_without_usage().await.unwrap_or_default();
-        let server =
-            servers.iter().find(|server| Some(server.id) == me).cloned().unwrap_or_default();
+        let mut cluster = self.cluster_without_usage().await.unwrap_or_default();
+        let server = cluster.servers.iter().find(|server| Some(server.id) == me);
+        let server = server.cloned().unwrap_or_default();
         let mut root = Registry::default();
         root.register("process_cpu_seconds", "CPU time", ConstCounter::new(usage.cpu_seconds));
         root.register("process_resident_memory_bytes", "RSS", ConstGauge::new(usage.rss_bytes));
@@ -118,10 +112,10 @@ impl Service {
         register_server(registry, &server, &usage);
         registry.register("load", "Busy share of search threads", ConstGauge::new(self.load()));
         self.register_recall(registry);
-        register_cluster(registry, &servers, &partitions);
+        register_cluster(registry, &cluster);
         // Each partition is reported by its leader alone, so that a sum over servers is right.
-        partitions.retain(|partition| partition.leader == Some(server.id));
-        register_partitions(registry, &partitions);
+        cluster.partitions.retain(|partition| partition.leader == Some(server.id));
+        register_partitions(registry, &cluster.partitions);
 
         let mut text = String::new();
         encode(&mut text, &root).expect("a string takes any write");
@@ -143,11 +137,8 @@ impl Service {
             }
         }
         registry.register("measured_recall", "Of sampled searches, against exact ones", recalls);
-        registry.register(
-            "search_strictness",
-            "How many times fewer misses searches allow themselves than the target does",
-            strictnesses,
-        );
+        let help = "How many times fewer misses searches allow themselves than the target does";
+        registry.register("search_strictness", help, strictnesses);
     }
 }
 
@@ -173,11 +164,8 @@ fn register_server(registry: &mut Registry, server: &ServerStatus, usage: &Usage
 
 /// Registers cluster-wide gauges, as this server sees them. Every server reports these, because a
 /// partition with no leader would otherwise go unreported.
-fn register_cluster(
-    registry: &mut Registry,
-    servers: &[ServerStatus],
-    partitions: &[PartitionStatus],
-) {
+fn register_cluster(registry: &mut Registry, cluster: &ClusterStatus) {
+    let ClusterStatus { servers, partitions, .. } = cluster;
     let down = servers.iter().filter(|server| !server.up).count();
     let degraded = partitions.iter().filter(|p| p.serving.len() < p.replicas.len()).count();
     let unavailable = partitions.iter().filter(|p| p.serving.is_empty()).count();
@@ -194,10 +182,8 @@ fn register_partitions(registry: &mut Registry, partitions: &[PartitionStatus]) 
     let mut gauge = |name: &str, help: &str, value: fn(&PartitionStatus) -> u64| {
         let family = Family::<[(&str, String); 2], Gauge<u64, AtomicU64>>::default();
         for partition in partitions {
-            let labels = [
-                ("collection", partition.collection.clone()),
-                ("partition", partition.id.to_string()),
-            ];
+            let (collection, id) = (partition.collection.clone(), partition.id.to_string());
+            let labels = [("collection", collection), ("partition", id)];
             family.get_or_create(&labels).set(value(partition));
         }
         registry.register(format!("partition_{name}"), help, family);

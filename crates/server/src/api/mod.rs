@@ -28,12 +28,13 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use tokio_util::either::Either;
 use tonic::server::NamedService;
-use trellis_api::Error;
+use trellis_api::Result;
 use trellis_security::Keys;
 
 use self::bodies::ReplyBody;
 pub use self::browsers::AllowedHosts;
 use self::call::{Call, CallShape, Terms};
+pub use self::grpc::GrpcResult;
 use self::service::Service;
 use crate::Handle;
 use crate::connections::{Connection, ConnectionPermit, Watched};
@@ -87,7 +88,7 @@ impl Api {
     pub async fn serve_connection(self: Arc<Self>, client: ApiClient, searcher: Searcher) {
         let ApiClient { stream, trust, permit } = client;
         let Ok(stream) = transport::adopt(stream) else { return };
-        let connection = permit.connection().clone();
+        let connection = permit.connection.clone();
         let is_tls = matches!(stream, Either::Right(_));
         let socket = TokioIo::new(Watched::new(stream, connection.clone(), WINDOW_BYTES as usize));
         let session = Arc::new(ApiSession { api: self, connection, trust, is_tls, searcher });
@@ -102,7 +103,7 @@ impl Api {
             .initial_connection_window_size(WINDOW_BYTES)
             .keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_INTERVAL);
-        let served = permit.connection().unless_closed(builder.serve_connection(socket, service));
+        let served = permit.connection.unless_closed(builder.serve_connection(socket, service));
         if let Some(Err(error)) = served.await {
             tracing::debug!(%error, "an API connection failed");
         }
@@ -112,10 +113,7 @@ impl Api {
 impl ApiSession {
     /// Handles one request. A refusal is an ordinary response: an error means that the connection
     /// is being closed.
-    async fn serve(
-        self: Arc<Self>,
-        request: Request<Incoming>,
-    ) -> Result<Response<ReplyBody>, Error> {
+    async fn serve(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<ReplyBody>> {
         self.connection.note_request(request.version() == Version::HTTP_2);
         let is_importing = || self.api.handle.is_importing();
         let terms = Terms::of(request.method(), request.uri().path(), is_importing);
@@ -137,7 +135,7 @@ impl ApiSession {
         request: Request<Incoming>,
         call: &Call,
         terms: Terms,
-    ) -> Result<Request<Body>, Error> {
+    ) -> Result<Request<Body>> {
         let Api { keys, hosts, .. } = &*self.api;
         access::admit(&request, self.trust, keys.as_ref())?;
         // The checks on browsers are needed only without API keys. With keys, a foreign page is

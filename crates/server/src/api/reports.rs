@@ -1,10 +1,10 @@
 //! What a server tells operators and clients about itself and its cluster.
 
 use futures::future::join_all;
-use trellis_api::proto::{self, Usage};
+use trellis_api::proto::{CellMap, PartitionRoute, Routes, RoutesRequest, ServerRoute};
 use trellis_api::{
     ClusterSettings, ClusterStatus, CollectionSettings, DrainReport, Error, Health,
-    PartitionStatus, ServerStatus,
+    PartitionStatus, Result, ServerStatus,
 };
 use trellis_types::ServerId;
 use trellis_types::format;
@@ -24,7 +24,7 @@ impl Service {
         told.unwrap_or_default()
     }
 
-    pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
+    pub async fn cluster(&self) -> Result<ClusterStatus> {
         let mut cluster = self.cluster_without_usage().await?;
         let me = self.health().server;
         let completed = cluster.servers.into_iter().map(|server| async move {
@@ -33,33 +33,20 @@ impl Service {
                 true => self.peers.usage(&self.handle.transport, &server.url).await,
                 false => None,
             };
-            let Usage {
-                cpu_seconds,
-                rss_bytes,
-                written_bytes,
-                searches,
-                expansions,
-                reads,
-                cache_hits,
-                measured_recall,
-                incomplete_searches,
-                handoffs,
-                latency_counts,
-                saved_writes,
-            } = usage.unwrap_or_default();
+            let usage = usage.unwrap_or_default();
             ServerStatus {
-                cpu_seconds,
-                rss_bytes,
-                written_bytes,
-                searches,
-                expansions,
-                reads,
-                cache_hits,
-                measured_recall,
-                incomplete_searches,
-                handoffs,
-                latency_counts,
-                saved_writes,
+                cpu_seconds: usage.cpu_seconds,
+                rss_bytes: usage.rss_bytes,
+                written_bytes: usage.written_bytes,
+                searches: usage.searches,
+                expansions: usage.expansions,
+                reads: usage.reads,
+                cache_hits: usage.cache_hits,
+                measured_recall: usage.measured_recall,
+                incomplete_searches: usage.incomplete_searches,
+                handoffs: usage.handoffs,
+                latency_counts: usage.latency_counts,
+                saved_writes: usage.saved_writes,
                 ..server
             }
         });
@@ -67,7 +54,7 @@ impl Service {
         Ok(cluster)
     }
 
-    pub async fn cluster_without_usage(&self) -> Result<ClusterStatus, Error> {
+    pub async fn cluster_without_usage(&self) -> Result<ClusterStatus> {
         let status = self.handle.status().await?;
         let servers = status.servers.into_iter().map(|server| ServerStatus {
             id: server.id.0,
@@ -100,12 +87,12 @@ impl Service {
         });
         let servers = servers.collect();
         let partitions = partitions.collect();
-        let settings = Some(shown_settings(status.settings, status.is_format_held));
+        let settings = Some(shown_settings(status.settings.require_witness, status.is_format_held));
         let format = status.format.0.into();
         Ok(ClusterStatus { servers, partitions, settings, format, warnings: status.warnings })
     }
 
-    pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
+    pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings> {
         let ClusterSettings { require_witness, hold_format } = settings;
         if let Some(is_held) = hold_format {
             self.handle.hold_format(is_held).await?;
@@ -114,10 +101,10 @@ impl Service {
             self.handle.configure(trellis_cluster::ClusterSettings { require_witness }).await?;
         }
         let metadata = self.handle.metadata()?;
-        Ok(shown_settings(metadata.settings, metadata.is_format_held))
+        Ok(shown_settings(metadata.settings.require_witness, metadata.is_format_held))
     }
 
-    pub async fn drain(&self, server: u32) -> Result<DrainReport, Error> {
+    pub async fn drain(&self, server: u32) -> Result<DrainReport> {
         let id = ServerId(server);
         self.handle.drain(id).await?;
         let metadata = self.handle.metadata()?;
@@ -126,24 +113,17 @@ impl Service {
         Ok(DrainReport { server, replicas, removed })
     }
 
-    pub async fn routes(
-        &self,
-        call: &Call,
-        request: proto::RoutesRequest,
-    ) -> Result<proto::Routes, Error> {
+    pub async fn routes(&self, call: &Call, request: RoutesRequest) -> Result<Routes> {
         let api_view = self.handle.api_view()?;
         let view = self.handle.view();
-        let servers = api_view.metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
+        let servers = api_view.metadata.servers.iter().map(|(id, server)| ServerRoute {
             id: id.0,
             url: self.handle.transport.url(&server.endpoint),
             load: view.loads.get(id).copied().filter(|_| !api_view.leaving.contains(id)),
             threads: server.threads,
         });
-        let mut routes = proto::Routes {
-            answered_by: api_view.server.0,
-            servers: servers.collect(),
-            ..Default::default()
-        };
+        let (answered_by, servers) = (api_view.server.0, servers.collect());
+        let mut routes = Routes { answered_by, servers, ..Default::default() };
         if request.collection.is_empty() {
             return Ok(routes);
         }
@@ -155,7 +135,7 @@ impl Service {
         let view = self.handle.view();
         let collection = view.collections.get(&id).ok_or_else(loading)?;
         let layout = collection.layout.clone();
-        let partitions = layout.partitions.iter().map(|partition| proto::PartitionRoute {
+        let partitions = layout.partitions.iter().map(|partition| PartitionRoute {
             id: partition.id.0,
             servers: numbers(&partition.servers),
         });
@@ -172,7 +152,7 @@ impl Service {
             // doubling, and then copied into the reply.
             let router_bytes = layout.starting_router().cell_count() * dim * size_of::<f32>();
             call.reserve(3 * router_bytes).await?;
-            let encode = move || proto::CellMap {
+            let encode = move || CellMap {
                 version,
                 settings: Some(settings.into()),
                 router: format::encode(&**layout.starting_router()).into(),
@@ -184,14 +164,8 @@ impl Service {
     }
 }
 
-fn shown_settings(
-    settings: trellis_cluster::ClusterSettings,
-    is_format_held: bool,
-) -> ClusterSettings {
-    ClusterSettings {
-        require_witness: Some(settings.require_witness),
-        hold_format: Some(is_format_held),
-    }
+fn shown_settings(require_witness: bool, is_format_held: bool) -> ClusterSettings {
+    ClusterSettings { require_witness: Some(require_witness), hold_format: Some(is_format_held) }
 }
 
 fn numbers(servers: &[ServerId]) -> Vec<u32> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
-use trellis_api::{Error, ErrorCode, Hit, SearchReply, SearchRequest, Trace, limits};
+use trellis_api::{Error, ErrorCode, Hit, Result, SearchReply, SearchRequest, Trace, limits};
 use trellis_search::{Answer, EngineRequest, SearchError};
 use trellis_types::CollectionId;
 use trellis_vector::Space;
@@ -26,11 +26,7 @@ pub struct SearchTarget {
 impl SearchTarget {
     /// Validates a search and builds the engine's request, moving the vector out of `search`. The
     /// deadline is `time_left`, and not the search's own `deadline_ms`.
-    pub fn admit(
-        &self,
-        search: &mut SearchRequest,
-        time_left: Duration,
-    ) -> Result<EngineRequest, Error> {
+    pub fn admit(&self, search: &mut SearchRequest, time_left: Duration) -> Result<EngineRequest> {
         search.validate()?;
         self.space.check_query(&search.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
         let (vector, k) = (std::mem::take(&mut search.vector), search.k as usize);
@@ -51,7 +47,7 @@ impl Service {
         call: Call,
         name: &str,
         mut search: SearchRequest,
-    ) -> Result<SearchReply, Error> {
+    ) -> Result<SearchReply> {
         let began = Instant::now();
         search.validate()?;
         let budget = limits::search_time(Duration::from_millis(search.deadline_ms.into()));
@@ -75,18 +71,12 @@ impl Service {
     /// it may be used to accept a search, but never to reject one.
     pub fn known_target(&self, name: &str) -> Option<SearchTarget> {
         let (id, _) = self.handle.metadata().ok()?.collection_named(name)?;
-        Some(SearchTarget {
-            id,
-            space: self.handle.view().collections.get(&id)?.layout.space.clone(),
-        })
+        let space = self.handle.view().collections.get(&id)?.layout.space.clone();
+        Some(SearchTarget { id, space })
     }
 
     /// Finds the collection `name` by a linearizable lookup.
-    pub async fn look_up_target(
-        &self,
-        name: &str,
-        patience: Duration,
-    ) -> Result<SearchTarget, Error> {
+    pub async fn look_up_target(&self, name: &str, patience: Duration) -> Result<SearchTarget> {
         // The lookup gets a longer time-out than the timer here, so that a slow lookup ends as
         // "deadline exceeded". Its own error is "unavailable", which would make the client eject
         // this server for other collections too.
@@ -105,7 +95,7 @@ impl Service {
         answer: Result<Answer, SearchError>,
         trace: bool,
         began: Instant,
-    ) -> Result<SearchReply, Error> {
+    ) -> Result<SearchReply> {
         self.metrics.count_search(answer.as_ref().ok(), began.elapsed());
         let Answer { hits, partial, missing_partitions, trace: path } = answer.map_err(refusal)?;
         Ok(SearchReply {

@@ -9,11 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use trellis_api::{
-    CheckReport, Error, ErrorCode, GetReply, IdPage, Outcome, Point, StoredPoint, WriteReply,
-    WriteResult, limits,
+    CheckReport, Error, ErrorCode, GetReply, IdPage, Outcome, Point, Result, StoredPoint,
+    WriteReply, WriteResult, limits,
 };
-use trellis_replica::{StoredVector, Write, Written};
-use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
+use trellis_replica::{StoredVector, Write, WriteOutcome, Written};
+use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, Schema};
 use trellis_vector::Space;
 
@@ -38,12 +38,7 @@ impl Service {
         Self { handle, metrics: Metrics::default(), peers: UsageClients::default() }
     }
 
-    pub async fn upsert(
-        &self,
-        call: &Call,
-        name: &str,
-        points: Vec<Point>,
-    ) -> Result<WriteReply, Error> {
+    pub async fn upsert(&self, call: &Call, name: &str, points: Vec<Point>) -> Result<WriteReply> {
         limits::batch("points", points.len())?;
         // The control thread makes a copy of each vector.
         let point_bytes = |point: &Point| BYTES_PER_ID + 2 * size_of_val(&point.vector[..]);
@@ -60,19 +55,14 @@ impl Service {
         self.write(name, id, writes.collect()).await
     }
 
-    pub async fn delete(
-        &self,
-        call: &Call,
-        name: &str,
-        ids: Vec<u64>,
-    ) -> Result<WriteReply, Error> {
+    pub async fn delete(&self, call: &Call, name: &str, ids: Vec<u64>) -> Result<WriteReply> {
         limits::batch("ids", ids.len())?;
         call.reserve(ids.len() * BYTES_PER_ID).await?;
         let id = self.resolve_for(name, ids.len(), |_| Ok(())).await?;
         self.write(name, id, ids.into_iter().map(|id| Write::Delete { id }).collect()).await
     }
 
-    pub async fn get(&self, call: &Call, name: &str, ids: Vec<u64>) -> Result<GetReply, Error> {
+    pub async fn get(&self, call: &Call, name: &str, ids: Vec<u64>) -> Result<GetReply> {
         limits::batch("ids", ids.len())?;
         let dim = AtomicUsize::new(0);
         let reply_fits = |schema: Schema| {
@@ -88,7 +78,7 @@ impl Service {
         let id = self.resolve_for(name, ids.len(), reply_fits).await?;
         call.reserve(ids.len() * (BYTES_PER_ID + dim.into_inner() * BYTES_PER_FLOAT)).await?;
         let handle = self.handle.clone();
-        let found = call.detach(async move { handle.get(id, ids, REQUEST_TIMEOUT).await }).await?;
+        let found = call.detach(async move { handle.get(id, ids).await }).await?;
         let found = found.map_err(about(name))?;
         let point = |StoredVector { id, vector, partition }| StoredPoint {
             id,
@@ -98,13 +88,13 @@ impl Service {
         Ok(GetReply { points: found.into_iter().map(point).collect() })
     }
 
-    pub async fn list_ids(&self, name: &str, from: u64) -> Result<IdPage, Error> {
+    pub async fn list_ids(&self, name: &str, from: u64) -> Result<IdPage> {
         let id = self.resolve(name, LOOKUP_TIMEOUT, |_| Ok(())).await?;
-        let page = self.handle.list(id, from, REQUEST_TIMEOUT).await.map_err(about(name))?;
+        let page = self.handle.list(id, from).await.map_err(about(name))?;
         Ok(IdPage { ids: page.ids.into_iter().collect(), next: page.next })
     }
 
-    pub async fn check(&self, name: &str) -> Result<CheckReport, Error> {
+    pub async fn check(&self, name: &str) -> Result<CheckReport> {
         let (id, _) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
         let report = self.handle.check(id).await.map_err(about(name))?;
         Ok(CheckReport {
@@ -118,16 +108,10 @@ impl Service {
         })
     }
 
-    async fn write(
-        &self,
-        name: &str,
-        id: CollectionId,
-        writes: Vec<Write>,
-    ) -> Result<WriteReply, Error> {
+    async fn write(&self, name: &str, id: CollectionId, writes: Vec<Write>) -> Result<WriteReply> {
         let results: Vec<_> = if self.handle.searchers().admit_write() {
-            let timeout = limits::write_timeout(writes.len());
             let began = Instant::now();
-            let written = self.handle.write(id, writes, timeout).await;
+            let written = self.handle.write(id, writes).await;
             self.metrics.time_write(began.elapsed());
             written.map_err(about(name))?.into_iter().map(result).collect()
         } else {
@@ -147,9 +131,9 @@ fn turned_away(write: &Write) -> WriteResult {
 
 fn result(Written { id, outcome, partition }: Written) -> WriteResult {
     let (outcome, reason) = match outcome {
-        trellis_replica::WriteOutcome::Saved => (Outcome::Saved, None),
-        trellis_replica::WriteOutcome::Refused(why) => (Outcome::Refused, Some(why.to_string())),
-        trellis_replica::WriteOutcome::Unknown => {
+        WriteOutcome::Saved => (Outcome::Saved, None),
+        WriteOutcome::Refused(why) => (Outcome::Refused, Some(why.to_string())),
+        WriteOutcome::Unknown => {
             (Outcome::Unknown, Some("it was not confirmed in time, and may yet take effect".into()))
         }
     };

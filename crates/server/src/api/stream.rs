@@ -12,7 +12,7 @@ use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedAnswer, TaggedSearch};
-use trellis_api::{Error, SearchRequest, limits, unpack_vector};
+use trellis_api::{Error, Result, SearchRequest, limits, unpack_vector};
 
 use super::call::Call;
 use super::search::{self, SearchTarget};
@@ -65,10 +65,10 @@ impl Answers {
         Self { searches: Some(searches), service, searcher, call, answers, ready, unanswered: 0 }
     }
 
-    fn starter_for(&self, batch: &SearchBatch) -> Result<Arc<Starter>, Error> {
+    fn starter_for(&self, batch: &SearchBatch) -> Result<Arc<Starter>> {
+        let bytes = batch.searches.iter().map(|search| REFUSAL_BYTES + search.vector.len()).sum();
         let mut charge = self.call.new_charge();
-        charge
-            .resize_or_close(batch.searches.iter().map(|s| REFUSAL_BYTES + s.vector.len()).sum())?;
+        charge.resize_or_close(bytes)?;
         Ok(Arc::new(Starter {
             service: self.service.clone(),
             searcher: self.searcher.clone(),
@@ -140,7 +140,7 @@ impl Starter {
         target: &SearchTarget,
         search: &TaggedSearch,
         began: Instant,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         let TaggedSearch { tag, k, beam, trace, .. } = *search;
         let mut request =
             SearchRequest { k, beam, ..SearchRequest::new(unpack_vector(&search.vector)?) };

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use trellis_api::{Error, ErrorCode};
+use trellis_api::{Error, ErrorCode, Result};
 
 use super::Connection;
 use crate::memory::Memory;
@@ -68,7 +68,7 @@ impl Budget {
 
     /// Recomputes the pools' limits from the memory that would be free without the block cache.
     pub(super) fn revise(&self) {
-        let most = self.memory.target_bytes() / POOL_DIVISOR;
+        let most = self.memory.target_bytes / POOL_DIVISOR;
         let limit = (self.memory.unused_bytes() / 2).min(most).max(MIN_POOL_BYTES);
         self.pools.iter().for_each(|pool| pool.limit_bytes.store(limit as usize, Relaxed));
     }
@@ -107,7 +107,7 @@ impl Budget {
 
 /// Memory that is counted against the budget until this is dropped.
 pub struct Charge {
-    connection: Arc<Connection>,
+    pub connection: Arc<Connection>,
     side: Side,
     from_allowance: usize,
     from_pool: usize,
@@ -123,22 +123,18 @@ impl Charge {
         Self::new(self.connection.clone(), self.side)
     }
 
-    pub fn connection(&self) -> &Arc<Connection> {
-        &self.connection
-    }
-
     pub fn bytes(&self) -> usize {
         self.from_allowance + self.from_pool
     }
 
     /// Makes the charge `bytes` in all, or fails and leaves it as it was.
-    pub fn resize(&mut self, bytes: usize) -> Result<(), Error> {
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
         self.resize_within(bytes, None)
     }
 
     /// Like [`Self::resize`], but waits for room. There is no queue, so smaller requests may
     /// overtake this one.
-    pub async fn resize_waiting(&mut self, bytes: usize, patience: Duration) -> Result<(), Error> {
+    pub async fn resize_waiting(&mut self, bytes: usize, patience: Duration) -> Result<()> {
         let (mut give_up_at, mut pause) = (None, FIRST_PAUSE);
         while let Err(error) = self.resize(bytes) {
             let now = Instant::now();
@@ -154,12 +150,12 @@ impl Charge {
     /// Like [`Self::resize`], for memory that refusing a request would not save. It may overdraw
     /// the pool. If even the overdraft is used up, it closes the connection, which does free the
     /// memory.
-    pub fn resize_or_close(&mut self, bytes: usize) -> Result<(), Error> {
+    pub fn resize_or_close(&mut self, bytes: usize) -> Result<()> {
         let resized = self.resize_within(bytes, Some(Ceiling::Overdraft));
         resized.inspect_err(|_| self.connection.close("requests in flight have used all memory"))
     }
 
-    fn resize_within(&mut self, bytes: usize, ceiling: Option<Ceiling>) -> Result<(), Error> {
+    fn resize_within(&mut self, bytes: usize, ceiling: Option<Ceiling>) -> Result<()> {
         let Connection { budget, allowance_used, pools_used, .. } = &*self.connection;
         let bytes = bytes.min(budget.largest_charge(self.side).max(self.bytes()));
         let Some(more) = bytes.checked_sub(self.bytes()) else {

@@ -26,6 +26,7 @@ pub struct Connection {
     closing: Notify,
 }
 
+#[derive(Default)]
 struct ConnectionState {
     /// When the server began to wait for a request's headers. For a new connection the wait starts
     /// at once.
@@ -66,25 +67,11 @@ pub(super) enum Activity {
 
 impl Connection {
     pub(super) fn new(client: SocketAddr, budget: Arc<Budget>) -> Self {
-        let state = ConnectionState {
-            head_due_since: Some(now()),
-            is_http2: false,
-            work: 0,
-            idle_since: now(),
-            transfers: Vec::new(),
-            next_transfer: 0,
-            moved_bytes: 0,
-        };
+        let (head_due_since, idle_since) = (Some(now()), now());
+        let state =
+            Mutex::new(ConnectionState { head_due_since, idle_since, ..Default::default() });
         let (allowance_used, pools_used, is_closing, closing) = Default::default();
-        Self {
-            client,
-            budget,
-            allowance_used,
-            pools_used,
-            state: state.into(),
-            is_closing,
-            closing,
-        }
+        Self { client, budget, allowance_used, pools_used, state, is_closing, closing }
     }
 
     /// Records bytes read from the client. Returns whether the client has yet to read a reply.

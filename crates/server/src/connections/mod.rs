@@ -64,7 +64,7 @@ struct ConnectionTable {
 
 /// The right to keep one socket open. Drop it with the socket.
 pub struct ConnectionPermit {
-    connection: Arc<Connection>,
+    pub connection: Arc<Connection>,
     connections: Arc<Connections>,
     number: u64,
     _descriptor: OwnedSemaphorePermit,
@@ -169,12 +169,6 @@ impl ConnectionTable {
         if crowd.is_empty() {
             self.by_address.remove(&address);
         }
-    }
-}
-
-impl ConnectionPermit {
-    pub fn connection(&self) -> &Arc<Connection> {
-        &self.connection
     }
 }
 

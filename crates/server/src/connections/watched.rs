@@ -26,7 +26,7 @@ impl<S> Watched<S> {
 
     fn note_written(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if let Poll::Ready(Ok(bytes)) = written {
-            self.buffered.connection().note_written(bytes);
+            self.buffered.connection.note_written(bytes);
         }
         written
     }
@@ -41,7 +41,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         let bytes = buffer.filled().len() - before;
-        let has_unread_reply = self.buffered.connection().note_read(bytes);
+        let has_unread_reply = self.buffered.connection.note_read(bytes);
         let buffered = if has_unread_reply { self.buffered.bytes() + bytes } else { 0 };
         let buffered = buffered.min(self.window_bytes);
         Poll::Ready(self.buffered.resize_or_close(buffered).map_err(io::Error::other))

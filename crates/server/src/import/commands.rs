@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tonic::transport::Channel;
-use trellis_api::Error;
 use trellis_api::proto::BuildMessage;
 use trellis_api::proto::import_client::ImportClient;
+use trellis_api::{Error, Result};
 use trellis_import::{Payload, Wanted};
 use trellis_types::format::{self, Format};
 use trellis_types::{CollectionId, ServerId};
@@ -47,18 +47,14 @@ pub struct ImportSpec {
 pub enum BuildTask {
     /// Answered with a [`trellis_import::Sealed`].
     Seal,
-    Link {
-        sizes: Vec<u32>,
-    },
+    /// Build the edges. `sizes` has the number of rows in each cell, over all builders.
+    Link { sizes: Vec<u32> },
     /// Assemble each partition, and hand it to its replicas.
     Write,
     /// Answered with a [`WorkDone`].
     Report,
     /// Delivers records from another builder. They are in the message's body.
-    Accept {
-        payload: Payload,
-        runs: Vec<(u32, u32)>,
-    },
+    Accept { payload: Payload, runs: Vec<(u32, u32)> },
     /// Answered with the raw bytes of the codes.
     Codes(Vec<Wanted>),
 }
@@ -86,7 +82,7 @@ impl ImportConnection {
         collection: CollectionId,
         server: ServerId,
         url: &str,
-    ) -> Result<Self, Error> {
+    ) -> Result<Self> {
         let endpoint = handle.transport.grpc(url);
         let channel = endpoint
             .map_err(|_| Error::invalid(format!("server {server} has the bad URL `{url}`")))?
@@ -104,17 +100,14 @@ impl ImportConnection {
 
     /// Sends a command, and returns the body of the reply. It never retries, because most commands
     /// are not idempotent.
-    pub async fn call(&self, command: &ImportCommand, body: Bytes) -> Result<Bytes, Error> {
-        let message = BuildMessage {
-            import: self.collection.0,
-            header: format::encode(command).into(),
-            body,
-        };
+    pub async fn call(&self, command: &ImportCommand, body: Bytes) -> Result<Bytes> {
+        let header = format::encode(command).into();
+        let message = BuildMessage { import: self.collection.0, header, body };
         Ok(self.stub.clone().build(message).await?.into_inner().body)
     }
 }
 
-pub fn decode<T: Format>(bytes: &[u8]) -> Result<T, Error> {
+pub fn decode<T: Format>(bytes: &[u8]) -> Result<T> {
     format::decode(bytes).map_err(|error| Error::invalid(error.to_string()))
 }
 

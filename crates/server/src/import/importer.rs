@@ -8,7 +8,7 @@ use tonic::{Status, Streaming};
 use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportEvent, ImportProgress, ImportStage, ImportStep};
-use trellis_api::{Error, unpack_vector};
+use trellis_api::{Error, Result, unpack_vector};
 
 /// An importer sends a heartbeat every few seconds, so one that is silent for this long is taken to
 /// be gone.
@@ -56,7 +56,7 @@ impl Importer {
         (Self { steps, events }, listen)
     }
 
-    pub async fn next(&mut self) -> Result<Step, Error> {
+    pub async fn next(&mut self) -> Result<Step> {
         self.steps.recv().await.ok_or_else(out_of_turn)
     }
 
@@ -73,7 +73,7 @@ impl Importer {
         let _ = self.events.try_send(Ok(ImportEvent { event: Some(Event::Progress(progress)) }));
     }
 
-    pub async fn sample(&mut self, rows: u64, dim: usize) -> Result<RowSample, Error> {
+    pub async fn sample(&mut self, rows: u64, dim: usize) -> Result<RowSample> {
         self.tell(Event::SampleRows(rows)).await;
         let mut sample = RowSample::default();
         loop {

@@ -16,16 +16,17 @@ use futures::stream;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tonic::codegen::BoxStream;
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{Request, Response, Streaming};
 use trellis_api::proto::import_server::{Import, ImportServer};
 use trellis_api::proto::{BuildMessage, Empty, ImportEvent, ImportStep, SendRowsRequest};
-use trellis_api::{Error, ErrorCode};
+use trellis_api::{Error, ErrorCode, Result};
 use trellis_types::CollectionId;
 
 use self::commands::{ImportCommand, MAX_MESSAGE_BYTES};
 use self::worker::Worker;
 pub use self::worker::pool;
 use crate::Handle;
+use crate::api::GrpcResult;
 
 /// The gRPC service. Make one for a server, and clone it.
 pub fn service(handle: Arc<Handle>) -> ImportServer<Imports> {
@@ -43,25 +44,19 @@ impl Import for Imports {
     async fn run(
         &self,
         request: Request<Streaming<ImportStep>>,
-    ) -> Result<Response<BoxStream<ImportEvent>>, Status> {
+    ) -> GrpcResult<BoxStream<ImportEvent>> {
         let (events, mut queued) = mpsc::channel(16);
         tokio::spawn(orchestrator::orchestrate(self.handle.clone(), request.into_inner(), events));
         Ok(Response::new(Box::pin(stream::poll_fn(move |context| queued.poll_recv(context)))))
     }
 
-    async fn send_rows(
-        &self,
-        request: Request<SendRowsRequest>,
-    ) -> Result<Response<Empty>, Status> {
+    async fn send_rows(&self, request: Request<SendRowsRequest>) -> GrpcResult<Empty> {
         let SendRowsRequest { import, rows } = request.into_inner();
         self.worker(CollectionId(import))?.route(rows.unwrap_or_default()).await?;
         Ok(Response::new(Empty {}))
     }
 
-    async fn build(
-        &self,
-        request: Request<BuildMessage>,
-    ) -> Result<Response<BuildMessage>, Status> {
+    async fn build(&self, request: Request<BuildMessage>) -> GrpcResult<BuildMessage> {
         let BuildMessage { import, header, body } = request.into_inner();
         let collection = CollectionId(import);
         let body = match commands::decode(&header)? {
@@ -77,10 +72,9 @@ impl Import for Imports {
 }
 
 impl Imports {
-    fn worker(&self, collection: CollectionId) -> Result<Arc<Worker>, Error> {
-        let worker = self.workers.lock().get(&collection).cloned();
-        worker
-            .ok_or_else(|| Error::unavailable("the import has ended, or this server has restarted"))
+    fn worker(&self, collection: CollectionId) -> Result<Arc<Worker>> {
+        let ended = || Error::unavailable("the import has ended, or this server has restarted");
+        self.workers.lock().get(&collection).cloned().ok_or_else(ended)
     }
 
     /// Keeps a worker until its import is published or aborted.

@@ -11,7 +11,7 @@ use tonic::Streaming;
 use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
-use trellis_api::{CollectionSettings, Error, validate_name};
+use trellis_api::{CollectionSettings, Error, Result, validate_name};
 use trellis_cluster::{REPLICAS, ServerMetadata, Settings};
 use trellis_import::{Plan, Sealed, Shape};
 use trellis_types::{CollectionId, Schema, ServerId};
@@ -19,7 +19,7 @@ use trellis_types::{CollectionId, Schema, ServerId};
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone, decode};
 use super::importer::{Events, Importer, RowSample, out_of_turn};
 use super::{build_failed, worker};
-use crate::{Handle, Reservation};
+use crate::Handle;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const LATECOMER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -62,7 +62,7 @@ struct Participant {
 }
 
 impl Orchestrator {
-    async fn import(&mut self) -> Result<Imported, Error> {
+    async fn import(&mut self) -> Result<Imported> {
         let Step::Start(start) = self.importer.next().await? else { return Err(out_of_turn()) };
         validate_name(&start.collection)?;
         let settings = CollectionSettings::try_from(start.settings.unwrap_or_default())?;
@@ -82,10 +82,13 @@ impl Orchestrator {
         let loan = self.handle.memory.lend(memory_bytes as u64);
         let sample =
             self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
-        let plan = plan(schema, shape, sample, &members).await?;
+        let Plan { router, owners, placement } = plan(schema, shape, sample, &members).await?;
         drop(loan);
-        let partitions = plan.placement.len() as u32;
-        self.begin(&reservation, plan, &members).await?;
+        let partitions = placement.len() as u32;
+        reservation.lay_out(&router, owners.clone(), placement.clone()).await?;
+        let servers = members.iter().map(|member| (member.connection.server, member.url.clone()));
+        let spec = ImportSpec { owners, placement, servers: servers.collect() };
+        command_all(&members, &ImportCommand::Begin(spec)).await?;
 
         let urls = members.iter().map(|member| member.url.clone()).collect();
         self.importer.tell(Event::Intake(ImportIntake { import: collection.0, urls })).await;
@@ -101,7 +104,7 @@ impl Orchestrator {
 
     /// The servers that are up and not draining. Fails if they are too few to give each partition
     /// its full number of replicas.
-    async fn members(&self, collection: CollectionId) -> Result<Vec<Participant>, Error> {
+    async fn members(&self, collection: CollectionId) -> Result<Vec<Participant>> {
         // Wait briefly for silent servers, because a server that is left out gets none of the
         // collection.
         let (registered, asked) = (self.handle.metadata()?.servers.len(), Instant::now());
@@ -116,30 +119,13 @@ impl Orchestrator {
         };
         let up = metadata.servers.iter().filter(|(id, _)| view.loads.contains_key(id));
         let up = up.filter(|(id, _)| !metadata.draining.contains(id));
-        let members = up.map(member).collect::<Result<Vec<_>, Error>>()?;
+        let members = up.map(member).collect::<Result<Vec<_>>>()?;
         let needed = metadata.servers.len().min(REPLICAS);
         if members.len() < needed {
-            let up = members.len();
-            return Err(Error::unavailable(format!(
-                "an import needs {needed} servers up, not {up}"
-            )));
+            let message = format!("an import needs {needed} servers up, not {}", members.len());
+            return Err(Error::unavailable(message));
         }
         Ok(members)
-    }
-
-    async fn begin(
-        &self,
-        reservation: &Reservation,
-        plan: Plan,
-        members: &[Participant],
-    ) -> Result<(), Error> {
-        let Plan { router, owners, placement } = plan;
-        reservation.lay_out(&router, owners.clone(), placement.clone()).await?;
-        let servers =
-            members.iter().map(|member| (member.connection.server, member.url.clone())).collect();
-        command_all(members, &ImportCommand::Begin(ImportSpec { owners, placement, servers }))
-            .await
-            .map(drop)
     }
 }
 
@@ -148,7 +134,7 @@ async fn plan(
     shape: Shape,
     sample: RowSample,
     members: &[Participant],
-) -> Result<Plan, Error> {
+) -> Result<Plan> {
     let zones: Vec<_> =
         members.iter().map(|member| (member.connection.server, member.zone.clone())).collect();
     let plan = move || {
@@ -166,7 +152,7 @@ struct StageRunner<'a> {
 
 impl StageRunner<'_> {
     /// Makes a graph of the rows that the workers have taken in.
-    async fn build(&self) -> Result<(), Error> {
+    async fn build(&self) -> Result<()> {
         let mut sealed = Sealed::default();
         for answer in self.run(ImportStage::Sealing, BuildTask::Seal).await? {
             sealed.merge(decode(&answer)?);
@@ -181,7 +167,7 @@ impl StageRunner<'_> {
     }
 
     /// Has every worker do one stage, and returns their answers.
-    async fn run(&self, stage: ImportStage, task: BuildTask) -> Result<Vec<Bytes>, Error> {
+    async fn run(&self, stage: ImportStage, task: BuildTask) -> Result<Vec<Bytes>> {
         self.watch(stage, command_all(self.members, &ImportCommand::Work(task))).await
     }
 
@@ -190,8 +176,8 @@ impl StageRunner<'_> {
     async fn watch<T>(
         &self,
         stage: ImportStage,
-        work: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let (started, before) = (Instant::now(), self.work_done().await?);
         self.importer.show(stage, 0, self.rows);
         let mut work = pin!(work);
@@ -213,28 +199,22 @@ impl StageRunner<'_> {
         }
     }
 
-    async fn work_done(&self) -> Result<u64, Error> {
+    async fn work_done(&self) -> Result<u64> {
         let answers = command_all(self.members, &ImportCommand::Work(BuildTask::Report)).await?;
-        answers
-            .iter()
-            .try_fold(0u64, |sum, answer| Ok(sum.saturating_add(decode::<WorkDone>(answer)?.0)))
+        let add = |sum: u64, answer: &Bytes| Ok(sum.saturating_add(decode::<WorkDone>(answer)?.0));
+        answers.iter().try_fold(0, add)
     }
 }
 
-async fn command_all(
-    members: &[Participant],
-    command: &ImportCommand,
-) -> Result<Vec<Bytes>, Error> {
+async fn command_all(members: &[Participant], command: &ImportCommand) -> Result<Vec<Bytes>> {
     let call = async |Participant { connection, .. }: &Participant| {
         connection.call(command, Bytes::new()).await.map_err(|error| {
             if error.code.blames_request() {
                 return error;
             }
             let server = connection.server;
-            Error::new(
-                error.code,
-                format!("the import failed on server {server}, so run it again: {error}"),
-            )
+            let message = format!("the import failed on server {server}, so run it again: {error}");
+            Error::new(error.code, message)
         })
     };
     try_join_all(members.iter().map(call)).await

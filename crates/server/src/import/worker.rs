@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::{Semaphore, oneshot};
 use trellis_api::proto::RowBatch;
-use trellis_api::{Error, ErrorCode, unpack_vector};
+use trellis_api::{Error, ErrorCode, Result, unpack_vector};
 use trellis_import::{Builder, BuilderPeers, Delivery, Plan, Wanted};
 use trellis_replica::{WriteLayout, complete_first_checkpoint};
 use trellis_store::Manifest;
@@ -33,7 +33,7 @@ pub struct Worker {
     handle: Arc<Handle>,
     layout: Arc<WriteLayout>,
     builders: Arc<RemoteBuilders>,
-    pool: Arc<ThreadPool>,
+    pool: ThreadPool,
     requests: Semaphore,
     loan: Mutex<Option<MemoryLoan>>,
 }
@@ -56,7 +56,7 @@ pub fn memory_bytes(handle: &Handle) -> usize {
 }
 
 /// Threads of low priority: about one for each core, but no more than `most`.
-pub fn pool(most: usize) -> Result<ThreadPool, Error> {
+pub fn pool(most: usize) -> Result<ThreadPool> {
     // Two more than the cores, because some are always waiting for the disk or a peer.
     let threads = thread::available_parallelism().map_or(1, NonZero::get) + 2;
     let pool = ThreadPoolBuilder::new()
@@ -73,7 +73,7 @@ pub fn pool(most: usize) -> Result<ThreadPool, Error> {
 pub async fn on_pool<T: Send + 'static>(
     pool: &ThreadPool,
     work: impl FnOnce() -> trellis_import::Result<T> + Send + 'static,
-) -> Result<T, Error> {
+) -> Result<T> {
     let (sender, receiver) = oneshot::channel();
     pool.spawn(move || drop(sender.send(work())));
     receiver.await.expect("a pool runs all that it is given").map_err(build_failed)
@@ -84,7 +84,7 @@ impl Worker {
         handle: Arc<Handle>,
         collection: CollectionId,
         spec: ImportSpec,
-    ) -> Result<Arc<Self>, Error> {
+    ) -> Result<Arc<Self>> {
         let me = handle.id()?;
         let layout = handle.layout(collection).await?;
         if spec.placement.len() != layout.partitions.len() {
@@ -99,11 +99,9 @@ impl Worker {
 
         // Gigabytes of codes come in over the connections to other builders, so those connections
         // get a thread that serves no searches.
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()
-            .map_err(no_thread)?;
-        let (runtime, driver) = (runtime.handle().clone(), runtime);
+        let driver = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let driver = driver.map_err(no_thread)?;
+        let runtime = driver.handle().clone();
         let (_stop, stopped) = oneshot::channel();
         let drive = move || drop(driver.block_on(stopped));
         thread::Builder::new().name("import-lines".into()).spawn(drive).map_err(no_thread)?;
@@ -111,39 +109,31 @@ impl Worker {
             let _entered = runtime.enter();
             Ok((*server, ImportConnection::new(&handle, collection, *server, url)?))
         };
-        let connections = spec.servers.iter().map(connection).collect::<Result<_, Error>>()?;
+        let connections = spec.servers.iter().map(connection).collect::<Result<_>>()?;
 
         let plan =
             Plan { router: layout.router.clone(), owners: spec.owners, placement: spec.placement };
         let disk = handle.disk.clone();
         let open = move || Builder::new(me, schema, Arc::new(plan), &disk, memory_bytes);
-        let builders = Arc::new(RemoteBuilders {
-            me,
-            builder: on_pool(&pool, open).await?,
-            connections,
-            runtime,
-            _stop,
-        });
+        let builder = on_pool(&pool, open).await?;
+        let builders = Arc::new(RemoteBuilders { me, builder, connections, runtime, _stop });
         let requests = Semaphore::new(REQUESTS_AT_ONCE);
-        Ok(Arc::new(Self { handle, layout, builders, pool: Arc::new(pool), requests, loan }))
+        Ok(Arc::new(Self { handle, layout, builders, pool, requests, loan }))
     }
 
-    pub async fn route(&self, rows: RowBatch) -> Result<(), Error> {
+    pub async fn route(&self, rows: RowBatch) -> Result<()> {
         let vectors = unpack_vector(&rows.vectors)?;
-        self.stage(move |builders| builders.builder.route(&rows.ids, &vectors, builders)).await
+        self.stage(move |builder, peers| builder.route(&rows.ids, &vectors, peers)).await
     }
 
     /// Performs a task, and returns the body of the reply.
-    pub async fn perform(&self, task: BuildTask, body: Bytes) -> Result<Vec<u8>, Error> {
+    pub async fn perform(&self, task: BuildTask, body: Bytes) -> Result<Vec<u8>> {
         let nothing = |()| Vec::new();
         match task {
-            BuildTask::Seal => {
-                Ok(encode(&self.stage(move |builders| builders.builder.seal(builders)).await?))
+            BuildTask::Seal => Ok(encode(&self.stage(|builder, peers| builder.seal(peers)).await?)),
+            BuildTask::Link { sizes } => {
+                self.stage(move |builder, peers| builder.link(&sizes, peers)).await.map(nothing)
             }
-            BuildTask::Link { sizes } => self
-                .stage(move |builders| builders.builder.link(&sizes, builders))
-                .await
-                .map(nothing),
             BuildTask::Write => self.write().await.map(nothing),
             BuildTask::Report => Ok(encode(&WorkDone(self.builders.builder.work_done()))),
             BuildTask::Accept { payload, runs } => {
@@ -160,12 +150,12 @@ impl Worker {
         self.builders.builder.cancel();
     }
 
-    async fn write(&self) -> Result<(), Error> {
+    async fn write(&self) -> Result<()> {
         for position in self.builders.builder.partitions() {
             let partition = self.layout.partitions[position as usize];
             let blobs = self.handle.blobs(partition);
-            let manifest = self.stage(move |builders| {
-                let assembled = builders.builder.assemble(position, &blobs)?;
+            let manifest = self.stage(move |builder, _| {
+                let assembled = builder.assemble(position, &blobs)?;
                 let manifest = Manifest::first(&blobs, &assembled.graph, assembled.segment)?;
                 Ok(complete_first_checkpoint(&blobs, manifest, assembled.directory)?)
             });
@@ -177,10 +167,10 @@ impl Worker {
 
     async fn stage<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&RemoteBuilders) -> trellis_import::Result<T> + Send + 'static,
-    ) -> Result<T, Error> {
+        work: impl FnOnce(&Builder, &RemoteBuilders) -> trellis_import::Result<T> + Send + 'static,
+    ) -> Result<T> {
         let builders = self.builders.clone();
-        on_pool(&self.pool, move || work(&builders)).await
+        on_pool(&self.pool, move || work(&builders.builder, &builders)).await
     }
 
     /// Serves another builder's request on a blocking thread. Using the pool could deadlock, since
@@ -188,7 +178,7 @@ impl Worker {
     async fn serve<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Builder) -> trellis_import::Result<T> + Send + 'static,
-    ) -> Result<T, Error> {
+    ) -> Result<T> {
         let _turn = self.requests.acquire().await;
         let builders = self.builders.clone();
         let served = tokio::task::spawn_blocking(move || work(&builders.builder)).await;

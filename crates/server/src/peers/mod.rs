@@ -124,13 +124,11 @@ impl PeerConnections {
             Some(DialState::Closed { .. }) | None => {}
         }
         let token = self.new_token();
-        let inbox = self.inbox.clone();
-        let transport = self.transport.clone();
-        let address = to.clone();
+        let (inbox, transport, address) = (self.inbox.clone(), self.transport.clone(), to.clone());
         let dial = move || inbox.push(InboxEvent::Dialed(token, link::dial(&address, &transport)));
         std::thread::Builder::new().name("dial".into()).spawn(dial).ok()?;
-        self.links
-            .insert(token, PeerLink::new((channel == Channel::Control).then_some(self.nonce)));
+        let nonce = (channel == Channel::Control).then_some(self.nonce);
+        self.links.insert(token, PeerLink::new(nonce));
         self.routes.insert((to, channel), DialState::Linked(token));
         Some(token)
     }

@@ -256,7 +256,7 @@ impl Driver {
             }
             (SearcherEvent::Ungreeted(stream, permit), _) => {
                 let greet = links::greet(stream, self.shared.handle.clone());
-                tokio::spawn(async move { permit.connection().unless_closed(greet).await });
+                tokio::spawn(async move { permit.connection.unless_closed(greet).await });
             }
         }
         drop(gate_guard);
@@ -295,7 +295,7 @@ impl Driver {
         let (engine, _) = self.joined.as_mut().expect("an engine wanted them");
         for (id, record) in self.wanted.drain(..) {
             if let Some(cached) =
-                self.shared.handle.memory.cache().get(&record, &mut self.record_buffer)
+                self.shared.handle.memory.cache.get(&record, &mut self.record_buffer)
             {
                 engine.handle_record(view, id, Read::Cached(cached), now);
             } else {
@@ -314,7 +314,7 @@ impl Driver {
                 }
                 Output::Send { to, message } => links.send(to, &message),
                 Output::Read { id, record } => {
-                    self.shared.handle.memory.cache().prefetch(&record);
+                    self.shared.handle.memory.cache.prefetch(&record);
                     self.wanted.push((id, record));
                 }
                 Output::Answer { ticket, result } => {

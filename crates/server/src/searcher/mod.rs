@@ -122,7 +122,7 @@ impl Searchers {
         let mut searchers = Self::default();
         for number in 0..shared.handle.threads() as u16 {
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            let reader = Reader::new(shared.handle.memory.cache().clone(), read_depth)?;
+            let reader = Reader::new(shared.handle.memory.cache.clone(), read_depth)?;
             let (events, inbox) = mpsc::unbounded_channel();
             let searcher = Searcher { events, backlog: Arc::default(), report: Arc::default() };
             searchers.threads.push(searcher.clone());

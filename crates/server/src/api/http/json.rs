@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use memchr::memchr2;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use trellis_api::{Error, ErrorBody};
+use trellis_api::{Error, ErrorBody, Result};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{IntoParams, IntoResponses};
 
@@ -102,7 +102,7 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for JsonBody<
     }
 }
 
-fn check_strings(json: &[u8]) -> Result<(), Error> {
+fn check_strings(json: &[u8]) -> Result<()> {
     let (mut opened_at, mut at) = (None, 0);
     while let Some(skipped) = json.get(at..).and_then(|rest| memchr2(b'"', b'\\', rest)) {
         at += skipped;
@@ -120,7 +120,7 @@ fn check_strings(json: &[u8]) -> Result<(), Error> {
     Ok(())
 }
 
-fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     // Require an object, because Serde would also accept an array of the fields' values.
     if !bytes.trim_ascii_start().starts_with(b"{") {
         return Err(Error::invalid(

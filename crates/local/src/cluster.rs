@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -63,7 +64,7 @@ pub struct LocalCluster {
     dir: PathBuf,
     binary: PathBuf,
     detached: bool,
-    cluster_file: ClusterFile,
+    file: ClusterFile,
     /// The processes that this value started, and must reap.
     children: BTreeMap<usize, Child>,
 }
@@ -89,7 +90,7 @@ impl LocalCluster {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let host = rustix::system::sysinfo();
         let host_bytes = host.totalram * u64::from(host.mem_unit);
-        let mut cluster_file = ClusterFile {
+        let mut file = ClusterFile {
             servers: Vec::new(),
             memory_bytes: options.memory_bytes.unwrap_or(host_bytes / 2 / count as u64),
             threads: options.threads.unwrap_or((available_parallelism()?.get() / count).max(1)),
@@ -102,10 +103,10 @@ impl LocalCluster {
         let dir = dir.canonicalize()?;
         if options.tls {
             let (credentials, flags) = Credentials::make(&dir)?;
-            cluster_file.credentials = Some(credentials);
-            cluster_file.flags.extend(flags);
+            file.credentials = Some(credentials);
+            file.flags.extend(flags);
         }
-        let mut cluster = Self { dir, binary, detached, cluster_file, children: BTreeMap::new() };
+        let mut cluster = Self { dir, binary, detached, file, children: BTreeMap::new() };
         if let Err(error) = cluster.grow(ports) {
             cluster.discard()?;
             return Err(error);
@@ -115,14 +116,8 @@ impl LocalCluster {
 
     /// Opens the detached cluster in `dir`, whether or not it is running.
     pub fn open(dir: &Path, binary: impl Into<PathBuf>) -> Result<Self> {
-        let (cluster_file, binary) = (ClusterFile::load(dir)?, binary.into());
-        Ok(Self {
-            dir: dir.canonicalize()?,
-            binary,
-            detached: true,
-            cluster_file,
-            children: BTreeMap::new(),
-        })
+        let (file, binary, dir) = (ClusterFile::load(dir)?, binary.into(), dir.canonicalize()?);
+        Ok(Self { dir, binary, detached: true, file, children: BTreeMap::new() })
     }
 
     /// Replaces the `trellis` binary for the servers that are started from now on, as in an
@@ -133,7 +128,7 @@ impl LocalCluster {
 
     /// Replaces the flags of `trellis serve`, for the servers that are started from now on.
     pub fn set_flags(&mut self, flags: &[&str]) {
-        self.cluster_file.flags = flags.iter().map(|&flag| flag.to_owned()).collect();
+        self.file.flags = flags.iter().map(|&flag| flag.to_owned()).collect();
     }
 
     pub fn dir(&self) -> &Path {
@@ -141,11 +136,11 @@ impl LocalCluster {
     }
 
     pub fn servers(&self) -> &[LocalServer] {
-        &self.cluster_file.servers
+        &self.file.servers
     }
 
     pub fn credentials(&self) -> Option<&Credentials> {
-        self.cluster_file.credentials.as_ref()
+        self.file.credentials.as_ref()
     }
 
     pub fn urls(&self) -> Vec<String> {
@@ -180,21 +175,19 @@ impl LocalCluster {
         let port = |server: &LocalServer| server.url.rsplit(':').next()?.parse().ok();
         let last_port =
             self.servers().iter().filter_map(port).max().context("no server is listed")?;
-        let any_running =
-            (0..self.servers().len()).any(|index| self.state(index) == ProcessState::Running);
+        let any_running = self.indexes().any(|index| self.state(index) == ProcessState::Running);
         ensure!(any_running, "the cluster is down; run `trellis cluster start` first");
         self.grow(ports::above(last_port, count)?)
     }
 
     /// Stops every server, keeping the data.
     pub fn down(&mut self) -> Result<()> {
-        let all = 0..self.servers().len();
         for server in self.servers() {
             process::signal(server, Signal::TERM)?;
             process::signal(server, Signal::CONT)?;
         }
         poll_until(STOP_TIMEOUT, || {
-            Ok(all.clone().all(|index| self.state(index) == ProcessState::Gone))
+            Ok(self.indexes().all(|index| self.state(index) == ProcessState::Gone))
         })?;
         self.kill_all()
     }
@@ -206,17 +199,15 @@ impl LocalCluster {
         }
         let child = self.command(index)?.spawn();
         let child = child.with_context(|| format!("cannot run {}", self.binary.display()))?;
-        self.cluster_file.servers[index].pid = child.id();
+        self.file.servers[index].pid = child.id();
         self.children.insert(index, child);
-        self.cluster_file.save(&self.dir)
+        self.file.save(&self.dir)
     }
 
     /// Asks a server to stop, and returns when it has.
     pub fn stop(&mut self, index: usize) -> Result<()> {
         process::signal(&self.servers()[index], Signal::TERM)?;
-        let gone = poll_until(STOP_TIMEOUT, || Ok(self.state(index) == ProcessState::Gone))?;
-        ensure!(gone, self.complaint(index, "does not stop"));
-        Ok(())
+        self.wait_until_gone(index, "does not stop")
     }
 
     /// Kills a server as a crash would, and returns when it is gone.
@@ -226,7 +217,7 @@ impl LocalCluster {
 
     /// Kills every server at once.
     pub fn kill_all(&mut self) -> Result<()> {
-        self.kill_together(0..self.servers().len())
+        self.kill_together(self.indexes())
     }
 
     /// Freezes a server, leaving its connections open.
@@ -247,7 +238,7 @@ impl LocalCluster {
             ensure!(!data_dir.exists(), "{} is in the way; remove it", data_dir.display());
             let scheme = if self.credentials().is_some() { "https" } else { "http" };
             let url = format!("{scheme}://127.0.0.1:{port}");
-            self.cluster_file.servers.push(LocalServer { id: 0, pid: 0, url, data_dir });
+            self.file.servers.push(LocalServer { id: 0, pid: 0, url, data_dir });
             self.launch(index)?;
             self.wait_for(index, |health| health.server.is_some())?;
         }
@@ -271,22 +262,22 @@ impl LocalCluster {
         let mut command = Command::new(&self.binary);
         command.arg("serve").arg("--data").arg(&server.data_dir);
         command.args(["--listen", server.address()]);
-        command.args(["--memory", &self.cluster_file.memory_bytes.to_string()]);
-        command.args(["--threads", &self.cluster_file.threads.to_string()]);
-        let depth = read_depth(self.cluster_file.threads * self.servers().len());
+        command.args(["--memory", &self.file.memory_bytes.to_string()]);
+        command.args(["--threads", &self.file.threads.to_string()]);
+        let depth = read_depth(self.file.threads * self.servers().len());
         command.args(["--read-depth", &depth.to_string()]);
         // The bootstrap server is given `--join` too, or it would start a second cluster if it
         // restarted with an empty disk.
         for peer in self.servers().iter().filter(|peer| peer.url != server.url) {
             command.args(["--join", peer.address()]);
         }
-        if self.cluster_file.share_files {
+        if self.file.share_files {
             command.arg("--share-files");
         }
-        if let Some(zones) = self.cluster_file.zones {
+        if let Some(zones) = self.file.zones {
             command.args(["--zone", &format!("zone-{}", index % zones)]);
         }
-        command.args(&self.cluster_file.flags);
+        command.args(&self.file.flags);
         if self.detached {
             command.stdin(Stdio::null());
         } else {
@@ -298,22 +289,28 @@ impl LocalCluster {
         Ok(command)
     }
 
-    fn kill_together(&mut self, mut indexes: std::ops::Range<usize>) -> Result<()> {
+    fn kill_together(&mut self, mut indexes: Range<usize>) -> Result<()> {
         for index in indexes.clone() {
             match self.children.get_mut(&index) {
                 Some(child) => child.kill()?,
                 None => process::signal(&self.servers()[index], Signal::KILL)?,
             }
         }
-        indexes.try_for_each(|index| {
-            let gone = poll_until(STOP_TIMEOUT, || Ok(self.state(index) == ProcessState::Gone))?;
-            ensure!(gone, self.complaint(index, "does not die"));
-            Ok(())
-        })
+        indexes.try_for_each(|index| self.wait_until_gone(index, "does not die"))
+    }
+
+    fn wait_until_gone(&mut self, index: usize, problem: &str) -> Result<()> {
+        let gone = poll_until(STOP_TIMEOUT, || Ok(self.state(index) == ProcessState::Gone))?;
+        ensure!(gone, self.complaint(index, problem));
+        Ok(())
+    }
+
+    fn indexes(&self) -> Range<usize> {
+        0..self.servers().len()
     }
 
     fn state(&mut self, index: usize) -> ProcessState {
-        let seen = process::state(&self.cluster_file.servers[index]);
+        let seen = process::state(&self.file.servers[index]);
         match self.children.get_mut(&index).map(Child::try_wait) {
             // A child that was started a moment ago has no command line yet.
             Some(Ok(None)) if seen == ProcessState::Gone => ProcessState::Running,
@@ -336,7 +333,7 @@ impl LocalCluster {
 
     /// Fetches a server's health, and records its id. Returns `None` if it does not answer.
     fn probe(&mut self, index: usize) -> Result<Option<HealthReply>> {
-        let server = &mut self.cluster_file.servers[index];
+        let server = &mut self.file.servers[index];
         let request = ureq::get(format!("http://{}/healthz", server.address()));
         let request = request.config().proxy(None).timeout_global(Some(PROBE_TIMEOUT)).build();
         let body = request.call().and_then(|mut reply| reply.body_mut().read_to_vec());
@@ -344,21 +341,18 @@ impl LocalCluster {
             body.ok().and_then(|body| serde_json::from_slice(&body).ok());
         if let Some(id) = health.as_ref().and_then(|h| h.server).filter(|&id| id != server.id) {
             server.id = id;
-            self.cluster_file.save(&self.dir)?;
+            self.file.save(&self.dir)?;
         }
         Ok(health)
     }
 
     fn complaint(&self, index: usize, problem: &str) -> String {
         let server = &self.servers()[index];
-        let log = fs::read_to_string(server.log_path()).unwrap_or_default();
+        let path = server.log_path();
+        let log = fs::read_to_string(&path).unwrap_or_default();
         let lines: Vec<&str> = log.lines().collect();
         let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n  ");
-        format!(
-            "the server at {} {problem}; {} ends:\n  {tail}",
-            server.url,
-            server.log_path().display()
-        )
+        format!("the server at {} {problem}; {} ends:\n  {tail}", server.url, path.display())
     }
 }
 

@@ -30,11 +30,8 @@ pub fn state(server: &LocalServer) -> ProcessState {
 
     let expected = [b"serve", &b"--data"[..], server.data_dir.as_os_str().as_bytes()];
     if command.split(|&byte| byte == 0).skip(1).take(expected.len()).eq(expected) {
-        return if field("State:").starts_with('T') {
-            ProcessState::Paused
-        } else {
-            ProcessState::Running
-        };
+        let is_paused = field("State:").starts_with('T');
+        return if is_paused { ProcessState::Paused } else { ProcessState::Running };
     }
     let only_awaits_reaping = field("State:").starts_with('Z') && field("Threads:") == "1";
     if command.is_empty() && field("Name:").starts_with("trellis") && !only_awaits_reaping {

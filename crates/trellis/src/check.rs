@@ -2,14 +2,14 @@
 
 use anyhow::{Result, ensure};
 use indicatif::HumanCount;
-use trellis_client::CheckReport;
+use trellis_client::{Access, CheckReport, Client};
 
-use crate::remote::{Remote, print};
+use crate::output::print;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    remote: Remote,
+    access: Access,
     /// The collection to audit
     #[arg(long)]
     collection: String,
@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let report = args.remote.connect().await?.check(&args.collection).await?;
+    let report = Client::pinned(&args.access).await?.check(&args.collection).await?;
     print(&if args.json { serde_json::to_string_pretty(&report)? } else { describe(&report) })?;
     ensure!(report.is_clean(), "`{}` is damaged", args.collection);
     Ok(())

@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use trellis_local::{ClusterOptions, Credentials, LocalCluster};
 
-use crate::remote::{print, table};
+use crate::output::{print, table};
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {

@@ -18,7 +18,7 @@ use trellis_local::{ClusterOptions, LocalCluster};
 use trellis_standin::{DIM, ExactNeighbour, RowStream, Standin, exact_neighbours};
 
 use crate::import::import;
-use crate::remote::print;
+use crate::output::print;
 
 const COLLECTION: &str = "demo";
 const SERVERS: usize = 6;
@@ -62,10 +62,8 @@ pub async fn run(args: Args) -> Result<()> {
 async fn tour(dir: &Path, vectors: u64) -> Result<()> {
     say!("1. Start {SERVERS} servers, each a process with its own port and data directory");
     let memory_bytes = Some(SERVER_MEMORY_BYTES);
-    let mut cluster = LocalCluster::up(
-        dir,
-        ClusterOptions { memory_bytes, ..ClusterOptions::new(current_exe()?, SERVERS) },
-    )?;
+    let options = ClusterOptions { memory_bytes, ..ClusterOptions::new(current_exe()?, SERVERS) };
+    let mut cluster = LocalCluster::up(dir, options)?;
     let urls = cluster.urls();
     say!("  {} to {}", urls[0], urls[SERVERS - 1]);
 
@@ -93,11 +91,8 @@ async fn tour(dir: &Path, vectors: u64) -> Result<()> {
     say!("\n7. Start it again, and audit the graph");
     cluster.start()?;
     let report = demo.client.check(COLLECTION).await?;
-    let [edges, cross_edges] = [report.edges, report.cross_edges].map(HumanCount);
-    say!(
-        "  {} vectors and {edges} edges, {cross_edges} of them between partitions",
-        HumanCount(report.live)
-    );
+    let [live, edges, crossing] = [report.live, report.edges, report.cross_edges].map(HumanCount);
+    say!("  {live} vectors and {edges} edges, {crossing} of them between partitions");
     ensure!(report.is_clean() && report.live == vectors, "the audit found damage: {report:?}");
     say!("  no dangling edge, no unreachable vector, and all replicas agree");
     Ok(())
@@ -118,10 +113,8 @@ impl RowSource for GeneratedRows {
     }
 
     fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
-        Ok(Rows {
-            vectors: self.standin.rows(RowStream::BASE, range.clone()),
-            ids: range.collect(),
-        })
+        let vectors = self.standin.rows(RowStream::BASE, range.clone());
+        Ok(Rows { ids: range.collect(), vectors })
     }
 }
 

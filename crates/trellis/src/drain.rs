@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use trellis_client::DrainReport;
+use trellis_client::{Access, Client, DrainReport};
 
-use crate::remote::{Remote, print};
+use crate::output::print;
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    remote: Remote,
+    access: Access,
     /// The server's id, as `trellis status` shows it
     server: u32,
     /// Return once draining has begun. It goes on either way
@@ -21,14 +21,14 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = args.remote.connect_to_all().await?;
+    // Connect to the whole cluster, so that calls fail over if the named server goes away.
+    let client = Client::connect(&args.access).await?;
     let mut printed = None;
     loop {
         let DrainReport { server, replicas, removed } = client.drain(args.server).await?;
         if removed {
-            return print(&format!(
-                "Server {server} is removed, and its disk is no longer needed."
-            ));
+            let farewell = format!("Server {server} is removed, and its disk is no longer needed.");
+            return print(&farewell);
         }
         if printed.replace(replicas) != Some(replicas) {
             print(&format!("Server {server} has {replicas} replicas left."))?;

@@ -13,9 +13,9 @@ use futures::{Stream, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use tempfile::NamedTempFile;
 use trellis::files::Export;
-use trellis_client::{Client, Collection, Error};
+use trellis_client::{Access, Client, Collection, Error};
 
-use crate::remote::{Remote, print};
+use crate::output::print;
 
 const BATCH_BYTES: usize = 1 << 20;
 const MAX_BATCH_IDS: usize = 1024;
@@ -24,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    remote: Remote,
+    access: Access,
     /// The collection to write out
     #[arg(long)]
     collection: String,
@@ -39,7 +39,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = args.remote.connect_to_all().await?;
+    let client = Client::connect(&args.access).await?;
     let began = Instant::now();
     let collection = describe(&client, &args).await.context("nothing was exported")?;
     let dir = std::path::absolute(&args.file)?.parent().map(Path::to_owned).unwrap_or_default();
@@ -79,10 +79,8 @@ async fn copy(
     }
     // Reads identify the collection by name, so if it was dropped and recreated meanwhile, some
     // rows came from the new one.
-    ensure!(
-        describe(client, args).await?.id == collection.id,
-        "the collection was replaced by another"
-    );
+    let id_now = describe(client, args).await?.id;
+    ensure!(id_now == collection.id, "the collection was replaced by another");
     export.finish().map(|()| progress.position())
 }
 

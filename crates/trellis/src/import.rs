@@ -11,16 +11,16 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use trellis::files::{self, Opened};
 use trellis_client::{
-    Client, CollectionSettings, Datatype, ErrorCode, ImportOptions, ImportSummary, Metric,
+    Access, Client, CollectionSettings, Datatype, ErrorCode, ImportOptions, ImportSummary, Metric,
     Progress, RowSource,
 };
 
-use crate::remote::{Remote, print};
+use crate::output::print;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    remote: Remote,
+    access: Access,
     /// The collection to create
     #[arg(long)]
     collection: String,
@@ -48,10 +48,10 @@ where
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { remote, collection, file, metric, datatype, target_recall, reading } = args;
+    let Args { access, collection, file, metric, datatype, target_recall, reading } = args;
     let Opened { rows: source, settings: exported } = files::open(&file, &reading)
         .with_context(|| format!("cannot import {}", file.display()))?;
-    let client = remote.connect().await?;
+    let client = Client::pinned(access).await?;
     let began = Instant::now();
     let options = ImportOptions {
         metric: metric.or(exported.map(|settings| settings.metric)).unwrap_or_default(),
@@ -64,12 +64,9 @@ pub async fn run(args: Args) -> Result<()> {
         }
         _ => import(&client, &collection, options, source).await?,
     };
-    print(&format!(
-        "`{collection}` is searchable after {:.1} s (vectors: {}, partitions: {}).",
-        began.elapsed().as_secs_f64(),
-        HumanCount(summary.rows),
-        summary.partitions,
-    ))
+    let (seconds, rows) = (began.elapsed().as_secs_f64(), HumanCount(summary.rows));
+    let size = format!("vectors: {rows}, partitions: {}", summary.partitions);
+    print(&format!("`{collection}` is searchable after {seconds:.1} s ({size})."))
 }
 
 /// Restores an export that has no rows, and so no graph to build.
@@ -97,9 +94,8 @@ pub async fn import(
     options: ImportOptions,
     source: Arc<dyn RowSource>,
 ) -> Result<ImportSummary> {
-    let stages = Arc::new(Mutex::new(ProgressBars::default()));
-    let shown = stages.clone();
-    let imported = client.import(collection, options, source, move |p| shown.lock().show(p)).await;
+    let stages = Mutex::new(ProgressBars::default());
+    let imported = client.import(collection, options, source, |p| stages.lock().show(p)).await;
     stages.lock().end_stage(imported.is_ok());
     Ok(imported?)
 }

@@ -6,7 +6,7 @@ mod demo;
 mod drain;
 mod export;
 mod import;
-mod remote;
+mod output;
 mod secrets;
 mod serve;
 mod settings;

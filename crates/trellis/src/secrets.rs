@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use trellis_security::{Authority, Keys, Right};
 
-use crate::remote::print;
+use crate::output::print;
 
 #[derive(clap::Args)]
 pub struct Certs {

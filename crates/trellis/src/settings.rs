@@ -1,14 +1,14 @@
 //! `trellis settings`: shows or changes the settings of the whole cluster.
 
 use anyhow::Result;
-use trellis_client::ClusterSettings;
+use trellis_client::{Access, Client, ClusterSettings};
 
-use crate::remote::{Remote, print};
+use crate::output::print;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    remote: Remote,
+    access: Access,
     /// Whether a restarted server waits, with no time-out, until every other has confirmed that its disk is not old
     #[arg(long, value_name = "true|false", hide_possible_values = true)]
     require_witness: Option<bool>,
@@ -18,7 +18,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = args.remote.connect().await?;
+    let client = Client::pinned(&args.access).await?;
     let change =
         ClusterSettings { require_witness: args.require_witness, hold_format: args.hold_format };
     let settings = if change == ClusterSettings::default() {

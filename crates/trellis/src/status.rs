@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use bytesize::ByteSize;
 use indicatif::HumanCount;
-use trellis_client::{ClusterStatus, PartitionStatus, ServerStatus};
+use trellis_client::{Access, Client, ClusterStatus, PartitionStatus, ServerStatus};
 
-use crate::remote::{Remote, print, table};
+use crate::output::{print, table};
 
 const SERVER_HEADER: &str = "SERVER URL ZONE STATE REPLICAS LEADING VECTORS DISK MEMORY SEARCHES";
 const PARTITION_HEADER: &str =
@@ -17,14 +17,15 @@ const TEXT_COLUMNS: usize = 4;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    remote: Remote,
+    access: Access,
     /// Print what GET /v1/cluster returns
     #[arg(long)]
     json: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let status = args.remote.connect().await?.cluster().await?;
+    // Ask the named server alone, so that the report is that server's own view.
+    let status = Client::pinned(&args.access).await?.cluster().await?;
     print(&if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status) })
 }
 
@@ -61,9 +62,8 @@ fn versions(status: &ClusterStatus) -> String {
     }
     let mut lines = vec![format!("The cluster is in format {format}.")];
     for ((oldest, newest, build), ids) in &builds {
-        let servers = if builds.len() == 1 { "all".to_owned() } else { ids.join(", ") };
-        lines
-            .push(format!("Build {build} reads formats {oldest} to {newest}. Servers: {servers}."));
+        let ids = if builds.len() == 1 { "all".to_owned() } else { ids.join(", ") };
+        lines.push(format!("Build {build} reads formats {oldest} to {newest}. Servers: {ids}."));
     }
     let common = status.servers.iter().map(|server| server.newest_format).min();
     if status.settings.is_some_and(|settings| settings.hold_format()) {
@@ -125,11 +125,10 @@ fn partition_row(partition: &PartitionStatus) -> Vec<String> {
         partition.replicas.iter().map(replica).chain(read_replicas).collect::<Vec<_>>().join(" "),
         partition.leader.map_or_else(|| "NONE".to_owned(), |leader| leader.to_string()),
     ];
-    let PartitionStatus { count, lag, linking_backlog, outbox_backlog, tombstones, .. } =
-        *partition;
-    row.push(format!("{}{}", HumanCount(count), if partition.count_is_current { "" } else { "?" }));
-    row.extend(
-        [lag, linking_backlog, outbox_backlog, tombstones].map(|n| HumanCount(n).to_string()),
-    );
+    let doubt = if partition.count_is_current { "" } else { "?" };
+    row.push(format!("{}{doubt}", HumanCount(partition.count)));
+    let PartitionStatus { lag, linking_backlog, outbox_backlog, tombstones, .. } = *partition;
+    let backlogs = [lag, linking_backlog, outbox_backlog, tombstones];
+    row.extend(backlogs.map(|count| HumanCount(count).to_string()));
     row
 }

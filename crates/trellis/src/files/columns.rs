@@ -37,13 +37,9 @@ struct Leaf<'a> {
 impl ColumnChoice {
     /// The index of the column of vectors, and of the column of ids unless rows are to be numbered.
     pub fn choose(&self, schema: &SchemaDescriptor) -> Result<(usize, Option<usize>)> {
-        let mut leaves: Vec<_> = (schema.columns().iter().enumerate())
-            .map(|(index, descriptor)| Leaf {
-                index,
-                name: schema.get_column_root(index).name(),
-                descriptor,
-            })
-            .collect();
+        let name = |index| schema.get_column_root(index).name();
+        let leaf = |index| Leaf { index, name: name(index), descriptor: &schema.columns()[index] };
+        let mut leaves: Vec<_> = (0..schema.num_columns()).map(leaf).collect();
         for name in &self.ignore_column {
             named(&leaves, name)?;
         }

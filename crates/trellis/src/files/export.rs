@@ -2,7 +2,6 @@
 //! of the whole file, both as ordinary key-value metadata.
 
 use std::fs::File;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use parquet::data_type::{FloatType, Int64Type};
@@ -39,13 +38,8 @@ impl Export {
         let properties = WriterProperties::builder()
             .set_dictionary_enabled(false)
             .set_key_value_metadata(Some(vec![kept, checksum]));
-        let schema = parse_message_type(SCHEMA)?;
-        let properties = properties.build();
-        let writer = SerializedFileWriter::new(
-            ChecksumWriter::new(file),
-            Arc::new(schema),
-            Arc::new(properties),
-        )?;
+        let (schema, properties) = (parse_message_type(SCHEMA)?.into(), properties.build().into());
+        let writer = SerializedFileWriter::new(ChecksumWriter::new(file), schema, properties)?;
         Ok(Self { writer, dim: settings.dim as usize, group: Rows::default() })
     }
 

@@ -10,6 +10,8 @@ use half::f16;
 use npyz::{DType, NpyHeader, Order};
 use trellis_client::{RowSource, Rows, SourceError};
 
+const SHORT_HEADER: &str = "it is truncated in its header";
+
 pub struct Matrix {
     file: File,
     header_bytes: u64,
@@ -56,8 +58,7 @@ impl Matrix {
     /// The format of big-ann-benchmarks, whose header is the rows and the columns as two `u32`s.
     pub fn fbin(file: File) -> Result<Self> {
         let mut header = [[0; 4]; 2];
-        file.read_exact_at(header.as_flattened_mut(), 0)
-            .context("it is truncated in its header")?;
+        file.read_exact_at(header.as_flattened_mut(), 0).context(SHORT_HEADER)?;
         let [rows, dim] = header.map(u32::from_le_bytes);
         Self { file, header_bytes: 8, rows: rows.into(), dim: dim as usize, element: Element::F32 }
             .checked()
@@ -113,12 +114,11 @@ impl Matrix {
 /// brackets. A matrix's header is short, and has two pairs.
 fn screen_npy_header(file: &File) -> Result<()> {
     let mut start = [0; 12];
-    file.read_exact_at(&mut start, 0).context("it is truncated in its header")?;
+    file.read_exact_at(&mut start, 0).context(SHORT_HEADER)?;
     let [.., version, _, low, high, third, fourth] = start;
     ensure!(version == 1 || [third, fourth] == [0, 0], "its header is damaged");
     let mut header = vec![0; u16::from_le_bytes([low, high]).into()];
-    file.read_exact_at(&mut header, if version == 1 { 10 } else { 12 })
-        .context("it is truncated in its header")?;
+    file.read_exact_at(&mut header, if version == 1 { 10 } else { 12 }).context(SHORT_HEADER)?;
     let brackets = header.iter().filter(|byte| b"{[(".contains(byte)).count();
     ensure!(brackets <= 6, "it is not a plain matrix; save an array with one row for each vector");
     Ok(())

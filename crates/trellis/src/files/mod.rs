@@ -42,10 +42,8 @@ pub struct Opened {
 /// magic bytes, so it must have that extension.
 pub fn open(path: &Path, options: &ReadOptions) -> Result<Opened> {
     let file = File::open(path)?;
-    ensure!(
-        file.metadata()?.is_file(),
-        "it is not a regular file, and must be read more than once"
-    );
+    let is_regular = file.metadata()?.is_file();
+    ensure!(is_regular, "it is not a regular file, and must be read more than once");
     let mut start = Vec::new();
     (&file).take(6).read_to_end(&mut start)?;
     let extension = path.extension().unwrap_or_default();

@@ -85,16 +85,10 @@ impl Parquet {
         let rows = self.groups.get(index).context("a row beyond the end was asked for")?.clone();
         let group = self.file.get_row_group(index)?;
         let ids = self.id_column.map(|column| group.get_column_reader(column)).transpose()?;
-        let order = self
-            .id_column
-            .map(|column| group.metadata().schema_descr().column(column).sort_order());
-        let unsigned_ids = order == Some(SortOrder::UNSIGNED);
-        Ok(RowCursor {
-            rows,
-            vectors: group.get_column_reader(self.vector_column)?,
-            ids,
-            unsigned_ids,
-        })
+        let order = |column| group.metadata().schema_descr().column(column).sort_order();
+        let unsigned_ids = self.id_column.map(order) == Some(SortOrder::UNSIGNED);
+        let vectors = group.get_column_reader(self.vector_column)?;
+        Ok(RowCursor { rows, vectors, ids, unsigned_ids })
     }
 
     fn gather(&self, mut wanted: Range<u64>) -> Result<Rows> {

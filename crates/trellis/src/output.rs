@@ -1,28 +1,9 @@
-//! What the commands that talk to a cluster share: finding it, and printing what it says.
+//! Printing what the commands have to say.
 
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
-use trellis_client::{Access, Client};
-
-#[derive(clap::Args)]
-pub struct Remote {
-    #[command(flatten)]
-    access: Access,
-}
-
-impl Remote {
-    /// Talks to the named server alone, so that a report is that server's own view.
-    pub async fn connect(&self) -> Result<Client> {
-        Ok(Client::pinned(&self.access).await?)
-    }
-
-    /// Connects to the whole cluster, so that calls fail over if the named server goes away.
-    pub async fn connect_to_all(&self) -> Result<Client> {
-        Ok(Client::connect(&self.access).await?)
-    }
-}
 
 /// A table with a column for each word of `header`. The first `text_columns` are aligned left, and
 /// the numbers after them right.

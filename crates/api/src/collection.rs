@@ -113,10 +113,8 @@ fn metric_schema() -> Object {
 }
 
 fn datatype_schema() -> Object {
-    choice(
-        &["f32", "f16"],
-        "How components are stored: `f32` (the default), or `f16` at half the size.",
-    )
+    let meaning = "How components are stored: `f32` (the default), or `f16` at half the size.";
+    choice(&["f32", "f16"], meaning)
 }
 
 fn choice(values: &[&str], description: &str) -> Object {

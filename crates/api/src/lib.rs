@@ -28,9 +28,6 @@ pub use trellis_types::{Datatype, Metric};
 impl CheckReport {
     /// Whether the audit found no damage.
     pub fn is_clean(&self) -> bool {
-        self.dangling == 0
-            && self.unreachable == 0
-            && self.diverged_replicas == 0
-            && self.unlisted == 0
+        [self.dangling, self.unreachable, self.diverged_replicas, self.unlisted] == [0; 4]
     }
 }

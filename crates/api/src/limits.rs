@@ -43,10 +43,11 @@ pub fn search_time(deadline: Duration) -> Duration {
 }
 
 /// Checks the value of the field `name`.
-pub fn within<T>(name: &str, value: T, range: RangeInclusive<T>) -> Result<()>
-where
-    T: PartialOrd + Display,
-{
+pub fn within<T: PartialOrd + Display>(
+    name: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<()> {
     if range.contains(&value) {
         return Ok(());
     }

@@ -32,12 +32,10 @@ pub enum Failure {
 
 impl From<Status> for Failure {
     fn from(status: Status) -> Self {
+        let may_take_effect =
+            |code| matches!(code, ErrorCode::DeadlineExceeded | ErrorCode::Internal);
         match Error::sent_by_server(&status) {
-            Some(error)
-                if matches!(error.code, ErrorCode::DeadlineExceeded | ErrorCode::Internal) =>
-            {
-                Self::InDoubt(error)
-            }
+            Some(error) if may_take_effect(error.code) => Self::InDoubt(error),
             Some(error) => Self::NotTaken(error),
             None if never_connected(&status) => Self::NotTaken(status.into()),
             None => Self::InDoubt(status.into()),
@@ -68,16 +66,13 @@ pub(crate) use call;
 
 impl Routes {
     /// Makes a call on a healthy server, and on others while `retry` allows.
-    pub async fn call<Q: Clone, A, F>(
+    pub async fn call<Q: Clone, A, F: Future<Output = Result<Response<A>, Status>>>(
         &self,
         retry: Retry,
         timeout: Duration,
         request: Q,
         send: impl Fn(Stub, Q) -> F,
-    ) -> Result<A, Failure>
-    where
-        F: Future<Output = Result<Response<A>, Status>>,
-    {
+    ) -> Result<A, Failure> {
         let mut tried = Vec::new();
         let mut server = self.any_server(&tried).expect("a client knows at least one server");
         loop {
@@ -100,14 +95,11 @@ impl Routes {
 
 impl Server {
     /// Makes one call, and ejects the server if no answer comes.
-    pub async fn call<A, F>(
+    pub async fn call<A, F: Future<Output = Result<Response<A>, Status>>>(
         self: &Arc<Self>,
         timeout: Duration,
         send: impl FnOnce(Stub) -> F,
-    ) -> Result<A, Failure>
-    where
-        F: Future<Output = Result<Response<A>, Status>>,
-    {
+    ) -> Result<A, Failure> {
         let began = Instant::now();
         let answer = tokio::select! {
             biased;

@@ -43,13 +43,11 @@ use trellis_routing::Hedger;
 use trellis_types::timing::{CALL_TIMEOUT, READ_TIMEOUT};
 
 pub use crate::access::Access;
-use crate::access::GrpcChannel;
 use crate::call::call;
 pub use crate::import::*;
 use crate::routes::Routes;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
-const BULK_PING_TIMEOUT: Duration = Duration::from_secs(60);
 const HEDGE_BURST: u32 = 256;
 
 /// A connection to a cluster. Clones share it. It does its background work on the Tokio runtime
@@ -84,26 +82,14 @@ impl Client {
         Ok(())
     }
 
-    /// A new connection to a healthy server, for a transfer that should not hold up searches.
-    fn bulk_channel(&self) -> Result<GrpcChannel> {
-        let server = self.routes.any_server(&[]).expect("a client knows at least one server");
-        self.bulk_channel_to(&server.url)
-    }
-
-    fn bulk_channel_to(&self, url: &str) -> Result<GrpcChannel> {
-        self.routes.dialer.channel(url, BULK_PING_TIMEOUT)
-    }
-
     /// Creates a collection. Doing so again with the same settings changes nothing.
     pub async fn create_collection(
         &self,
         name: &str,
         settings: CollectionSettings,
     ) -> Result<Collection> {
-        let request = proto::CreateCollectionRequest {
-            collection: name.to_owned(),
-            settings: Some(settings.into()),
-        };
+        let settings = Some(settings.into());
+        let request = proto::CreateCollectionRequest { collection: name.to_owned(), settings };
         call!(self, create_collection(request), IfNotTaken, CALL_TIMEOUT)?.try_into()
     }
 

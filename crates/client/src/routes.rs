@@ -125,15 +125,11 @@ impl Routes {
         }
         let request = self.layouts.request(collection);
         let timeout = if request.map_version.is_some() { ROUTES_TIMEOUT } else { DISCOVER_TIMEOUT };
-        match self.fetch(request, timeout).await {
-            Ok(reply) => self.layouts.learn(collection, reply),
-            Err(error) => {
-                if error.code.blames_request() {
-                    self.layouts.forget(collection);
-                }
-                Err(error)
-            }
+        let fetched = self.fetch(request, timeout).await;
+        if fetched.as_ref().is_err_and(|error| error.code.blames_request()) {
+            self.layouts.forget(collection);
         }
+        self.layouts.learn(collection, fetched?)
     }
 
     /// Fetches the routes again. Errors are ignored, because if no server answers, the cached

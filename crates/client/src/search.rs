@@ -22,6 +22,7 @@ use crate::Client;
 use crate::call::MAX_TRIES;
 use crate::health;
 use crate::server::Server;
+use crate::stream::SearchEnding::{Answered, Lost};
 use crate::stream::{Asked, Query, SearchEnding};
 
 impl Client {
@@ -46,9 +47,8 @@ impl Client {
         let (collection, packed) = (collection.into(), pack_vector(&vector));
         let query = Query { collection, vector: packed, k, beam, trace, answer_by };
         let (tried, open, fallback) = Default::default();
-        ClientSearch { client: self, vector, query, tried, open, fallback }
-            .run(hedge_at, give_up_at)
-            .await
+        let search = ClientSearch { client: self, vector, query, tried, open, fallback };
+        search.run(hedge_at, give_up_at).await
     }
 }
 
@@ -63,7 +63,7 @@ struct ClientSearch<'a> {
     fallback: Option<Result<SearchReply>>,
 }
 
-enum AttemptEvent {
+enum Event {
     Ended(Arc<Server>, SearchEnding),
     Timer,
 }
@@ -78,28 +78,24 @@ impl ClientSearch<'_> {
         let sent = health::now();
         while !self.open.is_empty() {
             match poll_fn(|context| self.poll_event(timer.as_mut(), context)).await {
-                AttemptEvent::Ended(server, SearchEnding::Answered(Ok(reply)))
-                    if !reply.partial =>
-                {
+                Event::Ended(server, Answered(Ok(reply))) if !reply.partial => {
                     if !overdue {
                         server.health.detector.lock().record_on_time(server.health.server);
                     }
                     return Ok(reply);
                 }
-                AttemptEvent::Ended(_, SearchEnding::Answered(Err(error)))
-                    if error.code.blames_request() =>
-                {
+                Event::Ended(_, Answered(Err(error))) if error.code.blames_request() => {
                     return Err(error);
                 }
-                AttemptEvent::Ended(server, ending) => self.handle_setback(&server, ending),
-                AttemptEvent::Timer if overdue => break,
+                Event::Ended(server, ending) => self.handle_setback(&server, ending),
+                Event::Timer if overdue => break,
                 // The timer fired late, so this process was itself paused and the reply may be
                 // unread in its socket. Wait a little longer, once, before blaming the server.
-                AttemptEvent::Timer if !excused && timer.deadline().elapsed() > OWN_PAUSE => {
+                Event::Timer if !excused && timer.deadline().elapsed() > OWN_PAUSE => {
                     excused = true;
                     timer.as_mut().reset((Instant::now() + OWN_PAUSE).min(give_up_at));
                 }
-                AttemptEvent::Timer => {
+                Event::Timer => {
                     overdue = true;
                     timer.as_mut().reset(give_up_at);
                     self.handle_overdue(sent);
@@ -113,34 +109,27 @@ impl ClientSearch<'_> {
         })
     }
 
-    fn poll_event(
-        &mut self,
-        timer: Pin<&mut impl Future>,
-        context: &mut Context,
-    ) -> Poll<AttemptEvent> {
+    fn poll_event(&mut self, timer: Pin<&mut impl Future>, context: &mut Context) -> Poll<Event> {
         for index in 0..self.open.len() {
             if let Poll::Ready(ending) = Pin::new(&mut self.open[index].1).poll(context) {
-                return Poll::Ready(AttemptEvent::Ended(self.open.swap_remove(index).0, ending));
+                return Poll::Ready(Event::Ended(self.open.swap_remove(index).0, ending));
             }
         }
-        timer.poll(context).map(|_| AttemptEvent::Timer)
+        timer.poll(context).map(|_| Event::Timer)
     }
 
     fn handle_setback(&mut self, server: &Arc<Server>, ending: SearchEnding) {
         let (result, ask_again) = match ending {
             // A server that is gone, starting or stopping has done no work, so a retry adds no load
             // and needs no hedge budget.
-            SearchEnding::Lost(error)
-            | SearchEnding::Answered(Err(error @ Error { code: ErrorCode::Unavailable, .. })) => {
+            Lost(error) | Answered(Err(error @ Error { code: ErrorCode::Unavailable, .. })) => {
                 server.eject();
                 (Err(error), true)
             }
             // No partition is missing, so the search ran out of time or reached a limit on its
             // work. Another server would do no better.
-            SearchEnding::Answered(Ok(reply)) if reply.missing_partitions.is_empty() => {
-                (Ok(reply), false)
-            }
-            SearchEnding::Answered(result) => {
+            Answered(Ok(reply)) if reply.missing_partitions.is_empty() => (Ok(reply), false),
+            Answered(result) => {
                 let is_first = self.tried.len() == 1;
                 (result, is_first && self.client.hedger.lock().try_hedge(Diagnosis::Slow))
             }

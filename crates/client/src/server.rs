@@ -44,8 +44,12 @@ impl Server {
         threads: u32,
     ) -> Result<Arc<Self>> {
         let health = Arc::new(ServerHealth::new(ServerId(id), detector.clone()));
-        let connect =
-            |_| Ok(SearchStream::new(stub(dialer.channel(url, PING_TIMEOUT)?), health.clone()));
+        let connect = |_| {
+            // Replies get no size limit. The request already bounds them, and a large collection's
+            // router is tens of MB.
+            let stub = Stub::new(dialer.channel(url, PING_TIMEOUT)?);
+            Ok(SearchStream::new(stub.max_decoding_message_size(usize::MAX), health.clone()))
+        };
         let streams = (0..(threads as usize).clamp(1, MAX_CONNECTIONS)).map(connect);
         let streams = streams.collect::<Result<_>>()?;
         Ok(Arc::new(Self { id, url: url.to_owned(), health, streams, turn: 0.into() }))
@@ -60,7 +64,7 @@ impl Server {
     }
 
     pub fn stub(&self) -> Stub {
-        self.next_stream().stub()
+        self.next_stream().stub.clone()
     }
 
     pub async fn routes(
@@ -120,10 +124,4 @@ async fn probe(server: Weak<Server>) {
         }
         sleep(PROBE_INTERVAL).await;
     }
-}
-
-fn stub(channel: GrpcChannel) -> Stub {
-    // Replies get no size limit. The request already bounds them, and a large collection's router
-    // is tens of MB.
-    Stub::new(channel).max_decoding_message_size(usize::MAX)
 }

@@ -46,7 +46,7 @@ pub enum SearchEnding {
 }
 
 pub struct SearchStream {
-    stub: Stub,
+    pub stub: Stub,
     health: Arc<ServerHealth>,
     /// The open session and its task. The first search opens it, and the next search reopens it if
     /// it has broken.
@@ -77,10 +77,6 @@ impl SearchStream {
         Self { stub, health, current: Mutex::new(None) }
     }
 
-    pub fn stub(&self) -> Stub {
-        self.stub.clone()
-    }
-
     pub fn unanswered(&self) -> usize {
         self.current.lock().as_ref().map_or(0, |(session, _)| session.lock().waiting.len())
     }
@@ -104,7 +100,7 @@ impl SearchStream {
             return session.clone();
         }
         let session = Arc::new(Mutex::new(StreamSession::default()));
-        let task = tokio::spawn(run(self.stub(), session.clone(), self.health.clone()));
+        let task = tokio::spawn(run(self.stub.clone(), session.clone(), self.health.clone()));
         *current = Some((session.clone(), task.abort_handle()));
         session
     }
@@ -145,9 +141,8 @@ impl StreamSession {
             reply.send(SearchEnding::Lost(closed())).ok();
         } else if self.unsent.len() >= MAX_UNSENT {
             let message = "the server is not reading its searches; send fewer";
-            reply
-                .send(SearchEnding::Answered(Err(Error::new(ErrorCode::Overloaded, message))))
-                .ok();
+            let error = Error::new(ErrorCode::Overloaded, message);
+            reply.send(SearchEnding::Answered(Err(error))).ok();
         } else {
             self.unsent.push_back((self.next_tag, query));
             self.waiting.insert(self.next_tag, reply);

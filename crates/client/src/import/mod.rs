@@ -26,6 +26,7 @@ use crate::access::GrpcChannel;
 const BATCH_BYTES: usize = 4 << 20;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(300);
+const PING_TIMEOUT: Duration = Duration::from_secs(60);
 const REACH_TIMEOUT: Duration = Duration::from_secs(5);
 
 type ImportStub = ImportClient<GrpcChannel>;
@@ -63,10 +64,16 @@ impl Client {
         let settings = Some(settings.into());
         let start = ImportStart { collection: name.to_owned(), settings, rows: source.len() };
 
-        let mut session = ImportSession::open(ImportStub::new(self.bulk_channel()?), start).await?;
+        let server = self.routes.any_server(&[]).expect("a client knows at least one server");
+        let mut session = ImportSession::open(self.import_stub(&server.url)?, start).await?;
         let outcome = run(self, &mut session, &source, &progress).await;
         session.close().await;
         outcome
+    }
+
+    /// A new connection to a server, so that the import does not hold up searches.
+    fn import_stub(&self, url: &str) -> Result<ImportStub> {
+        self.routes.dialer.channel(url, PING_TIMEOUT).map(ImportStub::new)
     }
 }
 
@@ -85,7 +92,7 @@ async fn run(
     let Event::Intake(intake) = session.next().await? else { return Err(out_of_turn()) };
     progress(Progress { stage: "planning", done: 1, total: 1 });
 
-    let servers = reachable(client, &intake).await.unwrap_or_else(|| vec![session.stub()]);
+    let servers = reachable(client, &intake).await.unwrap_or_else(|| vec![session.stub.clone()]);
     tokio::select! {
         sent = send_rows(&servers, intake.import, source, progress) => sent?,
         event = session.next() => return Err(event.err().unwrap_or_else(out_of_turn)),
@@ -106,7 +113,7 @@ async fn run(
 /// behind a proxy, where the addresses that the servers advertise may not be routable.
 async fn reachable(client: &Client, intake: &ImportIntake) -> Option<Vec<ImportStub>> {
     let reach = async |url: &String| {
-        let mut stub = ImportStub::new(client.bulk_channel_to(url).ok()?);
+        let mut stub = client.import_stub(url).ok()?;
         let nothing = SendRowsRequest { import: intake.import, rows: None };
         tokio::time::timeout(REACH_TIMEOUT, stub.send_rows(nothing)).await.ok()?.ok()?;
         Some(stub)

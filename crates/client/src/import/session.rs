@@ -18,7 +18,8 @@ const ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct ImportSession {
-    stub: ImportStub,
+    /// A stub for the server that orchestrates the import.
+    pub stub: ImportStub,
     steps: mpsc::Sender<Step>,
     events: Streaming<ImportEvent>,
 }
@@ -34,11 +35,6 @@ impl ImportSession {
         });
         let events = stub.run(outgoing).await?.into_inner();
         Ok(Self { stub, steps, events })
-    }
-
-    /// A stub for the server that orchestrates the import.
-    pub fn stub(&self) -> ImportStub {
-        self.stub.clone()
     }
 
     /// Sends a step for which the server is waiting. Any event that arrives meanwhile is therefore

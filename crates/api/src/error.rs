@@ -113,6 +113,10 @@ impl Error {
         Self::new(ErrorCode::DeadlineExceeded, message)
     }
 
+    pub fn internal(cause: impl ToString) -> Self {
+        Self::new(ErrorCode::Internal, cause.to_string())
+    }
+
     pub fn no_such_collection(name: &str) -> Self {
         let advice = format!("create it with PUT /v1/collections/{name} or `trellis import`");
         Self::new(ErrorCode::NotFound, format!("there is no collection `{name}`; {advice}"))

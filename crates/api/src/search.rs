@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::limits::{self, DEFAULT_DEADLINE_MS, DEFAULT_K};
 use crate::proto::{self, tagged_answer};
-use crate::{Error, ErrorCode, Result, SearchReply};
+use crate::{Error, Result, SearchReply};
 
 /// A search for the `k` points nearest to `vector`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -92,7 +92,7 @@ impl proto::TaggedAnswer {
         match self.outcome {
             Some(tagged_answer::Outcome::Reply(reply)) => Ok(reply),
             Some(tagged_answer::Outcome::Error(error)) => Err(error.into()),
-            None => Err(Error::new(ErrorCode::Internal, "empty answer")),
+            None => Err(Error::internal("empty answer")),
         }
     }
 }

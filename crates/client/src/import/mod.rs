@@ -187,8 +187,7 @@ async fn read(
         Ok(ids.chunks(rows).zip(vectors.chunks(rows * dim)).map(batch).collect())
     };
     let joined = tokio::task::spawn_blocking(batches).await;
-    joined
-        .map_err(|error| Error::new(ErrorCode::Internal, format!("the source failed: {error}")))?
+    joined.map_err(|error| Error::internal(format!("the source failed: {error}")))?
 }
 
 fn describe(stage: ImportStage) -> &'static str {
@@ -201,5 +200,5 @@ fn describe(stage: ImportStage) -> &'static str {
 }
 
 fn out_of_turn() -> Error {
-    Error::new(ErrorCode::Internal, "the server spoke out of turn; is it of another version?")
+    Error::internal("the server spoke out of turn; is it of another version?")
 }

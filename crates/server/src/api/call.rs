@@ -7,10 +7,11 @@ use axum::http::{HeaderMap, Method};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BYTES};
-use trellis_api::{Error, ErrorCode, Result};
+use trellis_api::{Error, Result};
 
 use super::access;
 use crate::connections::{Charge, Connection, Side, WorkGuard};
+use crate::searcher::Searcher;
 
 /// The memory that every call is charged apart from its body: for its headers, its task and its
 /// buffers.
@@ -82,6 +83,7 @@ impl Terms {
 pub struct Call(Arc<CallState>);
 
 struct CallState {
+    searcher: Searcher,
     base: Charge,
     /// The charges for the request's body at first, and later for the work on it and for its reply.
     data: Mutex<Vec<Charge>>,
@@ -91,11 +93,11 @@ struct CallState {
 impl Call {
     /// Charges a call's base memory. If even that is not available, no refusal can be sent, so this
     /// fails and closes the connection.
-    pub fn begin(connection: &Arc<Connection>, terms: Terms) -> Result<Self> {
+    pub fn begin(connection: &Arc<Connection>, searcher: Searcher, terms: Terms) -> Result<Self> {
         let mut base = Charge::new(connection.clone(), terms.side);
         base.resize_or_close(CALL_BYTES)?;
         let _work = (terms.shape != CallShape::SearchStream).then(|| connection.begin_work());
-        Ok(Self(Arc::new(CallState { base, data: Mutex::default(), _work })))
+        Ok(Self(Arc::new(CallState { searcher, base, data: Mutex::default(), _work })))
     }
 
     /// Charges the rest of the route's base memory, and the headers if they are large. The body is
@@ -110,6 +112,11 @@ impl Call {
 
     pub fn connection(&self) -> &Arc<Connection> {
         &self.0.base.connection
+    }
+
+    /// The search thread that serves this call's connection.
+    pub fn searcher(&self) -> &Searcher {
+        &self.0.searcher
     }
 
     /// An empty charge on this call's connection and pool.
@@ -161,7 +168,7 @@ impl Call {
             let _held = held;
             work()
         });
-        done.await.map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))
+        done.await.map_err(Error::internal)
     }
 
     /// Runs `work` to its end even if the client leaves, and keeps the call's memory charged until
@@ -175,6 +182,6 @@ impl Call {
             let _call = call;
             work.await
         });
-        done.await.map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))
+        done.await.map_err(Error::internal)
     }
 }

@@ -11,7 +11,6 @@ use trellis_api::{Error, Result, limits};
 use super::call::Call;
 use super::service::Service;
 use super::stream::Answers;
-use crate::searcher::Searcher;
 
 pub type GrpcResult<T> = Result<Response<T>, Status>;
 
@@ -25,8 +24,10 @@ fn reply<T>(result: Result<impl Into<T>>) -> GrpcResult<T> {
     Ok(Response::new(result?.into()))
 }
 
-fn extension<E: Clone + Send + Sync + 'static, T>(request: &mut Request<T>) -> E {
-    request.extensions_mut().remove().expect("its connection adds one")
+/// Splits a request into its call and its message.
+fn open<T>(request: Request<T>) -> (Call, T) {
+    let (_, mut extensions, message) = request.into_parts();
+    (extensions.remove().expect("its connection adds one"), message)
 }
 
 #[tonic::async_trait]
@@ -56,21 +57,18 @@ impl Trellis for Grpc {
         Ok(Response::new(CollectionList { collections: collections.collect() }))
     }
 
-    async fn upsert(&self, mut request: Request<UpsertRequest>) -> GrpcResult<WriteReply> {
-        let call: Call = extension(&mut request);
-        let UpsertRequest { collection, points } = request.into_inner();
+    async fn upsert(&self, request: Request<UpsertRequest>) -> GrpcResult<WriteReply> {
+        let (call, UpsertRequest { collection, points }) = open(request);
         reply(self.0.upsert(&call, &collection, points).await)
     }
 
-    async fn delete(&self, mut request: Request<IdsRequest>) -> GrpcResult<WriteReply> {
-        let call: Call = extension(&mut request);
-        let IdsRequest { collection, ids } = request.into_inner();
+    async fn delete(&self, request: Request<IdsRequest>) -> GrpcResult<WriteReply> {
+        let (call, IdsRequest { collection, ids }) = open(request);
         reply(self.0.delete(&call, &collection, ids).await)
     }
 
-    async fn get(&self, mut request: Request<IdsRequest>) -> GrpcResult<GetReply> {
-        let call: Call = extension(&mut request);
-        let IdsRequest { collection, ids } = request.into_inner();
+    async fn get(&self, request: Request<IdsRequest>) -> GrpcResult<GetReply> {
+        let (call, IdsRequest { collection, ids }) = open(request);
         reply(self.0.get(&call, &collection, ids).await)
     }
 
@@ -79,20 +77,18 @@ impl Trellis for Grpc {
         reply(self.0.list_ids(&collection, from).await)
     }
 
-    async fn search(&self, mut request: Request<SearchRequest>) -> GrpcResult<SearchReply> {
-        let (searcher, call): (Searcher, Call) = (extension(&mut request), extension(&mut request));
-        let mut search = request.into_inner();
+    async fn search(&self, request: Request<SearchRequest>) -> GrpcResult<SearchReply> {
+        let (call, mut search) = open(request);
         let collection = std::mem::take(&mut search.collection);
-        reply(self.0.search(&searcher, call, &collection, search.into()).await)
+        reply(self.0.search(&call, &collection, search.into()).await)
     }
 
     async fn search_stream(
         &self,
-        mut request: Request<Streaming<SearchBatch>>,
+        request: Request<Streaming<SearchBatch>>,
     ) -> GrpcResult<BoxStream<AnswerBatch>> {
-        let (searcher, call) = (extension(&mut request), extension(&mut request));
-        let searches = request.into_inner();
-        Ok(Response::new(Box::pin(Answers::new(self.0.clone(), searcher, call, searches))))
+        let (call, searches) = open(request);
+        Ok(Response::new(Box::pin(Answers::new(self.0.clone(), call, searches))))
     }
 
     async fn get_cluster(&self, _: Request<Empty>) -> GrpcResult<ClusterStatus> {
@@ -116,8 +112,8 @@ impl Trellis for Grpc {
         reply(self.0.check(&request.get_ref().collection).await)
     }
 
-    async fn get_routes(&self, mut request: Request<RoutesRequest>) -> GrpcResult<Routes> {
-        let call: Call = extension(&mut request);
-        reply(self.0.routes(&call, request.into_inner()).await)
+    async fn get_routes(&self, request: Request<RoutesRequest>) -> GrpcResult<Routes> {
+        let (call, request) = open(request);
+        reply(self.0.routes(&call, request).await)
     }
 }

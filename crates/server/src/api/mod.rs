@@ -117,7 +117,7 @@ impl ApiSession {
         self.connection.note_request(request.version() == Version::HTTP_2);
         let is_importing = || self.api.handle.is_importing();
         let terms = Terms::of(request.method(), request.uri().path(), is_importing);
-        let call = Call::begin(&self.connection, terms)?;
+        let call = Call::begin(&self.connection, self.searcher.clone(), terms)?;
         let is_grpc = http::is_grpc(request.headers());
         let (response, shape) = match self.admit(request, &call, terms).await {
             Ok(request) => {
@@ -146,7 +146,6 @@ impl ApiSession {
         call.admit(terms, request.headers())?;
         let (mut head, body) = request.into_parts();
         let body = bodies::receive(&head, Body::new(body), call, terms).await?;
-        head.extensions.insert(self.searcher.clone());
         head.extensions.insert(call.clone());
         Ok(Request::from_parts(head, body))
     }

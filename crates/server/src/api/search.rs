@@ -13,7 +13,6 @@ use trellis_vector::Space;
 use super::call::Call;
 use super::service::Service;
 use crate::handle::from_node;
-use crate::searcher::Searcher;
 
 const LOOKUP_SLACK: Duration = Duration::from_millis(100);
 
@@ -43,8 +42,7 @@ pub fn memory_bytes(request: &EngineRequest) -> usize {
 impl Service {
     pub async fn search(
         &self,
-        searcher: &Searcher,
-        call: Call,
+        call: &Call,
         name: &str,
         mut search: SearchRequest,
     ) -> Result<SearchReply> {
@@ -59,10 +57,11 @@ impl Service {
             _ => admit(self.look_up_target(name, budget).await?)?,
         };
         call.reserve_now(memory_bytes(&request))?;
-        // A search runs to its end even if its client leaves, so the callback owns `call` to keep
-        // the memory charged until then.
+        // A search runs to its end even if its client leaves, so the callback owns a clone of
+        // `call` to keep the memory charged until then.
         let (reply, answer) = oneshot::channel();
-        searcher.submit(request, move |answer| drop(reply.send((answer, call))));
+        let held = call.clone();
+        call.searcher().submit(request, move |answer| drop(reply.send((answer, held))));
         let answer = answer.await.map_or(Err(SearchError::Overloaded), |(answer, _)| answer);
         self.conclude(answer, search.trace, began)
     }

@@ -33,7 +33,6 @@ pub struct Answers {
     /// The incoming batches, or `None` once the client has sent its last.
     searches: Option<Streaming<SearchBatch>>,
     service: Arc<Service>,
-    searcher: Searcher,
     call: Call,
     answers: mpsc::UnboundedSender<Queued>,
     ready: mpsc::UnboundedReceiver<Queued>,
@@ -55,14 +54,9 @@ struct Starter {
 }
 
 impl Answers {
-    pub fn new(
-        service: Arc<Service>,
-        searcher: Searcher,
-        call: Call,
-        searches: Streaming<SearchBatch>,
-    ) -> Self {
+    pub fn new(service: Arc<Service>, call: Call, searches: Streaming<SearchBatch>) -> Self {
         let (answers, ready) = mpsc::unbounded_channel();
-        Self { searches: Some(searches), service, searcher, call, answers, ready, unanswered: 0 }
+        Self { searches: Some(searches), service, call, answers, ready, unanswered: 0 }
     }
 
     fn starter_for(&self, batch: &SearchBatch) -> Result<Arc<Starter>> {
@@ -71,7 +65,7 @@ impl Answers {
         charge.resize_or_close(bytes)?;
         Ok(Arc::new(Starter {
             service: self.service.clone(),
-            searcher: self.searcher.clone(),
+            searcher: self.call.searcher().clone(),
             answers: self.answers.clone(),
             charge,
             _work: self.call.connection().begin_work(),
@@ -108,7 +102,7 @@ impl Stream for Answers {
         ready!(self.ready.poll_recv_many(context, &mut answers, MAX_BATCH_ANSWERS));
         self.unanswered -= answers.len();
         let answers = answers.into_iter().map(|(answer, ..)| answer).collect();
-        let (load, backlog) = (self.service.load(), self.searcher.backlog());
+        let (load, backlog) = (self.service.load(), self.call.searcher().backlog());
         Poll::Ready(Some(Ok(AnswerBatch { answers, load, backlog })))
     }
 }

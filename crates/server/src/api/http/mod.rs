@@ -26,7 +26,6 @@ use utoipa_axum::routes;
 use self::json::{Deletion, Failed, Failures, JsonBody, Name};
 use super::call::Call;
 use super::service::Service;
-use crate::searcher::Searcher;
 
 type ServiceState = State<Arc<Service>>;
 type HttpResult<T> = Result<Json<T>, Failed>;
@@ -190,12 +189,11 @@ async fn list_ids(
     responses((status = OK, description = "Full or partial", body = SearchReply), Failures))]
 async fn search(
     State(service): ServiceState,
-    Extension(searcher): Extension<Searcher>,
     Extension(call): Extension<Call>,
     name: Name,
     JsonBody(request): JsonBody<SearchRequest>,
 ) -> HttpResult<SearchReply> {
-    Ok(Json(service.search(&searcher, call, &name.collection, request).await?))
+    Ok(Json(service.search(&call, &name.collection, request).await?))
 }
 
 /// Audit a collection's graph

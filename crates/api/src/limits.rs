@@ -4,11 +4,11 @@ use std::fmt::{self, Display, Formatter};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use serde::de::{self, Deserialize, Deserializer, SeqAccess, Visitor};
+use serde::de::{self, Deserializer, SeqAccess, Visitor};
 use trellis_types::timing::REQUEST_TIMEOUT;
 pub use trellis_types::{MAX_DIM, MAX_K};
 
-use crate::{Error, ErrorCode, Result};
+use crate::{Error, ErrorCode, Point, Result};
 
 /// The largest request that carries points, and the largest reply to a get.
 pub const MAX_BODY_BYTES: usize = 32 << 20;
@@ -89,31 +89,28 @@ pub fn fields(mut message: &[u8]) -> Result<()> {
 }
 
 /// Deserializes a list, and gives up as soon as it is longer than a batch may be.
-pub(crate) fn batch_of<'de, D, T>(deserializer: D) -> Result<Vec<T>, D::Error>
-where
-    D: Deserializer<'de>,
-    T: Deserialize<'de>,
-{
-    struct Batch<T>(Vec<T>);
+pub(crate) fn batch_of_points<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<Point>, D::Error> {
+    struct Batch;
 
-    impl<'de, T: Deserialize<'de>> Visitor<'de> for Batch<T> {
-        type Value = Vec<T>;
+    impl<'de> Visitor<'de> for Batch {
+        type Value = Vec<Point>;
 
         fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
             formatter.write_str("a sequence")
         }
 
-        fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Vec<T>, A::Error> {
-            while let Some(item) = items.next_element()? {
-                if self.0.len() == MAX_BATCH {
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<Point>, A::Error> {
+            let mut points = Vec::new();
+            while let Some(point) = items.next_element()? {
+                if points.len() == MAX_BATCH {
                     let message = format!("too many items; send at most {MAX_BATCH} in one call");
                     return Err(de::Error::custom(message));
                 }
-                self.0.push(item);
+                points.push(point);
             }
-            Ok(self.0)
+            Ok(points)
         }
     }
 
-    deserializer.deserialize_seq(Batch(Vec::new()))
+    list.deserialize_seq(Batch)
 }

@@ -12,7 +12,7 @@ use crate::{Point, proto};
 #[serde(deny_unknown_fields)]
 pub struct UpsertRequest {
     #[schema(max_items = 10_000)]
-    #[serde(deserialize_with = "crate::limits::batch_of")]
+    #[serde(deserialize_with = "crate::limits::batch_of_points")]
     pub points: Vec<Point>,
 }
 

@@ -27,7 +27,7 @@ pub fn now() -> Moment {
 }
 
 pub struct ServerHealth {
-    pub server: ServerId,
+    server: ServerId,
     pub detector: SharedDetector,
     /// Whether the routes say that the server is down or stopping, in which case its leases are
     /// running out.

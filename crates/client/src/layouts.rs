@@ -28,7 +28,7 @@ struct Versioned {
 }
 
 pub enum Advice {
-    StartAt(u32),
+    StartAt(ServerId),
     /// The layout does not help with this search.
     Anywhere,
     /// This is the collection's first search, so the caller should have the layout fetched.
@@ -41,15 +41,14 @@ impl Layouts {
         &self,
         collection: &str,
         vector: &[f32],
-        load_score: impl Fn(u32) -> Option<f32>,
+        load_score: impl Fn(ServerId) -> Option<f32>,
     ) -> Advice {
         let followed = self.0.load();
         match followed.get(collection) {
             // A vector that fails this check is still sent, for a server to judge, because the
             // cached layout may be stale.
             Some(Some(Versioned { layout, .. })) if layout.space.check_query(vector).is_ok() => {
-                let server = layout.first_server(vector, |server| load_score(server.0));
-                server.map_or(Advice::Anywhere, |server| Advice::StartAt(server.0))
+                layout.first_server(vector, load_score).map_or(Advice::Anywhere, Advice::StartAt)
             }
             None if followed.len() < MAX_FOLLOWED => {
                 self.change(|followed| _ = followed.entry(collection.to_owned()).or_default());

@@ -11,6 +11,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
 use trellis_api::{Error, Result, proto};
+use trellis_types::ServerId;
 use trellis_types::timing::{ROUTES_PERIOD, ROUTES_TIMEOUT};
 
 use crate::access::{Access, Dialer};
@@ -30,7 +31,7 @@ pub struct Routes {
     pub dialer: Dialer,
     detector: SharedDetector,
     /// The known servers, by id. Never empty.
-    servers: ArcSwap<BTreeMap<u32, Arc<Server>>>,
+    servers: ArcSwap<BTreeMap<ServerId, Arc<Server>>>,
     round_robin: AtomicUsize,
     layouts: Layouts,
     refresh_now: Arc<Notify>,
@@ -80,7 +81,7 @@ impl Routes {
         &self,
         collection: &str,
         vector: &[f32],
-        tried: &[u32],
+        tried: &[ServerId],
     ) -> Option<Arc<Server>> {
         if !self.pinned {
             let (servers, now) = (self.servers.load(), health::now());
@@ -97,7 +98,7 @@ impl Routes {
 
     /// Picks an untried server, round robin. An unhealthy server is picked only if no healthy one
     /// is left.
-    pub fn any_server(&self, tried: &[u32]) -> Option<Arc<Server>> {
+    pub fn any_server(&self, tried: &[ServerId]) -> Option<Arc<Server>> {
         let servers = self.servers.load();
         let untried = servers.values().filter(|server| !tried.contains(&server.id));
         let mut choices: Vec<_> = untried.clone().filter(|s| s.health.is_usable()).collect();
@@ -176,7 +177,7 @@ impl Routes {
         let known = self.servers.load();
         let mut servers = BTreeMap::new();
         for route in &reply.servers {
-            let server = match known.get(&route.id) {
+            let server = match known.get(&ServerId(route.id)) {
                 Some(server) if server.url == route.url || server.id == self.seed.id => {
                     Ok(server.clone())
                 }
@@ -184,7 +185,7 @@ impl Routes {
             };
             if let Ok(server) = server {
                 server.health.hear_report(route.load);
-                servers.insert(route.id, server);
+                servers.insert(server.id, server);
             }
         }
         if !servers.is_empty() {

@@ -16,7 +16,7 @@ use trellis_api::{
     Error, ErrorCode, Result, SearchReply, SearchRequest, limits, pack_vector, validate_name,
 };
 use trellis_routing::{Diagnosis, OWN_PAUSE};
-use trellis_types::Moment;
+use trellis_types::{Moment, ServerId};
 
 use crate::Client;
 use crate::call::MAX_TRIES;
@@ -56,7 +56,7 @@ struct ClientSearch<'a> {
     client: &'a Client,
     vector: Vec<f32>,
     query: Query,
-    tried: Vec<u32>,
+    tried: Vec<ServerId>,
     /// The attempts that are still waiting for an answer.
     open: Vec<(Arc<Server>, Asked)>,
     /// The best partial reply or error so far. It is returned if no full reply comes.
@@ -80,7 +80,7 @@ impl ClientSearch<'_> {
             match poll_fn(|context| self.poll_event(timer.as_mut(), context)).await {
                 Event::Ended(server, Answered(Ok(reply))) if !reply.partial => {
                     if !overdue {
-                        server.health.detector.lock().record_on_time(server.health.server);
+                        server.health.detector.lock().record_on_time(server.id);
                     }
                     return Ok(reply);
                 }

@@ -26,7 +26,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PING_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub struct Server {
-    pub id: u32,
+    pub id: ServerId,
     pub url: String,
     pub health: Arc<ServerHealth>,
     /// One stream for each of the server's search threads, to which the server assigns connections
@@ -43,7 +43,8 @@ impl Server {
         url: &str,
         threads: u32,
     ) -> Result<Arc<Self>> {
-        let health = Arc::new(ServerHealth::new(ServerId(id), detector.clone()));
+        let id = ServerId(id);
+        let health = Arc::new(ServerHealth::new(id, detector.clone()));
         let connect = |_| {
             // Replies get no size limit. The request already bounds them, and a large collection's
             // router is tens of MB.
@@ -100,7 +101,7 @@ impl Server {
 
     /// Avoids this server, at least until it answers a probe.
     pub fn eject(self: &Arc<Self>) {
-        if self.health.detector.lock().eject(self.health.server, now()) {
+        if self.health.detector.lock().eject(self.id, now()) {
             tokio::spawn(probe(Arc::downgrade(self)));
         }
     }
@@ -109,8 +110,8 @@ impl Server {
     /// `servers` is the size of the cluster. If this ejects the server, probing begins.
     pub fn record_overdue(self: &Arc<Self>, sent: Moment, servers: usize) -> Diagnosis {
         let (mut detector, now) = (self.health.detector.lock(), now());
-        let diagnosis = detector.diagnose(self.health.server, sent, servers, now);
-        if detector.record_overdue(self.health.server, diagnosis, now) {
+        let diagnosis = detector.diagnose(self.id, sent, servers, now);
+        if detector.record_overdue(self.id, diagnosis, now) {
             tokio::spawn(probe(Arc::downgrade(self)));
         }
         diagnosis
@@ -120,7 +121,7 @@ impl Server {
 async fn probe(server: Weak<Server>) {
     while let Some(server) = server.upgrade() {
         if server.answers_within(ROUTES_TIMEOUT).await {
-            return server.health.detector.lock().hear(server.health.server, 0, now());
+            return server.health.detector.lock().hear(server.id, 0, now());
         }
         sleep(PROBE_INTERVAL).await;
     }

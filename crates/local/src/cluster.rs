@@ -70,7 +70,7 @@ pub struct LocalCluster {
 }
 
 /// The fields of a `/healthz` reply.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct HealthReply {
     server: Option<u32>,
     ready: bool,
@@ -319,27 +319,28 @@ impl LocalCluster {
     }
 
     fn is_ready_or_paused(&mut self, index: usize) -> Result<bool> {
-        Ok(self.state(index) == ProcessState::Paused || self.probe(index)?.is_some_and(|h| h.ready))
+        Ok(self.state(index) == ProcessState::Paused || self.probe(index)?.ready)
     }
 
     fn wait_for(&mut self, index: usize, wanted: impl Fn(HealthReply) -> bool) -> Result<()> {
         let reached = poll_until(START_TIMEOUT, || match self.state(index) {
             ProcessState::Gone => bail!(self.complaint(index, "exited")),
-            _ => Ok(self.probe(index)?.is_some_and(&wanted)),
+            _ => Ok(wanted(self.probe(index)?)),
         })?;
         ensure!(reached, self.complaint(index, "is not ready"));
         Ok(())
     }
 
-    /// Fetches a server's health, and records its id. Returns `None` if it does not answer.
-    fn probe(&mut self, index: usize) -> Result<Option<HealthReply>> {
+    /// Fetches a server's health, and records its id. One that does not answer has no id, and is
+    /// not ready.
+    fn probe(&mut self, index: usize) -> Result<HealthReply> {
         let server = &mut self.file.servers[index];
         let request = ureq::get(format!("http://{}/healthz", server.address()));
         let request = request.config().proxy(None).timeout_global(Some(PROBE_TIMEOUT)).build();
         let body = request.call().and_then(|mut reply| reply.body_mut().read_to_vec());
-        let health: Option<HealthReply> =
-            body.ok().and_then(|body| serde_json::from_slice(&body).ok());
-        if let Some(id) = health.as_ref().and_then(|h| h.server).filter(|&id| id != server.id) {
+        let health: HealthReply =
+            serde_json::from_slice(&body.unwrap_or_default()).unwrap_or_default();
+        if let Some(id) = health.server.filter(|&id| id != server.id) {
             server.id = id;
             self.file.save(&self.dir)?;
         }

@@ -208,7 +208,7 @@ impl Handle {
         match self.server_that_lacks(version).await? {
             Some(id) if settings.require_witness => Err(Error::timed_out(format!(
                 "the setting is on, but old disks may still go unnoticed until server {id} has \
-                     saved it; start or drain that server, and repeat this call"
+                 saved it; start or drain that server, and repeat this call"
             ))),
             _ => Ok(()),
         }

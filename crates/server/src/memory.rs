@@ -123,7 +123,7 @@ pub fn default_budget_bytes() -> anyhow::Result<u64> {
     Ok(limits.fold(machine_kib << 10, u64::min) / 2)
 }
 
-fn resident_bytes() -> u64 {
+pub fn resident_bytes() -> u64 {
     number_in("/proc/self/statm", 1).unwrap_or(0) * rustix::param::page_size() as u64
 }
 

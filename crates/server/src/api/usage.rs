@@ -13,6 +13,7 @@ use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::proto::{Empty, Usage};
 
 use super::service::Service;
+use crate::memory::resident_bytes;
 use crate::transport::Transport;
 
 /// How long to wait for a peer's usage. A frozen server that is not yet known to be down delays a
@@ -30,8 +31,8 @@ impl Service {
         });
         Usage {
             cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
-            rss_bytes: proc_field("status", "VmRSS:").unwrap_or(0) << 10,
-            written_bytes: proc_field("io", "write_bytes:").unwrap_or(0),
+            rss_bytes: resident_bytes(),
+            written_bytes: written_bytes().unwrap_or(0),
             expansions: work.steps,
             reads: work.reads,
             cache_hits: work.cache_hits,
@@ -41,9 +42,9 @@ impl Service {
     }
 }
 
-fn proc_field(file: &str, name: &str) -> Option<u64> {
-    let text = fs::read_to_string(format!("/proc/self/{file}")).ok()?;
-    text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
+fn written_bytes() -> Option<u64> {
+    let text = fs::read_to_string("/proc/self/io").ok()?;
+    text.lines().find_map(|line| line.strip_prefix("write_bytes:"))?.trim().parse().ok()
 }
 
 /// gRPC connections for fetching other servers' usage. Usage is not part of the node's status,

@@ -47,7 +47,7 @@ pub struct ImportSpec {
 pub enum BuildTask {
     /// Answered with a [`trellis_import::Sealed`].
     Seal,
-    /// Build the edges. `sizes` has the number of rows in each cell, over all builders.
+    /// Choose the edges. `sizes` has the number of rows in every cell of the collection.
     Link { sizes: Vec<u32> },
     /// Assemble each partition, and hand it to its replicas.
     Write,

@@ -49,8 +49,7 @@ enum SearcherEvent {
     ApiConnection(ApiClient),
     /// A baton connection whose greeting has yet to be read. It keeps its permit until then.
     Ungreeted(Stream, ConnectionPermit),
-    /// A baton connection whose greeting has been read, and names this thread; and the thread that
-    /// dialled it.
+    /// A baton connection from the given thread, whose greeting has been read and names this one.
     BatonConnection(Stream, ThreadId),
 }
 

@@ -78,7 +78,8 @@ impl Gateway {
         // An error for the whole call would make the client try another server.
         let overloaded = self.waiting_bytes[Class::Write as usize] >= MAX_WAITING_BYTES;
         self.start(cx, batch, tasks);
-        if overloaded {
+        // An empty request has been answered already.
+        if overloaded && !writes.is_empty() {
             self.expire(cx, request_id);
         }
     }

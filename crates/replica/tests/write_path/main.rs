@@ -370,6 +370,21 @@ fn a_flood_of_reads_neither_turns_a_write_away_nor_goes_ahead_of_it() {
     assert!(!cluster.is_answered(gets[5]) && !cluster.is_answered(lists[500]));
 }
 
+#[test]
+fn an_overloaded_gateway_answers_an_empty_batch_of_writes() {
+    let mut cluster = Cluster::new(1);
+    let via = cluster.any_server();
+    let deletes = |count| (0..count).map(|id| Write::Delete { id }).collect();
+    for _ in 0..50 {
+        cluster.begin_write(via, deletes(10_000));
+    }
+    let (one, none) = (cluster.begin_write(via, deletes(1)), cluster.begin_write(via, deletes(0)));
+
+    let WritePathReply::Written(one) = cluster.wait(one) else { panic!("the write failed") };
+    assert_eq!(one[0].outcome, WriteOutcome::Refused(Refusal::Overloaded), "too small a flood");
+    assert_eq!(cluster.wait(none), WritePathReply::Written(Vec::new()));
+}
+
 /// A search at any replica may be waiting for a drop to settle, and cannot wait for the next
 /// heartbeat.
 #[test]

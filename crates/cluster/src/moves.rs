@@ -1,5 +1,5 @@
-//! Moves replicas towards the metadata's target placement, a few at a time, and removes servers
-//! once they are drained.
+//! Moves replicas towards the metadata's target placement, one at a time to each receiver, and
+//! removes servers once they are drained.
 //!
 //! A move is two changes of placement. The first adds a fourth server, whose replica has no vote.
 //! The second drops an old one once the new one serves, and the vote passes in one step. So a
@@ -13,15 +13,6 @@ use trellis_types::{PartitionId, ServerId};
 use crate::balance::{TargetPlacement, sharers};
 use crate::planner::{ClusterHealth, can_receive, is_catching_up, replica_counts};
 use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS};
-
-/// Limits the moves under way to one for every `SERVERS_PER_MOVE` servers, but at least
-/// `MIN_MOVES`.
-const SERVERS_PER_MOVE: usize = 4;
-const MIN_MOVES: usize = 2;
-
-pub(crate) fn most_arrivals(servers: usize) -> usize {
-    (servers / SERVERS_PER_MOVE).max(MIN_MOVES)
-}
 
 /// The commands that complete or undo moves under way, each by dropping one of the four servers.
 pub(crate) fn finish(
@@ -57,9 +48,11 @@ fn surplus(
         };
     }
     let is_idle = |server| !health.serves(server, group);
+    let is_draining = |server| metadata.draining.contains(&server);
     if voters.iter().any(|&server| is_idle(server)) {
         let dead = voters.iter().copied().find(|&server| is_dead(health, server, rebuild_after));
-        return dead.or_else(|| replaceable.find(|&s| is_idle(s) && !can_receive(health, s)));
+        let is_unfit = |server| is_draining(server) || !can_receive(health, server);
+        return dead.or_else(|| replaceable.find(|&server| is_idle(server) && is_unfit(server)));
     }
     let counts = replica_counts(metadata);
     let wanted =
@@ -67,7 +60,7 @@ fn surplus(
     replaceable.chain([receiver]).max_by_key(|&server| {
         let is_unwanted = wanted.is_some_and(|wanted| !wanted.contains(&server));
         let crowding = metadata.crowding(placement, server, server);
-        (metadata.draining.contains(&server), is_unwanted, crowding, counts[&server])
+        (is_draining(server), is_unwanted, crowding, counts[&server])
     })
 }
 
@@ -125,17 +118,21 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
     let mut waiting: Vec<_> = (target_placement.placements.iter())
         .filter(|&(&id, _)| metadata.placement(id).len() == REPLICAS)
         .collect();
+    // Draining servers are emptied first, since an operator is waiting for that.
+    waiting.sort_by_key(|&(&id, _)| metadata.voters(id).iter().all(|s| servers.contains(s)));
     let begin = |receiver| {
         let next = waiting.iter().position(|&(&id, wanted)| {
-            is_step_towards(metadata, id, wanted, receiver) && is_at_rest(metadata, health, id)
+            // A draining server is not waited for, since it may be drained for being too slow to
+            // serve.
+            is_step_towards(metadata, id, wanted, receiver)
+                && is_at_rest(metadata, health, id, metadata.staying_servers())
         })?;
         let group = *waiting.remove(next).0;
         let from = metadata.placement(group).to_vec();
         let to = from.iter().copied().chain([receiver]).collect();
         Some(MetadataCommand::Place { group, from, to })
     };
-    let room = most_arrivals(servers.len()).saturating_sub(metadata.moving_partitions().count());
-    receivers.into_iter().filter_map(begin).take(room).collect()
+    receivers.into_iter().filter_map(begin).collect()
 }
 
 /// Whether `receiver` is one of the `wanted` servers, has no vote yet, and may replace a voter that
@@ -165,14 +162,19 @@ fn is_current(
         && target_placement.placements.keys().eq(visible.map(|(id, _)| id))
 }
 
-/// Whether a group matches its placement: it has a leader, every server of the placement votes and
-/// serves, and no other server serves except its read replicas.
-fn is_at_rest(metadata: &Metadata, health: &impl ClusterHealth, group: PartitionId) -> bool {
+/// Whether a group has a leader, and matches its placement on `servers`: those in the placement
+/// vote and serve, and no other serves except as a read replica.
+fn is_at_rest(
+    metadata: &Metadata,
+    health: &impl ClusterHealth,
+    group: PartitionId,
+    mut servers: impl Iterator<Item = ServerId>,
+) -> bool {
     let is_as_placed = |server| match metadata.placement(group).contains(&server) {
         true => health.votes(server, group),
         false => !health.serves(server, group) || metadata.read_replicas(group).contains(&server),
     };
-    health.has_leader(group) && metadata.servers.keys().copied().all(is_as_placed)
+    health.has_leader(group) && servers.all(is_as_placed)
 }
 
 /// The next step in removing a draining server: to take it out of the metadata voters, or to remove
@@ -195,11 +197,14 @@ pub(crate) fn remove_drained(
         })
     };
     // A placement says only where replicas should be. A server is removed only when every group is
-    // observed to match its placement.
+    // observed to have its voters, and to do without that server.
     let is_done = |&&server: &&ServerId| {
         !metadata.needs(server)
             && (health.down_for(server).is_some() || health.is_empty(server))
-            && metadata.groups().all(|group| is_at_rest(metadata, health, group))
+            && metadata.groups().all(|group| {
+                let concerned = metadata.voters(group).iter().copied().chain([server]);
+                is_at_rest(metadata, health, group, concerned)
+            })
     };
     let removal =
         || metadata.draining.iter().find(is_done).map(|&server| MetadataCommand::Remove(server));

@@ -12,10 +12,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_types::{PartitionId, ServerId};
 
-use crate::moves::most_arrivals;
 use crate::planner::{ClusterHealth, can_receive};
 use crate::{Metadata, MetadataCommand, PartitionMetadata};
 
+/// Limits the read replicas that are being copied to one for every `SERVERS_PER_ARRIVAL` servers,
+/// but at least `MIN_ARRIVALS`.
+const SERVERS_PER_ARRIVAL: usize = 4;
+const MIN_ARRIVALS: usize = 2;
 /// A server is busy if its load is above both `BUSY_LOAD` and `BUSY_OVER_MEAN` times the cluster's
 /// mean.
 const BUSY_LOAD: f32 = 0.6;
@@ -197,7 +200,8 @@ impl Heat {
             })?;
             Some(MetadataCommand::AddReadReplica(id, *receivers.remove(at).0))
         };
-        let room = most_arrivals(self.usage.len()).saturating_sub(arrivals.len());
+        let most = (self.usage.len() / SERVERS_PER_ARRIVAL).max(MIN_ARRIVALS);
+        let room = most.saturating_sub(arrivals.len());
         due.into_iter().filter_map(add).take(room).collect()
     }
 }

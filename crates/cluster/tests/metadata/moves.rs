@@ -114,15 +114,14 @@ fn replicas_spread_to_new_zones_even_if_that_leaves_servers_uneven() {
 }
 
 #[test]
-fn few_replicas_move_at_once_and_none_is_dropped_until_its_successor_serves() {
+fn each_server_receives_one_replica_at_a_time_and_none_is_dropped_until_its_successor_serves() {
     let mut cluster = Cluster::in_zones("aaaaa");
     cluster.import("photos", 20);
     cluster.admit("aaa");
     cluster.aim();
     cluster.catching_up.extend(ids(&[5, 6, 7]));
     cluster.follow_plans();
-    assert_eq!(cluster.metadata().moving_partitions().count(), 2);
-    assert_eq!(cluster.shares()[..5], [12; 5]);
+    assert_eq!(cluster.shares(), [12, 12, 12, 12, 12, 1, 1, 1]);
 }
 
 #[test]
@@ -170,6 +169,34 @@ fn a_drained_server_gives_up_its_replicas_and_its_vote_and_its_id_is_not_used_ag
     assert_eq!(cluster.metadata().voters, ids(&[1, 2, 3, 4]));
     cluster.admit("a");
     assert_eq!(Vec::from_iter(cluster.metadata().servers.keys().copied()), ids(&[1, 2, 3, 4, 6]));
+}
+
+#[test]
+fn a_server_is_drained_although_it_is_too_slow_to_serve() {
+    let mut cluster = Cluster::in_zones("aaaaaa");
+    cluster.import("photos", 10);
+    cluster.catching_up.insert(ServerId(5));
+    cluster.apply(MetadataCommand::Drain(ServerId(5))).unwrap();
+    cluster.aim();
+    cluster.follow_plans();
+    assert_eq!(cluster.shares(), [6; 5]);
+}
+
+#[test]
+fn a_drained_server_is_emptied_first_and_removed_while_other_replicas_still_move() {
+    let mut cluster = Cluster::in_zones("aaaa");
+    cluster.import_onto("photos", vec![ids(&[0, 1, 2]); 12]);
+    cluster.import_onto("last", vec![ids(&[0, 1, 3])]);
+    cluster.admit("a");
+    cluster.apply(MetadataCommand::Drain(ServerId(3))).unwrap();
+    cluster.aim();
+    while cluster.metadata().servers.contains_key(&ServerId(3)) {
+        assert!(cluster.metadata().replicas_on(ServerId(4)) <= 2 && cluster.tickets < 100);
+        for command in cluster.plan() {
+            cluster.apply(command).unwrap();
+        }
+    }
+    assert!(cluster.metadata().moves_left() > 0);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use crate::job::JobResult;
 
 /// How long every server must have been up before replicas are rebalanced. Servers often join
 /// several at a time, and one that has just come back may not stay.
-const SHARE_AFTER: Duration = Duration::from_secs(3);
+const SHARE_AFTER: Duration = Duration::from_secs(1);
 
 const DRAIN_NEEDS_A_ZONE: &str =
     "the drain waits, because it would weaken the spread over zones; add a server to the same zone";
@@ -77,7 +77,7 @@ impl Balancer {
 
 /// Whether replicas are moving, or are about to.
 pub fn is_sharing_out(cx: &MemberContext) -> bool {
-    cx.metadata.target_placement.is_some() || servers_to_even_out(cx).is_some()
+    is_moving(&cx.metadata) || servers_to_even_out(cx).is_some()
 }
 
 fn is_moving(metadata: &Metadata) -> bool {

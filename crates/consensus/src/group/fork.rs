@@ -9,8 +9,8 @@
 use raft::eraftpb::{Entry, Message};
 use trellis_types::Moment;
 
-use super::Group;
 use super::tail::checksum;
+use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
 use crate::membership::MemberId;
 use crate::witness::Incarnation;
@@ -56,6 +56,17 @@ impl Group {
     pub(super) fn note_lost(&mut self, member: MemberId, incarnation: Incarnation) {
         if self.membership.get(member).is_some_and(|known| known.incarnation != incarnation) {
             self.wiped.insert(member);
+        }
+    }
+
+    /// Forgets the loss of each disk that has come back. Its member is running again, so rebuilding
+    /// it would weaken the group, and reviving the group without it could lose saved writes.
+    pub fn forget_returned(&mut self, incarnation_of: LiveIncarnation) {
+        let own = |id| self.membership.get(id).map(|member| member.incarnation);
+        for id in self.wiped.extract_if(.., |&id| own(id) == incarnation_of(id.server)) {
+            if let Some(leadership) = &mut self.leadership {
+                leadership.lost.remove(&id);
+            }
         }
     }
 

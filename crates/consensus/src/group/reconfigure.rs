@@ -44,7 +44,7 @@ impl Group {
             .filter(|&&server| self.membership.on(server).is_none())
             .find_map(|&server| Some((server, incarnation_of(server)?)));
 
-        let change = (self.repair(leadership, is_kept, incarnation_of))
+        let change = (self.repair(leadership, is_kept))
             .or(newcomer.map(|(server, incarnation)| Change::AddLearner(server, incarnation)))
             .or_else(|| self.promotion(leadership, &wanted))
             .or_else(|| self.replacement(leadership, &wanted))
@@ -73,20 +73,9 @@ impl Group {
         (leadership.settlement.settled >= self.node.raft.pending_conf_index).then_some(leadership)
     }
 
-    fn repair(
-        &self,
-        leadership: &Leadership,
-        wanted: impl Fn(ServerId) -> bool,
-        incarnation_of: LiveIncarnation,
-    ) -> Option<Change> {
-        // A server that showed another disk may have got its former one back since. Its member is
-        // then running again, and removing it would weaken the group for nothing.
-        let is_back = |&(id, shown): &(MemberId, Incarnation)| {
-            let own = self.membership.get(id).map(|member| member.incarnation);
-            own != Some(shown) && own == incarnation_of(id.server)
-        };
-        let mut lost = self.others().filter_map(|id| Some((id, *leadership.lost.get(&id)?)));
-        let (id, incarnation) = lost.find(|lost| !is_back(lost))?;
+    fn repair(&self, leadership: &Leadership, wanted: impl Fn(ServerId) -> bool) -> Option<Change> {
+        let (id, incarnation) =
+            self.others().find_map(|id| Some((id, *leadership.lost.get(&id)?)))?;
         Some(if wanted(id.server) { Change::Rebuild(id, incarnation) } else { Change::Remove(id) })
     }
 
@@ -161,8 +150,10 @@ impl Group {
         }
         self.leases.forget_removed(&next);
         self.wiped.retain(|&id| !next.has_removed(id));
+        // Removing one learner does not make another linger for longer.
+        let is_removal = next.ids().count() < self.membership.ids().count();
         self.membership = next;
-        if let Some(leadership) = &mut self.leadership {
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| !is_removal) {
             leadership.ticks_since_change = 0;
         }
         // Save the commit index. After a restart, the members that could confirm again that this

@@ -189,6 +189,7 @@ impl Groups {
             let slow = self.peers.slow_in(group.membership(), disk_wait, now);
             group.tick(slow, now, &mut self.effects);
             group.outside_witnesses = self.peers.outside_witnesses(group.id(), group.membership());
+            group.forget_returned(&incarnation_of);
             if self.may_revive {
                 group.revive(&mut self.effects);
             }

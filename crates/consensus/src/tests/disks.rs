@@ -274,3 +274,45 @@ fn a_group_is_revived_only_when_asked_and_only_once_every_other_voter_has_lost_i
     cluster.kill(2);
     cluster.write();
 }
+
+#[test]
+fn a_voter_whose_disk_has_come_back_is_not_rebuilt_then_or_when_it_is_next_down() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    let votes = |c: &mut Cluster| {
+        let replicas = c.status(0).unwrap().replicas;
+        replicas.iter().any(|replica| replica.server == ServerId(1) && replica.voter)
+    };
+
+    // A change of membership that cannot commit keeps the leader from acting on the empty disk.
+    let sync_time = std::mem::replace(&mut cluster.servers[2].sync_time, ms(1500));
+    cluster.kill(1);
+    cluster.set_roles(GROUP, &[0, 1, 2], &[3]);
+    cluster.run_for(ms(200));
+    let original = cluster.servers[1].disk.clone();
+    cluster.restart_with(1, Disk::new());
+    cluster.run_for(ms(300));
+    cluster.restart_with(1, original);
+    cluster.servers[2].sync_time = sync_time;
+    cluster.keep("the voter stays", ms(3000), votes);
+
+    cluster.kill(1);
+    cluster.keep("the voter stays while it is down", ms(3000), votes);
+}
+
+#[test]
+fn a_group_is_not_revived_without_a_voter_whose_disk_has_come_back() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.set_replicas(GROUP, &[0, 1, 2]);
+    cluster.act(2, |process| process.groups.allow_revival());
+    (0..2).for_each(|server| cluster.kill(server));
+    let original = cluster.servers[0].disk.clone();
+    cluster.restart_with(0, Disk::new());
+    cluster.run_for(ms(2000));
+    cluster.restart_with(0, original);
+    cluster.write();
+
+    cluster.kill(0);
+    cluster.restart_with(1, Disk::new());
+    cluster.run_for(ms(1200));
+    cluster.keep("nobody serves", ms(5000), nobody_serves);
+}

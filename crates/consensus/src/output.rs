@@ -8,6 +8,7 @@ use trellis_types::{Moment, ServerId};
 use crate::GroupId;
 use crate::membership::{GroupMember, MemberId, Membership};
 use crate::wire::{MAX_COUNTER, Packet};
+use crate::witness::Incarnation;
 
 /// One thing for the host to do. Outputs must be carried out **in order**, each before the next: a
 /// packet may tell a peer that entries have been applied, or that a lease has been given up, which
@@ -149,6 +150,7 @@ pub struct GroupStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaStatus {
     pub server: ServerId,
+    pub incarnation: Incarnation,
     /// Whether the member is a voter. In a joint configuration, only the new voters count.
     pub voter: bool,
     /// How many entries the member is behind the local replica, by its last report of what it has

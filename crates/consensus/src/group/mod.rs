@@ -32,7 +32,7 @@ use crate::config::Config;
 use crate::effects::Effects;
 use crate::lease::Leases;
 use crate::log::{HardState, LogRecord, RecoveredGroup};
-use crate::membership::{MemberId, Membership};
+use crate::membership::{GroupMember, MemberId, Membership};
 use crate::output::{GroupStatus, Output, Removal, ReplicaStatus};
 use crate::wire::{Commit, GroupEnvelope, GroupMessage, RaftMessage};
 use crate::witness::{BootId, Incarnation};
@@ -247,8 +247,10 @@ impl Group {
     }
 
     pub fn status(&self) -> GroupStatus {
-        let replica = |id: MemberId| ReplicaStatus {
+        let members = self.membership.ids().flat_map(|id| self.membership.get(id));
+        let replica = |GroupMember { id, incarnation }| ReplicaStatus {
             server: id.server,
+            incarnation,
             voter: self.membership.is_voter(id) && !self.membership.is_outgoing(id),
             lag: self.applied().saturating_sub(self.leases.applied_by(id)),
         };
@@ -257,7 +259,7 @@ impl Group {
             is_leaderless: self.is_leaderless(),
             votes: self.membership.is_voter(self.me),
             applied: self.applied(),
-            replicas: self.membership.ids().map(replica).collect(),
+            replicas: members.map(replica).collect(),
         }
     }
 

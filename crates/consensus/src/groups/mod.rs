@@ -263,6 +263,12 @@ impl Groups {
         groups.map(|(&id, group)| (id, group.applied(), group.membership().voter_sets()))
     }
 
+    /// Whether this server would tell `other` that its disk is old. It is for the simulator.
+    pub fn is_witness_against(&self, other: &Self) -> bool {
+        let known = self.effects.witness.claim_of(other.config.server, other.incarnation);
+        known.is_some_and(|known| other.started_at < known.synced)
+    }
+
     /// The local replicas that have no vote, or are in the middle of gaining or losing it.
     pub fn non_voting(&self) -> impl Iterator<Item = GroupId> {
         let groups = self.groups.values();

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_cluster::{Metadata, REPLICAS};
+use trellis_consensus::Incarnation;
 use trellis_types::{PartitionId, ServerId};
 
 use super::{Breach, Rule};
@@ -29,6 +30,8 @@ struct PartitionVoters {
     /// The highest index that any replica has applied, and the voters as of that index.
     applied: u64,
     voters: VoterSets,
+    /// The incarnation of each member as of that index.
+    incarnations: BTreeMap<ServerId, Incarnation>,
 }
 
 impl ZoneSpread {
@@ -39,20 +42,23 @@ impl ZoneSpread {
         }
     }
 
-    /// Records a replica's `voters` as of the index `applied`, and checks the change. `has_replica`
-    /// says whether a server still has a replica of the partition.
+    /// Records a replica's `voters` and its members' `incarnations` as of the index `applied`, and
+    /// checks the change. `has_replica` says whether a server is in that incarnation, and still has
+    /// a replica of the partition. An old disk from another incarnation has another member's.
     pub fn observe(
         &mut self,
         id: PartitionId,
         applied: u64,
         voters: VoterSets,
-        has_replica: impl Fn(ServerId) -> bool,
+        incarnations: impl FnOnce() -> BTreeMap<ServerId, Incarnation>,
+        has_replica: impl Fn(ServerId, Incarnation) -> bool,
     ) -> Result<(), Breach> {
         let Some(partition) = self.partitions.get_mut(&id).filter(|p| p.applied < applied) else {
             return Ok(());
         };
         partition.applied = applied;
         let before = std::mem::replace(&mut partition.voters, voters);
+        let members = std::mem::replace(&mut partition.incarnations, incarnations());
         let after = &self.partitions[&id].voters;
         if before.is_empty() || before == *after {
             return Ok(());
@@ -61,7 +67,8 @@ impl ZoneSpread {
         let zone_count = BTreeSet::from_iter(new.iter().map(|server| &self.zones[server])).len();
         self.moves_within_zones += u64::from(new.len() > REPLICAS && zone_count == REPLICAS);
 
-        let is_removal = new.len() < old.len() && old.difference(&new).all(|&&s| !has_replica(s));
+        let is_lost = |&&server: &&ServerId| !has_replica(server, members[&server]);
+        let is_removal = new.len() < old.len() && old.difference(&new).all(is_lost);
         let mut replaced = old.iter().filter(|server| !after[after.len() - 1].contains(server));
         let is_repair = after.iter().all(|set| set.len() == REPLICAS)
             && replaced.any(|server| self.given_up.contains(server));

@@ -103,8 +103,14 @@ impl Nemesis {
                 } else if is_unwitnessed
                     && !self.is_old_disk_a_copy
                     && (servers / 2..servers - 1).contains(&up.count())
+                    && world.machines[server].process.is_none()
                 {
-                    held_back = Some(server);
+                    // The server is stopped again before its first turn, unless a witness is up.
+                    relieve(world, fault, server)?;
+                    if lacks_witness(world, server) {
+                        world.crash(server);
+                        held_back = Some(server);
+                    }
                     continue;
                 }
             }
@@ -121,6 +127,13 @@ impl Nemesis {
         }
         Ok(())
     }
+}
+
+/// Whether no running server can tell that the disk of `server`, which has just started, is old.
+fn lacks_witness(world: &World, server: usize) -> bool {
+    let groups = |server: usize| Some(world.machines[server].process.as_ref()?.node.inspect()?.0);
+    let mut running = (0..world.scenario.servers).filter_map(groups);
+    groups(server).is_some_and(|old| !running.any(|peer| peer.is_witness_against(old)))
 }
 
 /// Adds a read replica to some partitions and retires one from others, without waiting for either.

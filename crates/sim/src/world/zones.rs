@@ -29,10 +29,17 @@ impl World {
                 let process = process.as_ref()?;
                 let (groups, _) =
                     process.node.inspect().filter(|(groups, _)| groups.is_admitted())?;
-                groups.status(partition).and(process.api_view.as_ref()).map(|own| own.server)
+                let own = groups.status(partition).and(process.api_view.as_ref())?;
+                Some((own.server, groups.incarnation()))
             };
-            let has_replica = |id| self.machines.iter().any(|machine| holder(machine) == Some(id));
-            self.spread.observe(partition, applied, voters, has_replica)
+            let has_replica = |id, incarnation| {
+                self.machines.iter().any(|machine| holder(machine) == Some((id, incarnation)))
+            };
+            let incarnations = || {
+                let members = groups.status(partition).into_iter().flat_map(|own| own.replicas);
+                members.map(|member| (member.server, member.incarnation)).collect()
+            };
+            self.spread.observe(partition, applied, voters, incarnations, has_replica)
         });
     }
 }

@@ -42,6 +42,10 @@ the run in which each was first seen.
 | A server was done without after packet loss had ended | Several had been stalling, and the last to recover looked like the only one. | It is not singled out (5790e77). |
 | **A full reply under the dot product had not considered some partitions' long vectors** | Its server had just started, and had no list of them yet. | A search goes to each partition whose list it lacks (624baea). |
 | **A search panicked** | A replica had fresh vertices in a cell of a generation that its server had yet to load. | The walk passes over them (90c4815). |
+| A search for an id that was being overwritten was partial just after the grace (1 in 10,000) | The first round trips of a disk's stall pass for quick, so its server was excluded late. | A stall is timed from its start, which is 0.2 s sooner (118777f). |
+| A leader removed a sound voter (1 in 10,000) | Its server had shown another disk, and had the original back by the time that the leader could act. | A voter whose disk has come back is kept (118777f). |
+| **`--revive` could give up a sound voter's writes** (found by reading that fix) | The loss of the disk was only overlooked, by the leader and while the server was up. It counted again once the server was down. | The loss is forgotten. Tests: `a_group_is_not_revived_without_…` and `a_voter_whose_disk_has_come_back_…` |
+| Replicas were once more still moving 30 s after the last fault (1 in some 7,500) | A drain waited for the draining server to hold a lease, and there were five lesser waits. | [rebalancing.md](rebalancing.md#what-the-simulator-found) |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The two rows about committed entries could have led there.
 

@@ -11,8 +11,8 @@ import fitted its partitions to the servers that it had.
 | Where to? | To a *target placement*, chosen whole and kept in the metadata | Adjacency is a property of the whole placement. A target placement also outlives its leader, and any server can say how much is left. |
 | What is adjacent? | The 16 nearest cells of made-up queries, one near each centroid | The import's sample would have to be stored, and would go stale as cells split. |
 | How does one move? | A fourth server is added with no vote, and takes an old one's vote when all four serve. See [Zones](#zones) | Naming the new server in place of the old takes one step, but searches would have two replicas for as long as the copy took. |
-| How many at once? | One for each receiver, and one for every four servers or two if that is more. None begins while a server with replicas is down, or a repair is due | |
-| When is a drained server removed? | When it says that it has no replica, or is dead, and every group is served by just its placement | A placement is only a wish, and the operator will throw the disk away. |
+| How many at once? | One for each receiver, beginning with a draining server's partitions. None begins while a server with replicas is down, or a repair is due | There was also a limit of one for every four servers, which left most receivers idle. A move is [paced](#the-pace-of-a-move) by its receiver anyway. The times on real processes below were taken with that limit. |
+| When is a drained server removed? | When it says that it has no replica, or is dead, and every group is served by all of its placed voters and not by that server | A placement is only a wish, and the operator will throw the disk away. |
 
 ## Which replicas move
 Counts alone say how many replicas each server gives and takes. The import's annealing then swaps them about, with a
@@ -168,7 +168,32 @@ With zones there is more to move, since a returning zone needs its whole share. 
 slowest network and disks it was steadily working through two drains, two joins and some twenty moves. Its log showed two needless waits. With no
 target placement left, the last steps of a drain were planned only once a second. And when two moves were under way, a third began a tick after one had ended.
 The planner now also runs at every tick of a drain, and as soon as its last commands are applied. That changes the seed's whole run, so its passing shows
-little, and the 30 s remain tight for such runs.
+little.
+
+At 53082df seed 7857 was late in the same way, so this time the whole distribution was measured. The slowest recoveries are a chain: a drain, the
+server's removal, its return as a new one, and its refilling. Their logs showed these waits, all now gone:
+
+| Wait | Now |
+|---|---|
+| A partition moved only while all three of its replicas held leases. The draining server had [lost packets](slow-servers.md), and was given no lease for 8 s after that. | A draining server is not waited for. It may well be drained *because* it is slow. |
+| Only two replicas moved at once, however many servers were to receive them. | Each receiver takes one. |
+| A draining server's replicas queued behind moves that only evened the shares, and it was removed only when nothing at all was moving. | Its partitions go first, and other moves do not hold up its removal. |
+| Every server had to have been up for 3 s, both before the drain and before the refilling. | 1 s. |
+| A generation could begin during the last moves of an abandoned target placement, and add partitions to be moved. | It waits for those moves. |
+| Removing one demoted replica made the next linger for another 1.4 s. | Both have lingered together. |
+
+The table is of the 300 seeds below 8,000 that have drains, growth, the slowest disks and at least four servers. Each counts with its longest wait in
+`wait_until_whole`, as printed by a temporary line there, less the second for which the cluster must stay whole.
+
+| | Median | 9 in 10 | Longest | Over 15 s | Over 20 s |
+|---|---|---|---|---|---|
+| At b1270f0 | 8.9 s | 17.5 s | over 30 s | 52 | 15 |
+| Without those waits | @AFTER@ |
+
+What remains in the tail is real work, or the end of a fault. A lone receiver takes its replicas one after another, at about a second each on such disks.
+A server that stays, and has lost packets, gets no lease for up to 12 s, and until then it can receive nothing and no drained server is removed. And a
+removed server stops only when its jobs have ended, which took 14 s in one seed, after its disk had been slow. The audit's drains of 100 s on a crowded
+host have not been timed again.
 
 ## Not done
 - Replicas are counted and not weighed, and all servers count as equal. With few replicas to a server, one more is a

@@ -40,8 +40,8 @@ It took 23 minutes on 20 threads of a busy host.
 | Servers | 4,150 joined, and 2,370 were drained |
 
 Any change to the protocol or to the walk changes what each seed does, so the run has to be repeated after one.
-The runs that led up to this one found five bugs, which are the last five rows of the first table in [bugs-found.md](bugs-found.md#the-simulator),
-and one wrong check, which is described [below](#where-the-test-was-wrong). Earlier runs had these failures, and no wrong answer:
+The bugs that earlier runs found are in [bugs-found.md](bugs-found.md#the-simulator), and the wrong checks are described
+[below](#where-the-test-was-wrong). The longer of those runs had these failures:
 
 | Commit | Seeds | Failed | Cause |
 |---|---|---|---|
@@ -49,6 +49,11 @@ and one wrong check, which is described [below](#where-the-test-was-wrong). Earl
 | c4f0a3e | 10,000 | 9263 | A search missed its deadline, because its [resolution went round and round](overwrites.md#a-resolution-that-went-round-and-round). |
 | ea77063 | 3,000 | 439 | A deadlock under `require_witness`, which 52f4c26 fixed. |
 | | | 1043 | Two drains and two joins on the slowest disks outlasted the limit of 30 s. a982fea removed [two needless waits](rebalancing.md#what-the-simulator-found). |
+| 1567302 | 10,000 | none | The runs that led up to it had found five bugs and one wrong check. |
+| 04ffff0 | 10,000 | 537 | A search was partial just after the grace, because a stalled disk was noticed too late. Fixed in 118777f. |
+| | | 1381 | A leader removed a voter whose disk had come back. Fixed in 118777f. |
+| | | 4657 | The test [left its own fault model](#where-the-test-was-wrong). |
+| 53082df | about 7,500, and then stopped | 7857 | Two drains and the refilling of both servers outlasted the limit of 30 s. [Six more waits](rebalancing.md#what-the-simulator-found) were removed. |
 
 ## Planted bugs
 Each is a patch in `crates/sim/planted`. At 3323a19 `scripts/planted-bugs` catches all 38. This is the first seed that failed, and the check that failed it.
@@ -86,7 +91,7 @@ model check of [leases](read-leases.md) covers that rule. A lease given while a 
 probably because a log this short is replayed within one turn.
 
 ## Where the test was wrong
-The checks of safety have only been added to. Three things about availability were changed after they failed, and a
+The checks of what clients are told have only been added to. Three things about availability were changed after they failed, and a
 second reader found two of the changes too lenient:
 - Writes had 400 ms on any network. At 8 ms a hop, queued writes to one id ran out of that with no fault at all. A write
   that is bound to succeed now has 100 times the network's and the disk's delay, if that is more. At first all writes
@@ -104,6 +109,15 @@ one must still find a saved vector whose homes are not. That failed 4 seeds in 3
 The rule that a search must name each of its lost homes was wrong under the dot product. It took the home to be the cell that would store the query, where
 such a search has no reason to go. It is now the cell that scores best, in which the search begins (6188b8d).
 
+Seed 4657 at 04ffff0 left the fault model. It rolled a volume back while one peer was restarting and the only witness was down, and then started
+that server without the witness. That is the [documented limit](old-disks.md#exactly-what-is-assumed) of the default, which the model includes only under
+`require_witness`. Such a server now stays down until the episode's other faults are over (0ef3688). That at first held back too much, and was narrowed twice:
+to images of a volume, and only while most servers are up (53082df), and then to starts at which no running server knows that the disk is old.
+
+The check of zones excuses the removal of a voter whose replica is lost, and took any replica on the voter's server to be that one. But a server that had
+been wiped, rebuilt, and then given its first disk back holds a replica of an earlier member, and the voter is lost all the same. The check now
+asks for the voter's own incarnation.
+
 ## What it cannot see
 Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, the bulk
-builder, the wider beam for unfamiliar queries, and two disks that lose data at once.
+builder, and two disks that lose data at once.

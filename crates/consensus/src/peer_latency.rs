@@ -117,6 +117,14 @@ impl PeerLatency {
         self.spiked_at.is_some_and(|at| at + SPIKES_WITHIN > moment)
     }
 
+    /// Whether the peer has just spiked, and a trip was twice as late as a spike has to be.
+    pub fn has_stalled(&self, now: Moment) -> bool {
+        let best = self.trips.iter().map(|&(_, took)| took).min().unwrap_or_default();
+        let is_long =
+            |&(at, took): &(Moment, _)| now - at < SPIKES_WITHIN && took >= best + 2 * SPIKE;
+        self.has_spiked_since(now) && self.trips.iter().any(is_long)
+    }
+
     /// Whether all of this peer's recent trips took much longer than `peak`, which is the longest
     /// recent trip among a majority of its group.
     pub fn is_slow_beside(&self, peak: Duration, is_unsteady: bool, now: Moment) -> bool {

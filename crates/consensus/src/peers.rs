@@ -84,7 +84,8 @@ pub(crate) struct Peers {
     pub is_unsteady: bool,
     /// The time of the last tick at which `is_unsteady` was set.
     unsteady_at: Moment,
-    /// The peer that kept spiking at the last tick, if only one did. Heartbeats report it.
+    /// The peer that kept spiking at the last tick, if only one did, or else one that has stalled
+    /// and that another server reports. Heartbeats report it.
     spiking_peer: Option<ServerId>,
     /// The peers that at least `REPORTS` servers report to keep spiking.
     known_spiking_peers: BTreeSet<ServerId>,
@@ -155,10 +156,15 @@ impl Peers {
         // but is no worse than the others.
         let stands_out =
             |peer: &Peer| !self.is_unsteady && peer.latency.has_spiked_since(self.unsteady_at);
-        self.spiking_peer = first.filter(|(_, peer)| stands_out(peer)).map(|(&server, _)| server);
+        let reported = self.peers.values().filter_map(|peer| peer.live_heartbeat()?.spiking_peer);
+        // One long stall is enough to second another server's report. Waiting for two spikes on a
+        // second link too would often take so long that the peer's lease outlasted the grace period.
+        let seconded = (reported.clone().filter_map(|server| self.peers.get_key_value(&server)))
+            .find(|(_, peer)| peer.latency.has_stalled(now));
+        let named = first.or(seconded).filter(|(_, peer)| stands_out(peer));
+        self.spiking_peer = named.map(|(&server, _)| server);
 
         let mut reports = BTreeMap::<ServerId, usize>::new();
-        let reported = self.peers.values().filter_map(|peer| peer.live_heartbeat()?.spiking_peer);
         for server in reported.chain(self.spiking_peer) {
             *reports.entry(server).or_default() += 1;
         }

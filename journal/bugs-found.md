@@ -46,6 +46,7 @@ the run in which each was first seen.
 | A leader removed a sound voter (1 in 10,000) | Its server had shown another disk, and had the original back by the time that the leader could act. | A voter whose disk has come back is kept (118777f). |
 | **`--revive` could give up a sound voter's writes** (found by reading that fix) | The loss of the disk was only overlooked, by the leader and while the server was up. It counted again once the server was down. | The loss is forgotten. Tests: `a_group_is_not_revived_without_…` and `a_voter_whose_disk_has_come_back_…` |
 | Replicas were once more still moving 30 s after the last fault (1 in some 7,500) | A drain waited for the draining server to hold a lease, and there were five lesser waits. | [rebalancing.md](rebalancing.md#what-the-simulator-found) |
+| Over one search in 1,000 failed just after the grace, while a server lost packets | It was marked only once two links had each spiked twice, and overwrites waited for its lease for a second after that. | One long stall seconds another server's report: [slow-servers.md](slow-servers.md). |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The two rows about committed entries could have led there.
 

@@ -188,7 +188,7 @@ The table is of the 300 seeds below 8,000 that have drains, growth, the slowest 
 | | Median | 9 in 10 | Longest | Over 15 s | Over 20 s |
 |---|---|---|---|---|---|
 | At b1270f0 | 8.9 s | 17.5 s | over 30 s | 52 | 15 |
-| Without those waits | @AFTER@ |
+| Without those waits | 6.3 s | 12.0 s | 25.8 s | 14 | 2 |
 
 What remains in the tail is real work, or the end of a fault. A lone receiver takes its replicas one after another, at about a second each on such disks.
 A server that stays, and has lost packets, gets no lease for up to 12 s, and until then it can receive nothing and no drained server is removed. And a

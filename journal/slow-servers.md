@@ -140,6 +140,8 @@ used a model in which a fast retransmission took no time. Quiet links then stall
 | The same, in the final model, where "before" has 2,362 and 5,164 | 60 | 48 | One grant keeps a lease, so the quietest link decides. |
 | Servers share what they see, and a long fault is remembered for longer | 31 | 6 | |
 | 75 ms, and two servers must agree | 11 | 2 | |
+| The same, after a change to rebalancing had altered every run | 41 | 24 | Over the limit. In 80 seeds it was 113 and 46, and before that change 85 and 39. |
+| One stall of 150 ms is enough to second another server's report | 15 | 0 | In 80 seeds, 44 and 8. One spike would not do, since jitter causes those. |
 
 - At first a server also acted on its own word alone. In one simulated run jitter made it call a sound server slow, and a write ran out of time.
 - Sending searches elsewhere as soon as a server was marked, a second before its lease lapses, made things worse: 174 failures against 109,

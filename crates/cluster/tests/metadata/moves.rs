@@ -186,12 +186,12 @@ fn a_server_is_drained_although_it_is_too_slow_to_serve() {
 fn a_drained_server_is_emptied_first_and_removed_while_other_replicas_still_move() {
     let mut cluster = Cluster::in_zones("aaaa");
     cluster.import_onto("photos", vec![ids(&[0, 1, 2]); 12]);
-    cluster.import_onto("last", vec![ids(&[0, 1, 3])]);
+    cluster.import_onto("last", vec![ids(&[0, 1, 3]); 2]);
     cluster.admit("a");
     cluster.apply(MetadataCommand::Drain(ServerId(3))).unwrap();
     cluster.aim();
     while cluster.metadata().servers.contains_key(&ServerId(3)) {
-        assert!(cluster.metadata().replicas_on(ServerId(4)) <= 2 && cluster.tickets < 100);
+        assert!(cluster.metadata().replicas_on(ServerId(4)) <= 3 && cluster.tickets < 100);
         for command in cluster.plan() {
             cluster.apply(command).unwrap();
         }

@@ -11,7 +11,7 @@ import fitted its partitions to the servers that it had.
 | Where to? | To a *target placement*, chosen whole and kept in the metadata | Adjacency is a property of the whole placement. A target placement also outlives its leader, and any server can say how much is left. |
 | What is adjacent? | The 16 nearest cells of made-up queries, one near each centroid | The import's sample would have to be stored, and would go stale as cells split. |
 | How does one move? | A fourth server is added with no vote, and takes an old one's vote when all four serve. See [Zones](#zones) | Naming the new server in place of the old takes one step, but searches would have two replicas for as long as the copy took. |
-| How many at once? | One for each receiver, beginning with a draining server's partitions. None begins while a server with replicas is down, or a repair is due | There was also a limit of one for every four servers, which left most receivers idle. A move is [paced](#the-pace-of-a-move) by its receiver anyway. The times on real processes below were taken with that limit. |
+| How many at once? | One for each receiver and four for each preferred leader, beginning with a draining server's partitions. None begins while a server with replicas is down, or a repair is due | There was also a limit of one for every four servers, which left most receivers idle. A move is [paced](#the-pace-of-a-move) by its receiver, but nothing paces the leader that sends it: with no limit, 3 servers growing to 40 were each planned to send 11 or 12 at once. The times on real processes below were taken with that limit. |
 | When is a drained server removed? | When it says that it has no replica, or is dead, and every group is served by all of its placed voters and not by that server | A placement is only a wish, and the operator will throw the disk away. |
 
 ## Which replicas move
@@ -175,7 +175,7 @@ server's removal, its return as a new one, and its refilling. Their logs showed 
 
 | Wait | Now |
 |---|---|
-| A partition moved only while all three of its replicas held leases. The draining server had [lost packets](slow-servers.md), and was given no lease for 8 s after that. | A draining server is not waited for. It may well be drained *because* it is slow. |
+| A partition moved only while all three of its replicas held leases. The draining server had [lost packets](slow-servers.md), and was given no lease for 8 s after that. | A draining server is not waited for. It may well be drained *because* it is slow. That holds only for a move that may replace it: any other would block its repair, and if it stayed dead, its vote would pass to the wrong zone. |
 | Only two replicas moved at once, however many servers were to receive them. | Each receiver takes one. |
 | A draining server's replicas queued behind moves that only evened the shares, and it was removed only when nothing at all was moving. | Its partitions go first, and other moves do not hold up its removal. |
 | Every server had to have been up for 3 s, both before the drain and before the refilling. | 1 s. |

@@ -6,6 +6,7 @@
 //! partition never has fewer replicas to search than it had before, its spread over zones depends
 //! only on which server is dropped, and a move whose receiver dies is simply undone.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
@@ -13,6 +14,10 @@ use trellis_types::{PartitionId, ServerId};
 use crate::balance::{TargetPlacement, sharers};
 use crate::planner::{ClusterHealth, can_receive, is_catching_up, replica_counts};
 use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS};
+
+/// The most moves under way among the partitions that one server is the preferred leader of. A copy
+/// comes from the leader, and only its receiver paces it. Four moves cost as much as one rebuild.
+const MOVES_PER_SENDER: usize = 4;
 
 /// The commands that complete or undo moves under way, each by dropping one of the four servers.
 pub(crate) fn finish(
@@ -120,19 +125,35 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
         .collect();
     // Draining servers are emptied first, since an operator is waiting for that.
     waiting.sort_by_key(|&(&id, _)| metadata.voters(id).iter().all(|s| servers.contains(s)));
+    let sender = |id| metadata.placement(id)[0];
+    let mut sending = BTreeMap::<ServerId, usize>::new();
+    metadata.moving_partitions().for_each(|id| *sending.entry(sender(id)).or_default() += 1);
     let begin = |receiver| {
         let next = waiting.iter().position(|&(&id, wanted)| {
-            // A draining server is not waited for, since it may be drained for being too slow to
-            // serve.
-            is_step_towards(metadata, id, wanted, receiver)
-                && is_at_rest(metadata, health, id, metadata.staying_servers())
+            sending.get(&sender(id)).is_none_or(|&moves| moves < MOVES_PER_SENDER)
+                && is_step_towards(metadata, id, wanted, receiver)
+                && is_at_rest(metadata, health, id, awaited(metadata, id, receiver))
         })?;
         let group = *waiting.remove(next).0;
+        *sending.entry(sender(group)).or_default() += 1;
         let from = metadata.placement(group).to_vec();
         let to = from.iter().copied().chain([receiver]).collect();
         Some(MetadataCommand::Place { group, from, to })
     };
     receivers.into_iter().filter_map(begin).collect()
+}
+
+/// The servers that must be at rest before a partition begins a move to `receiver`. A draining server
+/// is not among them, since it may be drained for being too slow to serve, unless it is a voter that
+/// `receiver` may not replace. That move could not finish without it, and would block its repair.
+fn awaited(
+    metadata: &Metadata,
+    id: PartitionId,
+    receiver: ServerId,
+) -> impl Iterator<Item = ServerId> {
+    let voters = metadata.voters(id);
+    let kept = voters.iter().copied().filter(move |&old| !metadata.may_move(voters, old, receiver));
+    metadata.staying_servers().chain(kept)
 }
 
 /// Whether `receiver` is one of the `wanted` servers, has no vote yet, and may replace a voter that

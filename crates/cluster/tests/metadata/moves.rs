@@ -207,3 +207,60 @@ fn no_drain_may_leave_fewer_than_three_servers() {
     assert_eq!(cluster.apply(MetadataCommand::Drain(ServerId(3))), Ok(None));
     assert_eq!(cluster.apply(MetadataCommand::Drain(ServerId(2))), Err(Rejection::TooFewServers));
 }
+
+#[test]
+fn no_server_sends_more_than_four_replicas_at_once() {
+    let mut cluster = Cluster::in_zones("aaa");
+    cluster.import("photos", 39);
+    cluster.admit(&"a".repeat(37));
+    cluster.aim();
+    cluster.catching_up.extend((3..40).map(ServerId));
+    cluster.follow_plans();
+    let metadata = cluster.metadata();
+    let senders = Vec::from_iter(metadata.moving_partitions().map(|id| metadata.placement(id)[0]));
+    let sent_by = |server| senders.iter().filter(|sender| sender.0 == server).count();
+    assert_eq!([0, 1, 2].map(sent_by), [4; 3]);
+
+    cluster.catching_up.clear();
+    cluster.settle();
+    assert!(cluster.shares().iter().all(|share| matches!(share, 2 | 3)));
+}
+
+/// Drains server 2, with a target that also moves the partition from server 1 to server 3.
+fn drain_beside_a_move_in_another_zone() -> (Cluster, PartitionId) {
+    let mut cluster = Cluster::in_zones("abcbc");
+    cluster.import_onto("photos", vec![ids(&[0, 1, 2])]);
+    let id = *cluster.metadata().partitions.keys().next().unwrap();
+    cluster.apply(MetadataCommand::Drain(ServerId(2))).unwrap();
+    let mut target = balance::even_out(cluster.metadata(), &ids(&[0, 1, 3, 4]));
+    target.placements.insert(id, ids(&[0, 3, 4]));
+    cluster.apply(MetadataCommand::Aim(Some(target))).unwrap();
+    (cluster, id)
+}
+
+#[test]
+fn a_slow_draining_server_is_replaced_before_its_partition_makes_other_moves() {
+    let (mut cluster, id) = drain_beside_a_move_in_another_zone();
+    cluster.catching_up.insert(ServerId(2));
+    cluster.follow_plans();
+    assert_eq!(
+        BTreeSet::from_iter(cluster.metadata().placement(id)),
+        ids(&[0, 3, 4]).iter().collect()
+    );
+}
+
+#[test]
+fn a_dead_draining_server_is_not_replaced_from_another_zone_while_its_own_is_only_busy() {
+    let (mut cluster, id) = drain_beside_a_move_in_another_zone();
+    let busy = cluster.apply(MetadataCommand::Reserve(settings("other"))).unwrap().unwrap();
+    cluster.lay_out(busy, vec![ids(&[0, 1, 4])]).unwrap();
+    cluster.catching_up.insert(ServerId(4));
+    for down_for in [Duration::from_secs(1), REBUILD_AFTER] {
+        cluster.down.insert(ServerId(2), down_for);
+        cluster.follow_plans();
+        assert_eq!(cluster.zones_of(id).len(), 3);
+    }
+    cluster.catching_up.clear();
+    cluster.follow_plans();
+    assert!(cluster.metadata().voters(id).contains(&ServerId(4)));
+}

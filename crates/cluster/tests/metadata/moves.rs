@@ -191,7 +191,7 @@ fn a_drained_server_is_emptied_first_and_removed_while_other_replicas_still_move
     cluster.apply(MetadataCommand::Drain(ServerId(3))).unwrap();
     cluster.aim();
     while cluster.metadata().servers.contains_key(&ServerId(3)) {
-        assert!(cluster.metadata().replicas_on(ServerId(4)) <= 3 && cluster.tickets < 100);
+        assert!(cluster.metadata().replicas_on(ServerId(4)) <= 2 && cluster.tickets < 100);
         for command in cluster.plan() {
             cluster.apply(command).unwrap();
         }

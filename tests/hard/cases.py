@@ -92,6 +92,21 @@ def plain(rng, draw, rows, **settings):
     return Case(draw(rows), queries, **settings)
 
 
+def foreign_kinds(rng, rows, count=QUERIES):
+    """Queries that are unlike any row, and so about equally far from many clusters."""
+    centre, spread = rows.mean(axis=0), rows.std()
+    offsets = rows[rng.integers(len(rows), size=count)] - centre
+    noise, dim = spread * rng.standard_normal(offsets.shape), len(centre)
+    nearness = np.exp(rng.uniform(np.log(0.03), np.log(0.3)))
+    return {
+        "central": centre + nearness * noise,
+        "noise": centre + noise,
+        "negated": centre - offsets,
+        "stretched": centre + 5 * offsets,
+        "axis": centre + np.eye(dim)[rng.integers(dim, size=count)] * noise * dim**0.5,
+    }
+
+
 def held_out(rng, rows, count=QUERIES):
     """Splits real data into shuffled rows and queries."""
     order = rng.permutation(len(rows))

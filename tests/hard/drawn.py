@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from .cases import Case, midpoints, unit, zipf_choice
+from .cases import Case, foreign_kinds, midpoints, unit, zipf_choice
 
 QUERIES = 200
 
@@ -140,4 +140,22 @@ def normalised(rng):
     return Case(unit(rows + 1e-9), queries, str(rng.choice(["dot", "cosine"], p=[0.6, 0.4])))
 
 
-FAMILIES = {"drawn": case, "composed": composed, "normalised": normalised}
+def with_foreign_queries(family):
+    """Adds queries near the mean of the rows, and one other kind that is unlike any row."""
+
+    def make(rng):
+        made = family(rng)
+        kinds = foreign_kinds(rng, made.rows, QUERIES)
+        made.queries["central"] = kinds.pop("central")
+        other = str(rng.choice(list(kinds)))
+        made.queries[other] = kinds[other]
+        return made
+
+    return make
+
+
+FAMILIES = {
+    "drawn": with_foreign_queries(case),
+    "composed": with_foreign_queries(composed),
+    "normalised": with_foreign_queries(normalised),
+}

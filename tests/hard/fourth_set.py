@@ -12,6 +12,8 @@ from .cases import (
     QUERIES,
     Case,
     case,
+    foreign_kinds,
+    held_out,
     midpoints,
     noisy,
     normal,
@@ -291,3 +293,26 @@ def log_lines(rng):
     queries["rare"] = lines(some(rng, np.arange(500, 2200)))
     queries["keywords"] = unit(words[zipf_choice(rng, 800, (2, QUERIES), 0.5)].sum(axis=0))
     return Case(lines(template), queries, "dot", later=lines(flood), deleted=np.arange(15_000))
+
+
+def flat_clusters(rng, clusters, count, metric):
+    """Several clusters to a cell, which all spread in the same sixteen directions."""
+    centres, basis = normal(rng, clusters, 96), normal(rng, 16, 96) / 4
+    rows = centres[rng.integers(clusters, size=count)] + 0.7 * normal(rng, count, 16) @ basis
+    rows, queries = held_out(rng, rows + 0.15 * normal(rng, count, 96))
+    return Case(rows, {"ordinary": queries, **foreign_kinds(rng, rows)}, metric)
+
+
+@case
+def flat_clusters_l2(rng):
+    return flat_clusters(rng, 200, 60_000, "l2")
+
+
+@case
+def flat_clusters_cosine(rng):
+    return flat_clusters(rng, 200, 60_000, "cosine")
+
+
+@case
+def flat_clusters_600k(rng):
+    return flat_clusters(rng, 2000, 600_000, "l2")

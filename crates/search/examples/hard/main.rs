@@ -19,6 +19,7 @@ use anyhow::Result;
 use clap::Parser;
 use rayon::prelude::*;
 use trellis_search::{Answer, EngineRequest};
+use trellis_standin::ExactNeighbour;
 
 use self::case::{Case, Kind};
 use self::rig::request;
@@ -56,7 +57,7 @@ fn main() -> Result<()> {
     trellis_allocator::tune();
     let args = Args::parse();
     println!(
-        "{:38}   k recall  poor% steps scanned reads hand-offs p99    us first%  fixed",
+        "{:38}   k recall  poor% steps scanned reads hand-offs p99    us away%  fixed",
         "kind"
     );
     for folder in &args.cases {
@@ -100,8 +101,8 @@ fn main() -> Result<()> {
 struct Score {
     recall: f64,
     poor: f64,
-    /// The share of searches that found the nearest vector of all.
-    nearest: f64,
+    /// The share of the results that was missed on servers which the baton never visited.
+    away: f64,
     steps: f64,
     scanned: f64,
     reads: f64,
@@ -125,8 +126,12 @@ impl Score {
             let kth = truth[k - 1].distance;
             answer.hits.iter().filter(|hit| is_within(hit.distance, kth)).count() as f64 / k as f64
         });
-        let nearest = answers.iter().zip(&kind.truth).filter(|(answer, truth)| {
-            answer.hits.first().is_some_and(|hit| is_within(hit.distance, truth[0].distance))
+        let away = answers.iter().zip(&kind.truth).map(|(answer, truth)| {
+            let is_away = |near: &&ExactNeighbour| {
+                let servers = world.servers_of(world.addresses[near.id as usize]);
+                !answer.trace.servers.iter().any(|holder| servers.contains(holder))
+            };
+            truth[..k].iter().filter(is_away).count() as f64 / k as f64
         });
         let count = answers.len() as f64;
         let mean = |of: fn(&Answer) -> usize| answers.iter().map(of).sum::<usize>() as f64 / count;
@@ -134,7 +139,7 @@ impl Score {
         handoffs.sort_unstable();
         Self {
             recall: recalls.clone().sum::<f64>() / count,
-            nearest: nearest.count() as f64 / count,
+            away: away.sum::<f64>() / count,
             poor: recalls.filter(|&recall| recall < 0.5).count() as f64 / count,
             steps: mean(|answer| answer.trace.steps as usize),
             scanned: mean(|answer| answer.trace.scanned as usize),
@@ -153,7 +158,7 @@ impl Score {
             "{name:38} {k:3} {recall:.4} {:6.1} {steps:5.0} {scanned:7.0} {reads:5.1} {handoffs:9.2} \
              {handoffs_p99:3} {micros:5.0} {:5.1} {:>6}{}{}",
             100.0 * poor,
-            100.0 * self.nearest,
+            100.0 * self.away,
             fixed.map_or("-".to_owned(), |fixed| format!("{fixed:.0}")),
             if self.suffices() { "" } else { " MISSES" },
             if overpays { " OVERPAYS" } else { "" },

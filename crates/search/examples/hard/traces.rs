@@ -61,8 +61,7 @@ fn record(
 
     let owner = |at: &Address| world.plan.owners[at.cell.0 as usize];
     let first_holder = |at: &Address| {
-        let servers = &world.plan.placement[owner(at) as usize];
-        answer.trace.servers.iter().position(|holder| servers.contains(holder))
+        answer.trace.servers.iter().position(|holder| world.servers_of(*at).contains(holder))
     };
     let (mut here, mut elsewhere) = (Vec::new(), Vec::new());
     let every = records.len().div_ceil(ROWS_PER_SEARCH);

@@ -68,6 +68,10 @@ impl World {
         self.long.iter().any(|list| list.scores(&origin).any(|(listed, _)| listed == vertex))
     }
 
+    pub fn servers_of(&self, vertex: Address) -> &[ServerId] {
+        &self.plan.placement[self.plan.owners[vertex.cell.0 as usize] as usize]
+    }
+
     fn replica(&self, cell: CellId) -> &SharedIndex {
         &self.replicas[self.plan.owners[cell.0 as usize] as usize]
     }

@@ -8,7 +8,7 @@ of the results that was missing, fitted to its own bootstrap sample of the data 
 
 A plain fit would be right on average over all data, and too hopeful for some. So each time that a
 kind of query has fallen short its misses are made to count for more, and each time that it has
-done better than it needs to, for less.
+done better than it needs to, for less. Every call updates those scalings in scalings.csv.
 """
 
 import argparse
@@ -33,6 +33,7 @@ MOST_MISSED = 24
 MISSES_AIMED_AT, POOR_AIMED_AT = 0.037, 0.0035
 # The least and the most that a kind's misses are scaled by: in all, and after one round.
 SCALING, SCALING_STEP = (0.5, 8), (0.7, 2.5)
+SCALINGS = Path(__file__).with_name("scalings.csv")
 # A data set that a member has not drawn still counts for this much.
 UNDRAWN = 0.05
 
@@ -55,21 +56,27 @@ def read_score(path):
     return numbers[0:4:2], numbers[1:4:2], numbers[4]
 
 
-def scalings(folders):
-    """How much each kind's misses count for, after its scores in each of the folders in turn.
+def update_scalings(folder):
+    """How much each kind's misses count for, now that it has got its scores in `folder`.
 
-    A kind has four scalings: for searches that are not poor and that are, each at the two k.
+    A kind has four scalings: for searches that are not poor and that are, each at the two k. Each
+    has a least value too. They take many rounds to settle, so they are kept from fit to fit, for
+    the kinds that have any above the lowest.
     """
-    scaling, least = {}, {}
-    for path in (path for folder in folders for path in folder.glob("*.score")):
+    lines = (line.split(",") for line in SCALINGS.read_text().splitlines())
+    known = {kind: np.array(numbers, float).reshape(2, 2, 2) for kind, *numbers in lines}
+    scalings, lines = {}, []
+    for path in sorted(folder.glob("*.score")):
         recall, poor, _ = read_score(path)
         excess = np.array([(1 - recall) / MISSES_AIMED_AT, poor / POOR_AIMED_AT])
-        kind = path.stem
-        before, lowest = scaling.get(kind, 1), least.get(kind, SCALING[0])
-        scaling[kind] = np.clip(before * excess.clip(*SCALING_STEP), lowest, SCALING[1])
+        before, least = known.get(path.stem, (SCALING[0], SCALING[0]))
+        scalings[path.stem] = now = np.clip(before * excess.clip(*SCALING_STEP), least, SCALING[1])
         # A scaling that has proved too small is not tried again, or the fit would swing to and fro.
-        least[kind] = np.where(excess > 1, (before * scaling[kind]) ** 0.5, lowest)
-    return scaling
+        least = np.where(excess > 1, (before * now) ** 0.5, least)
+        if now.max() > SCALING[0]:
+            lines.append(",".join([path.stem, *(f"{x:.3g}" for x in np.ravel([now, least]))]))
+    SCALINGS.write_text("".join(f"{line}\n" for line in lines))
+    return scalings
 
 
 def importance(path):
@@ -81,11 +88,10 @@ def importance(path):
 class Traces:
     """A sample of the rows that the last folders have about one question."""
 
-    def __init__(self, folders, question):
+    def __init__(self, folders, scalings, question):
         pattern = f"*.{question.name}"
         files = sorted(path for folder in folders[-FOLDERS_KEPT:] for path in folder.glob(pattern))
-        scaling = scalings(folders)
-        scaling = np.array([scaling[path.stem] for path in files])
+        scaling = np.array([scalings[path.stem] for path in files])
         weights = (
             np.array([importance(path) for path in files]) * scaling.max((1, 2)).clip(1) ** 0.5
         )
@@ -192,7 +198,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("traces", type=Path, nargs="+")
     args = parser.parse_args()
-    TRACES.update({asked.name: Traces(args.traces, asked) for asked in QUESTIONS})
+    scalings = update_scalings(args.traces[-1])
+    TRACES.update({asked.name: Traces(args.traces, scalings, asked) for asked in QUESTIONS})
     with multiprocessing.get_context("fork").Pool(len(QUESTIONS) * MEMBERS) as pool:
         jobs = [[(asked, seed) for seed in range(MEMBERS)] for asked in QUESTIONS]
         ensembles = [fitting.get() for fitting in [pool.starmap_async(fit, job) for job in jobs]]

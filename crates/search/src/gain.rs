@@ -40,9 +40,9 @@ const NEGLIGIBLE: f32 = 5e-4;
 /// The weights of the [`Prior`]'s bold and cautious guesses in a gain. Remote candidates have
 /// weight 1.
 const GUESS_WEIGHTS: [f32; 2] = [0.1, 0.05];
-/// The model may raise the formula's total at most this many times. A larger gap means that the
-/// formula has no signal of where the missing results are, so a hand-off would be blind.
-const MOST_RAISED: f32 = 1000.0;
+/// The least that a near cell adds to its partition's gain. The model can tell that results are
+/// missing when the formula has no idea where, and the baton then tries the near cells in turn.
+const LEAST_GUESS: f32 = 1e-20;
 
 /// Sets the baton's gains, best first, and drops the remote candidates that no longer matter.
 pub(crate) fn estimate(
@@ -67,7 +67,8 @@ pub(crate) fn estimate(
         let Some(partition) = open(near_cell.cell) else { continue };
         let [bold, cautious] = prior.shares(near_cell.score, prior.usual_size);
         guesses = [guesses[0], guesses[1] + bold, guesses[2] + cautious];
-        add(&mut gains, partition, GUESS_WEIGHTS[0] * bold + GUESS_WEIGHTS[1] * cautious);
+        let guess = GUESS_WEIGHTS[0] * bold + GUESS_WEIGHTS[1] * cautious;
+        add(&mut gains, partition, guess.max(LEAST_GUESS));
     }
     if let Some(recorder) = recorder {
         recorder.records.push(RecordedAssessment {
@@ -78,11 +79,10 @@ pub(crate) fn estimate(
     }
     // Scale the gains to the model's total, and then to the results that are wanted, if fewer.
     if let Some(tail) = found {
-        let raised = model::missed_elsewhere(evidence, guesses) / total(&gains).max(1e-30);
+        let raised = model::missed_elsewhere(evidence, guesses) / total(&gains).max(LEAST_GUESS);
         let wanted = baton.effort.distinct_results.clamp(1, baton.beam.len());
         let fewer = tail.for_fewer(wanted, baton.beam[wanted - 1].score, evidence.contrast);
-        let factor = raised.min(MOST_RAISED) * fewer;
-        gains.iter_mut().for_each(|(_, gain)| *gain *= factor);
+        gains.iter_mut().for_each(|(_, gain)| *gain *= raised * fewer);
     }
 
     // With too few vertices, every unsearched partition is needed. A second try needs more than k

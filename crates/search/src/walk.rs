@@ -72,6 +72,11 @@ pub(crate) struct WalkProgress {
     shortlist: Shortlist,
     /// The last cell that [`Walk::scan_next_cell`] has scanned.
     last_scanned_cell: Option<(PartitionId, CellId)>,
+    /// Whether the walk ends by scanning every cell on this server. It does once that would take no
+    /// longer than it has taken so far, which at most doubles its time and leaves nothing to guess.
+    scans_all: bool,
+    /// The slots that this holder has scanned, for whatever reason.
+    all_scanned: usize,
     /// This holder's steps, the edges that it has followed, and the slots that it has chosen to scan.
     steps: usize,
     edges: usize,
@@ -176,6 +181,8 @@ impl<'a> Walk<'a> {
                 duplicates: Vec::new(),
                 shortlist: Shortlist::default(),
                 last_scanned_cell: None,
+                scans_all: false,
+                all_scanned: 0,
                 steps: 0,
                 edges: 0,
                 scanned: 0,
@@ -213,8 +220,12 @@ impl<'a> Walk<'a> {
                 continue;
             }
             let mut assessment = self.assess();
-            if self.has_scanned_all(replicas) {
+            let spare = if self.baton.effort.is_fixed { 0.0 } else { self.progress.work };
+            if self.progress.scans_all {
                 assessment.missed = 0.0;
+            } else if self.can_scan_the_rest_in(spare, replicas) {
+                self.progress.scans_all = true;
+                continue;
             }
             if let Some(recorder) = recorder {
                 self.record(recorder, &assessment);
@@ -243,22 +254,13 @@ impl<'a> Walk<'a> {
         stopping::assess(&seen, sure_since)
     }
 
-    /// Whether the walk has scanned every live vertex on this server. Nothing is then left to find,
-    /// whatever the stopping rule estimates. That happens only in a small collection.
-    fn has_scanned_all(&self, replicas: &LockedReplicas) -> bool {
-        let graph = &self.local_graph;
-        if self
-            .progress
-            .near
-            .iter()
-            .any(|near| near.live > 0 && !graph.is_scanned(near.slab_number))
-        {
-            return false;
-        }
-        let held = replicas.partitions().map(|id| replicas.get(id).expect("a leased replica"));
-        let scanned = (0..graph.slab_count()).filter(|&number| graph.is_scanned(number));
-        let live_on = |number| graph.local_slab(WalkVertex::new(number, 0)).slab.counts().live();
-        scanned.map(live_on).sum::<usize>() == held.map(|index| index.graph.counts().live()).sum()
+    /// Whether it would take at most `steps` to scan all slots on this server that the walk has not
+    /// scanned. In a large collection the first replica already shows that it would not.
+    fn can_scan_the_rest_in(&self, steps: f32, replicas: &LockedReplicas) -> bool {
+        let affordable = (steps * slots_per_step(self.local_graph.point().len())) as usize;
+        let slots = |id| replicas.get(id).expect("a leased replica").graph.counts().slots();
+        let budget = affordable + self.progress.all_scanned;
+        replicas.partitions().map(slots).try_fold(budget, usize::checked_sub).is_some()
     }
 
     /// Chooses the walk's next piece of work: to ask the router for more cells, to scan a slab, or
@@ -272,7 +274,8 @@ impl<'a> Walk<'a> {
         {
             return false;
         }
-        let WalkProgress { beam, near, to_scan, steps, scanned, .. } = &mut self.progress;
+        let WalkProgress { beam, near, to_scan, steps, scanned, scans_all, .. } =
+            &mut self.progress;
         let per_step = slots_per_step(layout.router.dim());
         let best_scan = assessment.best_scan.map(|(slab_number, promise)| {
             (slab_number, promise, self.local_graph.slots(slab_number) as f32 / per_step)
@@ -287,7 +290,9 @@ impl<'a> Walk<'a> {
         let has_used_near_cells = near.len() >= 4 && 2 * open < near.len();
         let are_near_cells_alike =
             assessment.evidence.beyond > ALIKE && self.baton.near_cells.len() < FEW_NEAR_CELLS;
-        if ((!may_stop || has_scanned_little) && has_used_near_cells || are_near_cells_alike)
+        // A walk that has scanned its whole server needs no more cells, but the gain rule does.
+        let wants_more = !may_stop || has_scanned_little || *scans_all;
+        if (wants_more && has_used_near_cells || are_near_cells_alike)
             && self.baton.add_near_cells(layout, self.local_graph.point())
         {
             self.enter_near_cells();
@@ -341,6 +346,7 @@ impl<'a> Walk<'a> {
             .offer((0..scores.len()).map(|index| WalkVertex::new(slab_number, index)), &scores);
         self.admit(self.progress.steps > 0);
         self.progress.work += scores.len() as f32 / slots_per_step(self.local_graph.point().len());
+        self.progress.all_scanned += scores.len();
         let scanned = &mut self.baton.result_set.trace.scanned;
         *scanned = scanned.saturating_add(scores.len() as u32);
         self.slice_edges = self.slice_edges.saturating_sub(scores.len().div_ceil(SLOTS_PER_EDGE));
@@ -462,12 +468,13 @@ impl<'a> Walk<'a> {
         beam.live().iter().position(completes).map_or(known, |last| known.min(last + 1))
     }
 
-    /// If the walk has found too few vertices, queues a scan of the next cell on this server, and
-    /// returns whether there was one. Such a walk has run out of edges, in a collection that is
-    /// tiny or nearly all deleted, so it falls back on scanning cell after cell.
+    /// If the walk scans all cells or has found too few vertices, queues a scan of the next cell on
+    /// this server, and returns whether there was one. A walk finds too few when it runs out of
+    /// edges, in a collection that is tiny or nearly all deleted.
     fn scan_next_cell(&mut self, replicas: &LockedReplicas) -> bool {
         let wanted = self.baton.ranks_to_list().max(self.baton.judged() + 1);
-        if self.progress.beam.live().len() >= wanted.min(self.progress.beam.depth()) {
+        let WalkProgress { beam, scans_all, .. } = &self.progress;
+        if !scans_all && beam.live().len() >= wanted.min(beam.depth()) {
             return false;
         }
         let last = self.progress.last_scanned_cell;

@@ -94,6 +94,10 @@ impl SlotCounts {
         self.fresh + self.linked
     }
 
+    pub fn slots(self) -> usize {
+        self.free + self.live() + self.tombstones
+    }
+
     pub(crate) fn of(&mut self, state: SlotState) -> &mut usize {
         match state {
             SlotState::Free => &mut self.free,

@@ -276,3 +276,14 @@ fn a_cell_whose_first_slabs_are_empty_still_gives_its_vectors() {
         rig.search(EngineRequest { beam: Some(64), ..request(&QUERIES[..DIM], 10) }).unwrap();
     assert_eq!(answer.hits.len(), 10);
 }
+
+#[test]
+fn queries_near_the_mean_of_small_clusters_reach_the_target() {
+    // A cell holds several clusters, and all clusters are about equally far from the mean.
+    let centres = perturbed(&vec![0.0; 100 * DIM], 1.0, 0);
+    let rows = perturbed(&centres.repeat(200), 0.3, 100);
+    let central = perturbed(&vec![0.0; 100 * DIM], 0.05, 50_000);
+    let found = answers(&mut rig_of(&build(&rows)), &central, |request| request);
+    let recall = recall_among(Metric::L2, &rows, &central, &found);
+    assert!(recall >= 0.95, "{recall}");
+}

@@ -129,6 +129,17 @@ impl Group {
         }
     }
 
+    /// Notes a request for a vote. If this replica is standing in the same term, the vote is split.
+    /// The candidate for which the other could vote then stands again soon, while the other waits
+    /// out its time-out.
+    pub(super) fn hear_rival(&mut self, rival: MemberId, request: &Message) {
+        let raft = &self.node.raft;
+        let is_split = raft.state == StateRole::Candidate && raft.term == request.term;
+        if is_split && (self.log_end(), self.me) > ((request.log_term, request.index), rival) {
+            self.campaign_in(RETRY_TICKS);
+        }
+    }
+
     pub(super) fn is_ignoring(&self, member: MemberId) -> bool {
         self.timers.ignore_leader_ticks > 0 && self.slow.contains(&member.server)
     }

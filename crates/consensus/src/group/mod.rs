@@ -317,6 +317,9 @@ impl Group {
             MsgRequestPreVoteResponse if message.reject => self.hear_rejection(from),
             _ => {}
         }
+        if message.msg_type == MsgRequestVote {
+            self.hear_rival(from, &message);
+        }
         if !refused {
             self.step(message);
         }

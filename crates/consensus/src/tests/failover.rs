@@ -408,3 +408,19 @@ fn an_entry_is_seen_to_settle_while_the_leadership_is_being_handed_over() {
     cluster.run_for(ms(20));
     assert!(cluster.leaders(GROUP).is_empty() && cluster.settled(GROUP) >= index);
 }
+
+#[test]
+fn a_split_vote_is_settled_without_another_time_out() {
+    // On links this slow, both survivors stand before either has the other's request for a vote.
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.servers.iter_mut().for_each(|server| server.link_delay = ms(100));
+    cluster.run_for(ms(5000));
+    cluster.kill(0);
+    cluster.run_for(ms(1800));
+    cluster.servers.iter_mut().for_each(|server| server.link_delay = ms(0));
+    cluster.run_for(ms(100));
+    assert!(cluster.leaders(GROUP).is_empty(), "the vote was not split");
+    let split = cluster.now;
+    cluster.wait_until("one leads", |c| !c.leaders(GROUP).is_empty());
+    assert!(cluster.now - split < ms(350), "{:?}", cluster.now - split);
+}

@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result, ensure};
 
-/// Ports are chosen from below Linux's ephemeral range, so that no outgoing connection takes the
-/// port of a server while that server is down.
+/// Ports are chosen from below 16,384, where the lowest of the usual ephemeral ranges begins, so that
+/// no outgoing connection takes the port of a server while that server is down.
 const FIRST_PORT: u32 = 10_000;
 const BLOCK_PORTS: u32 = 10;
-const BLOCKS: u32 = 1000;
+const BLOCKS: u32 = 630;
 
 /// `count` consecutive free ports, from `base` if one is given.
 pub fn consecutive(base: Option<u16>, count: usize) -> Result<Vec<u16>> {

@@ -1,4 +1,4 @@
-//! Moves replicas towards the metadata's target placement, one at a time to each receiver, and
+//! Moves replicas towards the metadata's target placement, one or two at a time to each receiver, and
 //! removes servers once they are drained.
 //!
 //! A move is two changes of placement. The first adds a fourth server, whose replica has no vote.
@@ -12,7 +12,7 @@ use std::time::Duration;
 use trellis_types::{PartitionId, ServerId};
 
 use crate::balance::{TargetPlacement, sharers};
-use crate::planner::{ClusterHealth, can_receive, is_catching_up, replica_counts};
+use crate::planner::{ClusterHealth, can_receive, catching_up, replica_counts};
 use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS};
 
 /// The most moves under way among the partitions that one server is the preferred leader of. A copy
@@ -109,15 +109,19 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
     {
         return vec![MetadataCommand::Aim(None)];
     }
+    let counts = replica_counts(metadata);
+    let most = counts.values().copied().max().unwrap_or(0);
     let is_free = |&server: &ServerId| {
+        // A receiver's copies share one pace, so a second costs no more and hides the first's
+        // waits. But its memory is known to suffice for both only while it has few replicas.
+        let has_few = 4 * counts.get(&server).unwrap_or(&0) < 3 * most;
         can_receive(health, server)
             && health.has_memory(server)
-            && !is_catching_up(metadata, health, server)
+            && catching_up(metadata, health, server) <= usize::from(has_few)
     };
     let mut receivers: Vec<_> = servers.iter().copied().filter(is_free).collect();
     // The emptiest servers receive first, so that fuller ones give replicas away before they get
     // more.
-    let counts = replica_counts(metadata);
     receivers.sort_by_key(|server| counts.get(server));
 
     let mut waiting: Vec<_> = (target_placement.placements.iter())

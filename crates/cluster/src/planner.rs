@@ -80,7 +80,7 @@ fn repairs(
     let counts = replica_counts(metadata);
     let able = || metadata.servers.keys().copied().filter(|&server| can_receive(health, server));
     let mut busy: Vec<_> =
-        able().filter(|&server| is_catching_up(metadata, health, server)).collect();
+        able().filter(|&server| catching_up(metadata, health, server) > 0).collect();
     let is_draining = |server| metadata.draining.contains(&server);
     let has_all_zones = metadata.spread(&Vec::from_iter(metadata.staying_servers())) == REPLICAS;
     let repair = |group| {
@@ -152,14 +152,14 @@ pub(crate) fn can_receive(health: &impl ClusterHealth, server: ServerId) -> bool
     health.down_for(server).is_none() && health.has_room(server)
 }
 
-pub(crate) fn is_catching_up(
+/// How many of a server's replicas have yet to catch up with their leaders.
+pub(crate) fn catching_up(
     metadata: &Metadata,
     health: &impl ClusterHealth,
     server: ServerId,
-) -> bool {
-    metadata.partitions.iter().any(|(&id, partition)| {
-        partition.placement.contains(&server) && health.has_leader(id) && !health.serves(server, id)
-    })
+) -> usize {
+    let placed = metadata.partitions.iter().filter(|(_, p)| p.placement.contains(&server));
+    placed.filter(|&(&id, _)| health.has_leader(id) && !health.serves(server, id)).count()
 }
 
 /// Ranks `server` as an addition to `chosen`; lower is better. A server in a zone that `chosen`

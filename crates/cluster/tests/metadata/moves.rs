@@ -114,14 +114,14 @@ fn replicas_spread_to_new_zones_even_if_that_leaves_servers_uneven() {
 }
 
 #[test]
-fn each_server_receives_one_replica_at_a_time_and_none_is_dropped_until_its_successor_serves() {
+fn a_new_server_receives_two_replicas_at_a_time_and_none_is_dropped_until_its_successor_serves() {
     let mut cluster = Cluster::in_zones("aaaaa");
     cluster.import("photos", 20);
     cluster.admit("aaa");
     cluster.aim();
     cluster.catching_up.extend(ids(&[5, 6, 7]));
     cluster.follow_plans();
-    assert_eq!(cluster.shares(), [12, 12, 12, 12, 12, 1, 1, 1]);
+    assert_eq!(cluster.shares(), [12, 12, 12, 12, 12, 2, 2, 2]);
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn a_move_whose_receiver_dies_is_undone() {
     cluster.aim();
     cluster.catching_up.insert(ServerId(5));
     cluster.follow_plans();
-    assert_eq!(cluster.shares(), [12, 12, 12, 12, 12, 1]);
+    assert_eq!(cluster.shares(), [12, 12, 12, 12, 12, 2]);
     cluster.down.insert(ServerId(5), Duration::from_secs(1));
     cluster.follow_plans();
     assert_eq!(

@@ -47,6 +47,7 @@ the run in which each was first seen.
 | **`--revive` could give up a sound voter's writes** (found by reading that fix) | The loss of the disk was only overlooked, by the leader and while the server was up. It counted again once the server was down. | The loss is forgotten. Tests: `a_group_is_not_revived_without_…` and `a_voter_whose_disk_has_come_back_…` |
 | Replicas were once more still moving 30 s after the last fault (1 in some 7,500) | A drain waited for the draining server to hold a lease, and there were five lesser waits. | [rebalancing.md](rebalancing.md#what-the-simulator-found) |
 | Over one search in 1,000 failed just after the grace, while a server lost packets | It was marked only once two links had each spiked twice, and overwrites waited for its lease for a second after that. | One long stall seconds another server's report: [slow-servers.md](slow-servers.md). |
+| A write was refused for want of a majority, with every server up (1 in 10,000) | Both followers stood against a slow leader at the same instant. That leader had the longest log, and voted for neither. | A candidate that learns of a rival in its term, and has the better claim, stands again after 0.3 s. |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The two rows about committed entries could have led there.
 

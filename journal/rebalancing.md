@@ -11,7 +11,7 @@ import fitted its partitions to the servers that it had.
 | Where to? | To a *target placement*, chosen whole and kept in the metadata | Adjacency is a property of the whole placement. A target placement also outlives its leader, and any server can say how much is left. |
 | What is adjacent? | The 16 nearest cells of made-up queries, one near each centroid | The import's sample would have to be stored, and would go stale as cells split. |
 | How does one move? | A fourth server is added with no vote, and takes an old one's vote when all four serve. See [Zones](#zones) | Naming the new server in place of the old takes one step, but searches would have two replicas for as long as the copy took. |
-| How many at once? | One for each receiver and four for each preferred leader, beginning with a draining server's partitions. None begins while a server with replicas is down, or a repair is due | There was also a limit of one for every four servers, which left most receivers idle. A move is [paced](#the-pace-of-a-move) by its receiver, but nothing paces the leader that sends it: with no limit, 3 servers growing to 40 were each planned to send 11 or 12 at once. The times on real processes below were taken with that limit. |
+| How many at once? | One for each receiver, or two while it has under three quarters as many replicas as the fullest server. Four for each preferred leader, beginning with a draining server's partitions. None begins while a server with replicas is down, or a repair is due | There was also a limit of one for every four servers, which left most receivers idle. A move is [paced](#the-pace-of-a-move) by its receiver, but nothing paces the leader that sends it: with no limit, 3 servers growing to 40 were each planned to send 11 or 12 at once. The times on real processes below were taken with that limit. |
 | When is a drained server removed? | When it says that it has no replica, or is dead, and every group is served by all of its placed voters and not by that server | A placement is only a wish, and the operator will throw the disk away. |
 
 ## Which replicas move
@@ -190,7 +190,8 @@ The table is of the 300 seeds below 8,000 that have drains, growth, the slowest 
 | At b1270f0 | 8.9 s | 17.5 s | over 30 s | 52 | 15 |
 | Without those waits | 6.3 s | 12.0 s | 25.8 s | 14 | 2 |
 
-What remains in the tail is real work, or the end of a fault. A lone receiver takes its replicas one after another, at about a second each on such disks.
+What remains in the tail is real work, or the end of a fault. A lone receiver took its replicas one after another, at about a second each on such disks, which failed
+seed 6229 at 4cd4d95. Most of that second is waiting, and a receiver's copies share one pace, so a server with few replicas now takes two at a time.
 A server that stays, and has lost packets, gets no lease for up to 12 s, and until then it can receive nothing and no drained server is removed. And a
 removed server stops only when its jobs have ended, which took 14 s in one seed, after its disk had been slow. The audit's drains of 100 s on a crowded
 host have not been timed again.

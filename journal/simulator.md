@@ -28,16 +28,16 @@ digest of the seeds' traces: the bytes of every message between servers, when ea
   needs a partition that has lost its majority. This check found five of the bugs in [bugs-found.md](bugs-found.md).
 
 ## Results
-At 1567302, `cargo run -p trellis-sim -- --count 10000` **passes every seed, with none excused.** Its digest is `e7040aab4d657e0b`.
-It took 23 minutes on 20 threads of a busy host.
+At 12996a2, `cargo run -p trellis-sim -- --count 10000` **passes every seed, with none excused.** It takes about four hours of CPU,
+and was run as 16 ranges of 625 seeds, on as many eight-core VMs.
 
 | In seeds 0 to 9,999 | |
 |---|---|
-| Faults | 114,295, in 102 simulated hours |
-| Writes | 12.9 million saved, 914,020 refused and 903,165 unknown |
-| Searches | 21.7 million, of which 6.5 million were bound to find a saved vector |
-| Collections under the second name | 24,415 creates, 16,603 imports and 31,935 drops succeeded. 1,617 drops came while cells or replicas were moving. |
-| Servers | 4,150 joined, and 2,370 were drained |
+| Faults | 117,660, in 98 simulated hours |
+| Writes | 12.2 million saved, 896,354 refused and 932,064 unknown |
+| Searches | 20.6 million, of which 6.1 million were bound to find a saved vector |
+| Collections under the second name | 25,111 creates, 17,157 imports and 33,071 drops succeeded. 2,075 drops came while cells or replicas were moving. |
+| Servers | 4,397 joined, and 2,502 were drained |
 
 Any change to the protocol or to the walk changes what each seed does, so the run has to be repeated after one.
 The bugs that earlier runs found are in [bugs-found.md](bugs-found.md#the-simulator), and the wrong checks are described
@@ -54,6 +54,11 @@ The bugs that earlier runs found are in [bugs-found.md](bugs-found.md#the-simula
 | | | 1381 | A leader removed a voter whose disk had come back. Fixed in 118777f. |
 | | | 4657 | The test [left its own fault model](#where-the-test-was-wrong). |
 | 53082df | about 7,500, and then stopped | 7857 | Two drains and the refilling of both servers outlasted the limit of 30 s. [Six more waits](rebalancing.md#what-the-simulator-found) were removed. |
+| 4cd4d95 | 10,000 | 2548 | A vote was split, and a partition had no leader for 2.2 s. The better of the two candidates now stands again early. |
+| | | 6229 | Refilling a server one replica at a time outlasted the limit of 30 s. A server with few replicas now receives two at a time. |
+
+Since 1567302 each run on changed code has found one to three seeds like these, all of them about time and none a wrong answer. So other ranges of
+seeds are likely to hold a few more.
 
 ## Planted bugs
 Each is a patch in `crates/sim/planted`. At 3323a19 `scripts/planted-bugs` catches all 38. This is the first seed that failed, and the check that failed it.

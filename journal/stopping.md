@@ -78,6 +78,18 @@ kinds missed. The same rows did far better under cosine. The model had been told
 to stop earlier if it was. It is no longer told, and those cases and `log-lines` are now fitted to.
 A more exact ranking of cells under the dot product, which we tried first, gained nothing and took a fifth more steps.
 
+## Queries near the mean
+An [audit](../docs/audit.md) then sent queries near the mean of clustered data, which are about equally far from every cluster, and got 0.83 to 0.92. No
+fitted kind was like that. So every drawn case now has such queries, and one more kind that is unlike any row. Of the 1,550 kinds at k = 10, 14 then scored
+under 0.95, the worst 0.70. There were three remedies:
+
+- **Scan the rest.** Once a walk has taken as long as it would take to scan all that is left on its server, it scans that. This is the ski-rental rule: it at most
+  doubles the time, and leaves nothing to estimate. By itself it took the audit's case from 0.85 to 0.93. It does nothing for a large collection.
+- **Fit again.** Five rounds left 6 kinds under 0.95. One of them did not move at all, however much its misses were made to count.
+- **Believe the model about hand-offs.** In those searches it said that all results were elsewhere, but it could raise the formula's gains only a thousandfold, and
+  they were 10⁻¹⁰. With no such limit the baton tries the near cells in turn. That mended the worst kinds, and cost queries between the stand-in's clusters
+  more hand-offs on 40 servers: 5.7 for 4.5, and a p99 of 15 for 11.
+
 ## Hand-offs
 The formula of [remote-scoring.md](remote-scoring.md) still ranks the partitions, with its constants fitted again. What they hold together
 comes from a second ensemble, which also sees how the walk went. The baton moves on while that is more than the walks have left of the allowance.

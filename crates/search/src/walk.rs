@@ -72,9 +72,10 @@ pub(crate) struct WalkProgress {
     shortlist: Shortlist,
     /// The last cell that [`Walk::scan_next_cell`] has scanned.
     last_scanned_cell: Option<(PartitionId, CellId)>,
-    /// Whether the walk ends by scanning every cell on this server. It does once that would take no
-    /// longer than it has taken so far, which at most doubles its time and leaves nothing to guess.
-    scans_all: bool,
+    /// Set to this server's partitions once the walk has decided to scan all of them. It does when
+    /// that would take no longer than it has taken so far, which at most doubles its time and
+    /// leaves nothing to guess.
+    scans_all: Option<Vec<PartitionId>>,
     /// The slots that this holder has scanned, for whatever reason.
     all_scanned: usize,
     /// This holder's steps, the edges that it has followed, and the slots that it has chosen to scan.
@@ -181,7 +182,7 @@ impl<'a> Walk<'a> {
                 duplicates: Vec::new(),
                 shortlist: Shortlist::default(),
                 last_scanned_cell: None,
-                scans_all: false,
+                scans_all: None,
                 all_scanned: 0,
                 steps: 0,
                 edges: 0,
@@ -210,6 +211,8 @@ impl<'a> Walk<'a> {
         recorder: &mut Option<&mut Recorder>,
     ) -> Result<Assessment, OutOfSlice> {
         self.start(replicas)?;
+        // A replica that has got its lease since the last slice was no part of that decision.
+        self.progress.scans_all.take_if(|all| replicas.partitions().any(|id| !all.contains(&id)));
         loop {
             while let Some(slab_number) = self.progress.to_scan.pop() {
                 self.scan(slab_number);
@@ -221,10 +224,11 @@ impl<'a> Walk<'a> {
             }
             let mut assessment = self.assess();
             let spare = if self.baton.effort.is_fixed { 0.0 } else { self.progress.work };
-            if self.progress.scans_all {
+            if self.progress.scans_all.is_some() {
                 assessment.missed = 0.0;
             } else if self.can_scan_the_rest_in(spare, replicas) {
-                self.progress.scans_all = true;
+                self.progress.scans_all = Some(replicas.partitions().collect());
+                self.progress.last_scanned_cell = None;
                 continue;
             }
             if let Some(recorder) = recorder {
@@ -291,7 +295,7 @@ impl<'a> Walk<'a> {
         let are_near_cells_alike =
             assessment.evidence.beyond > ALIKE && self.baton.near_cells.len() < FEW_NEAR_CELLS;
         // A walk that has scanned its whole server needs no more cells, but the gain rule does.
-        let wants_more = !may_stop || has_scanned_little || *scans_all;
+        let wants_more = !may_stop || has_scanned_little || scans_all.is_some();
         if (wants_more && has_used_near_cells || are_near_cells_alike)
             && self.baton.add_near_cells(layout, self.local_graph.point())
         {
@@ -474,7 +478,7 @@ impl<'a> Walk<'a> {
     fn scan_next_cell(&mut self, replicas: &LockedReplicas) -> bool {
         let wanted = self.baton.ranks_to_list().max(self.baton.judged() + 1);
         let WalkProgress { beam, scans_all, .. } = &self.progress;
-        if !scans_all && beam.live().len() >= wanted.min(beam.depth()) {
+        if scans_all.is_none() && beam.live().len() >= wanted.min(beam.depth()) {
             return false;
         }
         let last = self.progress.last_scanned_cell;

@@ -181,7 +181,10 @@ impl Walk<'_> {
     pub(super) fn list_for_scanning(&mut self, cell: CellId) {
         let mut live = 0;
         for slab in self.local_graph.slabs(cell) {
-            if live < FIRST_SCAN_VERTICES || self.baton.is_shadow || self.progress.scans_all {
+            if live < FIRST_SCAN_VERTICES
+                || self.baton.is_shadow
+                || self.progress.scans_all.is_some()
+            {
                 self.progress.to_scan.push(self.local_graph.number_of(slab));
                 live += slab.counts().live();
             }

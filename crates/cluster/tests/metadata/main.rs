@@ -25,6 +25,8 @@ struct Cluster {
     tickets: u64,
     down: BTreeMap<ServerId, Duration>,
     catching_up: BTreeSet<ServerId>,
+    /// Whether the replicas that moves have added are all still being copied.
+    is_copying: bool,
 }
 
 impl ClusterHealth for Cluster {
@@ -49,6 +51,7 @@ impl ClusterHealth for Cluster {
             || self.metadata().read_replicas(group).contains(&server))
             && !self.down.contains_key(&server)
             && !self.catching_up.contains(&server)
+            && (!self.is_copying || self.metadata().voters(group).contains(&server))
     }
 
     fn votes(&self, server: ServerId, group: PartitionId) -> bool {
@@ -68,8 +71,13 @@ impl Cluster {
         let mut servers = zones.chars().enumerate().map(|(n, zone)| server(n, zone));
         let (metadata, _) = Metadata::found(ClusterId(7), servers.next().unwrap());
         let registry = Registry::new(Arc::new(metadata));
-        let mut cluster =
-            Self { registry, tickets: 0, down: BTreeMap::new(), catching_up: BTreeSet::new() };
+        let mut cluster = Self {
+            registry,
+            tickets: 0,
+            down: BTreeMap::new(),
+            catching_up: BTreeSet::new(),
+            is_copying: false,
+        };
         servers
             .for_each(|server| assert_eq!(cluster.apply(MetadataCommand::Admit(server)), Ok(None)));
         cluster

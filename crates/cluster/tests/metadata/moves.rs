@@ -125,6 +125,17 @@ fn a_new_server_receives_two_replicas_at_a_time_and_none_is_dropped_until_its_su
 }
 
 #[test]
+fn a_server_with_nearly_as_many_replicas_as_any_receives_one_at_a_time() {
+    let mut cluster = Cluster::in_zones("aaaa");
+    cluster.import("photos", 16);
+    cluster.apply(MetadataCommand::Drain(ServerId(3))).unwrap();
+    cluster.aim();
+    cluster.is_copying = true;
+    cluster.follow_plans();
+    assert_eq!(cluster.shares(), [13, 13, 13, 12]);
+}
+
+#[test]
 fn a_move_whose_receiver_dies_is_undone() {
     let mut cluster = Cluster::in_zones("aaaaa");
     cluster.import("photos", 20);

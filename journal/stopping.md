@@ -98,6 +98,40 @@ comes from a second ensemble, which also sees how the walk went. The baton moves
 A few live searches are repeated as a scan of the 1,024 nearest cells, which uses no edge (`recall_monitor.rs`). That gives the recall that is
 reported. If it is too low, searches are made stricter. They are never made laxer, since easy queries say nothing about hard ones.
 
+## Where it stands
+**Not every kind reaches the target yet.** These runs are of 4cd4d95 and 12996a2, which search alike. A *row* is one kind at k of 1, 10 or 100.
+
+| | Rows | Under 0.95 | The worst | Otherwise too often poor |
+|---|---|---|---|---|
+| In one process, the five sets | 1,548 | 0 | 0.958 | 6 |
+| In one process, the drawn cases, without k = 1 | 2,152 | 3 | 0.917 | 9 |
+| On five real servers, imported | 1,044 | 1 | 0.901 | 11 |
+| On five real servers, grown by upserts | 1,044 | 11 | 0.901 | 25 |
+
+The real clusters ran 94 cases, all but the stand-in at 10M, on eight-core VMs: `python -m hard run CASE --memory 3GiB --deadline-ms 1000`. No reply was partial, and
+two were errors. At k = 1 every miss is poor, and 24 of the 36 rows in the last column are of that k. These are the kinds under 0.95:
+
+| Case | Loaded by | Kind | Recall at k = 1, 10, 100 |
+|---|---|---|---|
+| `tenant-tags` | upserts | all-tenants | 0.986, **0.901**, **0.938** |
+| `strange-queries` | import | central, which is nearly one query sent 500 times | **0.901** at 10 |
+| `flat-clusters-l2` | upserts | central | 0.986, **0.908**, **0.937** |
+| | | axis | **0.947** at 10 |
+| `tight-blobs` | upserts | between | **0.930** at 1 |
+| `molecules` | upserts | new-scaffold | **0.942** at 10, **0.937** at 100 |
+| `news-topics` | upserts | digest | **0.940** at 10 |
+| `nested-shells` (held out) | upserts | core | **0.942** at 100 |
+| `two-modalities` | upserts | caption | 0.968, **0.943** at 10 |
+
+All but one are searched straight after a load by upserts, while the cells are still being planned and vectors moved. The fit has never seen that state: its upserted
+collections get their final cells first. That is the likely cause, and it has not been shown. The next step is to fit to collections in the middle of their growth.
+
+- A saved vector plus noise was found at least 499 times in 500, in each of 72 rows.
+- In 16 cases, no kind fell short as 1% of a stream of easy ones, and the reported recall was within 0.01 wherever there was one (`--mixed --reported`).
+- On 40 servers at 10M, ordinary queries make 2.0 hand-offs (p99 9), those in sparse regions 5.2 (10), and those between clusters 5.7 (15). The aim is 5 (12).
+- Steps have not been compared with those of the narrowest fixed beam since the ensemble was chosen.
+- **The stand-in pays 2.8 times the CPU**, for a recall of 0.986 where 0.95 would do: see [where-it-stands.md](where-it-stands.md#the-stopping-rule).
+
 ## What failed, and wrong guesses
 - We expected a search to be able to judge itself from its scores alone. It cannot, for the reason above.
 - The first ensemble took ten times the steps. Members that said 0.001 and 0.000001 counted as disagreeing wildly.

@@ -61,29 +61,29 @@ Since 1567302 each run on changed code has found one to three seeds like these, 
 seeds are likely to hold a few more.
 
 ## Planted bugs
-Each is a patch in `crates/sim/planted`. At 3323a19 `scripts/planted-bugs` catches all 38. This is the first seed that failed, and the check that failed it.
+Each is a patch in `crates/sim/planted`. At 12996a2 `scripts/planted-bugs` catches all 38. This is the first seed that failed, and the check that failed it.
 
 | Bug | Seed | Check | Bug | Seed | Check |
 |---|---|---|---|---|---|
-| `ack-before-sync` | 2 | Recovers | `repeated-message` | 0 | DeletedStaysOut |
-| `crowded-zone` | 123 | ZonesStaySpread | `short-grant` | 9 | SavedIsFound |
-| `dropped-between-slices` | 0 | Runs | `stale-description` | 1 | NameIsLinearizable |
-| `duplicate-hits` | 1 | HitsAreOrdered | `stale-homes` | 307 | SavedIsFound |
-| `early-overwrite` | 2 | Linearizable | `stale-not-found` | 1 | NameIsLinearizable |
-| `early-slot-reuse` | 0 | GraphIsSound | `stale-observation` | 53 | GraphIsSound |
-| `finalized-by-a-majority` | 5 | FormatWaitsForAll | `timeout-as-refusal` | 0 | RefusedStaysOut |
-| `follower-acks-early` | 122 | Available | `two-directory-owners` | 11 | Runs |
-| `fourth-voter` | 0 | ZonesStaySpread | `unchecked-block` | 34 | Runs |
-| `grant-without-floor` | 9 | SavedIsFound | `unclosed-drop` | 1 | NameIsLinearizable |
-| `ignored-hold` | 13 | FormatWaitsForAll | `unconditional-move` | 1 | SavedIsFound |
-| `ignored-lease` | 1 | NameIsLinearizable | `unconfirmed-read` | 227 | DeletedStaysOut |
-| `late-reply` | 0 | OneReplyInTime | `unfinished-moves` | 1 | SavedIsFound |
-| `lease-when-closed` | 1 | NameIsLinearizable | `ungated-field` | 5 | FormatWaitsForAll |
-| `lookup-before-version` | 1 | NameIsLinearizable | `unheld-id-range` | 11 | Runs |
-| `no-forwarding-pointers` | 19 | SavedIsFound | `unmarked-partial` | 0 | FullHasAllHits |
-| `old-disk-unnoticed` | 19 | DeletedStaysOut | `unsettled-close` | 17 | NameIsLinearizable |
-| `one-home` | 11 | SavedIsFound | `unsettled-drop` | 4 | Linearizable |
-| `ack-before-settled` | 0 | SavedIsFound | `unsynced-blob` | 2 | Recovers |
+| `ack-before-settled` | 0 | SavedIsFound | `repeated-message` | 11 | RefusedStaysOut |
+| `ack-before-sync` | 1 | Recovers | `short-grant` | 7 | SavedIsFound |
+| `crowded-zone` | 65 | ZonesStaySpread | `stale-description` | 1 | NameIsLinearizable |
+| `dropped-between-slices` | 0 | Runs | `stale-homes` | 204 | SavedIsFound |
+| `duplicate-hits` | 0 | HitsAreOrdered | `stale-not-found` | 1 | NameIsLinearizable |
+| `early-overwrite` | 1 | Linearizable | `stale-observation` | 14 | GraphIsSound |
+| `early-slot-reuse` | 0 | GraphIsSound | `timeout-as-refusal` | 0 | RefusedStaysOut |
+| `finalized-by-a-majority` | 5 | FormatWaitsForAll | `two-directory-owners` | 11 | DeletedStaysOut |
+| `follower-acks-early` | 31 | Available | `unchecked-block` | 9 | Runs |
+| `fourth-voter` | 0 | ZonesStaySpread | `unclosed-drop` | 1 | NameIsLinearizable |
+| `grant-without-floor` | 4 | DeletedStaysOut | `unconditional-move` | 2 | DeletedStaysOut |
+| `ignored-hold` | 21 | FormatWaitsForAll | `unconfirmed-read` | 230 | DeletedStaysOut |
+| `ignored-lease` | 1 | NameIsLinearizable | `unfinished-moves` | 11 | SavedIsFound |
+| `late-reply` | 0 | OneReplyInTime | `ungated-field` | 5 | FormatWaitsForAll |
+| `lease-when-closed` | 1 | NameIsLinearizable | `unheld-id-range` | 11 | Runs |
+| `lookup-before-version` | 1 | NameIsLinearizable | `unmarked-partial` | 1 | NameIsLinearizable |
+| `no-forwarding-pointers` | 20 | SavedIsFound | `unsettled-close` | 9 | NameIsLinearizable |
+| `old-disk-unnoticed` | 19 | DeletedStaysOut | `unsettled-drop` | 4 | Linearizable |
+| `one-home` | 1 | SavedIsFound | `unsynced-blob` | 1 | Recovers |
 
 `dropped-between-slices` had got through 500 seeds at 2f7f708, although 60 seeds met a dropped vertex in a search's beam 391 times. The search began before the drop,
 so it may return that vector. Harm needs the record to have moved too, in the same short gap. A walk now asserts that each vertex it ranks is live (fa3fc21).

@@ -127,7 +127,7 @@ All but one are searched straight after a load by upserts, while the cells are s
 collections get their final cells first. That is the likely cause, and it has not been shown. The next step is to fit to collections in the middle of their growth.
 
 - A saved vector plus noise was found at least 499 times in 500, in each of 72 rows.
-- In 16 cases, no kind fell short as 1% of a stream of easy ones, and the reported recall was within 0.01 wherever there was one (`--mixed --reported`).
+- In 16 cases, no kind fell short as 1% of a stream of easy ones, and the reported recall was within 0.01 for all 34 kinds (`--mixed --reported --stream-s 30`).
 - On 40 servers at 10M, ordinary queries make 2.0 hand-offs (p99 9), those in sparse regions 5.2 (10), and those between clusters 5.7 (15). The aim is 5 (12).
 - Steps have not been compared with those of the narrowest fixed beam since the ensemble was chosen.
 - **The stand-in pays 2.8 times the CPU**, for a recall of 0.986 where 0.95 would do: see [where-it-stands.md](where-it-stands.md#the-stopping-rule).

@@ -1,6 +1,28 @@
 # What limits the main job now
 
-The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There is a limit for each setting.
+The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There is a limit for each setting. The first section is about the present code. The others
+were measured at 48edeca or before, and their limits are still there behind it.
+
+## The stopping rule
+A search of the stand-in at 10M took 337 µs of the servers' CPU at 48edeca, and takes 954 at 12996a2 ([the runs](../docs/benchmarks.md#the-cost-of-the-stopping-rule)).
+It makes 118 steps for 83 and 0.63 hand-offs for 0.44, and scans 14,000 codes where it used to scan about one cell. `perf record -a`, flat out, shows no single cause:
+
+| | Share of 32 cores |
+|---|---|
+| Following edges: finding slabs, waiting for rows, preparing and scoring | about 22% |
+| Scanning codes | 8% |
+| Admitting scored vertices to the beam, and copying its pool | 8% |
+| Weighing the evidence, the prior and the model | 6% |
+| The router | 3% |
+| Idle | 11% |
+
+The rest is the kernel, the load generator, and functions of under 1% each. Reusing the pool's buffers, a vectorised filter and a cheaper exponential together made no gain
+that could be told from noise, and were not kept.
+
+The rule overpays here: recall is 0.986, because harder data gives the same evidence. With every kind's misses counted at their least, the same model took 87 steps and 9,700 codes
+for 0.978, but 54 of 1,550 kinds then fell under 0.95. A fixed beam of 40 gets 0.952 for 465 µs, and still scans 7,000 codes.
+
+**Next:** evidence that tells the stand-in from those harder cases, a scan of one bit a dimension, and fewer slabs looked up for each search.
 
 ## The ssd profile: the disk's reads
 At the rated load of 11,072 a second a search makes 7.6 reads, or 84,000 a second in all, and `fio` gets 85,000 to 102,000 from the host's

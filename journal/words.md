@@ -102,3 +102,16 @@ The rename is one commit, 11fe104, which does nothing else. The one before it is
 
 Two strings keep the old words: `"life"` and `"next run"` in `consensus/src/groups` are hashed to draw random numbers, so to change
 them would change the traces.
+
+## The size of the code
+These count the lines of `crates/*/src` that are neither blank nor comments, without tests, the simulator, the fuzz targets and the fitted weights.
+
+| | Lines | Tokens |
+|---|---|---|
+| b2e6fbd, before this work | 41,735 | 409,900 |
+| b1270f0, after it | 43,096 | 416,800 |
+| 86b6c66, after a pass over the crates to simplify them | 41,399 | 413,700 |
+
+We expected one mechanism for each job to shrink the code, and it saved only 74 lines. Giving the parts of `Member` their own state added 240, and longer names
+wrapped nearly a thousand more. Most of what the last pass saved was such wrapping, so the code is shorter than before in lines and 1% longer in tokens.
+The stopping rule and several fixes grew it in the same period.

@@ -279,10 +279,15 @@ fn a_cell_whose_first_slabs_are_empty_still_gives_its_vectors() {
 
 #[test]
 fn queries_near_the_mean_of_small_clusters_reach_the_target() {
-    // A cell holds several clusters, and all clusters are about equally far from the mean.
-    let centres = perturbed(&vec![0.0; 100 * DIM], 1.0, 0);
-    let rows = perturbed(&centres.repeat(200), 0.3, 100);
-    let central = perturbed(&vec![0.0; 100 * DIM], 0.05, 50_000);
+    // All clusters spread in the same sixteen directions, and are about equally far from the mean.
+    let (centres, basis) = (noise(0..200), noise(200..216));
+    let mut rows = perturbed(&centres.repeat(300), 0.4, 1000);
+    for (row, weights) in rows.chunks_mut(DIM).zip(noise(100_000..160_000).chunks(DIM)) {
+        for (direction, weight) in basis.chunks(DIM).zip(weights) {
+            row.iter_mut().zip(direction).for_each(|(x, along)| *x += 0.6 * weight * along);
+        }
+    }
+    let central = perturbed(&vec![0.0; 100 * DIM], 0.3, 200_000);
     let found = answers(&mut rig_of(&build(&rows)), &central, |request| request);
     let recall = recall_among(Metric::L2, &rows, &central, &found);
     assert!(recall >= 0.95, "{recall}");

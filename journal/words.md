@@ -6,7 +6,8 @@ glossary had 11. Some words had several meanings. A *lead* was a remote vertex a
 each other and also what servers do. Over 130 type names were each defined more than once: there were five `Layout`s and three `Ticket`s.
 
 ## The choice
-A name is the field's usual term wherever there is one. The 20 words that are left are in [the glossary](../ARCHITECTURE.md#words).
+A name is the field's usual term wherever there is one. 20 words are in [the glossary](../ARCHITECTURE.md#words). Readers needed nine more
+explained, which are listed under it, and a few others are explained only where they appear, such as *close*, *entered* and *stage*. So more than 20 are still left.
 A longer glossary would have cost nothing to write, but every reader would have paid for it, and none of its words could be looked up
 anywhere else.
 

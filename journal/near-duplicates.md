@@ -40,8 +40,8 @@ After a change of cells, recall beside a clump of 1,000 fell from 0.99 to 0.93. 
 run in one process never change their cells. The clump's centroid was twice as far from the query as the home cell's, so the search
 passed over it. But the cell was so tight that its vertices were as near as those at home.
 
-The search already scored a few arbitrary vertices of each near cell, as entry points. Now it scans a cell if those *probes* score
-nearly as well as its best vertices (`stopping/probes.rs`). The first attempt asked for a probe among the best 40, and missed by a hair.
+The search already scored a few arbitrary vertices of each near cell, as entry points. Now it scans a cell if those samples score
+nearly as well as its best vertices (`stopping/samples.rs`). The first attempt asked for a sample among the best 40, and missed by a hair.
 
 ## What is left
 Under the dot product a code's error is in proportion to the query's length, and not to its distance from the anchor. So anchors help

@@ -87,7 +87,7 @@ A turn on the server that already has the baton no longer waits in the queue. Wi
 for another provisional vector, which raised a new pending hit each time that it was read. A slot is now read once on each replica, and at most four such turns nest.
 
 Any change to the protocol changes what a seed does, so seed 9263 passing shows nothing. Two scripted tests make the first three causes:
-`a_replica_that_lags_is_asked_about_overwrites_once_and_for_all` and `a_search_waits_at_the_leader_for_a_drop_to_settle_and_does_not_go_round_and_round`.
+`a_replica_that_lags_is_asked_about_overwrites_once_and_for_all` and `a_search_waits_at_the_leader_for_a_removal_to_settle_and_does_not_go_round_and_round`.
 A working copy of the simulator also ran that seed's conditions with no faults, for 150 seeds of 20 s: six servers, read replicas, 80 ids, and the slowest network and disks.
 
 | Of about 411,000 searches | Partial or failed | Over 150 ms | 8 or more hand-offs | Mean hand-offs |

@@ -35,7 +35,7 @@ within a factor of the k-th distance. *Formula* is a hand-made estimate from the
 
 Steps are geometric means over the kinds. Slack took up to 16,000 steps where distances are concentrated, and still stopped at once in a
 local minimum. That is the weakness of every rule that looks only at the walk: a walk that has settled in the wrong cluster looks just like
-one that has finished. Only the router knows that there are other cells which it has not entered.
+one that has finished. Only the router knows that there are other cells which it has not explored.
 
 So a hard search also **scans** cells, which does not depend on the graph. It widens its beam or scans, whichever should find more for its
 time. Between the clusters of `clusters-128` that took the steps from 510 to 38. On the stand-in it neither gains nor loses.
@@ -57,7 +57,7 @@ over 3.5%, with every rule set to the same work on the stand-in:
 | Each fitted to a bootstrap sample of the data sets, plus two standard deviations | 14 |
 
 Disagreement between the members is what finds unfamiliar data. A least number of steps gave nothing. Using all 64 inputs was worse
-than using 25, and so was an estimate of each cell's tail from its probes.
+than using 25, and so was an estimate of each cell's tail from its samples.
 
 The fourth set then chose how many standard deviations to add. It has 47 kinds, to which the stand-in's 5 at 10M are added:
 
@@ -140,6 +140,6 @@ collections get their final cells first. That is the likely cause, and it has no
 - Later holders each worked as hard as the first, for a tenth of the results. A holder now answers only for its share.
 - Scanning made an insert's search for edges far dearer, so that one only walks.
 - Weighting each kind by its last score made the fit swing between two sets of failures. A weight that has proved too small is not tried again.
-- Poor searches are nearly all one thing: a small cluster inside a cell whose centroid says nothing of it. Going from 3 probes a cell to 12 cut
+- Poor searches are nearly all one thing: a small cluster inside a cell whose centroid says nothing of it. Going from 3 samples a cell to 12 cut
   them by a quarter, and 30 did no better, because half of those cells are on a server that the baton never visits.
 - The stand-in is among the cases, and like every large collection it counts for more in the fit: in proportion to its size to the power 0.7.

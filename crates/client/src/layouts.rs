@@ -9,7 +9,7 @@ use trellis_api::{CollectionSettings, Error, Result, proto};
 use trellis_graph::Router;
 use trellis_routing::{RoutingLayout, ServingReplicas};
 use trellis_types::format;
-use trellis_types::{PartitionId, ServerId, Stage};
+use trellis_types::{LayoutVersion, PartitionId, ServerId};
 use trellis_vector::Space;
 
 /// The most collections whose layouts are cached. Searches of other collections still work, but
@@ -113,7 +113,7 @@ fn decode(map: proto::CellMap) -> Result<Versioned> {
         router: Arc::new(router),
         cells: map.cells.into(),
         partitions: Vec::new(),
-        stage: Stage::default(),
+        version: LayoutVersion::default(),
         former: None,
     };
     Ok(Versioned { map_version: map.version, layout })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trellis_store::BlobId;
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
+use trellis_types::{CollectionId, LayoutVersion, PartitionId, ServerId};
 
 use crate::balance::TargetPlacement;
 use crate::planner::{MAX_METADATA_VOTERS, spread_leaders};
@@ -59,9 +59,9 @@ pub enum MetadataCommand {
     Abort(CollectionId),
     /// Begins a collection's next generation, if the collection is still at the given stage, from
     /// which the generation was planned.
-    Prepare(CollectionId, Stage, Generation),
+    Prepare(CollectionId, LayoutVersion, Generation),
     /// Moves a collection on to its next stage, if it is still at the given one.
-    Advance(CollectionId, Stage),
+    Advance(CollectionId, LayoutVersion),
     /// Changes a group's placement to `to`, if it is still `from`, for which the change was
     /// planned.
     Place { group: PartitionId, from: Vec<ServerId>, to: Vec<ServerId> },
@@ -267,7 +267,7 @@ impl Metadata {
             owners,
             partitions: partitions.clone(),
             first_partitions: partitions.len(),
-            stage: Stage::default(),
+            stage: LayoutVersion::default(),
             former: None,
         };
         self.collection_mut(collection)?.layout = Some(Arc::new(layout));

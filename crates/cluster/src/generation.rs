@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::BlobId;
-use trellis_types::{CollectionId, ServerId, Stage};
+use trellis_types::{CollectionId, LayoutVersion, ServerId};
 
 use crate::command::Result;
 use crate::planner::spread_leaders;
@@ -26,7 +26,7 @@ impl Metadata {
     pub(crate) fn prepare(
         &mut self,
         collection: CollectionId,
-        from: Stage,
+        from: LayoutVersion,
         Generation { router, owners, partitions }: Generation,
     ) -> Result<()> {
         let mut layout = self.layout_at(collection, from)?;
@@ -52,7 +52,7 @@ impl Metadata {
         Ok(())
     }
 
-    pub(crate) fn advance(&mut self, id: CollectionId, from: Stage) -> Result<()> {
+    pub(crate) fn advance(&mut self, id: CollectionId, from: LayoutVersion) -> Result<()> {
         let mut layout = self.layout_at(id, from)?;
         if from.is_stable() {
             return Err(Rejection::OutOfOrder);
@@ -63,7 +63,7 @@ impl Metadata {
         Ok(())
     }
 
-    fn layout_at(&mut self, id: CollectionId, stage: Stage) -> Result<StoredLayout> {
+    fn layout_at(&mut self, id: CollectionId, stage: LayoutVersion) -> Result<StoredLayout> {
         let layout = self.visible_collection_mut(id)?.layout.as_deref();
         layout.filter(|layout| layout.stage == stage).cloned().ok_or(Rejection::OutOfOrder)
     }

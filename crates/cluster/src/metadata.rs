@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trellis_consensus::Incarnation;
 use trellis_store::BlobId;
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Stage};
+use trellis_types::{CollectionId, LayoutVersion, PartitionId, Schema, ServerId};
 
 use crate::balance::TargetPlacement;
 use crate::{Build, ProposalTicket};
@@ -127,7 +127,7 @@ pub struct StoredLayout {
     pub partitions: Vec<PartitionId>,
     /// How many partitions the first generation had.
     pub first_partitions: usize,
-    pub stage: Stage,
+    pub stage: LayoutVersion,
     /// The previous generation. It is present unless the stage is stable.
     pub former: Option<StoredFormerLayout>,
 }

@@ -49,7 +49,7 @@ pub struct Usage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaUsage {
     /// How many batons came to the server for this replica.
-    pub turns: u32,
+    pub visits: u32,
     pub memory_bytes: u64,
 }
 
@@ -61,8 +61,8 @@ impl Usage {
     /// The part of the server's load that is due to one partition, estimated from its share of
     /// batons.
     fn heat(&self, partition: PartitionId) -> f32 {
-        let all: f32 = self.replicas.values().map(|replica| replica.turns as f32).sum();
-        let own = self.replicas.get(&partition).map_or(0.0, |replica| replica.turns as f32);
+        let all: f32 = self.replicas.values().map(|replica| replica.visits as f32).sum();
+        let own = self.replicas.get(&partition).map_or(0.0, |replica| replica.visits as f32);
         self.load() * own / all.max(1.0)
     }
 

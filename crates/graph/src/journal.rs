@@ -43,7 +43,7 @@ impl Journal {
 impl Graph {
     /// Begins a new journal, and returns the previous one. A graph keeps no journal until this is
     /// first called.
-    pub fn turn_journal(&mut self) -> Journal {
+    pub fn rotate_journal(&mut self) -> Journal {
         self.journal.replace(Journal::default()).unwrap_or_default()
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use trellis_store::{Blobs, Disk, Index, Manifest, MemoryDisk};
+use trellis_store::{Blobs, Disk, Manifest, MemoryDisk, VectorIndex};
 use trellis_types::{PartitionId, Schema, ServerId};
 
 use crate::assemble::Assembled;
@@ -58,9 +58,9 @@ pub struct BuiltPartition {
 
 impl BuiltPartition {
     /// Checkpoints the partition, without its directory, and loads that as a replica would.
-    pub fn index(&self) -> Result<Index> {
+    pub fn index(&self) -> Result<VectorIndex> {
         let manifest = Manifest::first(&self.blobs, &self.assembled.graph, self.assembled.segment)?;
-        Ok(Index::load(&self.blobs, self.schema, &manifest)?)
+        Ok(VectorIndex::load(&self.blobs, self.schema, &manifest)?)
     }
 }
 

@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use trellis_import::{BuildOptions, BuiltCollection, Error, Plan, Shape, build_in_process};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
-use trellis_store::{Index, Located, directory_share};
+use trellis_store::{Located, VectorIndex, directory_share};
 use trellis_types::{Address, Datatype, Metric, Schema, ServerId};
 use trellis_vector::{BadVector, Scoring, Space};
 
@@ -27,7 +27,7 @@ fn uniform(count: usize) -> Vec<f32> {
 struct Subject {
     built: BuiltCollection,
     space: Space,
-    indexes: Vec<Index>,
+    indexes: Vec<VectorIndex>,
     addresses: Vec<Address>,
     stored: BTreeMap<Address, Vec<u8>>,
 }
@@ -38,7 +38,7 @@ impl Subject {
         let ids: Vec<u64> = (0..(vectors.len() / options.schema.dim) as u64).collect();
         let built = build_in_process(options, &ids, vectors).unwrap();
         let space = Space::new(options.schema);
-        let indexes: Vec<Index> =
+        let indexes: Vec<VectorIndex> =
             built.partitions.iter().map(|part| part.index().unwrap()).collect();
         let mut listed = BTreeMap::new();
         for (position, partition) in built.partitions.iter().enumerate() {
@@ -75,7 +75,7 @@ impl Subject {
         subject
     }
 
-    fn index(&self, address: Address) -> &Index {
+    fn index(&self, address: Address) -> &VectorIndex {
         &self.indexes[self.built.plan.owners[address.cell.0 as usize] as usize]
     }
 

@@ -16,7 +16,7 @@ use trellis_graph::LongVectors;
 use trellis_replica::{GrowthProgress, ReplicaFigures};
 use trellis_store::BlobId;
 use trellis_types::format::{self, Format, FormatVersion};
-use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
+use trellis_types::{CollectionId, LayoutVersion, PartitionId, ServerId};
 
 use crate::{Channel, Output};
 
@@ -137,7 +137,7 @@ pub enum PeerCheckpointMessage {
 pub enum GrowthMessage {
     /// From the leader of the metadata, which asks for `Reports`. It may also offer the router of a
     /// generation that it has drafted.
-    Ask { offer: Option<(CollectionId, Stage, BlobId)> },
+    Ask { offer: Option<(CollectionId, LayoutVersion, BlobId)> },
     /// How far the sender has got with each collection.
     Reports(BTreeMap<CollectionId, GrowthReport>),
     /// Asks a partition's leader for one in so many of its points.
@@ -159,7 +159,7 @@ pub enum LongVectorsMessage {
 #[derive(Serialize, Deserialize)]
 pub struct GrowthReport {
     /// The stage that the server uses for searches and writes.
-    pub stage: Stage,
+    pub stage: LayoutVersion,
     pub latest_router: Option<BlobId>,
     pub led: Vec<(PartitionId, GrowthProgress)>,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
-use trellis_store::{BlobId, Blobs, CheckpointOptions, Index, Manifest, Result};
+use trellis_store::{BlobId, Blobs, CheckpointOptions, Manifest, Result, VectorIndex};
 use trellis_types::format::{self, Format, FormatVersion, Unreadable};
 use trellis_types::{Address, Moment};
 use xxhash_rust::xxh3::xxh3_64;
@@ -66,7 +66,7 @@ pub fn complete_first_checkpoint(
 
 /// A replica's state, read back from a checkpoint.
 pub struct Stored {
-    pub(crate) index: Index,
+    pub(crate) index: VectorIndex,
     pub(crate) directory: Directory,
     pub(crate) protocol: ProtocolState,
 }
@@ -76,7 +76,7 @@ impl Stored {
     pub fn load(blobs: &Blobs, layout: &WriteLayout, manifest: Option<&Manifest>) -> Result<Self> {
         let schema = layout.space.schema();
         let Some(manifest) = manifest else {
-            let index = Index::new(schema, Graph::new(schema.dim, DEFAULT_MAX_DEGREE));
+            let index = VectorIndex::new(schema, Graph::new(schema.dim, DEFAULT_MAX_DEGREE));
             let (directory, protocol) = Default::default();
             return Ok(Self { index, directory, protocol });
         };
@@ -85,7 +85,7 @@ impl Stored {
         };
         let Sidecar { protocol, delta } = format::decode(&blobs.read(sidecar)?)?;
         let directory = Directory::open(blobs, table, delta)?;
-        Ok(Self { index: Index::load(blobs, schema, manifest)?, directory, protocol })
+        Ok(Self { index: VectorIndex::load(blobs, schema, manifest)?, directory, protocol })
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use trellis_graph::Router;
 use trellis_search::FormerLayout;
 use trellis_store::directory_share;
-use trellis_types::{CellId, CollectionId, PartitionId, Phase, Stage};
+use trellis_types::{CellId, CollectionId, LayoutVersion, PartitionId, Phase};
 use trellis_vector::Space;
 
 /// How a collection is divided into cells and partitions, at one stage. Later stages only add cells
@@ -20,7 +20,7 @@ pub struct WriteLayout {
     pub partitions: Vec<PartitionId>,
     /// How many partitions the first generation had.
     pub first_partitions: usize,
-    pub stage: Stage,
+    pub stage: LayoutVersion,
     /// The previous generation's layout. It is present unless the stage is stable.
     pub former: Option<FormerLayout>,
 }
@@ -46,7 +46,7 @@ impl WriteLayout {
 
     /// The partitions among which the directory is divided.
     pub fn directory_owners(&self) -> &[PartitionId] {
-        self.partitions_as_of(Phase::Moving)
+        self.partitions_as_of(Phase::Reassigning)
     }
 
     /// The partitions that may hold vectors.

@@ -36,7 +36,7 @@ pub(crate) struct Replica {
     in_doubt: BTreeMap<ItemTicket, u64>,
     /// The index of the latest entry that dropped a vertex. It is cleared once the Raft group has
     /// been asked to announce when that entry settles.
-    last_drop: Option<u64>,
+    last_removal: Option<u64>,
     fetches: usize,
     auditing: bool,
     /// When the latest turn began.
@@ -52,7 +52,7 @@ impl Replica {
         stored: Stored,
     ) -> Self {
         let Stored { mut index, directory, protocol } = stored;
-        index.last_drop = applied;
+        index.last_removal = applied;
         let index = Arc::new(SharedIndex::new(index).behind(cx.gate.clone()));
         for (&id, &mark) in &protocol.provisional {
             index.set_provisional(id, Some(mark));
@@ -68,7 +68,7 @@ impl Replica {
             leader: None,
             saver,
             in_doubt: BTreeMap::new(),
-            last_drop: None,
+            last_removal: None,
             fetches: 0,
             auditing: false,
             turn_at: cx.now,
@@ -85,7 +85,7 @@ impl Replica {
         let deletes = self.state.protocol.totals.deletes;
         self.state.apply(index, entry)?;
         if self.state.protocol.totals.deletes > deletes {
-            self.last_drop = Some(index);
+            self.last_removal = Some(index);
         }
         if let Some(leader) = &mut self.leader {
             leader.handle_applied(cx, &self.state);
@@ -124,7 +124,7 @@ impl Replica {
         self.long_vectors.iter_mut().for_each(|long| long.poll(cx, &self.state));
         // A search at any replica may be waiting for a drop to settle. It cannot rely on asking the
         // leader, which may be slow or changing, so every replica is told at once.
-        if let Some(index) = self.last_drop.take() {
+        if let Some(index) = self.last_removal.take() {
             groups.announce_once_settled(self.state.partition, index);
         }
         let Some(leader) = &mut self.leader else { return };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{CellId, Moment, PartitionId, ServerId, Stage};
+use trellis_types::{CellId, LayoutVersion, Moment, PartitionId, ServerId};
 
 use crate::{IdPage, WriteLayout};
 
@@ -162,7 +162,7 @@ pub struct ReplicaFigures {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrowthProgress {
     /// The partition's stage, if it has done all that the stage asks of it.
-    pub finished: Option<Stage>,
+    pub finished: Option<LayoutVersion>,
     /// How many writes by clients the partition's directory has taken since the generation was
     /// announced.
     pub writes: u64,

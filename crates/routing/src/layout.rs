@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::Router;
-use trellis_types::{CellId, PartitionId, Phase, ServerId, Stage};
+use trellis_types::{CellId, LayoutVersion, PartitionId, Phase, ServerId};
 use trellis_vector::{Scoring, Space};
 
 use crate::{ServerGains, add, preference};
@@ -14,11 +14,12 @@ const NEAR_CELLS: usize = 32;
 /// How many of the nearest cells are used to choose a search's first server, and to measure how far
 /// apart cells are.
 pub const SPREAD_NEAR_CELLS: usize = 16;
-/// A cell is *close*, and is always scanned, if it is one of the nearest three and its centroid
-/// scores within this factor of the home's.
-const CLOSE: f32 = 1.02;
-/// While cells are changing, only this many of the new router's nearest cells can count as close.
-const CLOSE_NEW_CELLS: usize = 8;
+/// A cell must be scanned if it is one of the nearest three and its centroid scores within
+/// this factor of the home's.
+const MUST_SCAN_FACTOR: f32 = 1.02;
+/// While cells are changing, only this many of the new router's nearest cells may have to be
+/// scanned.
+const MUST_SCAN_NEW_CELLS: usize = 8;
 
 #[derive(Clone)]
 pub struct RoutingLayout {
@@ -28,8 +29,8 @@ pub struct RoutingLayout {
     pub cells: Arc<[u32]>,
     /// In ascending order of id.
     pub partitions: Vec<ServingReplicas>,
-    pub stage: Stage,
-    /// Present unless the stage is stable.
+    pub version: LayoutVersion,
+    /// Present unless the phase is stable.
     pub former: Option<FormerLayout>,
 }
 
@@ -54,11 +55,12 @@ pub struct NearCell {
     pub cell: CellId,
     /// The score of its centroid.
     pub score: f32,
-    /// How many live vertices the cell has. This is `None` until a holder has entered the cell.
+    /// How many live vertices the cell has. This is `None` until a holder has scanned or sampled
+    /// it.
     pub live: Option<u32>,
-    /// Whether the cell is the home, or so nearly as close that a little noise could have made it
+    /// Set if the cell is the home, or so nearly as close that a little noise could have made it
     /// the home.
-    pub is_close: bool,
+    pub must_scan: bool,
 }
 
 /// The router's ranking of cells for a point. The home, and its partition, come first in the lists.
@@ -109,7 +111,7 @@ impl RoutingLayout {
     /// The partitions that may hold vectors.
     pub fn partitions_in_use(&self) -> &[ServingReplicas] {
         match &self.former {
-            Some(former) if self.stage.phase == Phase::Preparing => {
+            Some(former) if self.version.phase == Phase::Preparing => {
                 &self.partitions[..former.partitions]
             }
             _ => &self.partitions,
@@ -118,16 +120,16 @@ impl RoutingLayout {
 
     /// Whether writes may have gone to a partition yet.
     pub fn is_written(&self, partition: PartitionId) -> bool {
-        let former = self.former.as_ref().filter(|_| self.stage.phase < Phase::Switched);
+        let former = self.former.as_ref().filter(|_| self.version.phase < Phase::Switched);
         former.is_none_or(|former| partition <= self.partitions[former.partitions - 1].id)
     }
 
-    /// The nearest cells under the router that vectors are moving to, the new home first. There are
-    /// none unless `generation` is the one that the collection is changing to.
+    /// The nearest cells under the router that vectors are being reassigned to, the new home first.
+    /// There are none unless `generation` is the one that the collection is changing to.
     ///
-    /// A vector that has just moved has no edges yet, and a new cell may hold only such vectors. So
-    /// a few new cells count as close, and are scanned, if they are about as near as the former
-    /// home, whose score is `home`.
+    /// A vector that has just been reassigned has no edges yet, and a new cell may hold only such
+    /// vectors. So a few new cells must be scanned, if they are about as near as the former home,
+    /// whose score is `home`.
     pub fn next_near_cells(
         &self,
         generation: u32,
@@ -135,7 +137,7 @@ impl RoutingLayout {
         point: &[f32],
         home: f32,
     ) -> Vec<NearCell> {
-        let Some(former) = self.former.as_ref().filter(|_| generation == self.stage.generation)
+        let Some(former) = self.former.as_ref().filter(|_| generation == self.version.generation)
         else {
             return Vec::new();
         };
@@ -145,9 +147,9 @@ impl RoutingLayout {
                 cell,
                 score,
                 live: None,
-                is_close: is_new
-                    && rank < CLOSE_NEW_CELLS
-                    && score <= home + (CLOSE - 1.0) * home.abs(),
+                must_scan: is_new
+                    && rank < MUST_SCAN_NEW_CELLS
+                    && score <= home + (MUST_SCAN_FACTOR - 1.0) * home.abs(),
             }
         };
         self.router
@@ -205,8 +207,8 @@ impl RoutingLayout {
         let mut near_cells = Vec::with_capacity(nearest.len());
         let mut shares: Vec<(PartitionId, f32)> = Vec::new();
         for (rank, &(cell, score)) in nearest.iter().enumerate() {
-            let is_close = rank == 0 || rank < 3 && score <= home.max(CLOSE * home);
-            near_cells.push(NearCell { cell, score, live: None, is_close });
+            let must_scan = rank == 0 || rank < 3 && score <= home.max(MUST_SCAN_FACTOR * home);
+            near_cells.push(NearCell { cell, score, live: None, must_scan });
             let share = (-3.0 * ((score - home) / spread).max(0.0)).exp();
             if let Some(partition) = self.partition_of(cell).filter(|_| rank < SPREAD_NEAR_CELLS) {
                 add(&mut shares, partition, share);

@@ -31,11 +31,11 @@ pub(crate) struct Baton {
     pub ticket: SearchTicket,
     pub coordinator: ThreadId,
     /// Whether holders must report each hand-off to the coordinator.
-    pub report_moves: bool,
+    pub report_hand_offs: bool,
     /// Whether this baton replaces one that was lost with its holder. The search has been admitted
     /// once, so it is not shed as a new search would be.
     pub replaces_lost: bool,
-    /// Whether this baton is a hedge that has not had a turn yet. The earlier baton may still
+    /// Whether this baton is a hedge that has not visited a holder yet. The earlier baton may still
     /// finish.
     pub is_spare: bool,
     /// Whether the search ended with too few hits, and has [begun again](Self::begin_again).
@@ -68,8 +68,8 @@ pub(crate) struct Baton {
     pub copies: usize,
     /// The home cells that have yet to be checked for the query's own vector. The search is not
     /// complete without them. While cells are changing, the former home is checked before the new
-    /// one. A moving vector is put in its new home before it leaves the old, so that order cannot
-    /// miss it.
+    /// one. A reassigned vector is put in its new home before it leaves the old, so that order
+    /// cannot miss it.
     pub homes: Vec<CellId>,
     /// The newest generation that `homes` allows for.
     pub generation: u32,
@@ -95,8 +95,8 @@ pub(crate) struct Baton {
     pub searched: Vec<PartitionId>,
     /// Servers that have lost a baton of this search, or given one up.
     pub ruled_out: Vec<ServerId>,
-    /// Servers whose turn made no progress, each with a partition for which the baton was sent
-    /// there.
+    /// Servers on which a visit made no progress, each with a partition for which the baton was
+    /// sent there.
     pub fruitless: Vec<(ServerId, PartitionId)>,
     /// Servers to use only when no other will do.
     pub avoid: Vec<ServerId>,
@@ -197,7 +197,7 @@ impl Baton {
         self.set_homes(
             layout,
             (self.near_cells[0].cell, self.near_cells[0].score),
-            layout.stage.searched_generation(),
+            layout.version.searched_generation(),
             &point,
         );
         for partition in self.homes[1..].iter().filter_map(|&home| layout.partition_of(home)) {
@@ -212,12 +212,12 @@ impl Baton {
         // While cells are changing, vectors may be in the cells of either router. The new router is
         // used only once its generation is searched, because until then its partitions may not be
         // running.
-        let is_searched = layout.stage.searched_generation() == layout.stage.generation;
+        let is_searched = layout.version.searched_generation() == layout.version.generation;
         let latest = is_searched.then_some(&layout.router);
         for router in [layout.starting_router()].into_iter().chain(latest) {
             self.append_near_cells(router.nearest_widely(scoring, &point, MOST_NEAR_CELLS));
         }
-        self.near_cells.iter_mut().for_each(|near_cell| near_cell.is_close = true);
+        self.near_cells.iter_mut().for_each(|near_cell| near_cell.must_scan = true);
         self.has_all_near_cells = true;
     }
 
@@ -251,7 +251,7 @@ impl Baton {
     /// Works out the homes again, for the newest generation that this server has loaded.
     pub fn renew_homes(&mut self, layout: &RoutingLayout, point: &[f32]) {
         let first = layout.starting_router().nearest(self.scoring(layout), point, 1)[0];
-        self.set_homes(layout, first, layout.stage.generation, point);
+        self.set_homes(layout, first, layout.version.generation, point);
     }
 
     /// Sets the homes for `generation`, and moves them to the front of the near cells. `first` is
@@ -268,16 +268,16 @@ impl Baton {
         let homes = [first].into_iter().chain(second.filter(|second| second.0 != first.0));
         self.homes = homes.clone().map(|(cell, _)| cell).collect();
         self.generation = generation;
-        // The new router's near cells are added so that vectors which have just moved, and are
-        // fresh, are found. A linking search can skip those: each will find this vertex when it is
-        // linked itself.
+        // The new router's near cells are added so that vectors which have just been reassigned,
+        // and are fresh, are found. A linking search can skip those: each will find this vertex
+        // when it is linked itself.
         for near_cell in next.into_iter().filter(|_| self.purpose == Purpose::Hits) {
             if self.near_cells.iter().all(|known| known.cell != near_cell.cell) {
                 self.near_cells.push(near_cell);
             }
         }
         self.near_cells.retain(|near_cell| !self.homes.contains(&near_cell.cell));
-        let near_cell = |(cell, score)| NearCell { cell, score, live: None, is_close: true };
+        let near_cell = |(cell, score)| NearCell { cell, score, live: None, must_scan: true };
         self.near_cells.splice(..0, homes.map(near_cell));
     }
 
@@ -306,7 +306,7 @@ impl Baton {
             cell,
             score,
             live: None,
-            is_close: false,
+            must_scan: false,
         }));
     }
 
@@ -400,10 +400,10 @@ impl Baton {
         !self.searched.is_empty()
     }
 
-    /// A summary that changes whenever a turn makes progress. It can change only finitely often.
+    /// A summary that changes whenever a visit makes progress. It can change only finitely often.
     pub fn progress(&self) -> (usize, u32, usize, usize) {
-        let unentered = self.near_cells.iter().filter(|near_cell| near_cell.live.is_none()).count();
-        (self.searched.len(), self.generation, self.homes.len(), unentered + self.long.len())
+        let unsampled = self.near_cells.iter().filter(|near_cell| near_cell.live.is_none()).count();
+        (self.searched.len(), self.generation, self.homes.len(), unsampled + self.long.len())
     }
 
     /// How much of its deadline the search has used.

@@ -92,7 +92,7 @@ impl Coordinator {
 
     pub fn admit(&mut self, baton: &mut Baton, view: &View, now: Moment) {
         self.hedger.record_request();
-        baton.report_moves = now < self.tracking_until;
+        baton.report_hand_offs = now < self.tracking_until;
         let deadline = now + baton.time_left;
         let alarm = deadline.min(now + self.hedge_delay(baton));
         self.alarms.insert((alarm, baton.ticket));
@@ -122,7 +122,7 @@ impl Coordinator {
     }
 
     /// Records a hand-off that another holder has reported.
-    pub fn record_move(&mut self, ticket: SearchTicket, to: ServerId) {
+    pub fn record_hand_off(&mut self, ticket: SearchTicket, to: ServerId) {
         if let Some(search) = self.searches.get_mut(&ticket) {
             search.holder = to;
         }
@@ -157,7 +157,7 @@ impl Coordinator {
     }
 
     /// Makes a search overdue at once, and keeps its next baton away from `server`.
-    pub fn record_drop(&mut self, ticket: SearchTicket, server: ServerId, now: Moment) {
+    pub fn record_abandoned(&mut self, ticket: SearchTicket, server: ServerId, now: Moment) {
         let Some(search) = self.searches.get_mut(&ticket) else { return };
         if !search.baton.ruled_out.contains(&server) {
             search.baton.ruled_out.push(server);
@@ -174,7 +174,7 @@ impl Coordinator {
         self.detector.eject(server, now);
         let held = self.searches.iter().filter(|(_, search)| search.holder == server);
         for ticket in held.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
-            self.record_drop(ticket, server, now);
+            self.record_abandoned(ticket, server, now);
         }
     }
 
@@ -217,7 +217,7 @@ impl Coordinator {
         // left.
         let is_lost = search.baton.ruled_out.contains(&search.holder)
             || !view.loads.contains_key(&search.holder)
-            || !search.baton.report_moves && view.loads.len() < search.servers_up;
+            || !search.baton.report_hand_offs && view.loads.len() < search.servers_up;
         let diagnosis = if is_lost {
             Diagnosis::Silent
         } else if is_behind {
@@ -227,7 +227,7 @@ impl Coordinator {
         } else {
             self.detector.diagnose(search.holder, search.started, view.loads.len(), now)
         };
-        if search.baton.report_moves {
+        if search.baton.report_hand_offs {
             self.detector.record_overdue(search.holder, diagnosis, now);
         }
         if !self.hedger.try_hedge(diagnosis) {
@@ -239,7 +239,7 @@ impl Coordinator {
         search.batons_out += u32::from(!is_lost);
         search.servers_up = view.loads.len();
         search.baton.avoid_server(search.holder);
-        search.baton.report_moves = true;
+        search.baton.report_hand_offs = true;
         // Restart any resolution. Its reserve of time was set earlier, and if no more than that is
         // left now it would give up at once.
         search.baton.resolution = None;

@@ -1,8 +1,8 @@
 //! One search thread's state machine: it coordinates the searches that the thread receives, and
-//! takes a turn with each baton that arrives.
+//! works on each baton that visits it.
 //!
 //! Start at [`Engine::search`]. From there a baton goes round one loop: `pass` chooses its next
-//! holder, `hold` and `walk_slice` walk that holder's part of the graph, `visit` and `rerank` read
+//! holder, `hold` and `walk_slice` walk that holder's part of the graph, `rerank` reads
 //! the best vertices' records, and `pass` chooses again. When no server is worth a hand-off,
 //! `answer` replies on the coordinator's thread.
 
@@ -22,14 +22,14 @@ use crate::local_graph::Scratch;
 use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
 use crate::provisional::{self, BatonStep};
 use crate::request::{EngineRequest, LinkingRequest, SearchError};
-use crate::rerank::Shortlist;
+use crate::rerank::Reranking;
 use crate::result_set::ResultSet;
 use crate::route::next_stop;
 use crate::shedding::Shedder;
+use crate::shortlist::Shortlist;
 use crate::slices::{SLICE_EDGES, SavedWalk, SlicedWalk, Suspended};
 use crate::stopping::Recorder;
 use crate::view::{CollectionView, View};
-use crate::visit::Visit;
 use crate::walk::{Tools, Walked, walk};
 
 /// The most searches that a thread coordinates, and the most batons that it holds, at once.
@@ -48,8 +48,8 @@ pub struct Engine {
     next_ticket: u64,
     coordinator: Coordinator,
     /// The batons that are waiting for records, oldest first.
-    visits: BTreeMap<u64, Visit>,
-    next_visit: u64,
+    rerankings: BTreeMap<u64, Reranking>,
+    next_reranking: u64,
     /// The batons that are waiting to ask again about an overwrite, each with the time when it
     /// began to wait, oldest first.
     paused: VecDeque<(Moment, Box<Baton>)>,
@@ -67,9 +67,9 @@ pub struct Engine {
     pub recorder: Option<Recorder>,
 }
 
-/// When this thread takes its turn, if its own server is the baton's best next holder.
+/// When the baton's next visit begins, if its best next holder is this server.
 #[derive(PartialEq)]
-enum Turn {
+enum LocalVisit {
     AtOnce,
     /// After the baton has been through the host's queue, as a message to this thread. That lets
     /// the host schedule each walk, so thousands of searches that restart together do not keep the
@@ -84,8 +84,8 @@ impl Engine {
             me,
             next_ticket: first_ticket,
             coordinator: Coordinator::new(me.server),
-            visits: BTreeMap::new(),
-            next_visit: 0,
+            rerankings: BTreeMap::new(),
+            next_reranking: 0,
             paused: VecDeque::new(),
             suspended: Suspended::default(),
             next_walk: 0,
@@ -160,11 +160,11 @@ impl Engine {
     }
 
     pub fn handle_record(&mut self, view: &View, id: RecordReadId, read: Read, now: Moment) {
-        let visit = self.visits.get_mut(&id.visit).expect("a read is answered once");
+        let reranking = self.rerankings.get_mut(&id.reranking).expect("a read is answered once");
         self.work.reads += u64::from(matches!(read, Read::Fetched(_)));
         self.work.cache_hits += u64::from(matches!(read, Read::Cached(_)));
-        if visit.handle_read(read) {
-            self.rerank(view, id.visit, now);
+        if reranking.handle_read(read) {
+            self.rerank(view, id.reranking, now);
         }
     }
 
@@ -191,7 +191,7 @@ impl Engine {
     pub fn handle_timeout(&mut self, view: &View, now: Moment) {
         while let Some((since, mut baton)) = self.paused.pop_front_if(|p| p.0 + PAUSE <= now) {
             baton.time_left = baton.time_left.saturating_sub(now - since);
-            self.pass(view, baton, Turn::Queued, now);
+            self.pass(view, baton, LocalVisit::Queued, now);
         }
         if now - self.coordinator.next_alarm() > OWN_PAUSE {
             self.behind_until = now + BEHIND_FOR;
@@ -199,7 +199,9 @@ impl Engine {
         let is_behind = self.is_behind(now);
         while let Some(overdue) = self.coordinator.poll_overdue(view, is_behind, now) {
             match overdue {
-                Overdue::Restart(baton) => self.pass(view, Box::new(baton), Turn::Queued, now),
+                Overdue::Restart(baton) => {
+                    self.pass(view, Box::new(baton), LocalVisit::Queued, now)
+                }
                 Overdue::Expired(mut baton) => {
                     let mut result_set = take(&mut baton.result_set);
                     result_set.partial = true;
@@ -222,22 +224,23 @@ impl Engine {
 
     /// How many searches are waiting for this thread, or for its disk.
     pub fn backlog(&self) -> u32 {
-        (self.queue_len + self.suspended.len() + self.visits.len()) as u32
+        (self.queue_len + self.suspended.len() + self.rerankings.len()) as u32
     }
 
     /// How long a new search would wait for the thread and then for the disk.
     pub fn wait(&self, now: Moment) -> Duration {
-        // Measure the fifth oldest visit, because a few slow reads do not mean that the disk has a
-        // queue.
-        let waiting = self.visits.values().nth(4);
-        self.queue_wait + waiting.map_or(Duration::ZERO, |visit| now - visit.arrived)
+        // Measure the fifth oldest reranking, because a few slow reads do not mean that the disk
+        // has a queue.
+        let waiting = self.rerankings.values().nth(4);
+        self.queue_wait + waiting.map_or(Duration::ZERO, |reranking| now - reranking.arrived)
     }
 
     /// Whether this thread is behind: its searches are waiting, or have just waited, for so long
     /// that their coordinators will soon count them as overdue.
     fn is_behind(&self, now: Moment) -> bool {
-        let oldest = self.visits.values().next();
-        let wait = self.queue_wait + oldest.map_or(Duration::ZERO, |visit| now - visit.arrived);
+        let oldest = self.rerankings.values().next();
+        let wait =
+            self.queue_wait + oldest.map_or(Duration::ZERO, |reranking| now - reranking.arrived);
         now < self.behind_until || self.coordinator.is_long(wait)
     }
 
@@ -270,11 +273,11 @@ impl Engine {
 
     fn start(&mut self, view: &View, mut baton: Baton, now: Moment) {
         self.coordinator.admit(&mut baton, view, now);
-        self.pass(view, Box::new(baton), Turn::AtOnce, now);
+        self.pass(view, Box::new(baton), LocalVisit::AtOnce, now);
     }
 
     /// Sends the baton to where it has the most to gain, or ends the search.
-    fn pass(&mut self, view: &View, mut baton: Box<Baton>, turn: Turn, now: Moment) {
+    fn pass(&mut self, view: &View, mut baton: Box<Baton>, local: LocalVisit, now: Moment) {
         let Some(collection) = view.collections.get(&baton.collection) else {
             return self.reject(view, &baton, SearchError::UnknownCollection, now);
         };
@@ -282,7 +285,7 @@ impl Engine {
             Some(BatonStep::Stay) => self.hold(view, baton, now),
             Some(BatonStep::Pause) => self.paused.push_back((now, baton)),
             Some(BatonStep::Go(server)) if !baton.time_left.is_zero() => {
-                if server == self.me.server && turn == Turn::AtOnce {
+                if server == self.me.server && local == LocalVisit::AtOnce {
                     self.hold(view, baton, now);
                 } else {
                     self.hand_off(view, baton, server, now);
@@ -314,8 +317,8 @@ impl Engine {
         let detector = &self.coordinator.detector;
         let load_score = |server| Some(detector.load_score(server, *view.loads.get(&server)?, now));
         if let Some(server) = next_stop(baton, layout, load_score, me) {
-            // The next turn is a walk, even if the search had begun to resolve overwrites. That can
-            // happen when a partition that was out of reach has come back.
+            // The next visit is a walk, even if the search had begun to resolve overwrites. That
+            // can happen when a partition that was out of reach has come back.
             baton.resolution = None;
             return Some(BatonStep::Go(server));
         }
@@ -333,14 +336,14 @@ impl Engine {
     fn hand_off(&mut self, view: &View, baton: Box<Baton>, server: ServerId, now: Moment) {
         if baton.coordinator == self.me {
             self.coordinator.record_departure(&baton, server);
-        } else if baton.report_moves {
-            self.tell_coordinator(view, &baton, News::Moved(server), now);
+        } else if baton.report_hand_offs {
+            self.tell_coordinator(view, &baton, News::HandedOff(server), now);
         }
         self.send(view, ThreadId { server, thread: self.me.thread }, MessageBody::Baton(baton));
     }
 
-    /// Takes this server's turn with a baton: walks the graph, and then reads the records of the
-    /// best vertices. If the search's walk is already over, the turn only resolves overwrites.
+    /// Begins a baton's visit to this server: walks the graph, and then reads the records of the
+    /// best vertices. If the search's walk is already over, the visit only resolves overwrites.
     fn hold(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
         let collection = match self.accept(view, &baton, now) {
             Ok(collection) => collection,
@@ -349,22 +352,22 @@ impl Engine {
         // A hedge that has been accepted is an ordinary baton from now on.
         baton.is_spare = false;
         // This server cannot walk cells of a generation that it has yet to load.
-        if baton.generation > collection.layout.stage.generation {
-            return self.tell_coordinator(view, &baton, News::Dropped(self.me.server), now);
+        if baton.generation > collection.layout.version.generation {
+            return self.tell_coordinator(view, &baton, News::Abandoned(self.me.server), now);
         }
         if baton.resolution.is_some() {
             let point = baton.point(&collection.layout);
             let shortlist = provisional::resolve(&mut baton, collection, self.me.server, now);
-            return self.visit(view, baton, &point, shortlist, collection, now);
+            return self.begin_rerank(view, baton, &point, shortlist, collection, now);
         }
         baton.score_newly_listed(collection);
         if baton.is_for_client() {
-            // The turn counts towards the heat of the local partition with the most gain, which
+            // The visit counts towards the heat of the local partition with the most gain, which
             // decides where read replicas are added.
             if let Some(sought) = baton.gains.iter().find_map(|(id, _)| collection.local.get(id)) {
-                sought.count_turn();
+                sought.count_visit();
             }
-            self.work.turns += 1;
+            self.work.visits += 1;
         }
         self.next_walk += 1;
         let walk =
@@ -420,7 +423,7 @@ impl Engine {
                 let recorder = self.recorder.as_mut();
                 gain::estimate(&mut baton, &collection.layout, &point, &evidence, recorder);
                 baton.time_left = baton.time_left.saturating_sub(now - sliced.arrived);
-                self.visit(view, baton, &point, shortlist, &collection, now);
+                self.begin_rerank(view, baton, &point, shortlist, &collection, now);
             }
             Walked::Suspended(progress) => {
                 let is_new = is_first_slice && sliced.original.is_new_search();
@@ -435,8 +438,8 @@ impl Engine {
         }
     }
 
-    /// Begins to read the records on a turn's shortlist.
-    fn visit(
+    /// Begins to read the records on a visit's shortlist.
+    fn begin_rerank(
         &mut self,
         view: &View,
         mut baton: Box<Baton>,
@@ -449,12 +452,13 @@ impl Engine {
         if !baton.searched.is_empty() && servers.last() != Some(&self.me.server) {
             servers.push(self.me.server);
         }
-        self.next_visit += 1;
-        self.visits.insert(self.next_visit, Visit::new(baton, point, shortlist, collection, now));
-        self.rerank(view, self.next_visit, now);
+        self.next_reranking += 1;
+        self.rerankings
+            .insert(self.next_reranking, Reranking::new(baton, point, shortlist, collection, now));
+        self.rerank(view, self.next_reranking, now);
     }
 
-    /// Decides whether to take a turn with a baton, and returns its collection if so. Under
+    /// Decides whether to accept a baton, and returns its collection if so. Under
     /// overload, hedges are rejected first and then new searches. A search that has begun elsewhere
     /// is kept, because work has been spent on it already.
     fn accept<'v>(
@@ -464,7 +468,7 @@ impl Engine {
         now: Moment,
     ) -> Result<&'v CollectionView, SearchError> {
         let wait = self.wait(now);
-        if self.visits.len() + self.paused.len() + self.suspended.len() >= MAX_SEARCHES
+        if self.rerankings.len() + self.paused.len() + self.suspended.len() >= MAX_SEARCHES
             || baton.is_spare && self.is_behind(now)
             || baton.is_new_search() && !self.shedder.admits(wait, baton.time_left, now)
         {
@@ -475,38 +479,39 @@ impl Engine {
         collection.ok_or(SearchError::UnknownCollection)
     }
 
-    /// Tells the coordinator that this thread will not take its turn. A server that is starting or
-    /// stopping has no collections in its view, so only the coordinator may conclude that the
-    /// collection does not exist. Any other holder reports the baton as dropped, and the search
+    /// Tells the coordinator that this thread will not work on the baton. A server that is starting
+    /// or stopping has no collections in its view, so only the coordinator may conclude that the
+    /// collection does not exist. Any other holder reports the baton as abandoned, and the search
     /// restarts elsewhere.
     fn reject(&mut self, view: &View, baton: &Baton, error: SearchError, now: Moment) {
         let is_lost = error == SearchError::UnknownCollection && baton.coordinator != self.me;
-        let news = if is_lost { News::Dropped(self.me.server) } else { News::Finished(Err(error)) };
+        let news =
+            if is_lost { News::Abandoned(self.me.server) } else { News::Finished(Err(error)) };
         self.tell_coordinator(view, baton, news, now);
     }
 
-    /// Asks for a visit's next round of records, or passes its baton on if it needs no more.
+    /// Asks for a reranking's next round of records, or passes its baton on if it needs no more.
     fn rerank(&mut self, view: &View, number: u64, now: Moment) {
-        let visit = self.visits.get_mut(&number).expect("the visit is under way");
-        let round = visit.next_round(now);
+        let reranking = self.rerankings.get_mut(&number).expect("the reranking is under way");
+        let round = reranking.next_round(now);
         if !round.is_empty() {
-            let began = visit.began();
+            let began = reranking.began();
             self.outputs.extend(round.into_iter().map(|(partition, record)| Output::Read {
-                id: RecordReadId { visit: number, partition, began },
+                id: RecordReadId { reranking: number, partition, began },
                 record,
             }));
             return;
         }
-        let visit = self.visits.remove(&number).expect("just seen");
-        if self.coordinator.is_long(now - visit.arrived) {
+        let reranking = self.rerankings.remove(&number).expect("just seen");
+        if self.coordinator.is_long(now - reranking.arrived) {
             self.behind_until = now + BEHIND_FOR;
         }
-        let has_failed_read = visit.has_failed_read;
-        let baton = visit.end(now);
+        let has_failed_read = reranking.has_failed_read;
+        let baton = reranking.end(now);
         if has_failed_read {
-            self.tell_coordinator(view, &baton, News::Dropped(self.me.server), now);
+            self.tell_coordinator(view, &baton, News::Abandoned(self.me.server), now);
         } else {
-            self.pass(view, baton, Turn::Queued, now);
+            self.pass(view, baton, LocalVisit::Queued, now);
         }
     }
 
@@ -521,8 +526,8 @@ impl Engine {
     /// Handles a holder's report about a search that this thread coordinates.
     fn handle_news(&mut self, ticket: SearchTicket, news: News, now: Moment) {
         match news {
-            News::Moved(server) => self.coordinator.record_move(ticket, server),
-            News::Dropped(server) => self.coordinator.record_drop(ticket, server, now),
+            News::HandedOff(server) => self.coordinator.record_hand_off(ticket, server),
+            News::Abandoned(server) => self.coordinator.record_abandoned(ticket, server, now),
             News::Finished(outcome) => {
                 if let Some(baton) = self.coordinator.finish(ticket, &outcome, now) {
                     self.answer(&baton, outcome, now);

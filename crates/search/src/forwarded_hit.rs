@@ -5,7 +5,7 @@
 //! pointer](trellis_store::ForwardingPointer) in the old place. If the new vector belongs among the
 //! results, the search records the pointer as a *forwarded hit*. When its walk is over it reads the
 //! record that the pointer leads to, unless it has found the id by then. That record may be
-//! provisional, and is screened like any other.
+//! provisional, and is set aside like any other.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use trellis_vector::Space;
 
 use crate::baton::{Baton, Purpose};
 use crate::provisional::ReplicaLookup;
-use crate::rerank::Shortlist;
+use crate::shortlist::Shortlist;
 use crate::view::{CollectionView, View};
 
 /// How many forwarded hits a search carries beyond `k`, since some lead to vectors that have since
@@ -45,9 +45,9 @@ struct ForwardedHit {
     version: u64,
     distance: f32,
     to: Address,
-    /// A replica of `to` has the new vertex if its last drop is at this log index or later.
-    /// That works because an overwrite within one partition stores the new vertex and drops the old
-    /// in one entry. Between partitions this is 0, since the new vertex has settled already.
+    /// A replica of `to` has the new vertex if its last removal is at this log index or later.
+    /// That works because an overwrite within one partition stores the new vertex and removes the
+    /// old in one entry. Between partitions this is 0, since the new vertex has settled already.
     there_by: u64,
     /// `None` once the forwarded hit has ended. The entry stays in the list, so that the same
     /// forwarding pointer is not collected again.
@@ -78,7 +78,7 @@ impl ForwardedHits {
     }
 }
 
-/// The forwarding pointers that a search must look through at the end of one holder's turn.
+/// The forwarding pointers that a search must look through at the end of one visit.
 pub(crate) struct PointerSources {
     /// Each replica, with the age of the oldest of its forwarding pointers that may matter.
     replicas: Vec<(Arc<SharedIndex>, Duration)>,
@@ -88,7 +88,7 @@ pub(crate) struct PointerSources {
 impl PointerSources {
     /// Call this after the turn's walk or resolution. Returns `None` if there are no forwarding
     /// pointers to look through.
-    pub fn after_turn(
+    pub fn after_walk(
         baton: &mut Baton,
         collection: &CollectionView,
         point: &[f32],
@@ -116,7 +116,7 @@ impl PointerSources {
     }
 
     /// Records a forwarded hit for each forwarding pointer whose new vector would be a result.
-    /// `now` is when the turn began.
+    /// `now` is when the visit began.
     ///
     /// Once the walk is over, a forwarding pointer can only update a forwarded hit that the search
     /// has already. If it could add new ones, writers that kept overwriting the query's neighbours
@@ -201,7 +201,7 @@ pub(crate) fn follow(
             continue;
         };
         let index = replica.read();
-        if index.last_drop >= forwarded_hit.there_by {
+        if index.last_removal >= forwarded_hit.there_by {
             forwarded_hit.lookup = None;
             if let Some(record) = index.locate(forwarded_hit.to) {
                 let space = &collection.layout.space;

@@ -20,9 +20,9 @@ use crate::stopping::{
 /// The gain of a partition that a search cannot be complete without. A gain is otherwise a share
 /// of the results, so this outweighs all others together.
 const CERTAIN: f32 = 100.0;
-/// The gain of a close cell, which is one almost as near as the home. It is above the allowance at
-/// the usual targets, so that the baton goes there.
-const CLOSE: f32 = 0.1;
+/// The gain of a cell that must be scanned, being almost as near as the home. It is above the
+/// allowance at the usual targets, so that the baton goes there.
+const MUST_SCAN: f32 = 0.1;
 
 /// The expected number of results behind an edge of the best vertex, if the edge's cell is as near
 /// to the query as the home is.
@@ -95,8 +95,8 @@ pub(crate) fn estimate(
     }
     let kth = baton.beam.get(baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);
     let home = baton.homes.first().map(|&home| (home, CERTAIN));
-    let close =
-        baton.near_cells.iter().filter(|near_cell| near_cell.is_close && near_cell.live.is_none());
+    let must_scan =
+        baton.near_cells.iter().filter(|near_cell| near_cell.must_scan && near_cell.live.is_none());
     // A long vector has been scored from its code already. Its gain is one whole result if it beats
     // the k-th score, and falls off quickly if it does not.
     let long = baton
@@ -104,7 +104,7 @@ pub(crate) fn estimate(
         .iter()
         .map(|long| (long.address.cell, tail.fall(2.0 * (long.score - kth)) / baton.k as f32));
     for (cell, gain) in
-        home.into_iter().chain(close.map(|near_cell| (near_cell.cell, CLOSE))).chain(long)
+        home.into_iter().chain(must_scan.map(|near_cell| (near_cell.cell, MUST_SCAN))).chain(long)
     {
         if let Some(partition) = layout.partition_of(cell) {
             add(&mut gains, partition, gain);

@@ -33,7 +33,7 @@ pub enum Output {
 
 #[derive(Clone, Copy, Debug)]
 pub struct RecordReadId {
-    pub(crate) visit: u64,
+    pub(crate) reranking: u64,
     pub(crate) partition: PartitionId,
     pub(crate) began: Moment,
 }
@@ -61,8 +61,8 @@ pub enum Read<'a> {
 /// What a thread has done as a holder of batons, since it started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WorkCounts {
-    /// Turns with the baton of a client's search, and the vertices that those expanded.
-    pub turns: u64,
+    /// Visits by the baton of a client's search, and the vertices that those expanded.
+    pub visits: u64,
     pub steps: u64,
     /// The vertices expanded for linking searches and shadow searches.
     pub background_steps: u64,

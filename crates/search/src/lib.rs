@@ -1,10 +1,10 @@
 //! Baton-passing search, as a state machine that does no I/O.
 //!
-//! The thread that receives a search *coordinates* it: that thread keeps the deadline and alone
+//! The thread that receives a search coordinates it: that thread keeps the deadline and alone
 //! replies. The search's state, the *baton*, goes to a server that holds the query's home cell.
-//! That server, the baton's *holder*, then takes a *turn*: it *walks* all of the graph that it
-//! holds, and *reranks* its best vertices from disk. It passes the baton on only if another server
-//! is expected to *gain* enough.
+//! During the baton's visit that server, its *holder*, walks all of the graph that it holds, and
+//! reranks its best vertices from disk. It hands the baton off only if another server is expected
+//! to *gain* enough.
 //!
 //! [`Engine`] ties these together, and `walk` is the search itself. In the order of a search:
 //!
@@ -14,8 +14,8 @@
 //! | The router says where to begin. | `baton`, and the crate `routing` |
 //! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `local_graph`, `slices` |
 //! | The walk stops when its expected misses fit its allowance. | `stopping`, `effort` |
-//! | The holder reads its best vertices' records. | `visit`, `rerank`, `result_set` |
-//! | The baton moves on, or the results go to the coordinator. | `gain`, `route` |
+//! | The holder reads its best vertices' records. | `rerank`, `shortlist`, `result_set` |
+//! | The baton is handed off, or the results go to the coordinator. | `gain`, `route` |
 //! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `forwarded_hit` |
 //!
 //! `recall_monitor` measures the recall of live searches.
@@ -31,7 +31,7 @@ mod gain;
 mod io;
 mod local_graph;
 mod message;
-mod nearby;
+mod neighbours;
 mod numbering;
 mod provisional;
 mod recall_monitor;
@@ -40,10 +40,10 @@ mod rerank;
 mod result_set;
 mod route;
 mod shedding;
+mod shortlist;
 mod slices;
 mod stopping;
 mod view;
-mod visit;
 mod walk;
 
 pub use engine::Engine;

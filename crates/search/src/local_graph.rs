@@ -13,7 +13,7 @@ use parking_lot::RwLockReadGuard;
 use rustc_hash::FxHashMap;
 use trellis_graph::{SLAB_SLOTS, Slab, SlabId, SlotState};
 use trellis_routing::RoutingLayout;
-use trellis_store::{Index, Located, SharedIndex};
+use trellis_store::{Located, SharedIndex, VectorIndex};
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scorer, Scoring, prefetch};
 
@@ -26,7 +26,7 @@ pub(crate) struct LockedReplicas<'a>(Vec<LockedReplica<'a>>);
 struct LockedReplica<'a> {
     partition: PartitionId,
     shared: &'a SharedIndex,
-    guard: OnceCell<RwLockReadGuard<'a, Index>>,
+    guard: OnceCell<RwLockReadGuard<'a, VectorIndex>>,
 }
 
 impl<'a> LockedReplicas<'a> {
@@ -47,7 +47,7 @@ impl<'a> LockedReplicas<'a> {
         self.0.iter().map(|replica| replica.partition)
     }
 
-    pub fn get(&self, partition: PartitionId) -> Option<&Index> {
+    pub fn get(&self, partition: PartitionId) -> Option<&VectorIndex> {
         let replica = self.0.iter().find(|replica| replica.partition == partition)?;
         Some(replica.guard.get_or_init(|| replica.shared.read()))
     }
@@ -79,7 +79,7 @@ impl WalkVertex {
 #[derive(Clone, Copy)]
 pub(crate) struct LocalSlab<'a> {
     pub slab: &'a Slab,
-    pub index: &'a Index,
+    pub index: &'a VectorIndex,
     pub partition: PartitionId,
 }
 
@@ -144,7 +144,7 @@ impl Scratch {
 }
 
 /// [`LockedReplicas::get`] as a closure, which hides the lifetime of the locks.
-type IndexOf<'a> = &'a dyn Fn(PartitionId) -> Option<&'a Index>;
+type IndexOf<'a> = &'a dyn Fn(PartitionId) -> Option<&'a VectorIndex>;
 
 pub(crate) struct LocalGraph<'a> {
     layout: &'a RoutingLayout,
@@ -161,7 +161,7 @@ pub(crate) struct LocalGraph<'a> {
     /// A scratch buffer for [`Self::score_each`].
     codes: Vec<(usize, &'a [u8])>,
     /// A cache of `index_of`, by the partition's position in the layout.
-    indexes: Vec<Option<Option<&'a Index>>>,
+    indexes: Vec<Option<Option<&'a VectorIndex>>>,
     scratch: &'a mut Scratch,
 }
 

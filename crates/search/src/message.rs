@@ -49,10 +49,10 @@ pub(crate) enum MessageBody {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum News {
     /// The baton has gone on to this server. Only a tracking coordinator is told.
-    Moved(ServerId),
+    HandedOff(ServerId),
     /// This server has given the baton up, because it could not read a record, is a generation
     /// behind, or does not have the collection.
-    Dropped(ServerId),
+    Abandoned(ServerId),
     Finished(Result<ResultSet, SearchError>),
 }
 

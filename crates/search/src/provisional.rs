@@ -9,9 +9,9 @@
 //! commit.
 //!
 //! The cost of a resolution is its hand-offs, so it makes few. Each server that the baton reaches
-//! is asked about all pending hits and forwarded hits at once. A replica that has dropped a vector
-//! is not asked about it again. When all replicas have dropped it, the search waits at their
-//! leader, which is the first to learn that the drop has settled.
+//! is asked about all pending hits and forwarded hits at once. A replica that has removed a vector
+//! is not asked about it again. When all replicas have removed it, the search waits at their
+//! leader, which is the first to learn that the removal has settled.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,11 +24,11 @@ use trellis_vector::fingerprint;
 
 use crate::baton::Baton;
 use crate::forwarded_hit;
-use crate::rerank::Shortlist;
 use crate::result_set::VersionedHit;
+use crate::shortlist::Shortlist;
 use crate::view::{CollectionView, View};
 
-/// How many turns in a row a baton may take by [`BatonStep::Stay`]. Those turns nest on the
+/// How many visits in a row a baton may make by [`BatonStep::Stay`]. Those visits nest on the
 /// stack, so after this many the baton goes through the queue.
 const MAX_STAYS: u8 = 4;
 
@@ -41,13 +41,13 @@ pub(crate) struct PendingHit {
     /// Whether the new vector is the query itself.
     is_query: bool,
     /// A log index of the old vertex's partition by which that vertex is known to have been
-    /// dropped, or `u64::MAX` if no replica has shown a drop yet.
-    dropped_by: u64,
-    /// A tentative `dropped_by`, set while the record in the old vertex's slot is being read: the
-    /// log index at which that replica last dropped any vertex. If the record is the old vector,
-    /// the pending hit ends. If not, the slot has been reused, so the old vertex was dropped by
+    /// removed, or `u64::MAX` if no replica has shown a removal yet.
+    removed_by: u64,
+    /// A tentative `removed_by`, set while the record in the old vertex's slot is being read: the
+    /// log index at which that replica last removed any vertex. If the record is the old vector,
+    /// the pending hit ends. If not, the slot has been reused, so the old vertex was removed by
     /// this index.
-    read_after_drop: Option<u64>,
+    read_after_removal: Option<u64>,
     lookup: ReplicaLookup,
 }
 
@@ -102,33 +102,33 @@ pub(crate) struct Resolution {
     /// The search gives up when it has this much time left, so that its other hits still reach the
     /// coordinator before the deadline.
     reserve: Duration,
-    /// How many turns in a row the baton has taken by [`BatonStep::Stay`].
+    /// How many visits in a row the baton has made by [`BatonStep::Stay`].
     stays: u8,
 }
 
 /// What a baton does next. Only a search that is resolving overwrites stays or pauses.
 pub(crate) enum BatonStep {
-    /// Take the next turn on the given server, which may be the present holder.
+    /// Visit the given server next, which may be the present holder.
     Go(ServerId),
-    /// Take another turn on this server at once. Resolving takes only a few lookups, which are not
+    /// Visit this server again at once. Resolving takes only a few lookups, which are not
     /// worth a wait in the queue.
     Stay,
     /// Wait a moment, because no server can say more yet. Usually the baton is then at a leader
-    /// that has yet to see a drop settle.
+    /// that has yet to see a removal settle.
     Pause,
 }
 
 /// Keeps the provisional vectors that one holder has read from becoming hits.
-pub(crate) struct Screen {
+pub(crate) struct ProvisionalFilter {
     /// The replicas that had a provisional vertex when the holder's walk or resolution ended.
     replicas: Vec<Arc<SharedIndex>>,
     query_fingerprint: u16,
 }
 
-impl Screen {
-    /// Call this after the turn's walk or resolution. Returns `None` if no replica here has a
-    /// provisional vertex, so that nothing needs screening.
-    pub fn after_turn(collection: &CollectionView, point: &[f32]) -> Option<Self> {
+impl ProvisionalFilter {
+    /// Call this after the holder's walk or resolution. Returns `None` if no replica here has a
+    /// provisional vertex, so that nothing needs filtering.
+    pub fn after_walk(collection: &CollectionView, point: &[f32]) -> Option<Self> {
         let replicas = collection.local.values().filter(|replica| replica.has_provisional());
         let replicas: Vec<_> = replicas.cloned().collect();
         (!replicas.is_empty()).then(|| Self { replicas, query_fingerprint: fingerprint(point) })
@@ -153,8 +153,8 @@ impl Screen {
                 found,
                 replaces,
                 is_query,
-                dropped_by: u64::MAX,
-                read_after_drop: None,
+                removed_by: u64::MAX,
+                read_after_removal: None,
                 lookup: ReplicaLookup::at(replaces.cell),
             });
             false
@@ -209,7 +209,7 @@ pub(crate) fn next_step(
     // Prefer this server, and then one that is not avoided. An avoided server is still asked in the
     // end, because a slow replica is the likeliest to have the old vector. Ties go to the first
     // replica, which is usually the leader, and so can resolve a pending hit whether or not the
-    // drop has happened.
+    // removal has happened.
     let is_up = |server: &ServerId| view.loads.contains_key(server);
     let is_avoided = |server: &ServerId| avoid.contains(server) || ruled_out.contains(server);
     let waits = |lookup: &ReplicaLookup| lookup.leader == Some(me) && *time_left > patience;
@@ -269,12 +269,12 @@ pub(crate) fn resolve(
         };
         let index = replica.read();
         let occupant = index.locate(pending_hit.replaces);
-        // An empty slot proves that this replica has dropped the old vertex. An occupied slot
+        // An empty slot proves that this replica has removed the old vertex. An occupied slot
         // proves nothing until its record has been read, because the replica may be behind.
-        let dropped_here = occupant.is_none().then_some(index.last_drop);
-        let proofs = pending_hit.read_after_drop.take().into_iter().chain(dropped_here);
-        pending_hit.dropped_by = proofs.fold(pending_hit.dropped_by, u64::min);
-        if replica.settled() >= pending_hit.dropped_by {
+        let removed_here = occupant.is_none().then_some(index.last_removal);
+        let proofs = pending_hit.read_after_removal.take().into_iter().chain(removed_here);
+        pending_hit.removed_by = proofs.fold(pending_hit.removed_by, u64::min);
+        if replica.settled() >= pending_hit.removed_by {
             baton.result_set.add_hit(pending_hit.found, baton.k);
             continue;
         }
@@ -282,7 +282,7 @@ pub(crate) fn resolve(
         // pending hit would have ended.
         if let Some(record) = occupant.filter(|_| !was_asked) {
             shortlist.add(baton, &layout.space, f32::NEG_INFINITY, 0.0, (partition, record));
-            pending_hit.read_after_drop = Some(index.last_drop);
+            pending_hit.read_after_removal = Some(index.last_removal);
         }
         baton.pending_hits.push(pending_hit);
     }
@@ -296,6 +296,6 @@ pub(crate) fn note_old_vectors(baton: &mut Baton) {
     let Baton { pending_hits, result_set, .. } = baton;
     let was_read = |id| result_set.ranked.iter().any(|found| found.hit.id == id);
     pending_hits.retain(|pending_hit| {
-        !(pending_hit.read_after_drop.is_some() && was_read(pending_hit.id()))
+        !(pending_hit.read_after_removal.is_some() && was_read(pending_hit.id()))
     });
 }

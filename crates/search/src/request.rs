@@ -85,7 +85,7 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// The baton's moves after it reached its first server.
+    /// The baton's hand-offs after it reached its first server.
     pub fn handoffs(&self) -> usize {
         self.servers.len().saturating_sub(1)
     }

@@ -1,126 +1,103 @@
-//! Reranking: turning estimates into hits. Every hit costs a read, and reads are what a server runs
-//! out of first, so a record is read only if it is likely enough to be among the results. A cached
-//! record costs less than a step of the walk, so it is read on a far smaller chance.
+//! Reranking: the part of a baton's visit that follows the walk. It reads records in rounds, until
+//! no unread vertex is likely enough to be a result.
 
-use trellis_store::{Located, Record, RecordHandle};
-use trellis_types::PartitionId;
-use trellis_vector::{Scoring, Space};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_store::RecordHandle;
+use trellis_types::{Moment, PartitionId};
+use trellis_vector::Space;
 
 use crate::baton::Baton;
-use crate::request::EngineHit;
-use crate::result_set::VersionedHit;
+use crate::forwarded_hit::PointerSources;
+use crate::io::Read;
+use crate::provisional::{self, ProvisionalFilter};
+use crate::shortlist::{self, Shortlist};
+use crate::view::CollectionView;
 
-/// A vertex is shortlisted if its score is within this many standard deviations of the k-th. The
-/// margin is wide because the exact k-th distance is not yet known.
-pub(crate) const SHORTLIST_SIGMAS: f32 = 3.0;
-/// A cached record is read if its chance of being a result is above this.
-const CACHED_CHANCE: f32 = 0.03;
-
-/// The local vertices that may be results and are on disk, best first.
-#[derive(Default)]
-pub(crate) struct Shortlist {
-    contenders: Vec<Contender>,
-    begun: bool,
-    /// The expected share of the results that may be lost by leaving records unread.
-    pub allowance: f32,
+pub(crate) struct Reranking {
+    pub arrived: Moment,
+    /// Whether one of the records could not be read. The search must then restart on another
+    /// server.
+    pub has_failed_read: bool,
+    baton: Box<Baton>,
+    space: Arc<Space>,
+    shortlist: Shortlist,
+    filter: Option<ProvisionalFilter>,
+    pointer_sources: Option<PointerSources>,
+    reads_out: usize,
 }
 
-struct Contender {
-    score: f32,
-    /// One standard deviation of the error in `score`, which was estimated from a code.
-    sigma: f32,
-    partition: PartitionId,
-    record: RecordHandle,
-}
-
-impl Contender {
-    /// The chance that its true score is below `limit`.
-    fn chance_below(&self, limit: f32) -> f32 {
-        if self.sigma == 0.0 {
-            return f32::from(self.score < limit);
-        }
-        // The logistic curve is within a hundredth of the normal distribution's.
-        1.0 / (1.0 + (1.7 * (self.score - limit) / self.sigma).exp())
-    }
-}
-
-impl Shortlist {
-    /// Adds a vertex to the shortlist, or ranks its record at once if that is in memory. A `score`
-    /// of minus infinity marks a record that is wanted whatever its distance.
-    pub fn add(
-        &mut self,
-        baton: &mut Baton,
-        space: &Space,
-        score: f32,
-        sigma: f32,
-        (partition, record): (PartitionId, Located),
-    ) {
-        match record {
-            Located::Memory(record) => rank(baton, space, record),
-            Located::Disk(record) => {
-                self.contenders.push(Contender { score, sigma, partition, record })
-            }
+impl Reranking {
+    /// The walk that made `shortlist` must be over.
+    pub fn new(
+        mut baton: Box<Baton>,
+        point: &[f32],
+        shortlist: Shortlist,
+        collection: &CollectionView,
+        now: Moment,
+    ) -> Self {
+        Self {
+            arrived: now,
+            has_failed_read: false,
+            space: collection.layout.space.clone(),
+            shortlist,
+            filter: ProvisionalFilter::after_walk(collection, point),
+            pointer_sources: PointerSources::after_walk(&mut baton, collection, point),
+            reads_out: 0,
+            baton,
         }
     }
 
-    /// The next batch of records to read. It is empty when the ranking is final.
-    ///
-    /// The first round reads the vertices whose estimates put them among the results. Once their
-    /// distances are exact, the score to beat is known much better, and later rounds read the
-    /// vertices that still might beat it. The least likely stay unread, as far as their chances fit
-    /// the allowance. A cached record joins any round, because it may spare some reads in the next.
-    pub fn next_round(&mut self, baton: &Baton, space: &Space) -> Vec<(PartitionId, RecordHandle)> {
-        let hits = &baton.result_set.hits;
-        let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
-        // Nothing can beat k hits at distance zero. A resolution still reads all that it asked for,
-        // because it draws conclusions from what the records turn out not to be.
-        let is_perfect = exact(baton.k - 1) == Some(0.0) && space.scoring() == Scoring::L2;
-        if is_perfect && baton.resolution.is_none() {
-            return Vec::new();
-        }
-        let is_first_round = !std::mem::replace(&mut self.begun, true);
-        if is_first_round {
-            self.contenders.sort_by(|a, b| a.score.total_cmp(&b.score));
-        }
-        // A contender with i others ahead of it is a result if it beats the (k - i)-th hit.
-        let is_likely = |&(i, contender): &(usize, &Contender)| {
-            exact(baton.k - 1 - i).is_none_or(|hit| contender.score < hit)
-        };
-        let likely = self.contenders.iter().take(baton.k).enumerate().take_while(is_likely).count();
-        let mut round: Vec<_> = self.contenders.drain(..likely).collect();
-        let last_hit = (baton.k - likely).checked_sub(1).and_then(exact);
-        let last_scores = last_hit.into_iter().chain(round.last().map(|last| last.score));
-        let to_beat = last_scores.reduce(f32::max).unwrap_or(f32::INFINITY);
-
-        let least_chance = match is_first_round && likely > 0 {
-            true => f32::INFINITY,
-            false => self.least_chance_to_read(to_beat, baton.k),
-        };
-        round.extend(self.contenders.extract_if(.., |contender| {
-            let chance = contender.chance_below(to_beat);
-            chance >= least_chance || chance > CACHED_CHANCE && contender.record.is_cached()
-        }));
-        round.into_iter().map(|contender| (contender.partition, contender.record)).collect()
+    /// When the search began, by this server's clock.
+    pub fn began(&self) -> Moment {
+        let age_nanos = u64::try_from(self.baton.age().as_nanos()).unwrap_or(u64::MAX);
+        Moment::from_nanos(self.arrived.as_nanos().saturating_sub(age_nanos))
     }
 
-    /// The lowest chance for which a record is read. The chances of the contenders below it add up
-    /// to no more than the allowance.
-    fn least_chance_to_read(&self, to_beat: f32, k: usize) -> f32 {
-        let mut chances: Vec<f32> =
-            self.contenders.iter().map(|c| c.chance_below(to_beat)).collect();
-        chances.sort_by(f32::total_cmp);
-        let mut room = self.allowance * k as f32;
-        let overflows = |chance: &f32| {
-            room -= chance;
-            room < 0.0
-        };
-        chances.into_iter().find(overflows).unwrap_or(f32::INFINITY)
+    /// Adds the last round's records to the hits, and returns the records to read next. If there
+    /// are none, the reranking is over.
+    pub fn next_round(&mut self, now: Moment) -> Vec<(PartitionId, RecordHandle)> {
+        provisional::note_old_vectors(&mut self.baton);
+        if let Some(filter) = &self.filter {
+            filter.set_aside(&mut self.baton);
+        }
+        self.baton.result_set.add_ranked(self.baton.k);
+        let mut round = self.shortlist.next_round(&self.baton, &self.space);
+        if self.has_failed_read || self.time_left(now).is_zero() {
+            self.baton.result_set.partial |= !round.is_empty();
+            round.clear();
+        }
+        self.reads_out = round.len();
+        round
     }
-}
 
-/// Measures a record's exact distance. The visit later adds it to the hits, unless it is
-/// provisional.
-pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
-    let hit = EngineHit { id: record.id, distance: space.distance(&baton.query, record.vector) };
-    baton.result_set.ranked.push(VersionedHit { hit, version: record.version });
+    /// Measures a record's true distance. Returns whether it was the last of its round.
+    pub fn handle_read(&mut self, read: Read) -> bool {
+        let trace = &mut self.baton.result_set.trace;
+        match read {
+            Read::Fetched(_) => trace.reads = trace.reads.saturating_add(1),
+            Read::Cached(_) => trace.cache_hits = trace.cache_hits.saturating_add(1),
+            Read::Shared(_) => {}
+            Read::Failed => self.has_failed_read = true,
+        }
+        if let Read::Cached(record) | Read::Fetched(record) | Read::Shared(record) = read {
+            shortlist::rank(&mut self.baton, &self.space, record);
+        }
+        self.reads_out -= 1;
+        self.reads_out == 0
+    }
+
+    /// Gives the baton back, charged with the time that it has spent here.
+    pub fn end(mut self, now: Moment) -> Box<Baton> {
+        if let Some(pointer_sources) = &self.pointer_sources {
+            pointer_sources.collect_hits(&mut self.baton, &self.space, self.arrived);
+        }
+        self.baton.time_left = self.time_left(now);
+        self.baton
+    }
+
+    fn time_left(&self, now: Moment) -> Duration {
+        self.baton.time_left.saturating_sub(now - self.arrived)
+    }
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
 use trellis_types::{CellId, PartitionId};
 
-use crate::nearby::Nearby;
+use crate::neighbours::PackedNeighbours;
 use crate::request::{Answer, EngineHit, LinkCandidate, Trace};
 use crate::view::View;
 
@@ -21,7 +21,7 @@ pub(crate) struct ResultSet {
     #[serde(skip)]
     pub ranked: Vec<VersionedHit>,
     /// What a linking search brings back instead of hits.
-    pub neighbours: Nearby,
+    pub neighbours: PackedNeighbours,
     pub partial: bool,
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,

@@ -1,4 +1,4 @@
-//! The gain rule: the baton moves on while the partitions that it has not been to are expected to
+//! The gain rule: the baton goes on while the partitions that it has not been to are expected to
 //! hold more of the results than the search allows itself to miss.
 
 use trellis_routing::{RoutingLayout, ServerGains, preference};

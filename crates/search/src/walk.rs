@@ -21,9 +21,10 @@ use crate::beam::{Beam, Candidate, Discovery, Entrant};
 use crate::copies::Copies;
 use crate::effort::MAX_BEAM;
 use crate::local_graph::{LocalGraph, LockedReplicas, Scratch, WalkVertex};
-use crate::rerank::Shortlist;
+use crate::shortlist::Shortlist;
 use crate::stopping::{
-    self, Assessment, Evidence, NearSlab, Probes, Question, RecordedAssessment, Recorder, Seen,
+    self, Assessment, Evidence, NearSlab, Question, RecordedAssessment, Recorder, SampleScores,
+    Seen,
 };
 use crate::view::CollectionView;
 
@@ -59,11 +60,11 @@ pub(crate) struct WalkProgress {
     copies: Copies,
     /// The far ends of the edges that lead to other servers, each with the score of its near end.
     remote_candidates: Vec<(WalkVertex, f32)>,
-    /// Whether the walk has entered its first near cells.
+    /// Whether the walk has scanned or sampled its first near cells.
     has_begun: bool,
-    /// The slabs of the near cells that this holder has entered.
+    /// The slabs of the near cells that this holder has scanned or sampled.
     near: Vec<NearSlab>,
-    probes: Probes,
+    samples: SampleScores,
     /// The numbers of the slabs that must be scanned whatever the stopping rule says. The last is
     /// next.
     to_scan: Vec<usize>,
@@ -113,9 +114,9 @@ struct OutOfSlice;
 /// Runs one slice of a walk over all of this server's replicas. It resumes from `progress` if there
 /// is any.
 ///
-/// Replicas change between two slices. A vertex in the beam may then have been dropped, and its slot
-/// even reused. So the beam only guides the walk: a vertex's state and its record's place are read
-/// together, in the slice that puts it in the results.
+/// Replicas change between two slices. A vertex in the beam may then have been removed, and its
+/// slot even reused. So the beam only guides the walk: a vertex's state and its record's place are
+/// read together, in the slice that puts it in the results.
 pub(crate) fn walk(
     baton: &mut Baton,
     point: &[f32],
@@ -153,7 +154,7 @@ struct Walk<'a> {
     ignored: Option<WalkVertex>,
     /// The vertices for [`Self::follow_edges`] to score: the far ends of edges, with the scores of
     /// their near ends. That score matters only to a remote candidate. Local vertices that no edge
-    /// led to, such as probes, are queued here too, with a score of zero.
+    /// led to, such as samples, are queued here too, with a score of zero.
     edges: Vec<(WalkVertex, f32)>,
     /// Scratch buffers for [`Self::follow_edges`].
     repeats: Vec<WalkVertex>,
@@ -177,7 +178,7 @@ impl<'a> Walk<'a> {
                 remote_candidates: Vec::with_capacity(1024),
                 has_begun: false,
                 near: Vec::with_capacity(baton.near_cells.len()),
-                probes: Probes::default(),
+                samples: SampleScores::default(),
                 to_scan: Vec::new(),
                 duplicates: Vec::new(),
                 shortlist: Shortlist::default(),
@@ -203,7 +204,7 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// Searches until the stopping rule is satisfied, and returns its last assessment. Each stage
+    /// Searches until the stopping rule is satisfied, and returns its last assessment. Each step
     /// consumes its own input, so a later slice can start again from the top and skip what is done.
     fn explore(
         &mut self,
@@ -249,12 +250,14 @@ impl<'a> Walk<'a> {
 
     fn assess(&mut self) -> Assessment {
         let distinct_results = self.distinct_results();
-        let WalkProgress { beam, near, probes, remote_candidates, edges, work, sure_since, .. } =
-            &mut self.progress;
+        let WalkProgress {
+            beam, near, samples, remote_candidates, edges, work, sure_since, ..
+        } = &mut self.progress;
         let local_edges = 1.0 - remote_candidates.len() as f32 / (*edges).max(1) as f32;
-        let (baton, local_graph, probes, work) = (&*self.baton, &self.local_graph, *probes, *work);
+        let (baton, local_graph, samples, work) =
+            (&*self.baton, &self.local_graph, *samples, *work);
         let seen =
-            Seen { baton, beam, local_graph, near, probes, work, distinct_results, local_edges };
+            Seen { baton, beam, local_graph, near, samples, work, distinct_results, local_edges };
         stopping::assess(&seen, sure_since)
     }
 
@@ -299,7 +302,7 @@ impl<'a> Walk<'a> {
         if (wants_more && has_used_near_cells || are_near_cells_alike)
             && self.baton.add_near_cells(layout, self.local_graph.point())
         {
-            self.enter_near_cells();
+            self.scan_or_sample_near_cells();
             return true;
         }
         if may_stop {
@@ -437,7 +440,7 @@ impl<'a> Walk<'a> {
     }
 
     /// Queues a scan of one slab that is known to be crowded with good vertices, and returns
-    /// whether any scan is queued. A slab counts as crowded if its probes score well, or if it has
+    /// whether any scan is queued. A slab counts as crowded if its samples score well, or if it has
     /// copies among the results. Copies are not expanded, so edges alone would not lead to all of
     /// them.
     fn list_crowded_slabs(&mut self) -> bool {
@@ -447,10 +450,10 @@ impl<'a> Walk<'a> {
             let last_result = beam.score_at(k);
             let copies = copies.all.iter().filter(|&&(_, score)| score <= last_result);
             let shows_crowd = stopping::crowd_test(beam, k);
-            let probed = near.iter().filter(|slab| slab.probes.is_some_and(&shows_crowd));
+            let sampled = near.iter().filter(|slab| slab.samples.is_some_and(&shows_crowd));
             let mut crowded = copies
                 .map(|(copy, _)| copy.slab_number())
-                .chain(probed.map(|near| near.slab_number));
+                .chain(sampled.map(|near| near.slab_number));
             to_scan.extend(crowded.find(|&slab_number| !self.local_graph.is_scanned(slab_number)));
         }
         !to_scan.is_empty()

@@ -12,7 +12,7 @@ use trellis_graph::{
     BuiltVertex, DEFAULT_MAX_DEGREE, Graph, Neighbour, SlabId, SlotState, build_cell,
 };
 use trellis_store::{
-    Blobs, CheckpointOptions, Index, Manifest, RealDisk, SegmentWriter, SharedIndex,
+    Blobs, CheckpointOptions, Manifest, RealDisk, SegmentWriter, SharedIndex, VectorIndex,
 };
 use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, Schema};
 use xxhash_rust::xxh3::xxh3_64;
@@ -33,14 +33,14 @@ fn main() -> Result {
     let mut rng = SeededRng { cells: vertices / CELL_VERTICES, draws: 0 };
 
     let mut manifest = import(&blobs, &mut rng)?;
-    let shared = SharedIndex::new(Index::load(&blobs, SCHEMA, &manifest)?);
+    let shared = SharedIndex::new(VectorIndex::load(&blobs, SCHEMA, &manifest)?);
     let (mut written_bytes, mut longest_hold) = (0, Duration::ZERO);
     let checkpoints = vertices as usize / 4 / INSERTS_PER_CHECKPOINT;
     println!("inserted  layers  upper MB  segments  load ms  bytes an insert  longest hold ms");
     for done in 0..=checkpoints {
         if done % checkpoints.div_ceil(12) == 0 {
             let start = Instant::now();
-            let loaded = Index::load(&blobs, SCHEMA, &manifest)?;
+            let loaded = VectorIndex::load(&blobs, SCHEMA, &manifest)?;
             let load_ms = start.elapsed().as_millis();
             assert_eq!(loaded.graph.digest(), shared.read().graph.digest());
             let (inserts, Manifest { layers, segments, .. }) =
@@ -117,7 +117,7 @@ fn import(blobs: &Blobs, rng: &mut SeededRng) -> Result<Manifest> {
     Ok(Manifest::first(blobs, &graph, segment.finish()?)?)
 }
 
-fn churn(Index { graph, records, .. }: &mut Index, rng: &mut SeededRng) {
+fn churn(VectorIndex { graph, records, .. }: &mut VectorIndex, rng: &mut SeededRng) {
     for insert in 0..INSERTS_PER_CHECKPOINT {
         let cell = CellId(rng.below(rng.cells));
         let address = graph.insert(cell, &rng.point(), records.append(0, 0, VECTOR));

@@ -10,8 +10,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::time::{ClockId, clock_gettime};
 use trellis_graph::Graph;
 use trellis_store::{
-    Blobs, BlockCache, Disk, Index, Located, Log, Manifest, Reader, RealDisk, RecordHandle,
-    Records, SegmentWriter,
+    Blobs, BlockCache, Disk, Located, Log, Manifest, Reader, RealDisk, RecordHandle, Records,
+    SegmentWriter, VectorIndex,
 };
 use trellis_types::{Datatype, Metric, Moment, PartitionId, Schema};
 use xxhash_rust::xxh3::xxh3_64;
@@ -35,7 +35,7 @@ fn main() -> Result {
     let start = Instant::now();
     let manifest = write_segment(&blobs)?;
     println!("segment of {ROWS} rows written in {:.2?}", start.elapsed());
-    let records = Index::load(&blobs, SCHEMA, &manifest)?.records;
+    let records = VectorIndex::load(&blobs, SCHEMA, &manifest)?.records;
 
     let cache = Arc::new(BlockCache::new(1 << 30));
     let mut reader = Reader::new(cache.clone(), 64)?;

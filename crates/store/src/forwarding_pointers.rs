@@ -36,7 +36,7 @@ pub struct ForwardingPointer {
     pub point: Option<Box<[f32]>>,
     pub to: Address,
     /// An index in the log of the partition of `to`. A replica there has the new vertex if its
-    /// [`last_drop`](crate::Index) is at least this.
+    /// [`last_removal`](crate::VectorIndex) is at least this.
     pub there_by: u64,
 }
 

@@ -14,23 +14,23 @@ use crate::{ForwardingPointers, Gate, Located, NoGate, Records};
 
 /// One replica's graph and records. A clone is cheap, and is not affected by later changes.
 #[derive(Clone)]
-pub struct Index {
+pub struct VectorIndex {
     pub graph: Graph,
     pub records: Records,
     /// The newest generation for which vectors may have moved out of this replica to their new home
     /// cells.
     pub generation: u32,
     /// No vertex has been dropped after this index of the partition's log.
-    pub last_drop: u64,
+    pub last_removal: u64,
     pub(crate) saved: SavedLayers,
 }
 
-impl Index {
+impl VectorIndex {
     /// An index over a graph that has no vertices yet.
     pub fn new(schema: Schema, mut graph: Graph) -> Self {
-        graph.turn_journal();
+        graph.rotate_journal();
         let records = Records::new(schema);
-        Self { graph, records, generation: 0, last_drop: 0, saved: SavedLayers::default() }
+        Self { graph, records, generation: 0, last_removal: 0, saved: SavedLayers::default() }
     }
 
     /// Finds the record of the vertex at `address`, if that is live.
@@ -55,14 +55,15 @@ pub struct Provisional {
     pub replaces: Address,
 }
 
-/// An [`Index`] that the search threads read. Only the control thread writes it, and only briefly.
+/// A [`VectorIndex`] that the search threads read. Only the control thread writes it, and only
+/// briefly.
 pub struct SharedIndex {
-    index: RwLock<Index>,
+    index: RwLock<VectorIndex>,
     gate: Arc<dyn Gate>,
     lease_until_nanos: AtomicU64,
     settled: AtomicU64,
     leads: AtomicBool,
-    turns: AtomicU32,
+    visits: AtomicU32,
     /// The provisional vertices, by id. There are usually none, and `has_provisional` lets searches
     /// tell so without taking a lock.
     provisional: RwLock<BTreeMap<u64, Provisional>>,
@@ -72,7 +73,7 @@ pub struct SharedIndex {
 
 impl SharedIndex {
     /// Shares an index, which starts with no lease.
-    pub fn new(index: Index) -> Self {
+    pub fn new(index: VectorIndex) -> Self {
         Self {
             forwarding_pointers: ForwardingPointers::new(index.graph.dim()),
             index: RwLock::new(index),
@@ -80,7 +81,7 @@ impl SharedIndex {
             lease_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
             leads: AtomicBool::new(false),
-            turns: AtomicU32::new(0),
+            visits: AtomicU32::new(0),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
         }
@@ -93,13 +94,13 @@ impl SharedIndex {
 
     /// Locks the index for reading. A thread that already holds a guard of this index must not take
     /// another.
-    pub fn read(&self) -> RwLockReadGuard<'_, Index> {
+    pub fn read(&self) -> RwLockReadGuard<'_, VectorIndex> {
         self.index.read()
     }
 
     /// Closes the gate and locks the index for writing. The caller must open the gate after its
     /// last change.
-    pub fn write(&self) -> RwLockWriteGuard<'_, Index> {
+    pub fn write(&self) -> RwLockWriteGuard<'_, VectorIndex> {
         self.gate.close();
         self.index.write()
     }
@@ -152,12 +153,12 @@ impl SharedIndex {
 
     /// Counts a baton that has come to this server for this replica. The counts measure how hot the
     /// partition is.
-    pub fn count_turn(&self) {
-        self.turns.fetch_add(1, Ordering::Relaxed);
+    pub fn count_visit(&self) {
+        self.visits.fetch_add(1, Ordering::Relaxed);
     }
 
-    pub fn take_turns(&self) -> u32 {
-        self.turns.swap(0, Ordering::Relaxed)
+    pub fn take_visits(&self) -> u32 {
+        self.visits.swap(0, Ordering::Relaxed)
     }
 
     /// The end of the read lease. Until then, every write that is acknowledged anywhere has been

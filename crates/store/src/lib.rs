@@ -1,10 +1,10 @@
 //! What a server keeps on disk, and how it gets it back.
 //!
 //! Only the [`Log`] is ever written in place. Everything else is an immutable [`Blob`], and a
-//! replica's checkpoint is a [`Manifest`] that lists blobs. An [`Index`] is what a replica keeps in
-//! RAM: its graph, and the [`Records`] that say where each full vector lies. Searches fetch those
-//! through the [`BlockCache`] and a [`Reader`]. All of this is built on the [`Disk`] trait, so that
-//! a simulator can cut the power.
+//! replica's checkpoint is a [`Manifest`] that lists blobs. A [`VectorIndex`] is what a replica
+//! keeps in RAM: its graph, and the [`Records`] that say where each full vector lies. Searches
+//! fetch those through the [`BlockCache`] and a [`Reader`]. All of this is built on the [`Disk`]
+//! trait, so that a simulator can cut the power.
 
 mod blob;
 mod cache;
@@ -30,7 +30,7 @@ pub use disk::{Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk, Temp
 pub use error::{Error, Result};
 pub use forwarding_pointers::{ForwardingPointer, ForwardingPointers};
 pub use gate::{Gate, NoGate};
-pub use index::{Index, Provisional, SharedIndex};
+pub use index::{Provisional, SharedIndex, VectorIndex};
 pub use log::{Log, Replay};
 pub use reader::{Reader, read_depth};
 pub use records::{

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Graph, Neighbour, build_cell};
 use trellis_store::{
-    BlobId, Blobs, CheckpointOptions, Error, Faults, Index, IndexCapture, Located, Manifest,
-    MemoryDisk, SegmentWriter, SharedIndex,
+    BlobId, Blobs, CheckpointOptions, Error, Faults, IndexCapture, Located, Manifest, MemoryDisk,
+    SegmentWriter, SharedIndex, VectorIndex,
 };
 use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, Schema};
 
@@ -28,7 +28,8 @@ impl Replica {
         let schema = Schema { dim, metric: Metric::L2, datatype: Datatype::F32 };
         let disk = MemoryDisk::new();
         let blobs = Blobs::new(Arc::new(disk.clone()), PartitionId(1));
-        let shared = SharedIndex::new(Index::new(schema, Graph::new(dim, DEFAULT_MAX_DEGREE)));
+        let shared =
+            SharedIndex::new(VectorIndex::new(schema, Graph::new(dim, DEFAULT_MAX_DEGREE)));
         Self { schema, disk, blobs, shared, model: Model::new(), next_id: 0 }
     }
 
@@ -91,7 +92,7 @@ impl Replica {
         self.finish(capture)
     }
 
-    fn assert_holds(&self, index: &Index, model: &Model) {
+    fn assert_holds(&self, index: &VectorIndex, model: &Model) {
         assert_eq!(index.graph.counts().live(), model.len());
         for (&address, &id) in model {
             let record = index.locate(address).unwrap().read().unwrap();
@@ -139,7 +140,7 @@ proptest! {
                 }
                 Step::Finish => if let Some((capture, model, digest)) = captured.take() {
                     let manifest = replica.finish(capture);
-                    let loaded = Index::load(&replica.blobs, replica.schema, &manifest).unwrap();
+                    let loaded = VectorIndex::load(&replica.blobs, replica.schema, &manifest).unwrap();
                     prop_assert_eq!(loaded.graph.digest(), digest);
                     replica.assert_holds(&loaded, &model);
                 },
@@ -181,7 +182,7 @@ fn small_changes_to_a_large_graph_are_saved_as_layers_that_are_merged_and_at_las
         replica.add_back_edge(400, round as usize);
         replica.use_cell_briefly(round % 3 == 0);
         let manifest = replica.checkpoint();
-        let loaded = Index::load(&replica.blobs, replica.schema, &manifest).unwrap();
+        let loaded = VectorIndex::load(&replica.blobs, replica.schema, &manifest).unwrap();
         assert_eq!(loaded.graph.digest(), replica.shared.read().graph.digest());
         if round % 10 == 0 {
             replica.assert_holds(&loaded, &replica.model);
@@ -207,7 +208,8 @@ fn a_checkpoint_taken_afresh_needs_no_earlier_layer() {
 
     let capture =
         replica.shared.capture(CheckpointOptions { afresh: true, ..CheckpointOptions::default() });
-    let loaded = Index::load(&replica.blobs, replica.schema, &replica.finish(capture)).unwrap();
+    let loaded =
+        VectorIndex::load(&replica.blobs, replica.schema, &replica.finish(capture)).unwrap();
     replica.assert_holds(&loaded, &replica.model);
 }
 
@@ -243,6 +245,9 @@ fn a_partition_built_in_bulk_loads_and_takes_under_600_bytes_a_vector() {
     let manifest = Manifest::first(&replica.blobs, &graph, writer.finish().unwrap()).unwrap();
 
     let model = (0..ROWS).map(|slot| (Address { cell: CellId(5), slot }, slot.into())).collect();
-    replica.assert_holds(&Index::load(&replica.blobs, replica.schema, &manifest).unwrap(), &model);
+    replica.assert_holds(
+        &VectorIndex::load(&replica.blobs, replica.schema, &manifest).unwrap(),
+        &model,
+    );
     assert!(replica.disk.used_bytes() < 600 * u64::from(ROWS));
 }

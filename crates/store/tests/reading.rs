@@ -9,8 +9,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tempfile::TempDir;
 use trellis_graph::Graph;
 use trellis_store::{
-    Blobs, BlockCache, Error, Index, Located, Manifest, OwnedRecord, PAGE_BYTES, Pages, Reader,
-    RealDisk, RecordHandle, Result, SegmentWriter,
+    Blobs, BlockCache, Error, Located, Manifest, OwnedRecord, PAGE_BYTES, Pages, Reader, RealDisk,
+    RecordHandle, Result, SegmentWriter, VectorIndex,
 };
 use trellis_types::{Datatype, Metric, Moment, PartitionId, Schema};
 
@@ -34,7 +34,7 @@ fn segment_of(dim: usize, rows: usize) -> (TempDir, Vec<RecordHandle>) {
     let places: Vec<_> =
         (0..rows as u64).map(|id| writer.push(id, 0, &vector(dim, id)).unwrap()).collect();
     let manifest = Manifest::first(&blobs, &Graph::new(dim, 8), writer.finish().unwrap()).unwrap();
-    let records = Index::load(&blobs, schema, &manifest).unwrap().records;
+    let records = VectorIndex::load(&blobs, schema, &manifest).unwrap().records;
     let handle = |place| match records.locate(place) {
         Some(Located::Disk(handle)) => handle,
         _ => panic!("place {place} is not on disk"),

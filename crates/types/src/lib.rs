@@ -3,12 +3,12 @@
 
 pub mod format;
 mod ids;
+mod layout_version;
 mod schema;
-mod stage;
 mod time;
 pub mod timing;
 
 pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
+pub use layout_version::{LayoutVersion, Phase};
 pub use schema::{Datatype, MAX_DIM, MAX_K, Metric, Schema};
-pub use stage::{Phase, Stage};
 pub use time::Moment;

@@ -3,7 +3,7 @@
 
 use trellis_cluster::{Generation, MetadataCommand};
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, PartitionId, ServerId, Stage, format};
+use trellis_types::{CollectionId, LayoutVersion, PartitionId, ServerId, format};
 
 use crate::{Cluster, origin, server, settings};
 
@@ -43,8 +43,8 @@ fn golden_commands_give_the_same_metadata_as_ever() {
         create("forced"),
         MetadataCommand::Drop(forced),
         MetadataCommand::Forget(forced),
-        MetadataCommand::Prepare(imported, Stage::default(), generation),
-        MetadataCommand::Advance(imported, Stage::default().next()),
+        MetadataCommand::Prepare(imported, LayoutVersion::default(), generation),
+        MetadataCommand::Advance(imported, LayoutVersion::default().next()),
         MetadataCommand::Place {
             group: first,
             from: servers(&[0, 2, 4]),

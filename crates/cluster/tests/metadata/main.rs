@@ -16,7 +16,7 @@ use trellis_cluster::{
 };
 use trellis_store::{Blobs, MemoryDisk};
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, PartitionId, Phase, Schema, ServerId, Stage};
+use trellis_types::{CollectionId, LayoutVersion, PartitionId, Phase, Schema, ServerId};
 
 const REBUILD_AFTER: Duration = Duration::from_secs(60);
 
@@ -325,11 +325,12 @@ fn a_generation_passes_through_each_stage_once_however_often_a_command_is_repeat
     let generation = Generation { router, owners: vec![1, 0], partitions };
 
     let mut command = MetadataCommand::Prepare(id, layout(&cluster).stage, generation);
-    for phase in [Phase::Preparing, Phase::Announced, Phase::Switched, Phase::Moving, Phase::Stable]
+    for phase in
+        [Phase::Preparing, Phase::Announced, Phase::Switched, Phase::Reassigning, Phase::Stable]
     {
         assert_eq!(cluster.apply(command.clone()), Ok(Some(id)));
         assert_eq!(cluster.apply(command), Err(Rejection::OutOfOrder));
-        assert_eq!(layout(&cluster).stage, Stage { generation: 1, phase });
+        assert_eq!(layout(&cluster).stage, LayoutVersion { generation: 1, phase });
         assert_eq!(layout(&cluster).former.is_some(), phase != Phase::Stable);
         command = MetadataCommand::Advance(id, layout(&cluster).stage);
     }

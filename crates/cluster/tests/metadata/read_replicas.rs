@@ -29,9 +29,11 @@ impl Scene {
         for (&id, partition) in &self.cluster.metadata().partitions {
             if partition.holders().any(|holder| holder == server) {
                 let percent = 6.0 + if id == self.hot { 100.0 * extra } else { 0.0 };
-                let turns = (percent / partition.holders().count() as f32).round() as u32;
-                usage.replicas.insert(id, ReplicaUsage { turns, memory_bytes: self.replica_bytes });
-                usage.load_percent = (usage.load_percent + turns as u8).min(100);
+                let visits = (percent / partition.holders().count() as f32).round() as u32;
+                usage
+                    .replicas
+                    .insert(id, ReplicaUsage { visits, memory_bytes: self.replica_bytes });
+                usage.load_percent = (usage.load_percent + visits as u8).min(100);
             }
         }
         usage

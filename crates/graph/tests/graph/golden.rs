@@ -15,7 +15,7 @@ fn points(seed: u32, count: usize) -> Vec<f32> {
 #[test]
 fn golden_slab_and_its_changes_are_unchanged() {
     let mut graph = Graph::new(DIM, 8);
-    graph.turn_journal();
+    graph.rotate_journal();
     graph.open_cell(CELL, points(1, 1));
     let insert = |(point, place)| graph.insert(CELL, point, place);
     let all = Vec::from_iter(points(2, 10).chunks(DIM).zip(100..).map(insert));
@@ -33,7 +33,7 @@ fn golden_slab_and_its_changes_are_unchanged() {
     graph.tombstone(all[9]);
 
     let slab = graph.slabs(CELL)[0].clone();
-    let mut changes = SlabChanges(graph.turn_journal().changes(slab.id()).to_vec());
+    let mut changes = SlabChanges(graph.rotate_journal().changes(slab.id()).to_vec());
     (0..slab.slots()).for_each(|index| changes.set_place(index, slab.place(index)));
     assert_eq!(Slab::replay(&changes.0).unwrap().to_bytes(), slab.to_bytes());
     let digest = graph.digest().to_le_bytes().to_vec();
@@ -44,7 +44,7 @@ fn golden_slab_and_its_changes_are_unchanged() {
 #[test]
 fn golden_clumps_get_the_same_anchors() {
     let mut graph = Graph::new(DIM, 8);
-    graph.turn_journal();
+    graph.rotate_journal();
     graph.open_cell(CELL, points(1, 1));
     let insert = |graph: &mut Graph, points: Vec<f32>| {
         let mut place = 0..;
@@ -66,7 +66,7 @@ fn golden_clumps_get_the_same_anchors() {
     reclaim(&mut graph);
     insert(&mut graph, clump(2300, 0.001, 20));
 
-    let (journal, mut samples) = (graph.turn_journal(), Vec::new());
+    let (journal, mut samples) = (graph.rotate_journal(), Vec::new());
     for (number, slab) in graph.slabs(CELL).iter().enumerate() {
         assert!(slab.has_clumps());
         let mut changes = SlabChanges(journal.changes(slab.id()).to_vec());

@@ -53,7 +53,7 @@ struct Replica {
 impl Replica {
     fn new(place: u32) -> Self {
         let mut graph = Graph::new(DIM, MAX_DEGREE);
-        graph.turn_journal();
+        graph.rotate_journal();
         Self { graph, model: BTreeMap::new(), place, saved: BTreeMap::new() }
     }
 
@@ -93,7 +93,7 @@ impl Replica {
 
     fn restart(&mut self) {
         let mut loaded = Graph::new(DIM, MAX_DEGREE);
-        let journal = self.graph.turn_journal();
+        let journal = self.graph.rotate_journal();
         let mut reload = |slab: &Arc<Slab>| {
             let changes = self.saved.entry(slab.id()).or_default();
             changes.0.extend(journal.changes(slab.id()));
@@ -104,7 +104,7 @@ impl Replica {
         for cell in self.graph.cells() {
             loaded.put_cell(cell, self.graph.slabs(cell).iter().map(&mut reload).collect());
         }
-        loaded.turn_journal();
+        loaded.rotate_journal();
         self.graph = loaded;
     }
 

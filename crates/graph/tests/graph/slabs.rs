@@ -95,7 +95,7 @@ fn insert_clump(graph: &mut Graph, copies: usize, rng: &mut StdRng) -> Vec<(Addr
 fn near_duplicates_get_one_anchor_of_their_own_which_survives_a_checkpoint() {
     let rng = &mut StdRng::seed_from_u64(3);
     let mut graph = Graph::new(32, 4);
-    graph.turn_journal();
+    graph.rotate_journal();
     let clump = insert_clump(&mut graph, 500, rng);
     let apart = squared_distance(&clump[0].1, &clump[1].1);
     let error =
@@ -104,7 +104,7 @@ fn near_duplicates_get_one_anchor_of_their_own_which_survives_a_checkpoint() {
 
     let slab = graph.slabs(CELL)[1].clone();
     assert_eq!(slab.anchors().len(), 2);
-    let replayed = Slab::replay(graph.turn_journal().changes(slab.id())).unwrap();
+    let replayed = Slab::replay(graph.rotate_journal().changes(slab.id())).unwrap();
     assert_eq!(replayed.to_bytes(), slab.to_bytes());
     assert_eq!(Slab::from_bytes(&slab.to_bytes()).unwrap().point(1400), slab.point(1400));
 }

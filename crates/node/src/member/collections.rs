@@ -190,7 +190,7 @@ impl Routers {
         // Old routers' files are removed in the middle of a generation, because no router for the
         // next generation can be on offer then and be removed with them.
         let in_use = self.forget_unused_routers(cx, id);
-        if agreed.stage.phase == Phase::Moving && self.busy.insert(id) {
+        if agreed.stage.phase == Phase::Reassigning && self.busy.insert(id) {
             let blobs = cx.blobs(Metadata::router_owner(id));
             let remove = move || JobResult::Collection(id, Done::Removed(blobs.retain(in_use)));
             cx.spawn(Lane::Transfer, remove);

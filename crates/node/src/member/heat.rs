@@ -27,9 +27,9 @@ impl UsageReports {
     /// Returns this server's usage since the last call.
     pub fn take_own(&self, cx: &MemberContext, replicas: &Replicas) -> Usage {
         let replica = |&id| {
-            let turns = cx.partitions.index(id)?.take_turns();
+            let visits = cx.partitions.index(id)?.take_visits();
             let memory_bytes = cx.partitions.figures(id)?.memory_bytes;
-            Some((id, ReplicaUsage { turns, memory_bytes }))
+            Some((id, ReplicaUsage { visits, memory_bytes }))
         };
         let replicas = replicas.all().keys().filter_map(replica).collect();
         Usage { load_percent: (100.0 * self.search_load) as u8, replicas }

@@ -112,7 +112,7 @@ fn searchable(cx: &MemberContext, open: &Open, long: &LongVectorLists) -> Collec
         router: open.layout.router.clone(),
         cells: open.cells.clone(),
         partitions: partitions.iter().map(placement).collect(),
-        stage: open.layout.stage,
+        version: open.layout.stage,
         former: open.layout.former.clone(),
     };
     let local = partitions.iter().filter_map(|&id| Some((id, cx.partitions.index(id)?.clone())));

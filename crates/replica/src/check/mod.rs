@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{Address, Moment, PartitionId, ServerId, Stage};
+use trellis_types::{Address, LayoutVersion, Moment, PartitionId, ServerId};
 
 use self::audit::{Census, EdgeTally, Occupancy};
 pub(crate) use self::audit::{inventory, tally};
@@ -39,7 +39,7 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(15);
 pub(crate) enum CheckRequest {
     /// Asks a leader to finish its background work. The response is `Busy` until it has, and also
     /// unless the partition is at this stage and the stage is stable.
-    Drain(Stage),
+    Drain(LayoutVersion),
     /// Asks a replica for a digest of its state. The response is `Busy` unless it has applied
     /// exactly `entries` entries.
     Inventory { entries: u64, with_census: bool },

@@ -30,7 +30,7 @@ use std::time::Duration;
 use trellis_consensus::{Groups, ReadId};
 use trellis_search::LinkCandidate;
 use trellis_store::{Error, Result};
-use trellis_types::{Moment, PartitionId, Stage};
+use trellis_types::{LayoutVersion, Moment, PartitionId};
 
 use self::back_edges::BackEdgePlanner;
 use self::directory_owner::{DirectoryOwner, LookedUp};
@@ -164,7 +164,7 @@ impl Leader {
         self.mover.handle_shipped(cx, request, unsaved);
     }
 
-    pub fn finished_stage(&self, state: &PartitionState) -> Option<Stage> {
+    pub fn finished_stage(&self, state: &PartitionState) -> Option<LayoutVersion> {
         self.mover.finished(state, self.settled)
     }
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_graph::{Slab, SlabId};
-use trellis_store::{Index, Located, OwnedRecord, Record, RecordHandle, Result};
-use trellis_types::{Address, CellId, Moment, Phase, Stage};
+use trellis_store::{Located, OwnedRecord, Record, RecordHandle, Result, VectorIndex};
+use trellis_types::{Address, CellId, LayoutVersion, Moment, Phase};
 
 use super::{LeaderEvent, LeaderTurn, Proposals};
 use crate::context::WriteContext;
@@ -46,9 +46,9 @@ pub(crate) struct MoveBatch {
 
 pub(super) struct Mover {
     /// The latest stage that has been proposed or applied.
-    proposed: Stage,
+    proposed: LayoutVersion,
     /// The latest stage that has been applied, and a log index at or after the entry that began it.
-    reached: (Stage, u64),
+    reached: (LayoutVersion, u64),
     /// The slabs before this one have nothing to move.
     cursor: SlabId,
     step: MoveStep,
@@ -85,7 +85,7 @@ impl Mover {
     }
 
     /// The partition's stage, if it has done all that the stage asks of it.
-    pub fn finished(&self, state: &PartitionState, settled: u64) -> Option<Stage> {
+    pub fn finished(&self, state: &PartitionState, settled: u64) -> Option<LayoutVersion> {
         let (stage, index) = self.reached;
         let is_done = match stage.phase {
             // Once the entry has settled, every replica that may answer a search has applied the
@@ -96,7 +96,7 @@ impl Mover {
                     && state.next_to_hand_over().is_none()
                     && !state.is_handing_over()
             }
-            Phase::Moving => matches!(self.step, MoveStep::Done),
+            Phase::Reassigning => matches!(self.step, MoveStep::Done),
             Phase::Preparing | Phase::Stable => true,
         };
         is_done.then_some(stage)
@@ -133,7 +133,7 @@ impl Mover {
             *self = Self { proposed: self.proposed, ..Self::new(state) };
         }
         let stage = self.reached.0;
-        if stage.phase != Phase::Moving || state.layout.stage != stage {
+        if stage.phase != Phase::Reassigning || state.layout.stage != stage {
             return;
         }
         match &mut self.step {
@@ -193,7 +193,7 @@ struct Inspection {
 }
 
 impl Inspection {
-    fn of(index: &Index, slab: &Slab, layout: Arc<WriteLayout>) -> Self {
+    fn of(index: &VectorIndex, slab: &Slab, layout: Arc<WriteLayout>) -> Self {
         let (mut in_memory, mut on_disk) = (Vec::new(), Vec::new());
         for address in (0..slab.slots()).map(|slot| slab.id().address(slot)) {
             match index.locate(address) {

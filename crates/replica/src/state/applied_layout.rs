@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{CellId, PartitionId, Phase, Stage};
+use trellis_types::{CellId, LayoutVersion, PartitionId, Phase};
 
 use super::{Handover, PartitionState};
 use crate::WriteLayout;
@@ -15,7 +15,7 @@ use crate::WriteLayout;
 /// and the server's own layout is used instead, since every later layout includes the first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AppliedLayout {
-    pub stage: Stage,
+    pub stage: LayoutVersion,
     owners: Arc<[PartitionId]>,
     partitions: Arc<[PartitionId]>,
     /// How many of the partitions are new in a generation that is not yet stable.
@@ -62,7 +62,7 @@ impl PartitionState {
         self.protocol.applied_layout = applied_layout;
     }
 
-    pub fn stage(&self) -> Stage {
+    pub fn stage(&self) -> LayoutVersion {
         self.protocol.applied_layout.stage
     }
 

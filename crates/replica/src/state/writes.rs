@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_store::{ForwardingPointer, Provisional};
-use trellis_types::{Address, PartitionId, Stage};
+use trellis_types::{Address, LayoutVersion, PartitionId};
 use trellis_vector::fingerprint;
 
 use super::{DirectoryEntry, OutboxAck, OutboxMessage, PartitionState, Put, StateEvent};
@@ -30,7 +30,7 @@ pub(crate) struct Intent {
     /// is the partition that stores a cell, and not the directory owner.
     pub owner: PartitionId,
     /// The partition's stage when the write began.
-    pub stage: Stage,
+    pub stage: LayoutVersion,
     /// The id's directory entry before the write. `new` is its entry afterwards, and is set once
     /// the ack of the `Put` has been recorded.
     old: Option<DirectoryEntry>,
@@ -209,7 +209,7 @@ impl PartitionState {
     pub(super) fn drop_vertex(&mut self, address: Address) {
         let mut index = self.index.write();
         assert!(index.graph.tombstone(address), "the directory lists only live vertices");
-        index.last_drop = self.applied;
+        index.last_removal = self.applied;
         self.protocol.under_linked.remove(&address);
         self.protocol.totals.deletes += 1;
         self.protocol.totals.edits += 1;

@@ -114,7 +114,7 @@ fn the_old_place_of_an_overwritten_id_says_for_a_second_where_it_has_gone() {
             let point = cluster.layout.space.point_of_stored(&record.vector);
             assert!(
                 forwarding_pointer.point == Some(point.into())
-                    && there.last_drop >= forwarding_pointer.there_by
+                    && there.last_removal >= forwarding_pointer.there_by
             );
         }
         cluster.run_for(Duration::from_millis(1300));
@@ -395,7 +395,7 @@ fn every_replica_hears_at_once_that_a_drop_has_settled() {
         insert(&mut cluster, [id]);
         cluster.run_for(Duration::from_millis(2));
         for index in cluster.placement.keys().flat_map(|&id| cluster.searchable(id)) {
-            assert!(index.settled() >= index.read().last_drop, "after overwriting {id}");
+            assert!(index.settled() >= index.read().last_removal, "after overwriting {id}");
         }
     }
 }

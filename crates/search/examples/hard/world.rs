@@ -10,7 +10,7 @@ use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Slab, SlabId, SlotStat
 use trellis_graph::{LINKING_CANDIDATES, LongVectors, Longest, prune};
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
 use trellis_search::LinkingRequest;
-use trellis_store::{Blobs, Index, Manifest, MemoryDisk, SegmentWriter, SharedIndex};
+use trellis_store::{Blobs, Manifest, MemoryDisk, SegmentWriter, SharedIndex, VectorIndex};
 use trellis_types::{Address, CellId, Metric, PartitionId, Schema, ServerId};
 use trellis_vector::Space;
 
@@ -76,7 +76,7 @@ impl World {
         &self.replicas[self.plan.owners[cell.0 as usize] as usize]
     }
 
-    fn new(schema: Schema, plan: Plan, indexes: Vec<Index>, addresses: Vec<Address>) -> Self {
+    fn new(schema: Schema, plan: Plan, indexes: Vec<VectorIndex>, addresses: Vec<Address>) -> Self {
         let ranked_by_dot = indexes.iter().filter(|_| schema.metric == Metric::Dot);
         let long = ranked_by_dot
             .map(|index| Arc::new(Longest::of(&index.graph).list(&index.graph)))
@@ -92,7 +92,7 @@ impl World {
         let partitions = built.partitions.iter();
         let mut listed: Vec<_> = partitions.flat_map(|p| p.assembled.directory.clone()).collect();
         listed.par_sort_unstable();
-        let index = |graph: &Graph| Index::new(case.schema, graph.clone());
+        let index = |graph: &Graph| VectorIndex::new(case.schema, graph.clone());
         let indexes = built.partitions.iter().map(|p| index(&p.assembled.graph)).collect();
         let addresses = listed.into_iter().map(|(_, address)| address).collect();
         Ok(Self::new(case.schema, Plan::clone(&built.plan), indexes, addresses))
@@ -113,7 +113,8 @@ impl World {
         for (cell, &owner) in (0..).map(CellId).zip(&plan.owners) {
             graphs[owner as usize].open_cell(cell, plan.router.centroid(cell).to_vec());
         }
-        let indexes = graphs.into_iter().map(|graph| Index::new(case.schema, graph)).collect();
+        let indexes =
+            graphs.into_iter().map(|graph| VectorIndex::new(case.schema, graph)).collect();
         Ok(Self::new(case.schema, plan, indexes, Vec::new()))
     }
 
@@ -230,7 +231,7 @@ impl World {
                 listed.push((id, address));
             }
             let manifest = Manifest::first(&blobs, &graph, writer.finish()?)?;
-            Ok((Index::load(&blobs, case.schema, &manifest)?, listed))
+            Ok((VectorIndex::load(&blobs, case.schema, &manifest)?, listed))
         };
         let loaded = partitions.into_par_iter().enumerate().map(load);
         let (indexes, listed): (Vec<_>, Vec<_>) = loaded.collect::<Result<_>>()?;

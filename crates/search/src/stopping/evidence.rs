@@ -4,7 +4,7 @@
 use trellis_vector::{Scoring, squared_distance};
 
 use super::geometry::{Prior, ScoreTail, depth_for};
-use super::probes::{PROBES, Probes};
+use super::samples::{SAMPLES_PER_SLAB, SampleScores};
 use crate::baton::Baton;
 use crate::beam::{Beam, Candidate, VertexHistory};
 use crate::local_graph::LocalGraph;
@@ -41,12 +41,12 @@ pub struct Evidence {
     /// How many near slabs this holder has, and the share of them that is open.
     pub near_slabs: f32,
     pub open_slabs: f32,
-    /// How much worse the [`Probes`] of the farthest slabs score than those of the nearest, in the
-    /// probes' standard deviations.
+    /// How much worse the samples of the farthest slabs score than those of the nearest, in the
+    /// samples' standard deviations.
     pub rise_in_deviations: f32,
     /// The same difference, in scales.
     pub rise_in_scales: f32,
-    /// How much worse the probes of the farthest slabs score than the last result, in standard
+    /// How much worse the samples of the farthest slabs score than the last result, in standard
     /// deviations.
     pub to_farthest: f32,
 
@@ -76,14 +76,14 @@ pub struct Evidence {
     pub outlier: f32,
 }
 
-/// A slab of one of the query's near cells, which this holder was the first to enter.
+/// A slab of one of the query's near cells, which this holder was the first to sample or scan.
 pub(crate) struct NearSlab {
     pub slab_number: usize,
     /// The score of its cell's centroid.
     pub score: f32,
     pub live: u32,
-    /// The scores of its probes, unless it is empty.
-    pub probes: Option<[f32; PROBES]>,
+    /// The scores of its samples, unless it is empty.
+    pub samples: Option<[f32; SAMPLES_PER_SLAB]>,
 }
 
 /// The parts of a walk that the stopping rule looks at.
@@ -92,7 +92,7 @@ pub(crate) struct Seen<'a, 'b> {
     pub beam: &'a Beam,
     pub local_graph: &'a LocalGraph<'b>,
     pub near: &'a [NearSlab],
-    pub probes: Probes,
+    pub samples: SampleScores,
     /// The time that the walk has taken, in steps.
     pub work: f32,
     pub distinct_results: usize,
@@ -118,7 +118,7 @@ impl Seen<'_, '_> {
             ..Evidence::default()
         };
         self.weigh_histories(&mut evidence);
-        self.weigh_probes(tail, &mut evidence);
+        self.weigh_samples(tail, &mut evidence);
         let best_scan = self.weigh_cells(tail, &mut evidence);
         (evidence, best_scan)
     }
@@ -160,12 +160,12 @@ impl Seen<'_, '_> {
         evidence.missed_by_edges = missed_by_edges as f32 / count;
     }
 
-    fn weigh_probes(&self, tail: ScoreTail, evidence: &mut Evidence) {
+    fn weigh_samples(&self, tail: ScoreTail, evidence: &mut Evidence) {
         let open =
             self.near.iter().filter(|slab| !self.local_graph.is_scanned(slab.slab_number)).count();
         evidence.near_slabs = self.near.len() as f32;
         evidence.open_slabs = open as f32 / self.near.len().max(1) as f32;
-        let Probes { deviation, nearest, farthest } = self.probes;
+        let SampleScores { deviation, nearest, farthest } = self.samples;
         if deviation > 0.0 {
             evidence.rise_in_deviations = (farthest - nearest) / deviation;
             evidence.rise_in_scales = (farthest - nearest) / tail.scale;

@@ -72,7 +72,7 @@ impl ScoreTail {
 pub(crate) struct Prior {
     /// The score of the nearest cell that is not known to be empty.
     nearest: f32,
-    /// The size that is assumed for a cell that no holder has entered: the largest known size of
+    /// The size that is assumed for a cell that no holder has sampled: the largest known size of
     /// any near cell.
     pub usual_size: f32,
     scales: [f32; 2],

@@ -14,7 +14,7 @@
 mod evidence;
 mod geometry;
 pub(crate) mod model;
-mod probes;
+mod samples;
 mod weights;
 
 use trellis_types::{Address, PartitionId};
@@ -22,7 +22,7 @@ use trellis_types::{Address, PartitionId};
 pub use self::evidence::Evidence;
 pub(crate) use self::evidence::{NearSlab, Seen};
 pub(crate) use self::geometry::{Prior, ScoreTail, depth_for};
-pub(crate) use self::probes::{PROBES, Probes, crowd_test};
+pub(crate) use self::samples::{SAMPLES_PER_SLAB, SampleScores, crowd_test};
 
 /// The smallest estimate for which the model is trusted, for a holder that is responsible for a
 /// whole search. The model was fitted to too little data below it.

@@ -10,8 +10,8 @@ use super::{Walk, WalkProgress};
 use crate::baton::{Purpose, RemoteCandidate, Scored};
 use crate::beam::{Candidate, Origin};
 use crate::local_graph::WalkVertex;
-use crate::nearby::Nearby;
-use crate::rerank::SHORTLIST_SIGMAS;
+use crate::neighbours::PackedNeighbours;
+use crate::shortlist::SHORTLIST_SIGMAS;
 use crate::stopping::{Assessment, depth_for};
 
 /// How many copies a linking search may return. Copies are kept out of the beam, but a vertex that
@@ -118,7 +118,7 @@ impl Walk<'_> {
 
     /// Keeps the decoded points of the best `k` vertices, wherever they were found.
     fn gather_neighbours(&mut self, point: &[f32]) {
-        let mut nearby = Nearby::with_capacity(self.baton.k, point.len());
+        let mut nearby = PackedNeighbours::with_capacity(self.baton.k, point.len());
         let mut decoded = vec![0.0; point.len()];
         let mut copies = self.progress.copies.all.clone();
         copies.retain(|&(vertex, _)| self.local_graph.state(vertex).is_live());
@@ -145,8 +145,8 @@ impl Walk<'_> {
         self.baton.result_set.neighbours = nearby;
     }
 
-    /// The beam's candidates, except those that were dropped after an earlier slice had admitted
-    /// them. Dropped ones stay in the beam itself. If they leave the search with too few hits, it
+    /// The beam's candidates, except those that were removed after an earlier slice had admitted
+    /// them. Removed ones stay in the beam itself. If they leave the search with too few hits, it
     /// then sees that it found more vertices than hits, and begins again.
     fn still_live(&self) -> impl Iterator<Item = &Candidate> {
         let is_live = |vertex| self.local_graph.state(vertex).is_live();

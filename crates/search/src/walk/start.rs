@@ -8,7 +8,7 @@ use trellis_vector::{Scoring, fingerprint};
 use super::{OutOfSlice, Walk};
 use crate::baton::{Purpose, RemoteCandidate};
 use crate::local_graph::{LockedReplicas, WalkVertex};
-use crate::stopping::{NearSlab, PROBES, Probes};
+use crate::stopping::{NearSlab, SAMPLES_PER_SLAB, SampleScores};
 
 /// When a cell must be scanned, its slabs are scanned until they add up to this many live vertices.
 /// Any further slabs are scanned only if they turn out to be promising.
@@ -26,7 +26,7 @@ impl Walk<'_> {
                 self.reach_fresh_vertices(replicas);
                 self.reach_long_vectors();
             }
-            self.enter_near_cells();
+            self.scan_or_sample_near_cells();
             self.progress.has_begun = true;
         }
         Ok(())
@@ -44,7 +44,7 @@ impl Walk<'_> {
         let mut duplicates = Vec::new();
         while let Some(&home) = self.baton.homes.first()
             && let Some(reached) = self.local_graph.generation_of(home)
-            && reached <= layout.stage.generation
+            && reached <= layout.version.generation
         {
             if reached > self.baton.generation {
                 self.baton.renew_homes(layout, point);
@@ -110,12 +110,12 @@ impl Walk<'_> {
         Ok(())
     }
 
-    /// Enters the near cells that are on this server, and that no holder has entered yet. The close
-    /// ones are scanned, and so is the nearest if the beam has nothing to expand. In the others,
-    /// only the probes and the fresh vertices are scored. Edges alone would miss such cells'
-    /// vertices, however near: none leads to a fresh vertex, and few lead from one cluster into the
-    /// next.
-    pub(super) fn enter_near_cells(&mut self) {
+    /// Scans or samples each near cell on this server, unless a holder has done so. Those marked
+    /// `must_scan` are scanned, and so is the nearest if the beam has nothing to expand. In the
+    /// others, only the samples and the fresh vertices are scored. Edges alone would miss such
+    /// cells' vertices, however near: none leads to a fresh vertex, and few lead from one cluster
+    /// into the next.
+    pub(super) fn scan_or_sample_near_cells(&mut self) {
         let (mut near_cells, known) =
             (std::mem::take(&mut self.baton.near_cells), self.progress.near.len());
         for near_cell in near_cells.iter().filter(|near_cell| near_cell.live.is_none()) {
@@ -126,7 +126,7 @@ impl Walk<'_> {
             && self.progress.beam.live().iter().all(|candidate| candidate.expanded);
         for near_cell in near_cells.iter_mut().filter(|near_cell| near_cell.live.is_none()) {
             let Some(partition) = self.local_graph.partition_here(near_cell.cell) else { continue };
-            let is_scanned = std::mem::take(&mut needs_a_start) || near_cell.is_close;
+            let is_scanned = std::mem::take(&mut needs_a_start) || near_cell.must_scan;
             if is_scanned {
                 self.mark_searched(partition);
                 self.list_for_scanning(near_cell.cell);
@@ -139,11 +139,11 @@ impl Walk<'_> {
                     slab_number,
                     score: near_cell.score,
                     live,
-                    probes: None,
+                    samples: None,
                 });
                 total += live;
-                let probed = probed(slab.slots()).into_iter().filter(|_| !is_scanned && live > 0);
-                let indexes = probed.chain(slab.fresh());
+                let sampled = sampled(slab.slots()).into_iter().filter(|_| !is_scanned && live > 0);
+                let indexes = sampled.chain(slab.fresh());
                 self.edges.extend(indexes.map(|index| (WalkVertex::new(slab_number, index), 0.0)));
             }
             near_cell.live = Some(total);
@@ -157,25 +157,25 @@ impl Walk<'_> {
         }
         self.follow_edges();
 
-        self.note_probes(known);
+        self.note_samples(known);
     }
 
-    /// Records the scores of the probes of `progress.near[first..]`, for the stopping rule.
-    fn note_probes(&mut self, first: usize) {
+    /// Records the scores of the samples of `progress.near[first..]`, for the stopping rule.
+    fn note_samples(&mut self, first: usize) {
         let Self { local_graph, progress, edges, scores, .. } = self;
         let mut slabs = Vec::from_iter(progress.near[first..].iter_mut().filter(|s| s.live > 0));
         for &&mut NearSlab { slab_number, .. } in &slabs {
             edges.extend(
-                probed(local_graph.slots(slab_number))
+                sampled(local_graph.slots(slab_number))
                     .map(|at| (WalkVertex::new(slab_number, at), 0.0)),
             );
         }
         local_graph.score_each(edges, scores);
         edges.clear();
         for (slab, &scores) in slabs.iter_mut().zip(scores.as_chunks().0) {
-            slab.probes = Some(scores);
+            slab.samples = Some(scores);
         }
-        progress.probes = Probes::of(&progress.near);
+        progress.samples = SampleScores::of(&progress.near);
     }
 
     pub(super) fn list_for_scanning(&mut self, cell: CellId) {
@@ -224,7 +224,7 @@ impl Walk<'_> {
     }
 }
 
-/// The indexes of a slab's probes.
-fn probed(slots: usize) -> [usize; PROBES] {
-    std::array::from_fn(|nth| nth * slots / PROBES)
+/// The indexes of a slab's samples.
+fn sampled(slots: usize) -> [usize; SAMPLES_PER_SLAB] {
+    std::array::from_fn(|nth| nth * slots / SAMPLES_PER_SLAB)
 }

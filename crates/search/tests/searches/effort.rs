@@ -7,7 +7,7 @@ use trellis_graph::{EdgeRef, Longest, SlotState};
 use trellis_import::{BuildOptions, build_in_process};
 use trellis_search::{Answer, EngineRequest, RecallMonitor};
 use trellis_standin::{DIM, exact_neighbours};
-use trellis_store::{BlockCache, Index, Located, Reader};
+use trellis_store::{BlockCache, Located, Reader, VectorIndex};
 use trellis_types::{Address, Metric, Moment, Schema, ServerId};
 use trellis_vector::Scoring;
 
@@ -162,12 +162,12 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
     rows[..60 * DIM].iter_mut().for_each(|x| *x *= 5.0);
     let built =
         build_in_process(&BuildOptions::new(schema, 8), &Vec::from_iter(0..ROWS), &rows).unwrap();
-    let indexes: Vec<Index> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
+    let indexes: Vec<VectorIndex> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
     let mut rig = Rig::new(schema, &built.plan, &indexes);
     let untold = answers(&mut rig, &QUERIES, |request| request);
     assert!(recall_among(Metric::Dot, &rows, &QUERIES, &untold) < 0.95);
 
-    let list = |index: &Index| Arc::new(Longest::of(&index.graph).list(&index.graph));
+    let list = |index: &VectorIndex| Arc::new(Longest::of(&index.graph).list(&index.graph));
     let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
     collections.for_each(|collection| collection.long = indexes.iter().map(list).collect());
     let told = answers(&mut rig, &QUERIES, |request| request);
@@ -210,7 +210,7 @@ fn under_the_dot_product_a_search_begins_where_its_query_would_be_stored_too() {
     for point in perturbed(&vec![0.0; 200 * DIM], 1.0, 0).chunks(DIM) {
         let (near_cells, home) =
             (layout.rank_cells(Scoring::Dot, point).near_cells, layout.router.home(point));
-        assert!(near_cells.iter().any(|near_cell| near_cell.cell == home && near_cell.is_close));
+        assert!(near_cells.iter().any(|near_cell| near_cell.cell == home && near_cell.must_scan));
         differing += usize::from(near_cells[0].cell != home);
     }
     assert!(differing > 20, "{differing}");

@@ -1,4 +1,4 @@
-//! Searches while vectors move from one generation's cells to the next's.
+//! Searches while vectors are reassigned from one generation's cells to the next's.
 
 use trellis_standin::DIM;
 use trellis_types::{CellId, PartitionId, ServerId};

@@ -15,9 +15,9 @@ use trellis_graph::{Graph, Router};
 use trellis_import::{BuildOptions, BuiltCollection, Plan, build_in_process};
 use trellis_search::{Answer, FormerLayout};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
-use trellis_store::{Index, SharedIndex};
+use trellis_store::{SharedIndex, VectorIndex};
 use trellis_types::{
-    Address, CellId, Datatype, Metric, PartitionId, Phase, Schema, ServerId, Stage,
+    Address, CellId, Datatype, LayoutVersion, Metric, PartitionId, Phase, Schema, ServerId,
 };
 use trellis_vector::Space;
 
@@ -37,7 +37,7 @@ fn build(vectors: &[f32]) -> BuiltCollection {
 }
 
 fn rig_of(built: &BuiltCollection) -> Rig {
-    let indexes: Vec<Index> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
+    let indexes: Vec<VectorIndex> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
     Rig::new(SCHEMA, &built.plan, &indexes)
 }
 
@@ -87,13 +87,13 @@ fn recall(answers: &[Answer], k: usize) -> f64 {
 fn rig_between_generations(new: u32, informed: &[u32]) -> Rig {
     let space = Space::new(SCHEMA);
     let index = |(cell, vector): (u32, &[f32])| {
-        let mut index = Index::new(SCHEMA, Graph::new(DIM, 8));
+        let mut index = VectorIndex::new(SCHEMA, Graph::new(DIM, 8));
         index.generation = 1;
         let place = index.records.append(cell.into(), 1, &space.store(vector).unwrap());
         index.graph.insert(CellId(cell), &space.point(vector), place);
         index
     };
-    let indexes: Vec<Index> = (0..2).zip(queries()).map(index).collect();
+    let indexes: Vec<VectorIndex> = (0..2).zip(queries()).map(index).collect();
     let placement = vec![vec![ServerId(1), ServerId(2)], vec![ServerId(new)]];
     let plan = Plan { router: Arc::new(Router::single(DIM)), owners: vec![0], placement };
     let mut rig = Rig::new(SCHEMA, &plan, &indexes);
@@ -103,7 +103,7 @@ fn rig_between_generations(new: u32, informed: &[u32]) -> Rig {
         layout.former = Some(FormerLayout { router: plan.router.clone(), partitions: 1 });
         layout.router = Arc::new(Router::of_cells(DIM, vec![0.0; 2 * DIM], |cell| cell.0 == 0));
         layout.cells = [0, 1].into();
-        layout.stage = Stage { generation: 1, phase: Phase::Moving };
+        layout.version = LayoutVersion { generation: 1, phase: Phase::Reassigning };
     }
     rig
 }

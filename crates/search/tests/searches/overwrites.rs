@@ -50,10 +50,10 @@ fn a_provisional_vector_is_returned_only_once_the_old_one_has_left_every_replica
     };
 
     for nth in 0..3 {
-        assert_eq!(shows_new(&mut rig), Some(false), "{nth} replicas have dropped the old vector");
+        assert_eq!(shows_new(&mut rig), Some(false), "{nth} replicas have removed the old vector");
         let mut index = replicas(&rig, old_home).nth(nth).unwrap().write();
         index.graph.tombstone(replaces);
-        index.last_drop = 7;
+        index.last_removal = 7;
     }
     assert_eq!(shows_new(&mut rig), None, "a replica that is out of reach might still have it");
     replicas(&rig, old_home).next().unwrap().raise_settled(7);
@@ -65,7 +65,7 @@ fn an_overwritten_id_does_not_vanish_when_its_old_slot_is_reused_before_the_conf
     let mut rig = rig_of(&BUILT);
     let new = &QUERIES[..DIM];
     let (old, replaces, old_home) = begin_overwrite(&rig, new);
-    // Earlier drops have settled, which must not be taken for this one.
+    // Earlier removals have settled, which must not be taken for this one.
     replicas(&rig, old_home).for_each(|shared| shared.raise_settled(3));
     let stored = rig.layout.space.store(old).unwrap();
     let point = rig.layout.space.point(old);
@@ -74,12 +74,12 @@ fn an_overwritten_id_does_not_vanish_when_its_old_slot_is_reused_before_the_conf
         let servers = rig.views.keys().copied().collect::<Vec<_>>();
         for via in servers {
             let answer = rig.search_via(via, request(new, 10)).unwrap();
-            assert!(!answer.partial && answer.hits[0].id != ROWS, "{nth} replicas have dropped it");
+            assert!(!answer.partial && answer.hits[0].id != ROWS, "{nth} replicas have removed it");
         }
         let mut index = replicas(&rig, old_home).nth(nth).unwrap().write();
         index.graph.tombstone(replaces);
         index.graph.free(replaces);
-        index.last_drop = 7;
+        index.last_removal = 7;
         let place = index.records.append(ROWS + 1, 1, &stored);
         assert_eq!(index.graph.insert(replaces.cell, &point, place), replaces);
     }
@@ -242,9 +242,9 @@ fn a_search_that_meets_more_forwarding_pointers_than_it_can_carry_is_partial() {
 }
 
 /// Begins to overwrite three ids within the query's partition, from far-away vectors to the query
-/// itself. Only the first `dropped_on` replicas have applied the overwrites. The first replica is
+/// itself. Only the first `removed_on` replicas have applied the overwrites. The first replica is
 /// the leader, and has not seen them settle. Returns the replicas' servers.
-fn overwrite_unsettled(rig: &Rig, query: &[f32], dropped_on: usize) -> Vec<ServerId> {
+fn overwrite_unsettled(rig: &Rig, query: &[f32], removed_on: usize) -> Vec<ServerId> {
     let (space, home) = (&rig.layout.space, home_partition(rig, query));
     let servers = rig.layout.partitions.iter().find(|p| p.id == home).unwrap().servers.clone();
     let replica = |server| &rig.views[server].collections[&COLLECTION].local[&home];
@@ -252,7 +252,7 @@ fn overwrite_unsettled(rig: &Rig, query: &[f32], dropped_on: usize) -> Vec<Serve
     let far = BASE.chunks(DIM).map(|row| Vec::from_iter(row.iter().map(|x| 3.0 * x)));
     let olds = (ROWS..ROWS + 3).zip(far.filter(|row| home_partition(rig, row) == home));
     for (id, replaces) in Vec::from_iter(olds.map(|(id, old)| (id, insert(rig, id, 1, &old)))) {
-        for shared in servers[..dropped_on].iter().map(replica) {
+        for shared in servers[..removed_on].iter().map(replica) {
             let mark = Provisional { version: 2, fingerprint: fingerprint(&point), replaces };
             shared.set_provisional(id, Some(mark));
             let mut index = shared.write();
@@ -267,7 +267,7 @@ fn overwrite_unsettled(rig: &Rig, query: &[f32], dropped_on: usize) -> Vec<Serve
                 there_by: 7,
             });
             index.graph.tombstone(replaces);
-            index.last_drop = 7;
+            index.last_removal = 7;
         }
     }
     replica(&servers[0]).raise_settled(3);
@@ -292,7 +292,7 @@ fn a_replica_that_lags_is_asked_about_overwrites_once_and_for_all() {
 }
 
 #[test]
-fn a_search_waits_at_the_leader_for_a_drop_to_settle_and_does_not_go_round_and_round() {
+fn a_search_waits_at_the_leader_for_a_removal_to_settle_and_does_not_go_round_and_round() {
     for query in queries().take(10) {
         let mut rig = rig_of(&BUILT);
         let servers = overwrite_unsettled(&rig, query, 3);

@@ -10,7 +10,7 @@ use trellis_search::{
     RecordReadId, RoutingLayout, SearchError, SearchMessage, SearchTicket, ServingReplicas,
     ThreadId, View,
 };
-use trellis_store::{Index, RecordHandle, SharedIndex};
+use trellis_store::{RecordHandle, SharedIndex, VectorIndex};
 use trellis_types::format;
 use trellis_types::{CollectionId, Moment, PartitionId, Schema, ServerId};
 use trellis_vector::Space;
@@ -40,7 +40,7 @@ pub fn request(vector: &[f32], k: usize) -> EngineRequest {
 
 impl Rig {
     /// `indexes` has one for each of the plan's partitions, which are numbered from 1.
-    pub fn new(schema: Schema, plan: &Plan, indexes: &[Index]) -> Self {
+    pub fn new(schema: Schema, plan: &Plan, indexes: &[VectorIndex]) -> Self {
         Self::sharing(schema, plan, |position| {
             Arc::new(SharedIndex::new(indexes[position].clone()))
         })
@@ -57,7 +57,7 @@ impl Rig {
             servers: servers.clone(),
         };
         let layout = RoutingLayout {
-            stage: Default::default(),
+            version: Default::default(),
             former: None,
             space: Arc::new(Space::new(schema)),
             router: plan.router.clone(),
@@ -119,7 +119,7 @@ impl Rig {
     }
 
     /// Searches through `via`, and runs `meanwhile` after the first slice of that server's own
-    /// turn, if it is the first holder, and before any other server's turn.
+    /// visit, if it is the first holder, and before any other server's visit.
     pub fn search_around(
         &mut self,
         via: ServerId,

@@ -32,7 +32,7 @@ fn local_replicas(rig: &Rig) -> impl Iterator<Item = &SharedIndex> {
     rig.views[&SERVER].collections[&COLLECTION].local.values().map(|shared| &**shared)
 }
 
-/// Drops the vertices of these ids from one server's replicas, and frees their slots.
+/// Removes the vertices of these ids from one server's replicas, and frees their slots.
 fn free(rig: &Rig, is_doomed: impl Fn(u64) -> bool) {
     for shared in local_replicas(rig) {
         let mut index = shared.write();
@@ -104,7 +104,7 @@ fn a_wide_walk_ends_at_its_deadline() {
 }
 
 #[test]
-fn vertices_that_are_dropped_between_slices_are_not_returned_and_leave_no_gap() {
+fn vertices_that_are_removed_between_slices_are_not_returned_and_leave_no_gap() {
     let query = &QUERIES[..DIM];
     let nearest = nearest(query, 30);
     let answer =

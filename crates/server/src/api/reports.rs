@@ -140,7 +140,7 @@ impl Service {
             servers: numbers(&partition.servers),
         });
         routes.partitions = partitions.collect();
-        let generation = layout.stage.generation - u32::from(layout.former.is_some());
+        let generation = layout.version.generation - u32::from(layout.former.is_some());
         // The map's version changes with the router, and also when a collection is recreated under
         // the same name.
         let version = u64::from(generation) << 32 | u64::from(id.0);

@@ -194,7 +194,7 @@ impl Searchers {
     pub fn work(&self) -> WorkCounts {
         let works = self.threads.iter().map(|thread| thread.report.lock().work);
         works.fold(WorkCounts::default(), |sum, work| WorkCounts {
-            turns: sum.turns + work.turns,
+            visits: sum.visits + work.visits,
             steps: sum.steps + work.steps,
             background_steps: sum.background_steps + work.background_steps,
             reads: sum.reads + work.reads,

@@ -21,7 +21,7 @@ use self::layer::{LayerStack, Outline};
 pub use self::manifest::Manifest;
 use crate::records::{Merge, MovedRecord};
 use crate::tiers::how_many_to_merge;
-use crate::{BlobId, Blobs, Error, Index, Records, Result, SharedIndex};
+use crate::{BlobId, Blobs, Error, Records, Result, SharedIndex, VectorIndex};
 
 /// How many records' places one call of [`SharedIndex::install`] rewrites. It bounds how long the
 /// index is locked.
@@ -90,7 +90,7 @@ pub struct IndexCheckpoint {
     installed_moves: usize,
 }
 
-impl Index {
+impl VectorIndex {
     /// Reads a checkpoint's graph into RAM and opens its segments. It blocks.
     pub fn load(blobs: &Blobs, schema: Schema, manifest: &Manifest) -> Result<Self> {
         let graph = layer::read(blobs, &manifest.layers, schema.dim)?;
@@ -108,7 +108,7 @@ impl Index {
     }
 
     fn seal_journal(&mut self) {
-        self.saved.journals.push(Arc::new(self.graph.turn_journal()));
+        self.saved.journals.push(Arc::new(self.graph.rotate_journal()));
     }
 
     /// Captures what is unsaved. The graph's current journal must be empty: call `seal_journal`

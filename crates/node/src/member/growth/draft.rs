@@ -9,7 +9,7 @@ use trellis_cluster::{Generation, Metadata, MetadataCommand, REPLICAS};
 use trellis_import::{Plan, Shape, Tolerance};
 use trellis_replica::GrowthProgress;
 use trellis_store::BlobId;
-use trellis_types::{CollectionId, Moment, PartitionId, ServerId, Stage};
+use trellis_types::{CollectionId, LayoutVersion, Moment, PartitionId, ServerId};
 
 use super::Done;
 use crate::Lane;
@@ -33,7 +33,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct Draft {
     collection: CollectionId,
-    from: Stage,
+    from: LayoutVersion,
     deadline: Moment,
     step: DraftStep,
 }
@@ -172,7 +172,7 @@ impl Draft {
         cx.spawn(Lane::Plan, move || JobResult::Growth(Done::Revised(collection, from, revise())));
     }
 
-    pub fn is_revising(&self, collection: CollectionId, from: Stage) -> bool {
+    pub fn is_revising(&self, collection: CollectionId, from: LayoutVersion) -> bool {
         (self.collection, self.from) == (collection, from)
             && matches!(self.step, DraftStep::Revising)
     }
@@ -188,7 +188,7 @@ impl Draft {
     }
 
     /// The new router, with its collection and the stage at which servers should fetch it.
-    pub fn offer(&self) -> Option<(CollectionId, Stage, BlobId)> {
+    pub fn offer(&self) -> Option<(CollectionId, LayoutVersion, BlobId)> {
         let DraftStep::Offering(generation) = &self.step else { return None };
         Some((self.collection, self.from, generation.router))
     }

@@ -14,7 +14,7 @@ use trellis_cluster::{METADATA_GROUP, MetadataCommand};
 use trellis_graph::SlotState;
 use trellis_import::Tolerance;
 use trellis_replica::GrowthProgress;
-use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId, Stage};
+use trellis_types::{CollectionId, LayoutVersion, Moment, PartitionId, Phase, ServerId};
 
 use self::draft::{Draft, PlanAdditions};
 use super::MemberContext;
@@ -52,7 +52,7 @@ pub struct Grower {
 pub enum Done {
     /// The answer for a server that asked for a sample.
     Sampled(ServerId, GrowthMessage),
-    Revised(CollectionId, Stage, Option<PlanAdditions>),
+    Revised(CollectionId, LayoutVersion, Option<PlanAdditions>),
 }
 
 /// The side of the metadata's leader.

@@ -15,7 +15,7 @@ const ROUNDER: f32 = (3 << 22) as f32;
 
 /// Nearest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Nearby {
+pub(crate) struct PackedNeighbours {
     labels: Vec<Label>,
     #[serde(with = "serde_bytes")]
     offsets: Vec<u8>,
@@ -28,7 +28,7 @@ struct Label {
     unit: f32,
 }
 
-impl Nearby {
+impl PackedNeighbours {
     pub fn with_capacity(count: usize, dim: usize) -> Self {
         Self { labels: Vec::with_capacity(count), offsets: Vec::with_capacity(count * dim) }
     }
@@ -77,7 +77,7 @@ mod tests {
     fn a_carried_point_is_off_by_at_most_half_a_step() {
         let at = |slot| Address { cell: CellId(1), slot };
         let (query, point) = ([1.0, 2.0, 3.0, 4.0], [128.0, -125.0, 3.4, 3.4]);
-        let (mut earlier, mut later) = (Nearby::default(), Nearby::default());
+        let (mut earlier, mut later) = (PackedNeighbours::default(), PackedNeighbours::default());
         earlier.push(at(0), 5, &query, &query);
         earlier.push(at(1), 6, &point, &query);
         [1, 2, 0].into_iter().for_each(|slot| later.carry(at(slot), &earlier, query.len()));

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// stage only when each of its partitions has finished the present one, so two generations at most
 /// are ever in use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stage {
+pub struct LayoutVersion {
     pub generation: u32,
     pub phase: Phase,
 }
@@ -21,20 +21,20 @@ pub enum Phase {
     /// New writes go to the new home cells, and writes that are already on their way to the former
     /// ones finish. The directories hand over to the new partitions their shares of the ids.
     Switched,
-    /// Partitions move the vectors whose homes have changed.
-    Moving,
+    /// Partitions reassign the vectors whose homes have changed.
+    Reassigning,
     /// Every vector is in its home, and the former router is forgotten.
     #[default]
     Stable,
 }
 
-impl Stage {
+impl LayoutVersion {
     pub fn next(self) -> Self {
         let phase = match self.phase {
             Phase::Preparing => Phase::Announced,
             Phase::Announced => Phase::Switched,
-            Phase::Switched => Phase::Moving,
-            Phase::Moving => Phase::Stable,
+            Phase::Switched => Phase::Reassigning,
+            Phase::Reassigning => Phase::Stable,
             Phase::Stable => Phase::Preparing,
         };
         Self { generation: self.generation + u32::from(phase == Phase::Preparing), phase }

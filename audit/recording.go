@@ -114,8 +114,8 @@ func (r *recording) watchLayout(ctx context.Context) {
 				}
 			}
 			for _, p := range status.Partitions {
-				if !history.IsTransient(p.Collection) { // so that the sum of moves never falls
-					layout.ReadReplicas, layout.Moves = layout.ReadReplicas+len(p.ReadReplicas), layout.Moves+p.Moves
+				if !history.IsTransient(p.Collection) { // so that the sum of reassignments never falls
+					layout.ReadReplicas, layout.Reassignments = layout.ReadReplicas+len(p.ReadReplicas), layout.Reassignments+p.Reassignments
 				}
 				for _, id := range p.Replicas {
 					layout.Replicas[p.ID] = append(layout.Replicas[p.ID], status.URL(id))

@@ -14,7 +14,7 @@ cells. They must split and merge. But a saved vector is found every time only be
   fitted to data that has gone. Not built.
 - **Change the router freely, and rewrite the vectors whose home has changed.** Chosen. Splitting, merging,
   moving a cell and filling a new partition are then one mechanism, made of writes that already exist. The
-  price is that a move costs as much as an upsert, linking included, and that a generation reads every record.
+  price is that a reassignment costs as much as an upsert, linking included, and that a generation reads every record.
 
 ## Why the promises hold
 A generation has five phases. The leader of the metadata ends one only when every partition's leader has
@@ -25,12 +25,12 @@ reported it finished, and every live server has reached it.
 | Preparing | servers have the router, and the new partitions serve | otherwise searches would be partial for a moment |
 | Announced | the new cells are in each partition's log, and that entry is settled | replicas must apply alike, and must be able to tell a stale search so |
 | Switched | each directory uses the new router, its older writes have ended, and it has [handed over](directory.md) the new partitions' ids | a late write to a former home would be missed by the scan |
-| Moving | each leader has read all its records, and seen every move saved | |
+| Reassigning | each leader has read all its records, and seen every reassignment saved | |
 | Stable | | the former router is dropped |
 
-- **Nothing comes back.** A move names the address and version that were read. The id's directory orders it
+- **Nothing comes back.** A reassignment names the address and version that were read. The id's directory orders it
   with clients' writes, and drops it if the directory entry differs.
-- **A saved vector is found.** A move puts the new copy, waits until that is settled, and then drops the old.
+- **A saved vector is found.** A reassignment puts the new copy, waits until that is settled, and then removes the old.
   A search looks in the former home and then in the new, so it cannot miss both. The directory, not the
   gateway, has the last word on a write's home, so an id never goes back to a former one.
 - **Stale servers.** A baton says which generation its homes allow for, and a replica which it has reached.
@@ -54,7 +54,7 @@ arriving one after another, or all at once with `--even`.
 | On 10 servers | 10M, drifting | imported | 4M, even | imported |
 |---|---|---|---|---|
 | Generations | 28 | | 8 | |
-| Moves for each row | 1.46 | | 1.25 | |
+| Reassignments for each row | 1.46 | | 1.25 | |
 | Most rows moved by one generation, above 1M | 43% | | 46% | |
 | Of the 10 nearest, not on the best server | 0.58 | 0.42 | 0.58 | 0.50 |
 | Fullest server over the mean | 1.06 | 1.01 | 1.02 | 1.01 |
@@ -67,9 +67,9 @@ That 10M plan had its last generation at 9.3M. Played again with a [better bonus
 A working copy of that example tried other constants, for 3M rows on 10 servers, one run each. *Further* is as in
 [partitioning.md](partitioning.md), and is 0.328 for an import.
 
-| | Moves for each row | Further | After one closing generation |
+| | Reassignments for each row | Further | After one closing generation |
 |---|---|---|---|
-| A moving cost of 0.12 | 1.66 | 0.391 | 1.87 moves, 0.362 |
+| A moving cost of 0.12 | 1.66 | 0.391 | 1.87 reassignments, 0.362 |
 | ... and 0.03 for the closing one | 1.66 | 0.391 | 2.09, 0.338 |
 | 0.05 | 2.29 | 0.396 | 2.62, 0.352 |
 | 0.12, and replicas move too | 1.67 | 0.374 | 1.85, 0.346 |
@@ -77,8 +77,8 @@ A working copy of that example tried other constants, for 3M rows on 10 servers,
 | Splitting above 1.4 | 1.71 | 0.409 | 1.96, 0.368 |
 
 So the closing generation matters more than any constant, and fine placement is wasted while rows keep coming: the cost
-is now 0.2, and 0.1 once they pause. Of the first row's 1.87 moves, 1.11 left a cell that was split, 0.48 were drawn
-from its neighbours, and only 0.22 were for placement. **About one move for each row cannot be avoided** while a vector
+is now 0.2, and 0.1 once they pause. Of the first row's 1.87 reassignments, 1.11 left a cell that was split, 0.48 were drawn
+from its neighbours, and only 0.22 were for placement. **About one reassignment for each row cannot be avoided** while a vector
 must lie in its nearest cell. It was feared that regrouping the router would move many for nothing, but that was 0.01.
 
 ## On real servers
@@ -92,23 +92,23 @@ must lie in its nearest cell. It was feared that regrouping the router would mov
 | Ten machines took 2,300 upserts a second to reach 1.5M | Writers wait for the partition that is furthest behind, and it had a quarter of its server's 32 searches. | Leaders share 64 by their backlogs. Then it was 3,300, in one run each. |
 
 One more was tried and removed (75af698): letting tombstones gather during a generation, so that their neighbours
-would be linked again once and not many times. Growing to 250,000 took 2.6 ms of CPU for each upsert or move, against 2.5 without.
+would be linked again once and not many times. Growing to 250,000 took 2.6 ms of CPU for each upsert or reassignment, against 2.5 without.
 
-Four bugs in `crates/sim/planted` concern generations: `unconditional-move`, `one-home`, `unfinished-moves` and
+Four bugs in `crates/sim/planted` concern generations: `unconditional-reassignment`, `one-home`, `unfinished-reassignments` and
 `stale-homes`. The simulator caught each within 16 seeds.
 
 ### What limits the rate
 Under drift, writers wait for the few partitions that the new region falls in. A working copy counted what each of their
 leaders was waiting for. These are the first 60 s of `trellis bench grow --rows 10M --calls 64` on ten 4-core VMs, one run each.
 
-| | Upserts | Moves | A leader that was behind waited for |
+| | Upserts | Reassignments | A leader that was behind waited for |
 |---|---|---|---|
 | One batch of back-edges for each round of the log, and 64 searches a server | 304,000 | 123,000 | back-edges, more often than not |
 | Six batches (8388ad1), and turns not spaced for linking's load | 319,000 | 107,000 | searches, nearly always |
 | ... and 192 searches (a29a7a3) | 407,000 | 59,000 | either |
 | ... and `--calls 128` | 415,000 | 61,000 | |
 
-So the wider windows chiefly let upserts get further ahead of the moves: the two together rose by a tenth. The control
+So the wider windows chiefly let upserts get further ahead of the reassignments: the two together rose by a tenth. The control
 thread was suspected next, since it prunes every vertex's candidates, but none was more than 46% busy. The machines were 48 to 79%
 busy, with a quarter of their time in the kernel, for the network. Nothing else was cheap to change.
 
@@ -118,14 +118,14 @@ the fifth took 15 minutes. So each has more to move, and the closing one moved 6
 ## Two wrong guesses about pace
 Both showed in `trellis bench grow --rows 200k` on ten servers, on a host so crowded that they could link only
 about a thousand vectors a second.
-- **A leader had 64 moves under way at a time.** But moves queue with clients' writes, and the loader keeps 1,600
+- **A leader had 64 reassignments under way at a time.** But reassignments queue with clients' writes, and the loader keeps 1,600
   of those waiting. The second generation was planned three minutes after the first, when every row had arrived.
 - **So it had 1,024.** Then forty leaders starved the loader instead: it saved fewer than 10,000 in 100 s.
 
 No window suits both. Now a partition says when 128 vertices wait to be linked, long before it holds clients back, and
-until it has caught up directories let one move through to it for each upsert (`leader/move_throttle.rs`).
+until it has caught up directories let one reassignment through to it for each upsert (`leader/reassign_throttle.rs`).
 
-Moves also give way to searches. An idle server may make 8,000 a second for each thread, which linking cannot keep up
+Reassignments also give way to searches. An idle server may make 8,000 a second for each thread, which linking cannot keep up
 with. That falls to about 500 when clients' searches take a twentieth of its time, and to 27 when they take it all.
 
 ## Towards two billion
@@ -142,5 +142,5 @@ Nothing here was run above 10M.
 ## Limits
 - Growing by upserts is far slower than importing, and under drift a few partitions' linking sets the pace, not the cores.
 - Partitions are never removed, and a retired cell keeps its centroid in the router for ever.
-- A generation waits for any partition without a majority, and for moves to a server whose memory is full.
+- A generation waits for any partition without a majority, and for reassignments to a server whose memory is full.
   `trellis check` waits for the generation.

@@ -1,29 +1,29 @@
 # Overwrites that searches see at one moment
 
-**Problem.** Each id is meant to be a linearizable register. An overwrite put its new vector and then dropped the old, and
+**Problem.** Each id is meant to be a linearizable register. An overwrite put its new vector and then removed the old, and
 three replicas applied each step at slightly different times. So a search could return the new vector, and a later one
 the old. The simulator's checker was made to take every hit as a read of its id, and **64 of 100 seeds then failed**
 (`trellis-sim --count 100`, at a955399 with that checker).
 
 ## What has to hold
-The old vector must be gone from every replica before any returns the new. But to drop it first would make the id vanish
+The old vector must be gone from every replica before any returns the new. But to remove it first would make the id vanish
 for a while, which a client that looks for the old and then for the new can see. Inserts and deletes must pay nothing.
 
 | Option | Why not, or why |
 |---|---|
-| Mark the old vector as in doubt, put the new, drop the old | Not built. A search must look again after waiting, and a hot id is in doubt again by then. If the new home is down, searches near the old one suffer. |
+| Mark the old vector as in doubt, put the new, remove the old | Not built. A search must look again after waiting, and a hot id is in doubt again by then. If the new home is down, searches near the old one suffer. |
 | Make every change visible only when it has settled | Not built. It would make absence a read too, but every search near a new vector would wait for the slowest replica. |
-| Put the new vector as provisional, drop the old, confirm the new; **searches wait** for the confirmation | Built (09e9965). It was right, but the wait is two to four commits. 24 of 111 seeds had a partial reply in a calm time. |
+| Put the new vector as provisional, remove the old, confirm the new; **searches wait** for the confirmation | Built (09e9965). It was right, but the wait is two to four commits. 24 of 111 seeds had a partial reply in a calm time. |
 | The same steps; **searches ask** the old vector's replicas | Chosen. It depends on no commit, and on no partition but the old vector's. |
 
-An overwrite takes effect when the drop of its old vector has settled. A search that ranks a provisional vector sets it
+An overwrite takes effect when the removal of its old vector has settled. A search that ranks a provisional vector sets it
 aside, and at the end of its walk (`search/src/provisional.rs`):
 - If it is not among the results, or the search has the old vector anyway, that is all.
 - If the search never touched the old vector's partition, it could not have found the old vector, and its reply is what it
   would have been before the overwrite. So an overwrite that is stuck on a lost partition spoils no search far from that.
   A search for exactly the new vector is the exception.
 - Otherwise the baton goes round that partition's replicas. One that still has the old vector proves that nobody has
-  returned the new. One that knows the drop to be settled, usually the leader, proves that nobody will return the old. If neither is
+  returned the new. One that knows the removal to be settled, usually the leader, proves that nobody will return the old. If neither is
   found it waits at the leader, and in the end it is partial.
 
 A get waits for the whole write, as it always did. A move has the same vector in both places, and is never provisional.
@@ -43,7 +43,7 @@ and six clients searched for that very spot with the default deadline. **Of 10,9
 any of the eight, and none went back.** An overwrite took 34 ms at the median there, and a search over HTTP from Python 9 ms.
 
 ## A search that outlasts the overwrite
-It can pass the new place before the put, and the old one after the drop. It then meets neither vector, and has no pending hit to
+It can pass the new place before the put, and the old one after the removal. It then meets neither vector, and has no pending hit to
 resolve. The audit missed an id in 8 of 47,000 replies that raced its overwrite.
 
 | Option | Why not, or why |
@@ -52,7 +52,7 @@ resolve. The audit missed an id in 8 of 47,000 replies that raced its overwrite.
 | Start again on meeting a recent tombstone | Not built. It charges searches near any delete, a hot id never lets them end, and no edge leads to the tombstone of a vertex that was never linked. |
 | **The old place keeps a forwarding pointer** | Chosen. |
 
-The drop's outbox message carries the new vector and its address, and each replica keeps those for a second
+The removal's outbox message carries the new vector and its address, and each replica keeps those for a second
 (`store/src/forwarding_pointers.rs`). At the end of a turn a search measures the forwarding pointers of the partitions that it has looked in.
 If one would be a result, and the search still lacks that id when its walk is over, it goes and
 reads the new address (`search/src/forwarded_hit.rs`). A forwarding pointer never makes a hit by itself, since the id may have been deleted
@@ -80,7 +80,7 @@ Its first baton took over 30 turns, where five would have done. There were four 
 |---|---|
 | The lagging replica showed that the old vectors still stood, which ended the pending hits. But the forwarded hits of the same ids were still open. Following one read the new vector, which raised the same pending hit again. | A pending hit ends the forwarded hit to the same vector. |
 | Who had been asked was kept for one id at a time, so each id began a new round. | Each pending hit and forwarded hit has its own list, and every turn serves them all. |
-| When all replicas had dropped a vector, the baton went round them again, though only the leader could have news. | It waits at the leader. |
+| When all replicas had removed a vector, the baton went round them again, though only the leader could have news. | It waits at the leader. |
 | Every turn took up the newest forwarding pointers, so overwrites that began long after the walk kept the search going. | Once the walk is over, a forwarding pointer only continues a forwarded hit. |
 
 A turn on the server that already has the baton no longer waits in the queue. Without a limit on that, the simulator overflowed its stack. An old slot had been reused
@@ -96,7 +96,7 @@ A working copy of the simulator also ran that seed's conditions with no faults, 
 | The four fixes | 0 | 2 | 329 | 0.88 |
 | **And waiting at the leader for an eighth of the time left, before asking followers** | 0 | 1 | 287 | 0.76 |
 
-One seed in the next 2,000 had a partial reply for another reason. All three replicas had dropped the old vector, but only a leader could say so, and the leadership was being
+One seed in the next 2,000 had a partial reply for another reason. All three replicas had removed the old vector, but only a leader could say so, and the leadership was being
 handed over on slow disks, which took 165 ms. The rule for what has settled never mentions leaders, so now every replica applies it to the reports that it has
 (`observe_settlement` in `consensus/src/group/settle.rs`). It counts only entries that every voter has applied, since those need no witnesses.
 The old leader is still sent the reports that it asked for, so it finds out at once. See `an_entry_is_seen_to_settle_while_the_leadership_is_being_handed_over`.
@@ -131,22 +131,22 @@ It is from a development build on a busy host.
 | **A scan of their codes first** | 245 µs | 266 µs | 360 µs |
 
 ## An upsert that was saved but never stored
-The simulator failed `SavedIsFound` once. Two upserts of one id had queued at its directory, and the later had overtaken the earlier. Both were reported saved.
-The earlier vector was never stored, so it was never dropped, and nothing left a forwarding pointer in its partition. A full search for it then missed the id, whose final
+The simulator failed `SavedIsFound` once. Two upserts of one id had queued at its directory, and the earlier had been coalesced into the later. Both were reported saved.
+The earlier vector was never stored, so it was never removed, and nothing left a forwarding pointer in its partition. A full search for it then missed the id, whose final
 vector was near but had no edges yet. To a client that is an overwrite that made its id vanish, which promise 3 forbids.
 
 | Option | Why not, or why |
 |---|---|
 | Make every write in turn | That is what had a hot id's writes refused as overload. |
-| Overtake only an upsert into the same cell | Not built. A search that looks in the partition, but starts in another cell, would still have no forwarding pointer. |
-| Overtake only upserts into the old vector's partition, which gets a forwarding pointer anyway | Not built. It is right, but a queue then needs one whole overwrite for each partition that it mentions, so a hot id's queue can grow again. |
-| **Leave a forwarding pointer in the partition of each overtaken upsert** | Chosen. |
+| Coalesce only an upsert into the same cell | Not built. A search that looks in the partition, but starts in another cell, would still have no forwarding pointer. |
+| Coalesce only upserts into the old vector's partition, which gets a forwarding pointer anyway | Not built. It is right, but a queue then needs one whole overwrite for each partition that it mentions, so a hot id's queue can grow again. |
+| **Leave a forwarding pointer in the partition of each coalesced upsert** | Chosen. |
 
 The intent names those partitions. Once the new vector is stored, each is sent a `ForwardingPointer` outbox message, at the same time as the old vector's drop, and the `Confirm`
-follows the last ack. So the write has at most the three steps of any overwrite across partitions, however long the queue was. A write that overtakes nothing sends nothing more.
+follows the last ack. So the write has at most the three steps of any overwrite across partitions, however long the queue was. A write that coalesces nothing sends nothing more.
 
-The later write now needs the overtaken upsert's partition, as it would if that held its old vector. If the partition is known to take no writes, the overtaken upsert is
-refused and the later one goes ahead. If it loses its majority after that, both end unknown. An overtaken write used to be refused when its own time to begin ran out, even
+The later write now needs the coalesced upsert's partition, as it would if that held its old vector. If the partition is known to take no writes, the coalesced upsert is
+refused and the later one goes ahead. If it loses its majority after that, both end unknown. A coalesced write used to be refused when its own time to begin ran out, even
 with the later one about to be saved. The simulator met that in a calm cluster, and it now counts as begun. The tests are in `replica/tests/write_path/hot_ids.rs`.
 
 ## Wrong guesses
@@ -155,9 +155,9 @@ with the later one about to be saved. The simulator met that in a calm cluster, 
 - It took whatever lived in the old vertex's slot for the old vector. A review found that a slot could be reclaimed and
   reused before the confirmation came, and the id then vanished from a full reply. Now the record's id decides.
 - The first fix for that (in 34c4c71) was worse. Having found the slot reused on one replica, it took every other to have made the
-  drop, and trusted the last drop of one that was behind. A search then went back to the old vector, in seeds 747, 850 and 1560.
+  drop, and trusted the last removal of one that was behind. A search then went back to the old vector, in seeds 747, 850 and 1560.
   An hour's audit of real processes had not seen it.
-- It at first waited for the latest drop that any replica had seen. The earliest is the one that matters.
+- It at first waited for the latest removal that any replica had seen. The earliest is the one that matters.
 
 ## Limits
 - While a replica of the old vector's partition is dead and its lease has not run out, for about 1.1 s, searches that need

@@ -75,9 +75,9 @@ Each is a patch in `crates/sim/planted`. At 12996a2 `scripts/planted-bugs` catch
 | `finalized-by-a-majority` | 5 | FormatWaitsForAll | `two-directory-owners` | 11 | DeletedStaysOut |
 | `follower-acks-early` | 31 | Available | `unchecked-block` | 9 | Runs |
 | `fourth-voter` | 0 | ZonesStaySpread | `unclosed-drop` | 1 | NameIsLinearizable |
-| `grant-without-floor` | 4 | DeletedStaysOut | `unconditional-move` | 2 | DeletedStaysOut |
+| `grant-without-floor` | 4 | DeletedStaysOut | `unconditional-reassignment` | 2 | DeletedStaysOut |
 | `ignored-hold` | 21 | FormatWaitsForAll | `unconfirmed-read` | 230 | DeletedStaysOut |
-| `ignored-lease` | 1 | NameIsLinearizable | `unfinished-moves` | 11 | SavedIsFound |
+| `ignored-lease` | 1 | NameIsLinearizable | `unfinished-reassignments` | 11 | SavedIsFound |
 | `late-reply` | 0 | OneReplyInTime | `ungated-field` | 5 | FormatWaitsForAll |
 | `lease-when-closed` | 1 | NameIsLinearizable | `unheld-id-range` | 11 | Runs |
 | `lookup-before-version` | 1 | NameIsLinearizable | `unmarked-partial` | 1 | NameIsLinearizable |

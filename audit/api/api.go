@@ -117,13 +117,13 @@ type Server struct {
 
 // Partition is one partition of a Status.
 type Partition struct {
-	ID           int
-	Collection   string
-	Replicas     []int
-	Serving      []int
-	ReadReplicas []int `json:"read_replicas"`
-	Leader       *int
-	Moves        int
+	ID            int
+	Collection    string
+	Replicas      []int
+	Serving       []int
+	ReadReplicas  []int `json:"read_replicas"`
+	Leader        *int
+	Reassignments int
 }
 
 // GetStatus asks one server about the cluster.

@@ -45,11 +45,11 @@ func (v *Verdict) target(met bool, format string, args ...any) {
 // run is a history, indexed for the checkers.
 type run struct {
 	*history.History
-	collections []*collection
-	searches    []*search
-	registers   []*register
-	moves       []history.Time
-	reshaped    map[string]bool // by collection
+	collections   []*collection
+	searches      []*search
+	registers     []*register
+	reassignments []history.Time
+	reshaped      map[string]bool // by collection
 }
 
 var promises = []struct {
@@ -83,7 +83,7 @@ type Report []Verdict
 // Check judges a history.
 func Check(h *history.History) (report Report) {
 	sort.SliceStable(h.Ops, func(i, j int) bool { return h.Ops[i].Sent < h.Ops[j].Sent })
-	r := &run{History: h, moves: moveTimes(h.Layouts), reshaped: map[string]bool{}}
+	r := &run{History: h, reassignments: reassignmentTimes(h.Layouts), reshaped: map[string]bool{}}
 	for _, setup := range h.Setup.Collections {
 		c := index(h, setup)
 		r.collections = append(r.collections, c)

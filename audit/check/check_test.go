@@ -57,7 +57,7 @@ var honest = map[string]func(*story){
 	"a hit on a vector that has left a lost partition": func(s *story) {
 		key := s.upsert(1, Saved)
 		s.Ops[len(s.Ops)-1].Items[0].Partition = 3
-		s.Layouts = []Layout{{At: s.now, Moves: 1}}
+		s.Layouts = []Layout{{At: s.now, Reassignments: 1}}
 		s.without(3, func() { s.seek(1, key) })
 	},
 	"a hit at the distance of both the old vector and the new": func(s *story) {
@@ -213,9 +213,9 @@ var doctored = []struct {
 	{"served by a minority", 9, "was full, with id", func(s *story) {
 		s.without(oddPartition, func() { s.ask(0) })
 	}},
-	{"served by a minority, after moves have ended", 9, "was full, with id 1 ", func(s *story) {
+	{"served by a minority, after reassignments have ended", 9, "was full, with id 1 ", func(s *story) {
 		s.get(3).Items[0].Partition = 3
-		s.Layouts = []Layout{{At: s.now, Moves: 1}}
+		s.Layouts = []Layout{{At: s.now, Reassignments: 1}}
 		s.now += time.Minute
 		s.get(1)
 		s.without(oddPartition, func() { s.seek(1, 1) })
@@ -225,7 +225,7 @@ var doctored = []struct {
 	}},
 	{"partial but unnamed, while vectors move", 9, "may have moved", func(s *story) {
 		s.get(3).Items[0].Partition = 3
-		s.Layouts = []Layout{{At: s.now, Moves: 1}}
+		s.Layouts = []Layout{{At: s.now, Reassignments: 1}}
 		s.without(oddPartition, func() { s.search(Own, 1, 1, 1).Query.Partial = true })
 	}},
 

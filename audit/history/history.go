@@ -193,11 +193,11 @@ func (f Fault) String() string {
 
 // Layout is where a server said that each partition's replicas were.
 type Layout struct {
-	At           Time
-	Replicas     map[int][]string  // the servers' URLs, by partition
-	Zones        map[string]string `json:",omitempty"` // by URL, of the servers that have one
-	ReadReplicas int               `json:",omitempty"`
-	Moves        int               `json:",omitempty"` // vectors moved to new cells so far
+	At            Time
+	Replicas      map[int][]string  // the servers' URLs, by partition
+	Zones         map[string]string `json:",omitempty"` // by URL, of the servers that have one
+	ReadReplicas  int               `json:",omitempty"`
+	Reassignments int               `json:",omitempty"` // vectors reassigned to new cells so far
 }
 
 // Audit is what `trellis check` said after the run.

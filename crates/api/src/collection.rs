@@ -79,7 +79,7 @@ pub struct Collection {
     /// The number of k-means clusters in which the vectors are stored. They split and merge as the
     /// collection changes.
     pub cells: u32,
-    /// Whether vectors are moving to new cells, or replicas to other servers.
+    /// Whether vectors are being reassigned to new cells, or replicas are moving to other servers.
     pub rebalancing: bool,
     /// The recall of a sample of the searches that the answering server coordinated, measured
     /// against nearly exact searches. It is null until twenty searches have been checked.

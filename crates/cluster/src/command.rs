@@ -57,10 +57,10 @@ pub enum MetadataCommand {
     Publish(CollectionId),
     /// Ends an import by deleting its collection, unless it has been published.
     Abort(CollectionId),
-    /// Begins a collection's next generation, if the collection is still at the given stage, from
-    /// which the generation was planned.
+    /// Begins a collection's next generation, if the collection is still at the given layout
+    /// version, from which the generation was planned.
     Prepare(CollectionId, LayoutVersion, Generation),
-    /// Moves a collection on to its next stage, if it is still at the given one.
+    /// Moves a collection on to its next layout version, if it is still at the given one.
     Advance(CollectionId, LayoutVersion),
     /// Changes a group's placement to `to`, if it is still `from`, for which the change was
     /// planned.
@@ -267,7 +267,7 @@ impl Metadata {
             owners,
             partitions: partitions.clone(),
             first_partitions: partitions.len(),
-            stage: LayoutVersion::default(),
+            version: LayoutVersion::default(),
             former: None,
         };
         self.collection_mut(collection)?.layout = Some(Arc::new(layout));

@@ -41,7 +41,7 @@ impl Metadata {
         layout.former =
             Some(StoredFormerLayout { router: layout.router, partitions: layout.partitions.len() });
         layout.router = Some(router);
-        layout.stage = from.next();
+        layout.version = from.next();
         for (placement, origin) in partitions {
             let origin = Some(Arc::new(origin));
             layout.partitions.push(self.add_partition(collection, placement, origin));
@@ -57,14 +57,14 @@ impl Metadata {
         if from.is_stable() {
             return Err(Rejection::OutOfOrder);
         }
-        layout.stage = from.next();
+        layout.version = from.next();
         layout.former.take_if(|_| from.next().is_stable());
         self.collection_mut(id)?.layout = Some(Arc::new(layout));
         Ok(())
     }
 
-    fn layout_at(&mut self, id: CollectionId, stage: LayoutVersion) -> Result<StoredLayout> {
+    fn layout_at(&mut self, id: CollectionId, version: LayoutVersion) -> Result<StoredLayout> {
         let layout = self.visible_collection_mut(id)?.layout.as_deref();
-        layout.filter(|layout| layout.stage == stage).cloned().ok_or(Rejection::OutOfOrder)
+        layout.filter(|layout| layout.version == version).cloned().ok_or(Rejection::OutOfOrder)
     }
 }

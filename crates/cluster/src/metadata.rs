@@ -127,8 +127,8 @@ pub struct StoredLayout {
     pub partitions: Vec<PartitionId>,
     /// How many partitions the first generation had.
     pub first_partitions: usize,
-    pub stage: LayoutVersion,
-    /// The previous generation. It is present unless the stage is stable.
+    pub version: LayoutVersion,
+    /// The previous generation. It is present unless the phase is stable.
     pub former: Option<StoredFormerLayout>,
 }
 

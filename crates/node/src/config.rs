@@ -49,14 +49,14 @@ pub struct Growth {
     /// The fewest writes between two generations.
     pub min_writes: u64,
     /// How many vectors a second this server may send to new homes, if it has no searches to serve.
-    pub moves_per_s: u32,
+    pub reassignments_per_s: u32,
     /// A collection is divided as if it had this many times its vectors.
     pub magnification: u64,
 }
 
 impl Default for Growth {
     fn default() -> Self {
-        Self { min_writes: 10_000, moves_per_s: 8000, magnification: 1 }
+        Self { min_writes: 10_000, reassignments_per_s: 8000, magnification: 1 }
     }
 }
 

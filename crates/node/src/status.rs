@@ -69,6 +69,6 @@ pub struct PartitionStatus {
     pub outbox_messages: u64,
     /// Deleted vectors whose slots are not yet free.
     pub tombstones: u64,
-    /// How many moves of vectors to new cells the partition's directory has begun.
-    pub moves: u64,
+    /// How many reassignments of vectors to new cells the partition's directory has begun.
+    pub reassignments: u64,
 }

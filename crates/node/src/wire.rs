@@ -158,8 +158,8 @@ pub enum LongVectorsMessage {
 /// How far a server has got with one collection.
 #[derive(Serialize, Deserialize)]
 pub struct GrowthReport {
-    /// The stage that the server uses for searches and writes.
-    pub stage: LayoutVersion,
+    /// The layout version that the server uses for searches and writes.
+    pub version: LayoutVersion,
     pub latest_router: Option<BlobId>,
     pub led: Vec<(PartitionId, GrowthProgress)>,
 }

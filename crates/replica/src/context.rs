@@ -11,7 +11,7 @@ use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use crate::job::{Lane, Product};
-use crate::leader::MoveBatch;
+use crate::leader::ReassignBatch;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::topology::TopologyCache;
 use crate::{Error, LinkingTicket, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
@@ -50,13 +50,13 @@ pub(crate) struct WriteContext {
     pub loopback: VecDeque<ReplicaMessage>,
     /// How many vertices this server's leaders have to link.
     pub linking_backlog: usize,
-    /// The moves that this server's leaders have prepared, which the gateway sends at the next
-    /// poll.
-    pub move_batches: Vec<MoveBatch>,
-    /// The time between two moves, over all of this server's movers. `next_move` is when the next
-    /// is allowed.
-    pub move_interval: Duration,
-    next_move: Moment,
+    /// The reassignments that this server's leaders have prepared, which the gateway sends at the
+    /// next poll.
+    pub reassign_batches: Vec<ReassignBatch>,
+    /// The time between two reassignments, over all of this server's reassigners.
+    /// `next_reassignment` is when the next is allowed.
+    pub reassign_interval: Duration,
+    next_reassignment: Moment,
     next_round: Moment,
     messages: BTreeMap<ServerId, Vec<ReplicaMessage>>,
     outputs: Vec<Output>,
@@ -74,9 +74,9 @@ impl WriteContext {
             gate: Arc::new(NoGate),
             loopback: VecDeque::new(),
             linking_backlog: 0,
-            move_batches: Vec::new(),
-            move_interval: Duration::ZERO,
-            next_move: Moment::ZERO,
+            reassign_batches: Vec::new(),
+            reassign_interval: Duration::ZERO,
+            next_reassignment: Moment::ZERO,
             next_round: Moment::ZERO,
             messages: BTreeMap::new(),
             outputs: Vec::new(),
@@ -149,13 +149,14 @@ impl WriteContext {
         std::mem::replace(seen, self.next_round) != self.next_round
     }
 
-    /// Returns whether the rate limit allows a move now. If not, schedules a turn for when it will.
-    pub fn may_move(&mut self) -> bool {
-        self.due(self.next_move)
+    /// Returns whether the rate limit allows a reassignment now. If not, schedules a turn for when
+    /// it will.
+    pub fn may_reassign(&mut self) -> bool {
+        self.due(self.next_reassignment)
     }
 
-    pub fn spend_moves(&mut self, count: usize) {
-        self.next_move = self.now + self.move_interval * count as u32;
+    pub fn spend_reassignments(&mut self, count: usize) {
+        self.next_reassignment = self.now + self.reassign_interval * count as u32;
     }
 
     /// Asks for another turn at once, to go on with work that was too long for one.

@@ -8,8 +8,8 @@ use trellis_store::directory_share;
 use trellis_types::{CellId, CollectionId, LayoutVersion, PartitionId, Phase};
 use trellis_vector::Space;
 
-/// How a collection is divided into cells and partitions, at one stage. Later stages only add cells
-/// and partitions, so an outdated layout is incomplete but never wrong.
+/// How a collection is divided into cells and partitions, at one layout version. Later versions
+/// only add cells and partitions, so an outdated layout is incomplete but never wrong.
 pub struct WriteLayout {
     pub collection: CollectionId,
     pub space: Space,
@@ -20,15 +20,15 @@ pub struct WriteLayout {
     pub partitions: Vec<PartitionId>,
     /// How many partitions the first generation had.
     pub first_partitions: usize,
-    pub stage: LayoutVersion,
-    /// The previous generation's layout. It is present unless the stage is stable.
+    pub version: LayoutVersion,
+    /// The previous generation's layout. It is present unless the phase is stable.
     pub former: Option<FormerLayout>,
 }
 
 impl WriteLayout {
     /// The cell that a vector, given in its stored form, is to be written to.
     pub fn home(&self, stored: &[u8]) -> CellId {
-        let former = self.former.as_ref().filter(|_| self.stage.phase < Phase::Switched);
+        let former = self.former.as_ref().filter(|_| self.version.phase < Phase::Switched);
         let router = former.map_or(&self.router, |former| &former.router);
         router.home(&self.space.point_of_stored(stored))
     }
@@ -56,7 +56,7 @@ impl WriteLayout {
 
     /// The former generation's partitions before `phase`, and all partitions from then on.
     fn partitions_as_of(&self, phase: Phase) -> &[PartitionId] {
-        let former = self.former.as_ref().filter(|_| self.stage.phase < phase);
+        let former = self.former.as_ref().filter(|_| self.version.phase < phase);
         former.map_or(&self.partitions, |former| &self.partitions[..former.partitions])
     }
 

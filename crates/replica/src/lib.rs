@@ -1,20 +1,20 @@
 //! The write path: how a write is saved, linked into the graph, and in the end reclaimed.
 //!
 //! Every write goes through the first three steps. A new vertex then goes through the fourth, and
-//! the vertex that a delete or an overwrite has dropped goes through the fifth.
+//! the vertex that a delete or an overwrite has removed goes through the fifth.
 //!
 //! 1. Any server's `gateway` sends it to the leader of the partition that its id hashes to.
 //! 2. That leader's `directory_owner` looks the id up in the `directory`, and commits an intent.
 //! 3. The intent sends messages through an `outbox`, each after the ack of the one before. A `Put`
 //!    goes to the partition of the vector's home cell. An overwrite then sends a `Supersede` to the
 //!    old vector's partition, if that is another, and a `Confirm` to the new one's. A delete sends
-//!    only a `Drop`. The last ack shows that every search sees the write, and the client is told.
+//!    only a `Remove`. The last ack shows that every search sees the write, and the client is told.
 //! 4. The vertex is fresh, and searches find it by scanning. Its leader links it, with a search of
 //!    its own. Outbox messages offer back-edges to other partitions, whose leaders place them
 //!    (`back_edges`).
-//! 5. A dropped vertex is a tombstone until every partition has swept its edges to it (`reclaim`).
+//! 5. A removed vertex is a tombstone until every partition has swept its edges to it (`reclaim`).
 //!
-//! When a collection's cells change, each leader's `mover` sends the vectors whose homes have
+//! When a collection's cells change, each leader's `reassigner` sends the vectors whose homes have
 //! changed through the same steps. Before that its `donor` hands new partitions their shares of
 //! the directory.
 //!

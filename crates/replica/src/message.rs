@@ -56,7 +56,7 @@ impl ReplicaMessage {
 pub(crate) enum BacklogLevel {
     #[default]
     Small,
-    /// Moves to the partition are throttled, to make way for clients' upserts.
+    /// Reassignments to the partition are throttled, to make way for clients' upserts.
     Busy,
     /// Gateways hold back clients' upserts to the partition too.
     Congested,
@@ -81,7 +81,7 @@ pub(crate) enum Action {
     Upsert(Upsert),
     /// Write the id's own vector again, in its new home, but only if the id still has this
     /// directory entry.
-    Move(DirectoryEntry, Upsert),
+    Reassign(DirectoryEntry, Upsert),
     Delete,
     /// Say where the id's vector is.
     Locate,
@@ -96,7 +96,11 @@ pub(crate) enum Action {
 impl Action {
     /// The vector to be written, if there is one.
     pub fn upsert(&self) -> Option<&Upsert> {
-        if let Self::Upsert(upsert) | Self::Move(_, upsert) = self { Some(upsert) } else { None }
+        if let Self::Upsert(upsert) | Self::Reassign(_, upsert) = self {
+            Some(upsert)
+        } else {
+            None
+        }
     }
 }
 

@@ -34,7 +34,7 @@ pub(crate) struct Replica {
     /// This outlives the leadership: if another entry is applied at a write's index, the write was
     /// not taken, and its gateway can be told so.
     in_doubt: BTreeMap<ItemTicket, u64>,
-    /// The index of the latest entry that dropped a vertex. It is cleared once the Raft group has
+    /// The index of the latest entry that removed a vertex. It is cleared once the Raft group has
     /// been asked to announce when that entry settles.
     last_removal: Option<u64>,
     fetches: usize,
@@ -60,7 +60,7 @@ impl Replica {
         let events = Vec::new();
         let state =
             PartitionState { partition, layout, index, directory, protocol, applied, events };
-        state.index.write().generation = state.stage().generation;
+        state.index.write().generation = state.layout_version().generation;
         let saver = Saver::new(cx.number(), &state);
         Self {
             long_vectors: LongVectorTracker::new(&state),
@@ -122,8 +122,8 @@ impl Replica {
         self.note_turn(cx.now);
         self.saver.poll(cx, &self.state);
         self.long_vectors.iter_mut().for_each(|long| long.poll(cx, &self.state));
-        // A search at any replica may be waiting for a drop to settle. It cannot rely on asking the
-        // leader, which may be slow or changing, so every replica is told at once.
+        // A search at any replica may be waiting for a removal to settle. It cannot rely on asking
+        // the leader, which may be slow or changing, so every replica is told at once.
         if let Some(index) = self.last_removal.take() {
             groups.announce_once_settled(self.state.partition, index);
         }
@@ -150,8 +150,8 @@ impl Replica {
     pub fn handle_check(&mut self, cx: &mut WriteContext, asker: Asker, request: CheckRequest) {
         let entries = self.state.protocol.totals.entries;
         let answer = match request {
-            CheckRequest::Drain(stage) => {
-                let is_stable = stage.is_stable() && stage == self.state.stage();
+            CheckRequest::Drain(version) => {
+                let is_stable = version.is_stable() && version == self.state.layout_version();
                 let leader = self.leader.as_mut().filter(|_| is_stable);
                 let drained = leader.is_some_and(|l| l.drain(&self.state, cx.now));
                 if drained { CheckResult::Drained } else { CheckResult::Busy }
@@ -218,7 +218,7 @@ impl Replica {
     }
 
     pub fn progress(&self) -> Option<GrowthProgress> {
-        let finished = self.leader.as_ref()?.finished_stage(&self.state);
+        let finished = self.leader.as_ref()?.finished_version(&self.state);
         let graph = &self.state.index.read().graph;
         let size = |cell| graph.slabs(cell).iter().map(|s| s.counts().live() as u64).sum();
         let cells = graph.cells().into_iter().map(|cell| (cell, size(cell)));
@@ -238,7 +238,7 @@ impl Replica {
             unlinked: (counts.fresh + protocol.under_linked.len()) as u64,
             outbox_messages: (protocol.mailboxes.backlog() + offered_vertices) as u64,
             tombstones: counts.tombstones as u64,
-            moves: protocol.totals.moves,
+            reassignments: protocol.totals.reassignments,
             memory_bytes: (index.memory_bytes() + directory.memory_bytes()) as u64,
         }
     }

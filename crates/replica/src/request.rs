@@ -154,14 +154,14 @@ pub struct ReplicaFigures {
     pub outbox_messages: u64,
     /// Deleted vertices whose slots are not yet free.
     pub tombstones: u64,
-    pub moves: u64,
+    pub reassignments: u64,
     pub memory_bytes: u64,
 }
 
 /// What a partition's leader reports about its part in the collection's growth.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrowthProgress {
-    /// The partition's stage, if it has done all that the stage asks of it.
+    /// The partition's layout version, if it has done all that the version asks of it.
     pub finished: Option<LayoutVersion>,
     /// How many writes by clients the partition's directory has taken since the generation was
     /// announced.

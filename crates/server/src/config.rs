@@ -66,9 +66,9 @@ pub struct Config {
     pub read_depth: Option<NonZeroU8>,
     /// How fast this server may fetch blobs to rebuild a replica.
     pub rebuild_bytes_per_s: Option<u64>,
-    /// How many vectors this server may move to new cells each second, for each search thread. With
-    /// zero, it starts no new generation while it leads the metadata.
-    pub moves_per_s: Option<u32>,
+    /// How many vectors this server may reassign to new cells each second, for each search thread.
+    /// With zero, it starts no new generation while it leads the metadata.
+    pub reassignments_per_s: Option<u32>,
     /// Writes are refused once less than this much disk is free, so that the log and checkpoints
     /// can go on. By default, 2% of the file system, from 16 MiB to 512 MiB.
     pub reserved_disk_bytes: Option<u64>,
@@ -114,8 +114,8 @@ impl Config {
         let join = self.join.iter().map(|address| self::endpoint(address));
         let reserve = self.reserved_disk_bytes.map_or_else(|| self.default_reserve_bytes(), Ok);
         let growth = Growth::default();
-        let moves_per_s = self.moves_per_s.unwrap_or(growth.moves_per_s);
-        let moves_per_s = moves_per_s.saturating_mul(threads as u32);
+        let reassignments_per_s = self.reassignments_per_s.unwrap_or(growth.reassignments_per_s);
+        let reassignments_per_s = reassignments_per_s.saturating_mul(threads as u32);
         let defaults = trellis_node::Config::new(endpoint.clone());
         Ok(trellis_node::Config {
             server: ServerMetadata {
@@ -135,7 +135,7 @@ impl Config {
             reserved_disk_bytes: reserve?,
             log_bytes: (memory_bytes / 8).min(256 << 20),
             tail_bytes: (memory_bytes / 128).min(64 << 20),
-            growth: (moves_per_s > 0).then_some(Growth { moves_per_s, ..growth }),
+            growth: (reassignments_per_s > 0).then_some(Growth { reassignments_per_s, ..growth }),
             ..defaults
         })
     }

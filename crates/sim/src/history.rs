@@ -136,8 +136,9 @@ pub struct History {
     pub operations: Vec<Operation>,
     pub name_operations: Vec<NameOperation>,
     pub calm: Vec<Calm>,
-    /// The times, in order, at which a server loaded a replica or moved to another stage of a
-    /// generation. After that, a search may miss the forwarding pointers that were left before.
+    /// The times, in order, at which a server loaded a replica or moved to another layout version
+    /// of a generation. After that, a search may miss the forwarding pointers that were left
+    /// before.
     pub reloads: Vec<(CollectionId, Time)>,
 }
 

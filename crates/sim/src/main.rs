@@ -55,12 +55,12 @@ fn main() -> ExitCode {
         total(|run| run.generations),
     );
     println!(
-        "{} servers joined and {} were drained; {} cells were split off, {} merged, {} vectors moved",
+        "{} servers joined and {} were drained; {} cells were split off, {} merged, {} vectors reassigned",
         total(|run| run.reshaping.joins),
         total(|run| run.reshaping.removals),
         total(|run| run.reshaping.splits),
         total(|run| run.reshaping.merges),
-        total(|run| run.reshaping.moves),
+        total(|run| run.reshaping.reassignments),
     );
     println!(
         "collections: {} creates, {} imports and {} drops succeeded; {} imports did not, \

@@ -141,7 +141,7 @@ pub(crate) fn wait_until_whole(world: &mut World) -> Result<(), Breach> {
         let server = world.rng.below(world.scenario.servers);
         let reply = world.ask(server, Request::Status)?;
         if let Reply::Status(status) = &reply {
-            world.reshaping.moves = status.partitions.iter().map(|p| p.moves).sum();
+            world.reshaping.reassignments = status.partitions.iter().map(|p| p.reassignments).sum();
         }
         if let Some(defect) = defect(&reply, world.scenario.servers) {
             whole_since = None;
@@ -215,7 +215,8 @@ fn summarise(world: &World) -> RunSummary {
     let events = world.events;
     let fingerprint = world.fingerprint;
     let mut summary = RunSummary { simulated, events, fingerprint, ..RunSummary::default() };
-    summary.generations = world.layout.as_ref().map_or(0, |layout| layout.stage.generation.into());
+    summary.generations =
+        world.layout.as_ref().map_or(0, |layout| layout.version.generation.into());
     for change in world.history.id_histories().values().flat_map(|id_history| &id_history.changes) {
         match (change.is_saved(), change.refused) {
             (true, _) => summary.saved_writes += u64::from(change.sent > Time::ZERO),

@@ -90,7 +90,7 @@ impl Scenario {
                 .then(|| Duration::from_millis(rng.pick(&[150, 600, 1500]))),
             growth: rng.chance(0.5).then(|| Growth {
                 min_writes: rng.pick(&[10, 40]),
-                moves_per_s: rng.pick(&[100, 2000]),
+                reassignments_per_s: rng.pick(&[100, 2000]),
                 magnification: rng.pick(&[4, 8, 12]),
             }),
         };

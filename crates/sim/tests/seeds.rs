@@ -23,9 +23,9 @@ fn every_promise_holds_through_faults_that_really_bite() {
     assert!(life_cycles().any(|run| run.drops_amid_moves > 0));
     assert!(runs.iter().any(|run| run.moves_within_zones > 0));
     let reshapings = || runs.iter().map(|run| run.reshaping);
-    assert!(reshapings().any(|run| run.splits > 0 && run.merges > 0 && run.moves > 0));
-    assert!(reshapings().any(|run| run.joins > 0 && run.moves > 0));
-    assert!(reshapings().any(|run| run.removals > 0 && run.moves > 0));
+    assert!(reshapings().any(|run| run.splits > 0 && run.merges > 0 && run.reassignments > 0));
+    assert!(reshapings().any(|run| run.joins > 0 && run.reassignments > 0));
+    assert!(reshapings().any(|run| run.removals > 0 && run.reassignments > 0));
 }
 
 #[test]

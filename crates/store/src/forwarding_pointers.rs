@@ -1,4 +1,4 @@
-//! Records the new addresses of ids that were recently overwritten or moved out of a replica.
+//! Records the new addresses of ids that were recently overwritten or reassigned out of a replica.
 //!
 //! A search can pass an id's new address just before an overwrite and its old address just after,
 //! or never reach the new vertex at all. So the old vertex's replica keeps a *forwarding pointer*
@@ -31,8 +31,8 @@ pub struct ForwardingPointer {
     pub id: u64,
     pub version: u64,
     /// The new vector's point, from which a search tells whether the id could be among its results.
-    /// It is `None` if the vector has only moved, since the pointer then matters only to a search
-    /// that is already following the id.
+    /// It is `None` if the vector has only been reassigned, since the pointer then matters only to
+    /// a search that is already following the id.
     pub point: Option<Box<[f32]>>,
     pub to: Address,
     /// An index in the log of the partition of `to`. A replica there has the new vertex if its
@@ -57,7 +57,7 @@ pub struct ForwardingPointers {
 
 #[derive(Default)]
 struct Kept {
-    /// The pointers, oldest first, each with a time that is no earlier than the drop of its old
+    /// The pointers, oldest first, each with a time that is no earlier than the removal of its old
     /// vertex.
     pointers: VecDeque<(Moment, ForwardingPointer)>,
     /// The pointers' codes, in the same order. They may be preceded by codes of expired pointers,
@@ -71,7 +71,7 @@ impl ForwardingPointers {
         Self { kept: RwLock::default(), has_any: AtomicBool::new(false), origin: vec![0.0; dim] }
     }
 
-    /// Adds a pointer. Call this before the old vertex is dropped. The pointer does not begin to
+    /// Adds a pointer. Call this before the old vertex is removed. The pointer does not begin to
     /// age until [`date`](Self::date) gives it a time.
     pub fn leave(&self, pointer: ForwardingPointer) {
         let mut code = vec![0; self.code_bytes()];
@@ -84,7 +84,7 @@ impl ForwardingPointers {
     }
 
     /// Gives new pointers the time `now`, and removes expired ones. `now` must have been read after
-    /// the last vertex was dropped.
+    /// the last vertex was removed.
     pub fn date(&self, now: Moment) {
         if self.is_empty() {
             return;

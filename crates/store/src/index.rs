@@ -17,10 +17,10 @@ use crate::{ForwardingPointers, Gate, Located, NoGate, Records};
 pub struct VectorIndex {
     pub graph: Graph,
     pub records: Records,
-    /// The newest generation for which vectors may have moved out of this replica to their new home
-    /// cells.
+    /// The newest generation for which vectors may have been reassigned out of this replica to
+    /// their new home cells.
     pub generation: u32,
-    /// No vertex has been dropped after this index of the partition's log.
+    /// No vertex has been removed after this index of the partition's log.
     pub last_removal: u64,
     pub(crate) saved: SavedLayers,
 }

@@ -91,11 +91,12 @@ struct ServeSettings {
     /// How much this server may fetch each second to rebuild a replica [default: 64MiB]
     #[arg(long, env = "TRELLIS_REBUILD_RATE", value_name = "SIZE")]
     rebuild_rate: Option<ByteSize>,
-    /// How many vectors an idle server may move each second, for each search thread, when a
+    /// How many vectors an idle server may reassign each second, for each search thread, when a
     /// collection's cells change; with 0 on every server they never change
     /// [default: 8000]
-    #[arg(long, env = "TRELLIS_MOVE_RATE", value_name = "VECTORS")]
-    move_rate: Option<u32>,
+    #[serde(alias = "move_rate")]
+    #[arg(long, alias = "move-rate", env = "TRELLIS_REASSIGN_RATE", value_name = "VECTORS")]
+    reassign_rate: Option<u32>,
     /// Refuse writes once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]
     #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
     reserve_disk: Option<ByteSize>,
@@ -161,7 +162,7 @@ impl ServeSettings {
             finalize_after: self.finalize_after_s.or(file.finalize_after_s).map(seconds),
             rebuild_bytes_per_s: self.rebuild_rate.or(file.rebuild_rate).map(bytes),
             read_depth: self.read_depth.or(file.read_depth),
-            moves_per_s: self.move_rate.or(file.move_rate),
+            reassignments_per_s: self.reassign_rate.or(file.reassign_rate),
             reserved_disk_bytes: self.reserve_disk.or(file.reserve_disk).map(bytes),
             ..Config::default()
         })

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 /// A collection passes through every phase of every generation, in order. It goes on to the next
-/// stage only when each of its partitions has finished the present one, so two generations at most
-/// are ever in use.
+/// layout version only when each of its partitions has finished the present one, so two generations
+/// at most are ever in use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LayoutVersion {
     pub generation: u32,

@@ -47,7 +47,7 @@ pub const QUORUM_SILENCE_TICKS: u32 = SILENCE_TICKS - 1;
 /// holds up writes little longer than a dead one.
 pub const LAG_TICKS: u32 = SILENCE_TICKS / 2;
 /// Voters stand for election one after another, this far apart, so that votes seldom split.
-pub const TURN_TICKS: u32 = 2;
+pub const STAGGER_TICKS: u32 = 2;
 /// If a group's servers are up but have elected no leader in this long, they are taken to lack a
 /// majority. One of them may have lost its disk, and with it its vote.
 pub const LONGEST_ELECTION: Duration = ticks(2 * LEASE_TICKS);
@@ -77,7 +77,7 @@ const _: () = {
     // A leader that is cut off steps down before its followers give up on it. They do so while
     // their leases still run, and all three voters can have their turn.
     assert!(QUORUM_SILENCE_TICKS < SILENCE_TICKS && SILENCE_TICKS < LEASE_TICKS);
-    assert!(is_shorter(ticks(SILENCE_TICKS + 3 * TURN_TICKS), LONGEST_ELECTION));
+    assert!(is_shorter(ticks(SILENCE_TICKS + 3 * STAGGER_TICKS), LONGEST_ELECTION));
     // Writes resume within the grace period, whether a server is dead or slow.
     assert!(is_shorter(ticks(LAG_TICKS).saturating_add(GRANT), GRACE));
     assert!(!is_shorter(GRACE, LONGEST_ELECTION));

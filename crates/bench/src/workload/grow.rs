@@ -219,7 +219,7 @@ fn wait_for_rest(target: &Target) -> Result<()> {
 
 fn moves(target: &Target) -> Result<u64> {
     let partitions = target.control.cluster()?.partitions;
-    Ok(partitions.iter().filter(|p| p.collection == target.name).map(|p| p.moves).sum())
+    Ok(partitions.iter().filter(|p| p.collection == target.name).map(|p| p.reassignments).sum())
 }
 
 fn largest_server(target: &Target) -> Result<f64> {

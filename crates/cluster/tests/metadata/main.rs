@@ -315,7 +315,7 @@ fn a_partition_without_a_majority_keeps_waiting_for_its_own_servers() {
 }
 
 #[test]
-fn a_generation_passes_through_each_stage_once_however_often_a_command_is_repeated() {
+fn a_generation_passes_through_each_phase_once_however_often_a_command_is_repeated() {
     let mut cluster = Cluster::in_zones("abcd");
     let first = cluster.create("photos");
     let id = cluster.metadata().partitions[&first].collection;
@@ -324,15 +324,15 @@ fn a_generation_passes_through_each_stage_once_however_often_a_command_is_repeat
     let partitions = vec![((1..4).map(ServerId).collect(), origin())];
     let generation = Generation { router, owners: vec![1, 0], partitions };
 
-    let mut command = MetadataCommand::Prepare(id, layout(&cluster).stage, generation);
+    let mut command = MetadataCommand::Prepare(id, layout(&cluster).version, generation);
     for phase in
         [Phase::Preparing, Phase::Announced, Phase::Switched, Phase::Reassigning, Phase::Stable]
     {
         assert_eq!(cluster.apply(command.clone()), Ok(Some(id)));
         assert_eq!(cluster.apply(command), Err(Rejection::OutOfOrder));
-        assert_eq!(layout(&cluster).stage, LayoutVersion { generation: 1, phase });
+        assert_eq!(layout(&cluster).version, LayoutVersion { generation: 1, phase });
         assert_eq!(layout(&cluster).former.is_some(), phase != Phase::Stable);
-        command = MetadataCommand::Advance(id, layout(&cluster).stage);
+        command = MetadataCommand::Advance(id, layout(&cluster).version);
     }
     assert_eq!(cluster.apply(command), Err(Rejection::OutOfOrder), "only a plan begins the next");
     let layout = layout(&cluster);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
-use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TURN_TICKS};
+use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, STAGGER_TICKS};
 use trellis_types::{Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -39,7 +39,7 @@ pub(super) struct Timers {
     /// then stands.
     campaign_in_ticks: u32,
     /// The ticks since the election time-out, which this voter has spent waiting for its turn.
-    turn_ticks: u32,
+    stagger_ticks: u32,
     ignore_leader_ticks: u32,
     last_leader: u64,
     last_vote: (u64, u64),
@@ -80,7 +80,7 @@ impl Group {
             }
             match timers.campaign_in_ticks.checked_sub(1) {
                 Some(left) => timers.campaign_in_ticks = left,
-                None => timers.turn_ticks = timers.turn_ticks.saturating_add(1),
+                None => timers.stagger_ticks = timers.stagger_ticks.saturating_add(1),
             }
         }
         self.trim_tail();
@@ -101,7 +101,7 @@ impl Group {
 
     fn campaign_in(&mut self, ticks: u32) {
         self.timers.campaign_in_ticks = ticks;
-        self.timers.turn_ticks = 0;
+        self.timers.stagger_ticks = 0;
     }
 
     pub(super) fn is_leaderless(&self) -> bool {
@@ -200,7 +200,7 @@ impl Group {
     }
 
     /// This voter's place in the queue of candidates. It varies by group, to spread the leaders.
-    fn turn(&self) -> u32 {
+    fn campaign_rank(&self) -> u32 {
         let rivals = self.membership.voters().filter(|id| id.to_raft() != self.timers.last_leader);
         let count = rivals.clone().count() as u32;
         match rivals.clone().position(|id| id == self.me) {
@@ -219,7 +219,7 @@ impl Group {
     pub(super) fn campaign_if_due(&mut self) {
         let due = self.timers.campaign_in_ticks == 0
             && self.node.raft.state != StateRole::Leader
-            && self.timers.turn_ticks >= TURN_TICKS * self.turn();
+            && self.timers.stagger_ticks >= STAGGER_TICKS * self.campaign_rank();
         if due && !self.guard_allows(self.log_end()) {
             // The vote guard forbids standing, so the wait for this voter's turn starts again.
             // Otherwise voters whose guards ended together would stand at once, and split the vote.

@@ -1,5 +1,6 @@
-//! Opens each collection on this server, and keeps it at the stage that the metadata has. That
-//! needs the collection's routers, which every server fetches whether or not it holds a replica.
+//! Opens each collection on this server, and keeps it at the layout version that the metadata has.
+//! That needs the collection's routers, which every server fetches whether or not it holds a
+//! replica.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -68,11 +69,12 @@ impl Routers {
         self.failed.clear();
     }
 
-    /// Takes each collection to the stage that the metadata has, once its routers are here.
+    /// Takes each collection to the layout version that the metadata has, once its routers are
+    /// here.
     pub fn follow_metadata(&mut self, cx: &mut MemberContext) {
         for (&id, collection) in &cx.metadata.clone().collections {
             let Some(layout) = &collection.layout else { continue };
-            if cx.collections.get(&id).is_some_and(|open| open.layout.stage == layout.stage) {
+            if cx.collections.get(&id).is_some_and(|open| open.layout.version == layout.version) {
                 continue;
             }
             let importer = collection.importer.map(|ticket| ticket.server);
@@ -179,10 +181,10 @@ impl Routers {
             owners: agreed.owners.clone(),
             partitions: agreed.partitions.clone(),
             first_partitions: agreed.first_partitions,
-            stage: agreed.stage,
+            version: agreed.version,
             former,
         });
-        tracing::info!(collection = %id, stage = ?layout.stage, "using a layout");
+        tracing::info!(collection = %id, version = ?layout.version, "using a layout");
         cx.partitions.add_collection(layout.clone());
         cx.collections.insert(id, Open { layout, space: Arc::new(Space::new(schema)), cells });
         cx.is_stale = true;
@@ -190,7 +192,7 @@ impl Routers {
         // Old routers' files are removed in the middle of a generation, because no router for the
         // next generation can be on offer then and be removed with them.
         let in_use = self.forget_unused_routers(cx, id);
-        if agreed.stage.phase == Phase::Reassigning && self.busy.insert(id) {
+        if agreed.version.phase == Phase::Reassigning && self.busy.insert(id) {
             let blobs = cx.blobs(Metadata::router_owner(id));
             let remove = move || JobResult::Collection(id, Done::Removed(blobs.retain(in_use)));
             cx.spawn(Lane::Transfer, remove);

@@ -32,7 +32,8 @@ pub struct MemberContext {
     pub format: FormatVersion,
     /// The version of the metadata that this server acts on.
     pub metadata: Arc<Metadata>,
-    /// The collections whose routers are here, each at the latest stage that it could be taken to.
+    /// The collections whose routers are here, each at the latest layout version that it could be
+    /// taken to.
     pub collections: BTreeMap<CollectionId, Open>,
     pub liveness: LivenessTable,
     pub groups: Groups,

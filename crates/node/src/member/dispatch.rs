@@ -32,7 +32,7 @@ impl Member {
             Input::Load(load) => cx.liveness.set_load(load),
             Input::SearchLoad(load) => {
                 self.usage.set_search_load(load);
-                growth::pace_moves(cx, load);
+                growth::pace_reassignments(cx, load);
             }
             Input::Shutdown => self.departure.begin(cx),
         }

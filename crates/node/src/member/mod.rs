@@ -138,7 +138,7 @@ impl Member {
         if member.cx.config.revive {
             member.cx.groups.allow_revival();
         }
-        growth::pace_moves(&mut member.cx, 0.0);
+        growth::pace_reassignments(&mut member.cx, 0.0);
         member.cx.use_format(member.cx.format);
         member.metadata_voter.open(&mut member.cx);
         member.offer_applied_metadata();

@@ -57,12 +57,12 @@ impl Published {
 
     pub fn update_api_view(&mut self, cx: &mut MemberContext, ready: bool) {
         self.was_ever_ready |= ready;
-        let stages = || cx.collections.iter().map(|(&id, open)| (id, open.layout.stage));
+        let versions = || cx.collections.iter().map(|(&id, open)| (id, open.layout.version));
         let leaving: Vec<_> = cx.liveness.leaving().collect();
         let is_current = |last: &Arc<ApiView>| {
             (last.ready, last.metadata.version) == (ready, cx.metadata.version)
                 && last.leaving == leaving
-                && last.layouts.iter().map(|(&id, layout)| (id, layout.stage)).eq(stages())
+                && last.layouts.iter().map(|(&id, layout)| (id, layout.version)).eq(versions())
         };
         if !self.api_view.as_ref().is_some_and(is_current) {
             let layouts =
@@ -112,7 +112,7 @@ fn searchable(cx: &MemberContext, open: &Open, long: &LongVectorLists) -> Collec
         router: open.layout.router.clone(),
         cells: open.cells.clone(),
         partitions: partitions.iter().map(placement).collect(),
-        version: open.layout.stage,
+        version: open.layout.version,
         former: open.layout.former.clone(),
     };
     let local = partitions.iter().filter_map(|&id| Some((id, cx.partitions.index(id)?.clone())));

@@ -120,7 +120,7 @@ fn partition_status(
         unlinked: figures.unlinked,
         outbox_messages: figures.outbox_messages,
         tombstones: figures.tombstones,
-        moves: figures.moves,
+        reassignments: figures.reassignments,
     })
 }
 

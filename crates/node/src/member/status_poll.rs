@@ -14,8 +14,8 @@ use crate::{Error, Reply, RequestId};
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// If a status poll takes longer than this, the count of a collection whose cells are changing is
-/// marked as not current. Vectors that move between two servers' answers are counted twice or not
-/// at all.
+/// marked as not current. Vectors that are reassigned between two servers' answers are counted
+/// twice or not at all.
 const BRIEF: Duration = Duration::from_millis(50);
 
 pub struct StatusPolls {
@@ -74,8 +74,8 @@ impl StatusPolls {
         let is_behind = lacks_partitions_of(cx, &summaries);
         for partition in &mut status.partitions {
             let open = cx.collections.get(&partition.collection);
-            let is_moving = open.is_some_and(|open| !open.layout.stage.is_stable());
-            partition.count_is_current &= !(is_behind || (is_slow && is_moving));
+            let is_reassigning = open.is_some_and(|open| !open.layout.version.is_stable());
+            partition.count_is_current &= !(is_behind || (is_slow && is_reassigning));
         }
         self.counts = status.partitions.iter().map(|p| (p.id, p.count)).collect();
         requests.into_iter().for_each(|request| cx.reply(request, Reply::Status(status.clone())));

@@ -100,7 +100,7 @@ fn the_count_of_a_partition_that_is_down_is_the_last_known_and_says_so() {
 #[test]
 fn a_server_that_has_not_heard_of_new_partitions_does_not_call_its_count_current() {
     let mut cluster = Cluster::default();
-    let growth = Some(Growth { min_writes: 100, moves_per_s: 2000, magnification: 100 });
+    let growth = Some(Growth { min_writes: 100, reassignments_per_s: 2000, magnification: 100 });
     for address in ["a", "b", "c", "d"] {
         cluster.start(address, Config { growth, ..config(address) }, Arc::default());
         cluster.until_ready(address);
@@ -112,7 +112,7 @@ fn a_server_that_has_not_heard_of_new_partitions_does_not_call_its_count_current
         .for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), WriteOutcome::Saved));
     cluster.until("vectors have moved to new partitions", |cluster| {
         let layout = cluster.metadata("a").collections[&collection].layout.as_ref().unwrap();
-        layout.partitions.len() > 1 && layout.stage.is_stable()
+        layout.partitions.len() > 1 && layout.version.is_stable()
     });
 
     // Server d hears its peers again, but cannot save their metadata and so keeps using its own.
@@ -129,7 +129,8 @@ fn a_server_that_has_not_heard_of_new_partitions_does_not_call_its_count_current
 fn no_vector_moves_to_a_partition_in_fewer_zones_because_a_zone_is_down() {
     let mut cluster = Cluster::default();
     let zoned = |address: &str| {
-        let growth = Some(Growth { min_writes: 100, moves_per_s: 2000, magnification: 100 });
+        let growth =
+            Some(Growth { min_writes: 100, reassignments_per_s: 2000, magnification: 100 });
         let mut config = Config { growth, ..config(address) };
         config.server.zone = Some(address[..1].into());
         config

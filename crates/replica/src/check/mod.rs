@@ -38,7 +38,7 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(15);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CheckRequest {
     /// Asks a leader to finish its background work. The response is `Busy` until it has, and also
-    /// unless the partition is at this stage and the stage is stable.
+    /// unless the partition is at this layout version and the phase is stable.
     Drain(LayoutVersion),
     /// Asks a replica for a digest of its state. The response is `Busy` unless it has applied
     /// exactly `entries` entries.
@@ -181,7 +181,7 @@ impl Check {
         // may have given them more work.
         for &partition in self.layout.partitions.iter().filter(|_| self.is_draining()) {
             if let Some(leader) = cx.topology.leader(partition) {
-                self.ask(cx, leader, partition, CheckRequest::Drain(self.layout.stage));
+                self.ask(cx, leader, partition, CheckRequest::Drain(self.layout.version));
             }
         }
         self.is_draining()

@@ -16,8 +16,8 @@ pub(super) struct RequestBatch {
     /// The ids as the client gave them, repeats included.
     pub ids: Vec<u64>,
     pub results: Results,
-    /// Whether the request comes from a leader's mover instead of a client.
-    pub is_move_batch: bool,
+    /// Whether the request comes from a leader's reassigner instead of a client.
+    pub is_reassign_batch: bool,
 }
 
 pub(super) enum Results {
@@ -39,7 +39,7 @@ impl Results {
 
 impl RequestBatch {
     pub fn new(request: AcceptedRequest, ids: Vec<u64>, results: Results) -> Self {
-        Self { request, items: Vec::new(), unfinished: 0, ids, results, is_move_batch: false }
+        Self { request, items: Vec::new(), unfinished: 0, ids, results, is_reassign_batch: false }
     }
 
     pub fn unsaved(&self) -> Vec<u64> {

@@ -109,8 +109,8 @@ impl Gateway {
         if batch.unfinished == 0 {
             let batch = self.batches.remove(&request).expect("it was just seen");
             self.deadlines.remove(&(batch.request.deadline, request));
-            if batch.is_move_batch {
-                self.shipped.push((request, batch.unsaved()));
+            if batch.is_reassign_batch {
+                self.ended_reassignments.push((request, batch.unsaved()));
             } else {
                 cx.reply(request, batch.into_reply());
             }

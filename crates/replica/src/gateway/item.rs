@@ -32,8 +32,8 @@ pub(super) struct PendingItem {
 
 pub(super) enum ItemTask {
     /// `home` is computed only when it is first needed, so that routing a large batch does not
-    /// stall the control thread. `from` is set for a move: it is the directory entry that the id
-    /// must still have for the move to take effect.
+    /// stall the control thread. `from` is set for a reassignment: it is the directory entry that
+    /// the id must still have for the reassignment to take effect.
     Upsert { vector: Bytes, home: Option<CellId>, from: Option<DirectoryEntry> },
     /// A delete of the item's id.
     Delete,
@@ -71,7 +71,7 @@ impl PendingItem {
         self.layout = layout;
     }
 
-    pub fn is_move(&self) -> bool {
+    pub fn is_reassignment(&self) -> bool {
         matches!(self.task, ItemTask::Upsert { from: Some(_), .. })
     }
 
@@ -91,10 +91,10 @@ impl PendingItem {
         match &mut self.task {
             ItemTask::Upsert { vector, home, from } => {
                 let cell = *home.get_or_insert_with(|| self.layout.home(vector));
-                let generation = self.layout.stage.written_generation();
+                let generation = self.layout.version.written_generation();
                 let upsert = Upsert { cell, generation, vector: vector.clone() };
                 match *from {
-                    Some(from) => Action::Move(from, upsert),
+                    Some(from) => Action::Reassign(from, upsert),
                     None => Action::Upsert(upsert),
                 }
             }

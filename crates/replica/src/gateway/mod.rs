@@ -25,14 +25,14 @@ use self::batch::{RequestBatch, Results};
 use self::item::{Class, ItemTask, PendingItem};
 use self::sending::{Congestion, DirectoryQueue};
 use crate::context::WriteContext;
-use crate::leader::{Misplaced, MoveBatch};
+use crate::leader::{Misplaced, ReassignBatch};
 use crate::message::ItemResponse;
 use crate::request::AcceptedRequest;
 use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout};
 
 /// Once the items of one class take this much memory, new requests of that class are refused.
 const MAX_WAITING_BYTES: usize = 32 << 20;
-const MOVE_BATCH_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
+const REASSIGN_BATCH_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
 
 /// What a request has to do for each of its ids.
 type Tasks = BTreeMap<u64, ItemTask>;
@@ -50,8 +50,9 @@ pub(crate) struct Gateway {
     deadlines: BTreeSet<(Moment, RequestId)>,
     /// When each read that has been sent is to be retried if it has no answer, soonest first.
     repeats: VecDeque<(Moment, u64)>,
-    /// The move batches that have ended, each with the ids whose moves were not saved.
-    shipped: Vec<(RequestId, Vec<u64>)>,
+    /// The reassignment batches that have ended, each with the ids whose reassignments were not
+    /// saved.
+    ended_reassignments: Vec<(RequestId, Vec<u64>)>,
 }
 
 impl Gateway {
@@ -102,24 +103,28 @@ impl Gateway {
         self.start(cx, RequestBatch::new(request, Vec::new(), results), tasks);
     }
 
-    /// Sends the moves of one of this server's leaders, as if they were a client's upserts.
-    pub fn ship(&mut self, cx: &mut WriteContext, MoveBatch { request, layout, moves }: MoveBatch) {
+    /// Sends the reassignments of one of this server's leaders, as if they were a client's upserts.
+    pub fn reassign(
+        &mut self,
+        cx: &mut WriteContext,
+        ReassignBatch { request, layout, reassignments }: ReassignBatch,
+    ) {
         let task = |Misplaced { id, dir_entry, vector, home }| {
             (id, ItemTask::Upsert { vector, home: Some(home), from: Some(dir_entry) })
         };
-        let tasks = moves.into_iter().map(task).collect();
+        let tasks = reassignments.into_iter().map(task).collect();
         let request =
-            AcceptedRequest { id: request, layout, deadline: cx.now + MOVE_BATCH_TIMEOUT };
+            AcceptedRequest { id: request, layout, deadline: cx.now + REASSIGN_BATCH_TIMEOUT };
         let batch = RequestBatch::new(request, Vec::new(), Results::Written(FxHashMap::default()));
-        self.start(cx, RequestBatch { is_move_batch: true, ..batch }, tasks);
+        self.start(cx, RequestBatch { is_reassign_batch: true, ..batch }, tasks);
     }
 
     pub fn has_requests(&self) -> bool {
-        self.batches.values().any(|batch| !batch.is_move_batch)
+        self.batches.values().any(|batch| !batch.is_reassign_batch)
     }
 
-    pub fn take_shipped(&mut self) -> Vec<(RequestId, Vec<u64>)> {
-        std::mem::take(&mut self.shipped)
+    pub fn take_ended_reassignments(&mut self) -> Vec<(RequestId, Vec<u64>)> {
+        std::mem::take(&mut self.ended_reassignments)
     }
 
     pub fn set_layout(&mut self, layout: &Arc<WriteLayout>) {

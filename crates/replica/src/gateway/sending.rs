@@ -30,7 +30,7 @@ const CONGESTION_LAPSES: Duration = Duration::from_secs(1);
 pub(super) struct DirectoryQueue {
     /// One queue for each [`Class`]. They are served round-robin.
     waiting: [VecDeque<u64>; Class::ALL.len()],
-    last_turn: usize,
+    last_served: usize,
     /// The number of the last list item that was sent. Only one is outstanding at a time, because a
     /// page costs the leader as much as thousands of gets, on the thread that also looks up the ids
     /// of writes.
@@ -61,9 +61,9 @@ impl DirectoryQueue {
     /// Takes the item whose turn it is.
     fn pop(&mut self) -> Option<u64> {
         Class::ALL.iter().find_map(|_| {
-            self.last_turn = (self.last_turn + 1) % Class::ALL.len();
-            if Class::ALL[self.last_turn] != Class::List {
-                return self.waiting[self.last_turn].pop_front();
+            self.last_served = (self.last_served + 1) % Class::ALL.len();
+            if Class::ALL[self.last_served] != Class::List {
+                return self.waiting[self.last_served].pop_front();
             }
             let is_listing = self.window.contains(&self.last_list);
             self.last_list = self.of_class(Class::List).pop_front_if(|_| !is_listing)?;
@@ -140,8 +140,8 @@ impl Gateway {
                 return self.refuse_late(cx, number);
             }
         }
-        // Moves are not held back here, since the directory's leader throttles them.
-        let held_for = home.filter(|_| !item.is_move());
+        // Reassignments are not held back here, since the directory's leader throttles them.
+        let held_for = home.filter(|_| !item.is_reassignment());
         if let Some(congestion) = held_for.and_then(|home| self.congestion.get_mut(&home)) {
             return congestion.held.push(number);
         }

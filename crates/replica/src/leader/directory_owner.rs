@@ -5,9 +5,9 @@
 //! intent commits, outbox messages do the rest.
 //!
 //! Writes that have queued up for one id are coalesced, so that a hot id's queue does not grow. The
-//! last *overtakes* those ahead of it: it alone is made, as if it had overwritten them at once, and
-//! they share its outcome. The partitions that would have stored the overtaken vectors get a
-//! forwarding pointer to the id's new place.
+//! last is coalesced with those ahead of it: it alone is made, as if it had overwritten them at
+//! once, and they share its outcome. The partitions that would have stored the coalesced vectors
+//! get a forwarding pointer to the id's new place.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -41,8 +41,8 @@ pub(super) type LookedUp = (u64, Result<Option<DirectoryEntry>>);
 struct Waiting {
     request: ItemRequest,
     deadline: Moment,
-    /// Whether this is a write that a later write of the same id has overtaken.
-    is_overtaken: bool,
+    /// Whether this is a write that has been coalesced into a later write of the same id.
+    is_coalesced: bool,
 }
 
 /// The requests for one id.
@@ -51,29 +51,30 @@ struct IdQueue {
     waiting: VecDeque<Waiting>,
     step: QueueStep,
     /// The partition that stores the result of a client's write. It is set when that write is
-    /// proposed, and is reported to the writes that it overtook, if any, when it finishes.
-    overtaken_to: Option<PartitionId>,
+    /// proposed, and is reported to the writes that were coalesced into it, if any, when it
+    /// finishes.
+    coalesced_to: Option<PartitionId>,
 }
 
 impl IdQueue {
-    /// If a client's write is first in the queue, moves the last such write to the front, and marks
-    /// the others as overtaken.
-    fn overtake(&mut self) {
+    /// If a client's write is first in the queue, brings the last such write to the front, and
+    /// marks the others as coalesced.
+    fn coalesce(&mut self) {
         let is_write = |w: &Waiting| matches!(w.request.action, Action::Upsert(_) | Action::Delete);
         if !is_write(&self.waiting[0]) {
             return;
         }
         let last = self.waiting.iter().rposition(is_write).expect("the first is one");
         for (place, waiting) in self.waiting.iter_mut().enumerate() {
-            waiting.is_overtaken = place < last && is_write(waiting);
+            waiting.is_coalesced = place < last && is_write(waiting);
         }
         self.waiting.make_contiguous()[..=last].rotate_right(1);
     }
 
-    fn take_overtaken(&mut self) -> Vec<ItemTicket> {
-        let overtaken = self.waiting.iter().filter(|waiting| waiting.is_overtaken);
-        let tickets = overtaken.map(|waiting| waiting.request.ticket).collect();
-        self.waiting.retain(|waiting| !waiting.is_overtaken);
+    fn take_coalesced(&mut self) -> Vec<ItemTicket> {
+        let coalesced = self.waiting.iter().filter(|waiting| waiting.is_coalesced);
+        let tickets = coalesced.map(|waiting| waiting.request.ticket).collect();
+        self.waiting.retain(|waiting| !waiting.is_coalesced);
         tickets
     }
 }
@@ -95,7 +96,7 @@ pub(super) struct DirectoryOwner {
     waiting_requests: usize,
     /// The ids whose queues may be able to make progress.
     ready: Vec<u64>,
-    /// Responses that bypass the log, and so are valid only if this replica still leads. They move
+    /// Responses that bypass the log, and so are valid only if this replica still leads. They go
     /// to `confirming` when a Raft read is started for them, and are sent when it completes.
     unconfirmed: Vec<(ItemTicket, ItemResponse)>,
     confirming: VecDeque<(ReadId, ItemTicket, ItemResponse)>,
@@ -114,7 +115,7 @@ impl DirectoryOwner {
         self.ready.push(request.id);
         let queue = self.queues.entry(request.id).or_default();
         let deadline = cx.now + patience;
-        queue.waiting.push_back(Waiting { request, deadline, is_overtaken: false });
+        queue.waiting.push_back(Waiting { request, deadline, is_coalesced: false });
     }
 
     /// Whether a request waits for `id`'s present write to finish.
@@ -214,14 +215,15 @@ impl DirectoryOwner {
                 return None;
             }
             if state.protocol.intents.contains_key(&id) {
-                // The id's previous write may be waiting only for a `Record` command, which is
-                // proposed lazily. This request needs it, so propose it now.
+                // The id's previous write may be waiting only for an `Acknowledge` command, which
+                // is proposed lazily. This request needs it, so propose it now.
                 turn.proposals.hurry();
                 return None;
             }
-            // The overtaking write has finished, so the writes that it overtook are saved too.
-            if let Some(owner) = queue.overtaken_to.take() {
-                for ticket in queue.take_overtaken() {
+            // The surviving write has finished, so the writes that were coalesced into it are saved
+            // too.
+            if let Some(owner) = queue.coalesced_to.take() {
+                for ticket in queue.take_coalesced() {
                     self.waiting_requests -= 1;
                     turn.cx.respond(ticket, ItemResponse::Saved(owner));
                 }
@@ -242,7 +244,7 @@ impl DirectoryOwner {
             if self.held.as_ref().is_some_and(|held| held.contains(&id) && state.is_leaving(id)) {
                 return None;
             }
-            queue.overtake();
+            queue.coalesce();
             match state.directory.lookup(id) {
                 DirectoryLookup::Known(dir_entry) => {
                     let request = self.take_first(id);
@@ -268,30 +270,30 @@ impl DirectoryOwner {
     fn decide(&mut self, turn: &mut LeaderTurn, request: ItemRequest, old: Option<DirectoryEntry>) {
         let ItemRequest { ticket, id, action } = request;
         let state = turn.state;
-        let is_move = matches!(action, Action::Move(..));
+        let is_reassignment = matches!(action, Action::Reassign(..));
         let mut new = match (action, old) {
             (Action::Locate, _) => {
                 return self.unconfirmed.push((ticket, ItemResponse::Located(old)));
             }
             (Action::List { .. }, _) => unreachable!("a list waits in no queue"),
             (Action::Delete, None) => {
-                let overtaken = self.queues.entry(id).or_default().take_overtaken();
-                self.waiting_requests -= overtaken.len();
+                let coalesced = self.queues.entry(id).or_default().take_coalesced();
+                self.waiting_requests -= coalesced.len();
                 let saved = |ticket| (ticket, ItemResponse::Saved(state.partition));
-                return self.unconfirmed.extend(overtaken.into_iter().chain([ticket]).map(saved));
+                return self.unconfirmed.extend(coalesced.into_iter().chain([ticket]).map(saved));
             }
             (Action::Delete, Some(_)) => None,
-            // A client has overwritten or deleted the id since the mover read it, so there is
-            // nothing left to move.
-            (Action::Move(from, _), _) if old != Some(from) => {
+            // A client has overwritten or deleted the id since the reassigner read it, so there is
+            // nothing left to reassign.
+            (Action::Reassign(from, _), _) if old != Some(from) => {
                 return self.unconfirmed.push((ticket, ItemResponse::Saved(state.partition)));
             }
-            (Action::Upsert(upsert) | Action::Move(_, upsert), _) => Some(upsert),
+            (Action::Upsert(upsert) | Action::Reassign(_, upsert), _) => Some(upsert),
         };
         // The directory's leader decides a vector's home, so that an id never returns to its home
         // in a former generation. If this server's layout is behind the log, it cannot decide.
-        let generation = state.layout.stage.written_generation();
-        if new.is_some() && generation < state.stage().written_generation() {
+        let generation = state.layout.version.written_generation();
+        if new.is_some() && generation < state.layout_version().written_generation() {
             return turn.cx.respond(ticket, ItemResponse::NotTaken);
         }
         if let Some(upsert) = &mut new {
@@ -309,30 +311,30 @@ impl DirectoryOwner {
             return turn.cx.respond(ticket, ItemResponse::Refused(Refusal::Overloaded));
         }
         // Only a client's upsert leaves forwarding pointers. After a delete there is nowhere to
-        // forward searches to, and a move overtakes nothing.
-        let is_upsert = new.is_some() && !is_move;
-        let overtaken_in = if is_upsert { self.admit_overtaken(turn, id) } else { BTreeSet::new() };
+        // forward searches to, and nothing is coalesced into a reassignment.
+        let is_upsert = new.is_some() && !is_reassignment;
+        let coalesced_in = if is_upsert { self.admit_coalesced(turn, id) } else { BTreeSet::new() };
         let queue = self.queues.entry(id).or_default();
         queue.step = QueueStep::Proposed;
         let cell = new.as_ref().map(|new| new.cell).or(old.map(|old| old.address.cell));
-        queue.overtaken_to = cell.filter(|_| !is_move).map(|cell| state.owner(cell));
+        queue.coalesced_to = cell.filter(|_| !is_reassignment).map(|cell| state.owner(cell));
         turn.proposals.push(PartitionCommand::Intend {
             ticket,
             id,
             old,
             new,
-            is_move,
-            overtaken_in,
+            is_reassignment,
+            coalesced_in,
         });
     }
 
-    /// Returns the partitions that would have stored `id`'s overtaken upserts. An upsert whose
+    /// Returns the partitions that would have stored `id`'s coalesced upserts. An upsert whose
     /// partition takes no writes is refused instead, as it would have been if made in turn. Its
-    /// forwarding pointer would otherwise hold up the overtaking write.
-    fn admit_overtaken(&mut self, turn: &mut LeaderTurn, id: u64) -> BTreeSet<PartitionId> {
+    /// forwarding pointer would otherwise hold up the surviving write.
+    fn admit_coalesced(&mut self, turn: &mut LeaderTurn, id: u64) -> BTreeSet<PartitionId> {
         let mut partitions = BTreeSet::new();
         self.queues.entry(id).or_default().waiting.retain(|waiting| {
-            let Waiting { request, is_overtaken: true, .. } = waiting else { return true };
+            let Waiting { request, is_coalesced: true, .. } = waiting else { return true };
             let Action::Upsert(upsert) = &request.action else { return true };
             let partition = turn.state.owner(present_home(turn.state, upsert));
             if let Err(why) = has_room(turn, partition) {
@@ -370,9 +372,9 @@ impl DirectoryOwner {
             let mut needed = ahead.flat_map(|intent| intent.needs());
             let obstacle = needed.find_map(|partition| cx.topology.writable(partition).err());
             queue.waiting.retain(|waiting| {
-                // An overtaken write begins when the overtaking write does. From then on it cannot
-                // be refused as late, and it is stalled if the overtaking write is.
-                let has_begun = waiting.is_overtaken && queue.overtaken_to.is_some();
+                // A coalesced write begins when the surviving write does. From then on it cannot
+                // be refused as late, and it is stalled if the surviving write is.
+                let has_begun = waiting.is_coalesced && queue.coalesced_to.is_some();
                 let late = (waiting.deadline < cx.now && !has_begun).then_some(Refusal::Overloaded);
                 let Some(why) = obstacle.or(late) else { return true };
                 self.waiting_requests -= 1;
@@ -390,7 +392,7 @@ impl DirectoryOwner {
 /// The cell that an upsert belongs in. It is computed again if the gateway routed the vector under
 /// another generation.
 fn present_home(state: &PartitionState, upsert: &Upsert) -> CellId {
-    let is_current = upsert.generation == state.layout.stage.written_generation();
+    let is_current = upsert.generation == state.layout.version.written_generation();
     if is_current { upsert.cell } else { state.layout.home(&upsert.vector) }
 }
 

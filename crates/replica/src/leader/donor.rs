@@ -62,7 +62,9 @@ impl Donor {
 
     pub fn poll(&mut self, turn: &mut LeaderTurn, directory_owner: &mut DirectoryOwner) {
         let state = turn.state;
-        let next = || state.next_to_hand_over().filter(|_| state.stage().phase == Phase::Switched);
+        let next = || {
+            state.next_to_hand_over().filter(|_| state.layout_version().phase == Phase::Switched)
+        };
         // The hand-over pauses while any partition is unwritable. A write in the range might never
         // finish, or the range might never reach its new owner, and its ids would be blocked.
         let are_all_up =

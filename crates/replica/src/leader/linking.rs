@@ -28,8 +28,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// Upserts are held back once this many vertices wait to be linked for the first time, until half
 /// as many do.
 const CONGESTED_FRESH: usize = 1024;
-/// Moves are throttled once this many vertices wait. This is far below [`CONGESTED_FRESH`], so that
-/// moves never cause upserts to be held back.
+/// Reassignments are throttled once this many vertices wait. This is far below [`CONGESTED_FRESH`],
+/// so that reassignments never cause upserts to be held back.
 const BUSY_FRESH: usize = 128;
 const CONGESTION_REMINDER: Duration = Duration::from_millis(250);
 
@@ -152,7 +152,7 @@ impl Linking {
         };
         let backlog = if is_at(BacklogLevel::Congested, CONGESTED_FRESH) {
             BacklogLevel::Congested
-        } else if is_at(BacklogLevel::Busy, BUSY_FRESH) && !state.stage().is_stable() {
+        } else if is_at(BacklogLevel::Busy, BUSY_FRESH) && !state.layout_version().is_stable() {
             BacklogLevel::Busy
         } else {
             BacklogLevel::Small

@@ -8,8 +8,8 @@
 //! - **Edges.** `linking` finds a new vertex's edges, `back_edges` places the edges that lead back
 //!   to it, and `orphans` looks for vertices that nothing leads to.
 //! - **Deletes.** `reclaim_scheduler` paces the rounds that free the slots of tombstones.
-//! - **Growth.** The `donor` hands ids to new partitions, the `mover` sends vectors to new homes,
-//!   and `move_throttle` keeps moves and clients from starving each other.
+//! - **Growth.** The `donor` hands ids to new partitions, the `reassigner` sends vectors to new
+//!   homes, and `reassign_throttle` keeps reassignments and clients from starving each other.
 //!
 //! All of them add their commands to `proposals`, which proposes at most one log entry in each
 //! turn.
@@ -18,11 +18,11 @@ mod back_edges;
 mod directory_owner;
 mod donor;
 mod linking;
-mod move_throttle;
-mod mover;
 mod orphans;
 mod outbox_sender;
 mod proposals;
+mod reassign_throttle;
+mod reassigner;
 mod reclaim_scheduler;
 
 use std::time::Duration;
@@ -37,12 +37,12 @@ use self::directory_owner::{DirectoryOwner, LookedUp};
 use self::donor::Donor;
 use self::linking::Linking;
 pub use self::linking::LinkingTicket;
-use self::move_throttle::MoveThrottle;
-use self::mover::Mover;
-pub(crate) use self::mover::{Misplaced, MoveBatch};
 use self::orphans::Orphans;
 use self::outbox_sender::OutboxSender;
 use self::proposals::Proposals;
+use self::reassign_throttle::ReassignThrottle;
+use self::reassigner::Reassigner;
+pub(crate) use self::reassigner::{Misplaced, ReassignBatch};
 use self::reclaim_scheduler::ReclaimScheduler;
 use crate::context::WriteContext;
 use crate::job::{Lane, Product};
@@ -57,14 +57,14 @@ pub(crate) struct Leader {
     pub epoch: u64,
     settled: u64,
     proposals: Proposals,
-    move_throttle: MoveThrottle,
+    reassign_throttle: ReassignThrottle,
     directory_owner: DirectoryOwner,
     outbox_sender: OutboxSender,
     linking: Linking,
     back_edges: BackEdgePlanner,
     reclaim_scheduler: ReclaimScheduler,
     orphans: Orphans,
-    mover: Mover,
+    reassigner: Reassigner,
     donor: Donor,
 }
 
@@ -113,14 +113,14 @@ impl Leader {
             epoch: cx.number(),
             settled: 0,
             proposals: Proposals::default(),
-            move_throttle: MoveThrottle::default(),
+            reassign_throttle: ReassignThrottle::default(),
             directory_owner: DirectoryOwner::default(),
             outbox_sender: OutboxSender::default(),
             linking: Linking::new(state),
             back_edges: BackEdgePlanner::default(),
             reclaim_scheduler: ReclaimScheduler::new(state, cx.now),
             orphans: Orphans::new(state, cx.now),
-            mover: Mover::new(state),
+            reassigner: Reassigner::new(state),
             donor: Donor::new(),
         };
         leader.handle_layout(state);
@@ -157,15 +157,15 @@ impl Leader {
 
     /// Follows up a change of `state.layout`.
     pub fn handle_layout(&mut self, state: &PartitionState) {
-        self.mover.follow_layout(state, &mut self.proposals);
+        self.reassigner.follow_layout(state, &mut self.proposals);
     }
 
-    pub fn handle_shipped(&mut self, cx: &WriteContext, request: RequestId, unsaved: &[u64]) {
-        self.mover.handle_shipped(cx, request, unsaved);
+    pub fn handle_batch_ended(&mut self, cx: &WriteContext, request: RequestId, unsaved: &[u64]) {
+        self.reassigner.handle_batch_ended(cx, request, unsaved);
     }
 
-    pub fn finished_stage(&self, state: &PartitionState) -> Option<LayoutVersion> {
-        self.mover.finished(state, self.settled)
+    pub fn finished_version(&self, state: &PartitionState) -> Option<LayoutVersion> {
+        self.reassigner.finished(state, self.settled)
     }
 
     /// Notes that `partition`, which may be any partition, has a new leader.
@@ -183,9 +183,9 @@ impl Leader {
         match event {
             LeaderEvent::Request(request, patience) => match request.action {
                 Action::List { from, shares } => list(turn, request.ticket, from, shares),
-                // Only a move can be refused here. A client's upsert always passes, and earns moves
-                // credit.
-                _ if !self.move_throttle.admits(turn.cx, state, &request.action) => {
+                // Only a reassignment can be refused here. A client's upsert always passes, and
+                // earns credit for reassignments.
+                _ if !self.reassign_throttle.admits(turn.cx, state, &request.action) => {
                     turn.cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded))
                 }
                 _ => owner.enqueue(turn.cx, request, patience),
@@ -199,7 +199,7 @@ impl Leader {
             LeaderEvent::LookedUp(found) => owner.handle_looked_up(turn, found),
             LeaderEvent::Listed(ticket, page) => owner.handle_page(ticket, page),
             LeaderEvent::RangeRead(dir_entries) => self.donor.handle_read(turn, dir_entries),
-            LeaderEvent::Inspected(found) => self.mover.handle_inspected(turn, found),
+            LeaderEvent::Inspected(found) => self.reassigner.handle_inspected(turn, found),
         }
     }
 
@@ -229,7 +229,7 @@ impl Leader {
         self.back_edges.poll(turn);
         self.reclaim_scheduler.poll(turn);
         self.orphans.poll(turn, self.reclaim_scheduler.is_hurried(turn.cx.now));
-        self.mover.poll(turn);
+        self.reassigner.poll(turn);
         self.proposals.flush(cx, groups, state.partition)
     }
 }

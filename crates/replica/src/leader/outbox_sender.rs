@@ -153,7 +153,7 @@ impl OutboxSender {
         route.acked = ack.next;
         route.waiting_since = cx.now;
         self.to_visit.push(from);
-        turn.propose_lazily(PartitionCommand::Record { from, ack });
+        turn.propose_lazily(PartitionCommand::Acknowledge { from, ack });
         if awaited {
             turn.proposals.hurry();
         }

@@ -24,9 +24,9 @@ use crate::{
     ReplicaFigures, ReplicaPacket, Stored, Topology, WriteLayout,
 };
 
-/// The lowest rate that [`Partitions::pace_moves`] can set, so that a generation ends however busy
-/// the server is.
-const MIN_MOVES_PER_S: u32 = 20;
+/// The lowest rate that [`Partitions::pace_reassignments`] can set, so that a generation ends
+/// however busy the server is.
+const MIN_REASSIGNMENTS_PER_S: u32 = 20;
 
 /// A state machine with no I/O of its own. Give it a turn's events, and then [`poll`](Self::poll).
 pub struct Partitions {
@@ -63,13 +63,14 @@ impl Partitions {
         self.cx.format = format;
     }
 
-    /// Limits how fast this server's leaders, together, move vectors to new homes.
-    pub fn pace_moves(&mut self, moves_per_s: u32) {
-        self.cx.move_interval = Duration::from_secs(1) / moves_per_s.max(MIN_MOVES_PER_S);
+    /// Limits how fast this server's leaders, together, reassign vectors to new homes.
+    pub fn pace_reassignments(&mut self, reassignments_per_s: u32) {
+        self.cx.reassign_interval =
+            Duration::from_secs(1) / reassignments_per_s.max(MIN_REASSIGNMENTS_PER_S);
     }
 
-    /// Adds a collection, or takes it to a later stage. Every server needs every collection,
-    /// whether or not it holds a replica.
+    /// Adds a collection, or takes it to a later layout version. Every server needs every
+    /// collection, whether or not it holds a replica.
     pub fn add_collection(&mut self, layout: Arc<WriteLayout>) {
         let is_same = |other: &WriteLayout| other.collection == layout.collection;
         for replica in self.replicas.values_mut().filter(|replica| is_same(&replica.state.layout)) {
@@ -270,8 +271,8 @@ impl Partitions {
     /// Proposes and sends what the turn's events call for. Drain `groups` afterwards.
     pub fn poll(&mut self, groups: &mut Groups, now: Moment) -> Vec<Output> {
         self.cx.begin_poll(now);
-        for move_batch in std::mem::take(&mut self.cx.move_batches) {
-            self.gateway.ship(&mut self.cx, move_batch);
+        for reassign_batch in std::mem::take(&mut self.cx.reassign_batches) {
+            self.gateway.reassign(&mut self.cx, reassign_batch);
         }
         self.gateway.poll(&mut self.cx);
         self.checks.retain_mut(|check| {
@@ -279,9 +280,9 @@ impl Partitions {
             reply.map(|reply| self.cx.reply(check.request, reply)).is_none()
         });
         self.handle_loopback();
-        for (request, unsaved) in self.gateway.take_shipped() {
+        for (request, unsaved) in self.gateway.take_ended_reassignments() {
             let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
-            leaders.for_each(|leader| leader.handle_shipped(&self.cx, request, &unsaved));
+            leaders.for_each(|leader| leader.handle_batch_ended(&self.cx, request, &unsaved));
         }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         self.cx.linking_backlog = leaders.map(|leader| leader.linking_backlog()).sum();

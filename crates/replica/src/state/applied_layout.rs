@@ -15,14 +15,14 @@ use crate::WriteLayout;
 /// and the server's own layout is used instead, since every later layout includes the first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AppliedLayout {
-    pub stage: LayoutVersion,
+    pub version: LayoutVersion,
     owners: Arc<[PartitionId]>,
     partitions: Arc<[PartitionId]>,
     /// How many of the partitions are new in a generation that is not yet stable.
     pub new_partitions: usize,
 }
 
-/// Takes a partition to a later stage.
+/// Takes a partition to a later layout version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Advance {
     applied_layout: AppliedLayout,
@@ -32,16 +32,16 @@ pub(crate) struct Advance {
 
 impl Advance {
     pub fn to(layout: &WriteLayout, partition: PartitionId) -> Self {
-        let WriteLayout { stage, owners, partitions, router, former, .. } = layout;
+        let WriteLayout { version, owners, partitions, router, former, .. } = layout;
         let new = (layout.first_new_cell().0..owners.len() as u32).map(CellId);
-        let own =
-            new.filter(|&cell| stage.phase == Phase::Announced && layout.owner(cell) == partition);
+        let own = new
+            .filter(|&cell| version.phase == Phase::Announced && layout.owner(cell) == partition);
         let new_partitions =
             former.as_ref().map_or(0, |former| partitions.len() - former.partitions);
         let owners = owners.as_slice().into();
         let partitions = partitions.as_slice().into();
         Self {
-            applied_layout: AppliedLayout { stage: *stage, owners, partitions, new_partitions },
+            applied_layout: AppliedLayout { version: *version, owners, partitions, new_partitions },
             opened: own.map(|cell| (cell, router.centroid(cell).to_vec())).collect(),
         }
     }
@@ -49,21 +49,21 @@ impl Advance {
 
 impl PartitionState {
     pub(super) fn advance(&mut self, Advance { applied_layout, opened }: Advance) {
-        if applied_layout.stage <= self.stage() {
+        if applied_layout.version <= self.layout_version() {
             return;
         }
-        if applied_layout.stage.phase == Phase::Announced {
+        if applied_layout.version.phase == Phase::Announced {
             self.protocol.writes_in_generation = 0;
             self.protocol.handover = Handover::default();
         }
         let mut index = self.index.write();
-        index.generation = applied_layout.stage.generation;
+        index.generation = applied_layout.version.generation;
         opened.into_iter().for_each(|(cell, centroid)| index.graph.open_cell(cell, centroid));
         self.protocol.applied_layout = applied_layout;
     }
 
-    pub fn stage(&self) -> LayoutVersion {
-        self.protocol.applied_layout.stage
+    pub fn layout_version(&self) -> LayoutVersion {
+        self.protocol.applied_layout.version
     }
 
     /// The partition that stores `cell`. This is the same on every replica, because no command

@@ -19,15 +19,15 @@ pub(crate) enum PartitionCommand {
         id: u64,
         old: Option<DirectoryEntry>,
         new: Option<Upsert>,
-        is_move: bool,
-        /// The partitions that would have stored the upserts that this one has overtaken.
-        overtaken_in: BTreeSet<PartitionId>,
+        is_reassignment: bool,
+        /// The partitions that would have stored the upserts that were coalesced into this one.
+        coalesced_in: BTreeSet<PartitionId>,
     },
     /// Apply a batch of outbox messages from the partition `from`.
     Deliver { from: PartitionId, batch: OutboxBatch },
     /// Record an ack: remove the messages that it covers from the outbox, and take the next step of
     /// their writes.
-    Record { from: PartitionId, ack: OutboxAck },
+    Acknowledge { from: PartitionId, ack: OutboxAck },
     /// Give a vertex these edges, and ask their targets for edges back.
     Link { vertex: Address, edges: Vec<ObservedNeighbour> },
     /// Begin a round of reclaiming, for all present tombstones.
@@ -36,7 +36,7 @@ pub(crate) enum PartitionCommand {
     Sweep { slabs: u32 },
     /// Give in-edges to vertices that no walk leads to.
     Adopt(Vec<Adoption>),
-    /// Go on to a later stage of the collection.
+    /// Go on to a later layout version of the collection.
     Advance(Advance),
     /// Send these directory entries to the new partitions, and stop taking requests for the ids in
     /// the range that those partitions now own.

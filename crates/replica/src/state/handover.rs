@@ -52,7 +52,7 @@ impl PartitionState {
         } else if self.partition == recipient {
             // The donor has been writing to the new homes, and an id must not return to a former
             // home. So the recipient takes no requests until it has switched too.
-            let has_switched = self.stage().phase >= Phase::Switched;
+            let has_switched = self.layout_version().phase >= Phase::Switched;
             let has_come = has_switched && Some(&id) <= received.get(&donor);
             if has_come { Ownership::Here } else { Ownership::Coming(donor) }
         } else {

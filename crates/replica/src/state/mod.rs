@@ -41,7 +41,7 @@ use crate::message::ItemTicket;
 
 pub(crate) struct PartitionState {
     pub partition: PartitionId,
-    /// This server's layout, whose stage may be ahead of the one in the log or behind it.
+    /// This server's layout, whose version may be ahead of the one in the log or behind it.
     pub layout: Arc<WriteLayout>,
     pub index: Arc<SharedIndex>,
     pub directory: Directory,
@@ -84,9 +84,10 @@ impl Format for ProtocolState {
 pub(crate) struct Totals {
     pub entries: u64,
     pub entry_bytes: u64,
-    /// How many writes by clients this directory has begun. `moves` counts its moves.
+    /// How many writes by clients this directory has begun. `reassignments` counts its
+    /// reassignments.
     pub writes: u64,
-    pub moves: u64,
+    pub reassignments: u64,
     pub inserts: u64,
     pub deletes: u64,
     /// Changes to a vertex or its edges, any of which may leave an orphan.
@@ -143,14 +144,14 @@ impl PartitionState {
 
     fn apply_command(&mut self, command: PartitionCommand) {
         match command {
-            PartitionCommand::Intend { ticket, id, old, new, is_move, overtaken_in } => {
-                self.protocol.writes_in_generation += u64::from(!is_move);
-                self.protocol.totals.writes += u64::from(!is_move);
-                self.protocol.totals.moves += u64::from(is_move);
-                self.intend(ticket, id, old, new, is_move, overtaken_in);
+            PartitionCommand::Intend { ticket, id, old, new, is_reassignment, coalesced_in } => {
+                self.protocol.writes_in_generation += u64::from(!is_reassignment);
+                self.protocol.totals.writes += u64::from(!is_reassignment);
+                self.protocol.totals.reassignments += u64::from(is_reassignment);
+                self.intend(ticket, id, old, new, is_reassignment, coalesced_in);
             }
             PartitionCommand::Deliver { from, batch } => self.deliver(from, batch),
-            PartitionCommand::Record { from, ack } => self.record(from, &ack),
+            PartitionCommand::Acknowledge { from, ack } => self.acknowledge(from, &ack),
             PartitionCommand::Link { vertex, edges } => self.link(vertex, edges),
             PartitionCommand::Advance(advance) => self.advance(advance),
             PartitionCommand::HandOver(id_range) => self.hand_over(id_range),
@@ -169,7 +170,7 @@ impl PartitionState {
                     let address = self.put(put);
                     self.protocol.mailboxes.inbox(sender).keep_answer(number, address);
                 }
-                OutboxMessage::Drop { address, .. } => self.drop_vertex(address),
+                OutboxMessage::Remove { address, .. } => self.remove_vertex(address),
                 OutboxMessage::Supersede { id, address, new, vector } => {
                     self.supersede(address, self.forward_to_settled(id, new, &vector));
                 }

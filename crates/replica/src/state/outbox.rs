@@ -20,7 +20,7 @@ pub(crate) enum OutboxMessage {
     /// Store this vector, and answer with its address.
     Put(Put),
     /// Make a tombstone of this id's vertex.
-    Drop { id: u64, address: Address },
+    Remove { id: u64, address: Address },
     /// No search can return this id's old vector any more, so searches may return the new one
     /// without asking. This is also the last step of an insert that sent `ForwardingPointer`s,
     /// where it changes nothing.
@@ -35,10 +35,11 @@ pub(crate) enum OutboxMessage {
     Condemn { epoch: u64, slots: Arc<[Address]> },
     /// The sender has no edges left to the slots that the destination condemned in this epoch.
     Swept { epoch: u64 },
-    /// As `Drop`, for an overwrite or a move. It also leaves a forwarding pointer, which tells
-    /// searches that are under way where the id has gone. For a move, `vector` is empty.
+    /// As `Remove`, for an overwrite or a reassignment. It also leaves a forwarding pointer, which
+    /// tells searches that are under way where the id has gone. For a reassignment, `vector` is
+    /// empty.
     Supersede { id: u64, address: Address, new: DirectoryEntry, vector: Bytes },
-    /// An upsert of this id into the destination's cells was overtaken, and so never stored. Leave
+    /// An upsert of this id into the destination's cells was coalesced, and so never stored. Leave
     /// the forwarding pointer that superseding its vector would have left.
     ForwardingPointer { id: u64, new: DirectoryEntry, vector: Bytes },
 }
@@ -50,10 +51,10 @@ pub(crate) struct Put {
     pub cell: CellId,
     pub vector: Bytes,
     /// The id's old vertex, if it has one. If it is in the same partition as the new vertex, it is
-    /// dropped at once.
+    /// removed at once.
     pub replaces: Option<Address>,
-    /// Until the vector is confirmed, a search may return it only after seeing that the drop of the
-    /// old one has settled.
+    /// Until the vector is confirmed, a search may return it only after seeing that the removal of
+    /// the old one has settled.
     pub is_provisional: bool,
 }
 
@@ -62,7 +63,7 @@ impl OutboxMessage {
     pub fn id(&self) -> Option<u64> {
         match *self {
             Self::Put(Put { id, .. })
-            | Self::Drop { id, .. }
+            | Self::Remove { id, .. }
             | Self::Supersede { id, .. }
             | Self::ForwardingPointer { id, .. }
             | Self::Confirm { id } => Some(id),
@@ -84,7 +85,7 @@ impl OutboxMessage {
             Self::TakeOver { id_range, .. } => size_of_val(id_range.dir_entries.as_slice()),
             Self::OfferBackEdges { from, .. } => size_of_val(from.as_slice()),
             Self::Condemn { slots, .. } => size_of_val::<[Address]>(slots),
-            Self::Drop { .. } | Self::Confirm { .. } | Self::Swept { .. } => 0,
+            Self::Remove { .. } | Self::Confirm { .. } | Self::Swept { .. } => 0,
         }
     }
 }

@@ -1,14 +1,14 @@
 //! The steps of a write, at its id's directory owner and at the partitions that store its vectors.
 //!
 //! The directory commits an intent, has the new vector stored, and only then has the old one
-//! dropped, so an overwritten id is never absent. Until the old vector is gone from every replica
+//! removed, so an overwritten id is never absent. Until the old vector is gone from every replica
 //! the new one is *provisional*, so no search returns the old after another has returned the new.
 //! Each step is enqueued by applying the ack for the one before, so a write finishes under any
 //! leader.
 //!
-//! An upsert that overtook others in the directory's queue also leaves a forwarding pointer in each
-//! partition that would have stored one of them. Searches then find the id just as if those upserts
-//! had been stored and overwritten.
+//! An upsert into which others were coalesced in the directory's queue also leaves a forwarding
+//! pointer in each partition that would have stored one of them. Searches then find the id just as
+//! if those upserts had been stored and overwritten.
 
 use std::collections::BTreeSet;
 
@@ -29,22 +29,23 @@ pub(crate) struct Intent {
     /// The partition of the new vector or, for a delete, of the old one. Here and below, an *owner*
     /// is the partition that stores a cell, and not the directory owner.
     pub owner: PartitionId,
-    /// The partition's stage when the write began.
-    pub stage: LayoutVersion,
+    /// The partition's layout version when the write began.
+    pub layout_version: LayoutVersion,
     /// The id's directory entry before the write. `new` is its entry afterwards, and is set once
     /// the ack of the `Put` has been recorded.
     old: Option<DirectoryEntry>,
     new: Option<DirectoryEntry>,
     /// The old vertex's partition, if it differs from the new vertex's and so needs a message of
-    /// its own. This and `overtaken_in` are cleared when only the `Confirm` is left.
-    drops_in: Option<PartitionId>,
+    /// its own. This and `coalesced_in` are cleared when only the `Confirm` is left.
+    removes_in: Option<PartitionId>,
     /// The partitions that are sent a `ForwardingPointer`, in the same step as the old vertex's
     /// `Supersede`.
-    overtaken_in: BTreeSet<PartitionId>,
+    coalesced_in: BTreeSet<PartitionId>,
     /// How many messages of the present step still lack a recorded ack.
     unacked: u32,
     /// Whether the write ends with a `Confirm`, which it does if it overwrites a stored or an
-    /// overtaken vector. A move does not: whichever copy a search returns, the vector is the same.
+    /// coalesced vector. A reassignment does not: whichever copy a search returns, the vector is
+    /// the same.
     confirms: bool,
     pub is_delete: bool,
 }
@@ -52,13 +53,13 @@ pub(crate) struct Intent {
 impl Intent {
     /// The partitions that the write may still need in order to finish.
     pub fn needs(&self) -> impl Iterator<Item = PartitionId> {
-        self.drops_in.into_iter().chain([self.owner]).chain(self.overtaken_in.iter().copied())
+        self.removes_in.into_iter().chain([self.owner]).chain(self.coalesced_in.iter().copied())
     }
 
     /// Whether the write is saved once `message`, which is one of its own, has been acked.
     pub fn is_last_step(&self, message: &OutboxMessage) -> bool {
         match message {
-            OutboxMessage::Put(_) => self.drops_in.is_none() && !self.confirms,
+            OutboxMessage::Put(_) => self.removes_in.is_none() && !self.confirms,
             OutboxMessage::Confirm { .. } => true,
             _ => !self.confirms,
         }
@@ -71,14 +72,14 @@ impl Intent {
         if let (OutboxMessage::Put(Put { vector, .. }), Some(new)) = (message, self.new) {
             let forwarding_pointer =
                 |&to| (to, OutboxMessage::ForwardingPointer { id, new, vector: vector.clone() });
-            step.extend(self.overtaken_in.iter().map(forwarding_pointer));
-            if let Some((to, DirectoryEntry { address, .. })) = self.drops_in.zip(self.old) {
+            step.extend(self.coalesced_in.iter().map(forwarding_pointer));
+            if let Some((to, DirectoryEntry { address, .. })) = self.removes_in.zip(self.old) {
                 let vector = if self.confirms { vector } else { Bytes::new() };
                 step.push((to, OutboxMessage::Supersede { id, address, new, vector }));
             }
         }
         if step.is_empty() {
-            (self.drops_in, self.overtaken_in) = Default::default();
+            (self.removes_in, self.coalesced_in) = Default::default();
             step.push((self.owner, OutboxMessage::Confirm { id }));
         }
         step
@@ -93,11 +94,11 @@ impl PartitionState {
         id: u64,
         old: Option<DirectoryEntry>,
         new: Option<Upsert>,
-        is_move: bool,
-        mut overtaken_in: BTreeSet<PartitionId>,
+        is_reassignment: bool,
+        mut coalesced_in: BTreeSet<PartitionId>,
     ) {
         let replaces = old.map(|old| old.address);
-        let is_provisional = old.is_some() && new.is_some() && !is_move;
+        let is_provisional = old.is_some() && new.is_some() && !is_reassignment;
         let is_delete = new.is_none();
         let (owner, message) = match (new, replaces) {
             (Some(Upsert { cell, vector, .. }), _) => {
@@ -107,22 +108,22 @@ impl PartitionState {
                 (self.owner(cell), OutboxMessage::Put(put))
             }
             (None, Some(address)) => {
-                (self.owner(address.cell), OutboxMessage::Drop { id, address })
+                (self.owner(address.cell), OutboxMessage::Remove { id, address })
             }
             (None, None) => unreachable!("deleting an absent id needs no intent"),
         };
         let old_owner = replaces.map(|old| self.owner(old.cell));
-        // Dropping the old vertex leaves a forwarding pointer in its partition anyway.
-        overtaken_in.retain(|&partition| Some(partition) != old_owner);
+        // Removing the old vertex leaves a forwarding pointer in its partition anyway.
+        coalesced_in.retain(|&partition| Some(partition) != old_owner);
         let intent = Intent {
             ticket,
             owner,
-            stage: self.stage(),
+            layout_version: self.layout_version(),
             old,
             new: None,
-            drops_in: old_owner.filter(|&old_owner| old_owner != owner),
-            confirms: is_provisional || !overtaken_in.is_empty(),
-            overtaken_in,
+            removes_in: old_owner.filter(|&old_owner| old_owner != owner),
+            confirms: is_provisional || !coalesced_in.is_empty(),
+            coalesced_in,
             unacked: 1,
             is_delete,
         };
@@ -134,7 +135,7 @@ impl PartitionState {
 
     /// At the directory: records an ack, and advances or finishes each write whose message it
     /// covers.
-    pub(super) fn record(&mut self, from: PartitionId, ack: &OutboxAck) {
+    pub(super) fn acknowledge(&mut self, from: PartitionId, ack: &OutboxAck) {
         while let Some((message, answer)) = self.protocol.mailboxes.outbox(from).take_acked(ack) {
             self.protocol.handover.unacked -=
                 usize::from(matches!(message, OutboxMessage::TakeOver { .. }));
@@ -182,15 +183,15 @@ impl PartitionState {
         address
     }
 
-    /// Drops a vertex that has been overwritten or moved. The forwarding pointer is left first, so
-    /// that a search which meets the tombstone is sure to find the pointer.
+    /// Removes a vertex that has been overwritten or reassigned. The forwarding pointer is left
+    /// first, so that a search which meets the tombstone is sure to find the pointer.
     pub(super) fn supersede(&mut self, old: Address, forwarding_pointer: ForwardingPointer) {
         self.index.forwarding_pointers.leave(forwarding_pointer);
-        self.drop_vertex(old);
+        self.remove_vertex(old);
     }
 
     /// Makes a forwarding pointer to a vertex that has settled, so that every replica that answers
-    /// searches already has it. `vector` is empty for a move.
+    /// searches already has it. `vector` is empty for a reassignment.
     pub(super) fn forward_to_settled(
         &self,
         id: u64,
@@ -206,7 +207,7 @@ impl PartitionState {
         self.index.set_provisional(id, None);
     }
 
-    pub(super) fn drop_vertex(&mut self, address: Address) {
+    pub(super) fn remove_vertex(&mut self, address: Address) {
         let mut index = self.index.write();
         assert!(index.graph.tombstone(address), "the directory lists only live vertices");
         index.last_removal = self.applied;

@@ -63,7 +63,7 @@ impl Cluster {
         let owners = partitions.iter().copied().cycle().take(CELLS).collect();
         let router = Arc::new(Router::train(DIM, &sample, CELLS));
         let first_partitions = partitions.len();
-        let stage = Default::default();
+        let version = Default::default();
         let layout = Arc::new(WriteLayout {
             collection: COLLECTION,
             space,
@@ -71,7 +71,7 @@ impl Cluster {
             owners,
             partitions,
             first_partitions,
-            stage,
+            version,
             former: None,
         });
         let mut start = |id| {

@@ -29,7 +29,7 @@ fn record() -> Samples {
     save(&mut cluster, deletes(0..15));
     cluster.check();
     insert(&mut cluster, 50..60);
-    // Upserts that overtake others, of an id that the partition lists.
+    // Upserts that are coalesced, of an id that the partition lists.
     let id = (60..).find(|&id| cluster.layout.directory_owner(id) == PARTITION).unwrap();
     let vectors = [1, 2, 3].map(|partition| vector_in(&mut cluster, partition));
     begin_upserts(&mut cluster, id, &vectors).into_iter().for_each(|one| drop(cluster.wait(one)));

@@ -56,7 +56,7 @@ fn has_forwarding_pointer_to(
 }
 
 #[test]
-fn an_overtaken_upsert_leaves_a_forwarding_pointer_in_its_partition() {
+fn a_coalesced_upsert_leaves_a_forwarding_pointer_in_its_partition() {
     let mut cluster = Cluster::new(2);
     // Half of the ids have a vector already.
     insert(&mut cluster, 0..5);
@@ -75,7 +75,7 @@ fn an_overtaken_upsert_leaves_a_forwarding_pointer_in_its_partition() {
 }
 
 #[test]
-fn a_queued_upsert_whose_partition_has_stopped_taking_writes_is_refused_and_not_overtaken() {
+fn a_queued_upsert_whose_partition_has_stopped_taking_writes_is_refused_and_not_coalesced() {
     let mut cluster = Cluster::new(8);
     let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(4)).unwrap();
     let vectors = [4, 2, 4].map(|partition| vector_in(&mut cluster, partition));
@@ -94,7 +94,7 @@ fn a_queued_upsert_whose_partition_has_stopped_taking_writes_is_refused_and_not_
 }
 
 #[test]
-fn an_overtaken_write_is_not_refused_as_late_once_the_write_that_stands_for_it_has_begun() {
+fn a_coalesced_write_is_not_refused_as_late_once_the_write_that_stands_for_it_has_begun() {
     let mut cluster = Cluster::new(8);
     let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(4)).unwrap();
     let vectors = [vector_in(&mut cluster, 4)];

@@ -275,7 +275,7 @@ fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
     let down = [ServerId(0), ServerId(2)];
     down.into_iter().for_each(|server| cluster.crash(server));
     // No server has noticed the crashes yet, so these writes begin. Some overwrites then stall at
-    // dropping the old vector.
+    // removing the old vector.
     let (via, began) = (ServerId(3), cluster.now);
     let lost = |partition| partition == PartitionId(1);
     let mut vectors = std::iter::repeat_with(|| cluster.vector()).take(100).collect::<Vec<_>>();
@@ -385,10 +385,10 @@ fn an_overloaded_gateway_answers_an_empty_batch_of_writes() {
     assert_eq!(cluster.wait(none), WritePathReply::Written(Vec::new()));
 }
 
-/// A search at any replica may be waiting for a drop to settle, and cannot wait for the next
+/// A search at any replica may be waiting for a removal to settle, and cannot wait for the next
 /// heartbeat.
 #[test]
-fn every_replica_hears_at_once_that_a_drop_has_settled() {
+fn every_replica_hears_at_once_that_a_removal_has_settled() {
     let mut cluster = Cluster::new(13);
     insert(&mut cluster, 0..20);
     for id in 0..20 {

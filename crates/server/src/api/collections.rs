@@ -69,7 +69,8 @@ impl Service {
         let is_own = |partition| own.iter().any(|status| status.id == partition);
         let metadata = self.handle.metadata();
         let replicas_move = metadata.is_ok_and(|metadata| metadata.moving_partitions().any(is_own));
-        let vectors_move = stored.layout.as_ref().is_some_and(|layout| !layout.stage.is_stable());
+        let is_reassigning =
+            stored.layout.as_ref().is_some_and(|layout| !layout.version.is_stable());
         Collection {
             name: stored.name.clone(),
             id: id.0,
@@ -81,7 +82,7 @@ impl Service {
             count_is_current: is_complete && own.iter().all(|p| p.count_is_current),
             partitions: partitions as u32,
             cells: cells.unwrap_or(0) as u32,
-            rebalancing: replicas_move || vectors_move,
+            rebalancing: replicas_move || is_reassigning,
             measured_recall: self.handle.recall_monitors.reading(id).and_then(|read| read.0),
             deleting: stored.is_dropping,
         }

@@ -93,7 +93,7 @@ impl Metrics {
         registry.register("writes", "Items written through this server", writes.family.clone());
         registry.register("search_seconds", "Time to answer", search_seconds.clone());
         registry.register("write_seconds", "Time to answer a batch", write_seconds.clone());
-        registry.register("handoffs", "Baton moves in searches coordinated", handoffs.clone());
+        registry.register("handoffs", "Hand-offs in searches coordinated", handoffs.clone());
     }
 }
 
@@ -193,5 +193,7 @@ fn register_partitions(registry: &mut Registry, partitions: &[PartitionStatus]) 
     gauge("linking_backlog", "Saved vectors that are not yet linked", |p| p.linking_backlog);
     gauge("outbox_backlog", "Messages that are not yet delivered", |p| p.outbox_backlog);
     gauge("tombstones", "Deleted vectors whose slots are not yet free", |p| p.tombstones);
-    gauge("moves", "Vectors that it lists and has moved to new cells", |p| p.moves);
+    gauge("reassignments", "Vectors that it lists and has reassigned to new cells", |p| {
+        p.reassignments
+    });
 }

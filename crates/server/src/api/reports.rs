@@ -83,7 +83,7 @@ impl Service {
             linking_backlog: partition.unlinked,
             outbox_backlog: partition.outbox_messages,
             tombstones: partition.tombstones,
-            moves: partition.moves,
+            reassignments: partition.reassignments,
         });
         let servers = servers.collect();
         let partitions = partitions.collect();

@@ -128,7 +128,7 @@ impl World {
     ) -> Vec<Vec<PartitionId>> {
         let layout = self.layout.as_ref().expect("clients start after the import");
         let former = layout.former.as_ref().map(|former| &former.router);
-        let latest = (layout.stage.phase >= Phase::Switched).then_some(&layout.router);
+        let latest = (layout.version.phase >= Phase::Switched).then_some(&layout.router);
         // The partition of the vector's best cell under each router in use. Writes go to the last.
         let best_cells = |scoring, vector: &[f32]| {
             let point = layout.space.point(vector);
@@ -138,7 +138,7 @@ impl World {
         let homes = |vector: &[f32]| best_cells(Scoring::L2, vector);
         let of_id = |id| {
             let recipient = layout.partitions[directory_share(id, layout.partitions.len())];
-            let recipient = (layout.stage.phase == Phase::Switched).then_some(recipient);
+            let recipient = (layout.version.phase == Phase::Switched).then_some(recipient);
             let stored_in =
                 self.history.possible_vectors(collection, id).into_iter().flat_map(homes);
             stored_in.chain([layout.directory_owner(id)]).chain(recipient)

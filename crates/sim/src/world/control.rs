@@ -89,9 +89,10 @@ impl World {
                     self.spread.learn(&api_view.metadata);
                     let layouts = api_view.layouts.get(&self.workload.collection).into_iter();
                     let latest =
-                        layouts.chain(&self.layout).max_by_key(|layout| layout.stage).cloned();
-                    let known = self.layout.as_ref().map_or(0, |known| known.stage.generation);
-                    if let Some(new) = latest.as_ref().filter(|new| new.stage.generation > known) {
+                        layouts.chain(&self.layout).max_by_key(|layout| layout.version).cloned();
+                    let known = self.layout.as_ref().map_or(0, |known| known.version.generation);
+                    if let Some(new) = latest.as_ref().filter(|new| new.version.generation > known)
+                    {
                         self.reshaping.count_cells(new);
                     }
                     self.layout = latest;

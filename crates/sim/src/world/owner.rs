@@ -283,6 +283,6 @@ impl World {
 
 fn is_moving(metadata: &Metadata) -> bool {
     let Some((id, collection)) = metadata.collection_named(SECOND_NAME) else { return false };
-    collection.layout.as_ref().is_some_and(|layout| !layout.stage.is_stable())
+    collection.layout.as_ref().is_some_and(|layout| !layout.version.is_stable())
         || metadata.partitions_of(id).any(|id| metadata.placement(id).len() > REPLICAS)
 }

@@ -14,8 +14,8 @@ pub struct Reshaping {
     /// whose vectors went to existing neighbours.
     pub splits: u64,
     pub merges: u64,
-    /// Vectors that were moved to new cells.
-    pub moves: u64,
+    /// Vectors that were reassigned to new cells.
+    pub reassignments: u64,
 }
 
 impl Reshaping {

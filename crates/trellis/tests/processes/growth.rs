@@ -15,7 +15,7 @@ fn squared_distance(a: &[f32], b: &[f32]) -> f32 {
 
 #[test]
 fn an_empty_collection_spreads_over_all_servers_and_loses_nothing_while_its_vectors_move() {
-    let mut cluster = Cluster::up_with(SERVERS, &["--move-rate", "2000"]);
+    let mut cluster = Cluster::up_with(SERVERS, &["--reassign-rate", "2000"]);
     let http = cluster.http(0);
     let vectors = Vectors::base(ROWS, 16);
     http.create("photos", json!({"dim": 16})).ok();
@@ -30,7 +30,7 @@ fn an_empty_collection_spreads_over_all_servers_and_loses_nothing_while_its_vect
     };
     eventually("vectors have begun to move", || servers_with_vectors() == SERVERS);
 
-    // These deletes race with the moves of their own vectors.
+    // These deletes race with the reassignments of their own vectors.
     let is_deleted = |id: &u64| id.is_multiple_of(20);
     for ids in Vec::from_iter((0..ROWS).filter(is_deleted)).chunks(20) {
         let reply = http.post("photos", "delete", json!({"ids": ids})).ok();
@@ -82,7 +82,7 @@ fn a_collection_that_began_empty_meets_its_target_at_once_and_after_it_has_been_
 
 #[test]
 fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_meanwhile() {
-    let mut cluster = Cluster::up_with(4, &["--move-rate", "100"]);
+    let mut cluster = Cluster::up_with(4, &["--reassign-rate", "100"]);
     let imported_cells = empty_and_replace_a_server(&mut cluster, |_| {});
     // The first plan may not have seen the last deletes.
     eventually("most cells have merged", || cells(&cluster) < imported_cells / 2);
@@ -90,10 +90,10 @@ fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_mean
 
 #[test]
 fn a_plan_that_has_seen_every_delete_merges_most_cells() {
-    let mut cluster = Cluster::up_with(4, &["--move-rate", "0"]);
+    let mut cluster = Cluster::up_with(4, &["--reassign-rate", "0"]);
     let imported_cells = empty_and_replace_a_server(&mut cluster, |cluster| {
         cluster.down().unwrap();
-        cluster.set_flags(&["--move-rate", "100"]);
+        cluster.set_flags(&["--reassign-rate", "100"]);
         cluster.start().unwrap();
     });
     assert!(cells(&cluster) < imported_cells / 2, "{} of {imported_cells}", cells(&cluster));
@@ -124,7 +124,11 @@ fn empty_and_replace_a_server(cluster: &mut Cluster, after_deletes: fn(&mut Clus
     after_deletes(cluster);
     eventually("vectors have begun to move", || {
         let status = http.get("/v1/cluster").ok();
-        status["partitions"].as_array().unwrap().iter().any(|partition| partition["moves"] != 0)
+        status["partitions"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|partition| partition["reassignments"] != 0)
     });
     cluster.kill(3).unwrap();
     eventually("the dead server is gone", || {

@@ -75,7 +75,7 @@ impl Draft {
         tolerance: Tolerance,
     ) -> Option<Self> {
         let (growth, layout) = (cx.config.growth?, &open.layout);
-        let (collection, from, dim) = (layout.collection, layout.stage, layout.router.dim());
+        let (collection, from, dim) = (layout.collection, layout.version, layout.router.dim());
         let rows_of = |progress: &&GrowthProgress| progress.rows();
         let rows: u64 = progress.iter().map(rows_of).sum();
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
@@ -115,7 +115,7 @@ impl Draft {
     pub fn is_stale(&self, cx: &MemberContext) -> bool {
         let collection = cx.metadata.collections.get(&self.collection);
         let layout = collection.filter(|c| c.is_visible()).and_then(|c| c.layout.as_ref());
-        cx.now >= self.deadline || layout.is_none_or(|layout| layout.stage != self.from)
+        cx.now >= self.deadline || layout.is_none_or(|layout| layout.version != self.from)
     }
 
     /// Returns a request for the next sample, if one is due. Once all samples are in, starts the
@@ -187,7 +187,7 @@ impl Draft {
         Some(Self { step, deadline: cx.now + GIVE_UP_AFTER, ..self })
     }
 
-    /// The new router, with its collection and the stage at which servers should fetch it.
+    /// The new router, with its collection and the layout version at which servers should fetch it.
     pub fn offer(&self) -> Option<(CollectionId, LayoutVersion, BlobId)> {
         let DraftStep::Offering(generation) = &self.step else { return None };
         Some((self.collection, self.from, generation.router))

@@ -1,8 +1,9 @@
 //! Takes collections from generation to generation, as they grow and drift.
 //!
-//! The leader of the metadata asks every server how far it has got, and ends a stage when all have
-//! finished it. It keeps no state that its successor could not ask for again. If any live server or
-//! any partition does not answer, the collection stays at its stage and goes on serving.
+//! The leader of the metadata asks every server how far it has got, and ends a layout version when
+//! all have finished it. It keeps no state that its successor could not ask for again. If any live
+//! server or any partition does not answer, the collection stays at its layout version and goes on
+//! serving.
 
 mod draft;
 
@@ -32,9 +33,10 @@ const ASK_IDLE_EVERY: Duration = Duration::from_secs(1);
 /// tolerance.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 
-/// How many times slower moves go on a server that is fully taken up by clients' searches. Moves
-/// cost as much as upserts, and can wait. An idle server makes them as fast as they can be linked.
-const SLOWEST_MOVES: f32 = 300.0;
+/// How many times slower reassignments go on a server that is fully taken up by clients' searches.
+/// Reassignments cost as much as upserts, and can wait. An idle server makes them as fast as they
+/// can be linked.
+const SLOWEST_REASSIGNMENTS: f32 = 300.0;
 
 #[derive(Default)]
 pub struct Grower {
@@ -71,12 +73,12 @@ impl Grower {
         self.writes.retain(|id, _| cx.metadata.collections.contains_key(id));
         let mut is_busy = false;
         for (id, collection) in cx.metadata.clone().visible_collections() {
-            let Some(stage) = collection.layout.as_ref().map(|l| l.stage) else { continue };
-            is_busy |= !stage.is_stable();
+            let Some(version) = collection.layout.as_ref().map(|l| l.version) else { continue };
+            is_busy |= !version.is_stable();
             let tolerance = if self.is_idle(cx, id) { Tolerance::IDLE } else { Tolerance::BUSY };
             let Some(progress) = self.all_progress(cx, id) else { continue };
-            if !stage.is_stable() {
-                changes.propose_unasked(cx, MetadataCommand::Advance(id, stage));
+            if !version.is_stable() {
+                changes.propose_unasked(cx, MetadataCommand::Advance(id, version));
             } else if let (None, Some(open)) = (&self.draft, cx.collections.get(&id)) {
                 self.draft = Draft::begin(cx, open, &progress, tolerance);
             }
@@ -122,17 +124,17 @@ impl Grower {
         cx.now - *since >= IDLE_AFTER
     }
 
-    /// Every partition's progress, provided that all partitions have finished the present stage and
-    /// all live servers have reached it.
+    /// Every partition's progress, provided that all partitions have finished the present layout
+    /// version and all live servers have reached it.
     fn all_progress(&self, cx: &MemberContext, id: CollectionId) -> Option<Vec<&GrowthProgress>> {
         let layout = cx.metadata.collections.get(&id)?.layout.as_ref()?;
         let mut finished = BTreeMap::new();
         for server in cx.liveness.live_servers().into_iter().chain([cx.me]) {
-            let report = self.report_of(server, id).filter(|r| r.stage == layout.stage)?;
-            let done = report.led.iter().filter(|(_, led)| led.finished == Some(layout.stage));
+            let report = self.report_of(server, id).filter(|r| r.version == layout.version)?;
+            let done = report.led.iter().filter(|(_, led)| led.finished == Some(layout.version));
             finished.extend(done.map(|(partition, progress)| (partition, progress)));
         }
-        if layout.stage.phase == Phase::Preparing {
+        if layout.version.phase == Phase::Preparing {
             // Partitions have no work in this phase. It ends once all of them are being served,
             // since searches are about to need the new ones.
             let is_served = |&partition: &PartitionId| {
@@ -161,8 +163,8 @@ impl Grower {
     ) {
         match message {
             GrowthMessage::Ask { offer } => {
-                if let Some((id, stage, router)) = offer
-                    && cx.collections.get(&id).is_some_and(|open| open.layout.stage == stage)
+                if let Some((id, version, router)) = offer
+                    && cx.collections.get(&id).is_some_and(|open| open.layout.version == version)
                 {
                     routers.router(cx, id, router, Some(from));
                 }
@@ -228,18 +230,18 @@ impl Grower {
     }
 }
 
-pub fn pace_moves(cx: &mut MemberContext, search_load: f32) {
-    let most = cx.config.growth.unwrap_or_default().moves_per_s;
-    let slowness = 1.0 + SLOWEST_MOVES * search_load.clamp(0.0, 1.0);
-    cx.partitions.pace_moves((most as f32 / slowness) as u32);
+pub fn pace_reassignments(cx: &mut MemberContext, search_load: f32) {
+    let most = cx.config.growth.unwrap_or_default().reassignments_per_s;
+    let slowness = 1.0 + SLOWEST_REASSIGNMENTS * search_load.clamp(0.0, 1.0);
+    cx.partitions.pace_reassignments((most as f32 / slowness) as u32);
 }
 
 fn reports(cx: &MemberContext, routers: &Routers) -> BTreeMap<CollectionId, GrowthReport> {
     let progress = |&partition| Some((partition, cx.partitions.progress(partition)?));
     let reports = cx.collections.iter().map(|(&id, open)| {
         let led = open.layout.partitions.iter().filter_map(progress).collect();
-        let stage = open.layout.stage;
-        (id, GrowthReport { stage, latest_router: routers.latest_router(id), led })
+        let version = open.layout.version;
+        (id, GrowthReport { version, latest_router: routers.latest_router(id), led })
     });
     reports.collect()
 }

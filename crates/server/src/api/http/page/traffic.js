@@ -51,7 +51,7 @@ export function showTraffic(rates, servers, collection) {
     ["Writes a second", total("saved_writes"), 0, "saved on a majority"],
     ["Latency, p99 in ms", percentile(latencies, 0.99), 1, `median ${fixed(percentile(latencies, 0.5), 2)}, in servers`],
     ["Recall@10", sum(recalls) / recalls.length, 3, recalls.length ? "of live searches, sampled" : "needs more searches"],
-    ["Hand-offs a search", each("handoffs"), 2, "moves of the baton"],
+    ["Hand-offs a search", each("handoffs"), 2, "times the baton changed servers"],
     ["Disk reads a search", each("reads"), 1, `${fixed(100 * cached)}% from the cache`],
   ];
   history.push(tiles.map(([, value]) => value));

@@ -1,9 +1,9 @@
-//! The leader's part in a change of generation: it takes its partition through each stage, and
-//! moves out the vectors whose homes have changed.
+//! The leader's part in a change of generation: it takes its partition through each layout version,
+//! and reassigns the vectors whose homes have changed.
 //!
-//! A move is an ordinary overwrite of an id with its own vector, which the directory accepts only
-//! if the id still has the version that was read here. So a move never undoes a client's write, and
-//! is safe to repeat: a new leader simply starts again from the first slab.
+//! A reassignment is an ordinary overwrite of an id with its own vector, which the directory
+//! accepts only if the id still has the version that was read here. So a reassignment never undoes
+//! a client's write, and is safe to repeat: a new leader simply starts again from the first slab.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,11 +20,11 @@ use crate::job::Lane;
 use crate::state::{Advance, DirectoryEntry, PartitionCommand, PartitionState};
 use crate::{RequestId, WriteLayout};
 
-const MOVES_PER_BATCH: usize = 64;
-const MAX_MOVE_BATCHES: usize = 8;
-/// Reading this many records and finding their homes costs about as much as one move.
-const INSPECTIONS_PER_MOVE: usize = 32;
-/// The pauses after a slab could not be read, and after a move was not saved.
+const BATCH_SIZE: usize = 64;
+const MAX_REASSIGN_BATCHES: usize = 8;
+/// Reading this many records and finding their homes costs about as much as one reassignment.
+const INSPECTIONS_PER_REASSIGNMENT: usize = 32;
+/// The pauses after a slab could not be read, and after a reassignment was not saved.
 const REREAD_PAUSE: Duration = Duration::from_millis(250);
 const RESEND_PAUSE: Duration = Duration::from_millis(30);
 
@@ -37,127 +37,136 @@ pub(crate) struct Misplaced {
     pub home: CellId,
 }
 
-/// Moves for the gateway to make.
-pub(crate) struct MoveBatch {
+/// Reassignments for the gateway to make.
+pub(crate) struct ReassignBatch {
     pub request: RequestId,
     pub layout: Arc<WriteLayout>,
-    pub moves: Vec<Misplaced>,
+    pub reassignments: Vec<Misplaced>,
 }
 
-pub(super) struct Mover {
-    /// The latest stage that has been proposed or applied.
+pub(super) struct Reassigner {
+    /// The latest layout version that has been proposed or applied.
     proposed: LayoutVersion,
-    /// The latest stage that has been applied, and a log index at or after the entry that began it.
+    /// The latest layout version that has been applied, and a log index at or after the entry that
+    /// began it.
     reached: (LayoutVersion, u64),
-    /// The slabs before this one have nothing to move.
+    /// The slabs before this one have nothing to reassign.
     cursor: SlabId,
-    step: MoveStep,
+    step: ReassignStep,
     paused_until: Moment,
 }
 
-enum MoveStep {
+enum ReassignStep {
     ToInspect,
     Inspecting,
-    Shipping { rest: VecDeque<Misplaced>, awaited: BTreeMap<RequestId, Vec<Misplaced>> },
+    Sending { rest: VecDeque<Misplaced>, awaited: BTreeMap<RequestId, Vec<Misplaced>> },
     Done,
 }
 
-impl Mover {
+impl Reassigner {
     pub fn new(state: &PartitionState) -> Self {
         Self {
-            proposed: state.stage(),
-            reached: (state.stage(), state.applied),
+            proposed: state.layout_version(),
+            reached: (state.layout_version(), state.applied),
             cursor: SlabId { cell: CellId(0), number: 0 },
-            step: MoveStep::ToInspect,
+            step: ReassignStep::ToInspect,
             paused_until: Moment::ZERO,
         }
     }
 
-    /// Proposes an `Advance` if the server's layout is at a later stage than the log. This must be
-    /// called before any write is decided under that layout, so that the stage comes before the
-    /// writes that rely on it in the log.
+    /// Proposes an `Advance` if the server's layout is at a later layout version than the log. This
+    /// must be called before any write is decided under that layout, so that the layout version
+    /// comes before the writes that rely on it in the log.
     pub fn follow_layout(&mut self, state: &PartitionState, proposals: &mut Proposals) {
-        let stage = state.layout.stage;
-        if stage > self.proposed && stage.phase != Phase::Preparing {
-            self.proposed = stage;
+        let version = state.layout.version;
+        if version > self.proposed && version.phase != Phase::Preparing {
+            self.proposed = version;
             proposals.push(PartitionCommand::Advance(Advance::to(&state.layout, state.partition)));
         }
     }
 
-    /// The partition's stage, if it has done all that the stage asks of it.
+    /// The partition's layout version, if it has done all that the version asks of it.
     pub fn finished(&self, state: &PartitionState, settled: u64) -> Option<LayoutVersion> {
-        let (stage, index) = self.reached;
-        let is_done = match stage.phase {
+        let (version, index) = self.reached;
+        let is_done = match version.phase {
             // Once the entry has settled, every replica that may answer a search has applied the
             // new generation.
             Phase::Announced => settled >= index,
             Phase::Switched => {
-                state.protocol.intents.values().all(|intent| intent.stage >= stage)
+                state.protocol.intents.values().all(|intent| intent.layout_version >= version)
                     && state.next_to_hand_over().is_none()
                     && !state.is_handing_over()
             }
-            Phase::Reassigning => matches!(self.step, MoveStep::Done),
+            Phase::Reassigning => matches!(self.step, ReassignStep::Done),
             Phase::Preparing | Phase::Stable => true,
         };
-        is_done.then_some(stage)
+        is_done.then_some(version)
     }
 
     pub fn handle_inspected(&mut self, turn: &mut LeaderTurn, found: Result<Vec<Misplaced>>) {
         match found {
             Ok(rest) => {
-                self.step = MoveStep::Shipping { rest: rest.into(), awaited: BTreeMap::new() }
+                self.step = ReassignStep::Sending { rest: rest.into(), awaited: BTreeMap::new() }
             }
             Err(error) => {
                 turn.report_damage(error);
-                self.step = MoveStep::ToInspect;
+                self.step = ReassignStep::ToInspect;
                 self.paused_until = turn.cx.now + REREAD_PAUSE;
             }
         }
     }
 
-    pub fn handle_shipped(&mut self, cx: &WriteContext, request: RequestId, unsaved: &[u64]) {
-        if let MoveStep::Shipping { rest, awaited } = &mut self.step
-            && let Some(moves) = awaited.remove(&request)
+    pub fn handle_batch_ended(&mut self, cx: &WriteContext, request: RequestId, unsaved: &[u64]) {
+        if let ReassignStep::Sending { rest, awaited } = &mut self.step
+            && let Some(reassignments) = awaited.remove(&request)
             && !unsaved.is_empty()
         {
-            rest.extend(moves.into_iter().filter(|misplaced| unsaved.contains(&misplaced.id)));
+            rest.extend(
+                reassignments.into_iter().filter(|misplaced| unsaved.contains(&misplaced.id)),
+            );
             self.paused_until = cx.now + RESEND_PAUSE;
         }
     }
 
     pub fn poll(&mut self, turn: &mut LeaderTurn) {
         let (cx, state) = (&mut *turn.cx, turn.state);
-        // Start afresh at a new stage. An earlier leader's report may have ended the old stage
-        // while this mover was still at work, but only if nothing was left to move.
-        if state.stage() > self.reached.0 && !matches!(self.step, MoveStep::Inspecting) {
+        // Start afresh at a new layout version. An earlier leader's report may have ended the old
+        // version while this reassigner was still at work, but only if nothing was left to
+        // reassign.
+        if state.layout_version() > self.reached.0 && !matches!(self.step, ReassignStep::Inspecting)
+        {
             *self = Self { proposed: self.proposed, ..Self::new(state) };
         }
-        let stage = self.reached.0;
-        if stage.phase != Phase::Reassigning || state.layout.stage != stage {
+        let version = self.reached.0;
+        if version.phase != Phase::Reassigning || state.layout.version != version {
             return;
         }
         match &mut self.step {
-            MoveStep::ToInspect if cx.due(self.paused_until) && cx.may_move() => {
+            ReassignStep::ToInspect if cx.due(self.paused_until) && cx.may_reassign() => {
                 self.inspect_next_slab(turn);
             }
-            MoveStep::Shipping { rest, awaited } if rest.is_empty() && awaited.is_empty() => {
+            ReassignStep::Sending { rest, awaited } if rest.is_empty() && awaited.is_empty() => {
                 self.cursor.number += 1;
-                self.step = MoveStep::ToInspect;
+                self.step = ReassignStep::ToInspect;
                 cx.resume_soon();
             }
-            MoveStep::Shipping { rest, awaited }
+            ReassignStep::Sending { rest, awaited }
                 if !rest.is_empty()
-                    && awaited.len() < MAX_MOVE_BATCHES
+                    && awaited.len() < MAX_REASSIGN_BATCHES
                     && cx.due(self.paused_until)
-                    && cx.may_move() =>
+                    && cx.may_reassign() =>
             {
-                let moves: Vec<_> = rest.drain(..rest.len().min(MOVES_PER_BATCH)).collect();
-                cx.spend_moves(moves.len());
+                let reassignments: Vec<_> = rest.drain(..rest.len().min(BATCH_SIZE)).collect();
+                cx.spend_reassignments(reassignments.len());
                 // The top bit keeps this id apart from those of clients' requests, which count up
                 // from zero.
                 let request = RequestId(cx.number() | 1 << 63);
-                awaited.insert(request, moves.clone());
-                cx.move_batches.push(MoveBatch { request, layout: state.layout.clone(), moves });
+                awaited.insert(request, reassignments.clone());
+                cx.reassign_batches.push(ReassignBatch {
+                    request,
+                    layout: state.layout.clone(),
+                    reassignments,
+                });
                 cx.resume_soon();
             }
             _ => {}
@@ -173,12 +182,12 @@ impl Mover {
         let mut slabs = index.graph.all_slabs();
         let next = slabs.find(|slab| slab.id() >= self.cursor && slab.counts().live() > 0);
         let Some(slab) = next.filter(|slab| slab.id().cell < first_new_cell) else {
-            self.step = MoveStep::Done;
+            self.step = ReassignStep::Done;
             return;
         };
         self.cursor = slab.id();
-        self.step = MoveStep::Inspecting;
-        turn.cx.spend_moves(slab.counts().live() / INSPECTIONS_PER_MOVE);
+        self.step = ReassignStep::Inspecting;
+        turn.cx.spend_reassignments(slab.counts().live() / INSPECTIONS_PER_REASSIGNMENT);
         let inspection = Inspection::of(&index, slab, state.layout.clone());
         turn.spawn(Lane::Slow, move || LeaderEvent::Inspected(inspection.run()));
     }

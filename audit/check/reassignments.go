@@ -1,7 +1,7 @@
 package check
 
-// A collection that grows moves its vectors between partitions, and may move them back. So where a
-// vector was seen says where it is only until the cluster next reports moves.
+// A collection that grows reassigns its vectors between partitions, and may move them back. So where a
+// vector was seen says where it is only until the cluster next reports reassignments.
 
 import (
 	"time"
@@ -12,19 +12,19 @@ import (
 // reportDelay is how long after a move the recorder has surely heard of it.
 const reportDelay = 5 * time.Second
 
-// moveTimes returns when the cluster reported more moves than ever before.
-func moveTimes(layouts []history.Layout) (times []history.Time) {
+// reassignmentTimes returns when the cluster reported more reassignments than ever before.
+func reassignmentTimes(layouts []history.Layout) (times []history.Time) {
 	most := 0
 	for _, layout := range layouts {
-		if layout.Moves > most {
-			most, times = layout.Moves, append(times, layout.At)
+		if layout.Reassignments > most {
+			most, times = layout.Reassignments, append(times, layout.At)
 		}
 	}
 	return times
 }
 
 func (r *run) movedIn(from, to history.Time) bool {
-	for _, at := range r.moves {
+	for _, at := range r.reassignments {
 		if from <= at && at <= to {
 			return true
 		}
@@ -73,15 +73,15 @@ func (r *run) locate(w *write, op *history.Op) int {
 
 // describeChanges says how much of the cluster's own reshaping the faults have met.
 func (r *run) describeChanges(v *Verdict) {
-	var moves, readReplicas, partitions int
+	var reassignments, readReplicas, partitions int
 	for _, layout := range r.Layouts {
-		moves, readReplicas, partitions = larger(moves, layout.Moves), larger(readReplicas, layout.ReadReplicas), larger(partitions, len(layout.Replicas))
+		reassignments, readReplicas, partitions = larger(reassignments, layout.Reassignments), larger(readReplicas, layout.ReadReplicas), larger(partitions, len(layout.Replicas))
 	}
-	var amidMoves share
+	var amidReassignments share
 	for _, f := range r.Faults {
-		amidMoves.add(r.movedIn(f.Began-grace, f.Ended))
+		amidReassignments.add(r.movedIn(f.Began-grace, f.Ended))
 	}
-	v.figure("up to %d partitions and %d read replicas; %d vectors moved to new cells, amid %s faults", partitions, readReplicas, moves, amidMoves)
+	v.figure("up to %d partitions and %d read replicas; %d vectors reassigned to new cells, amid %s faults", partitions, readReplicas, reassignments, amidReassignments)
 }
 
 func larger(a, b int) int {

@@ -1,9 +1,9 @@
-//! Shares a busy partition's linking between clients' upserts and moves.
+//! Shares a busy partition's linking between clients' upserts and reassignments.
 //!
 //! Without a throttle, whichever has more requests under way starves the other: a bulk load stops
 //! its collection from splitting, or a generation stops clients from writing. So while a partition
-//! is behind with its linking, a directory sends it one move for each upsert. Otherwise moves are
-//! not limited.
+//! is behind with its linking, a directory sends it one reassignment for each upsert. Otherwise
+//! reassignments are not limited.
 
 use std::collections::BTreeMap;
 
@@ -13,16 +13,16 @@ use crate::context::WriteContext;
 use crate::message::Action;
 use crate::state::PartitionState;
 
-/// The most credit, in moves to one partition, that all directories together may accumulate. Each
-/// upsert earns one move.
+/// The most credit, in reassignments to one partition, that all directories together may
+/// accumulate. Each upsert earns one reassignment.
 const MAX_CREDIT: usize = 256;
 
 #[derive(Default)]
-pub(super) struct MoveThrottle {
+pub(super) struct ReassignThrottle {
     credits: BTreeMap<PartitionId, usize>,
 }
 
-impl MoveThrottle {
+impl ReassignThrottle {
     pub fn admits(&mut self, cx: &WriteContext, state: &PartitionState, action: &Action) -> bool {
         let Some(upsert) = action.upsert() else { return true };
         let owner = state.layout.owners.get(upsert.cell.0 as usize);

@@ -18,6 +18,10 @@ const JSON_MESSAGES: &[&str] = &[
     "DrainReport",
     "Health",
     "IdPage",
+    "SlowLog",
+    "Span",
+    "SearchParts",
+    "Stall",
 ];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {

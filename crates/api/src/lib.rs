@@ -9,6 +9,7 @@ mod error;
 pub mod limits;
 mod point;
 mod search;
+mod slow_log;
 
 /// The types and the gRPC stubs that are generated from the `proto` folder.
 pub mod proto {
@@ -20,7 +21,8 @@ pub use error::{Error, ErrorBody, ErrorCode, Result};
 pub use point::{IdsRequest, ListIdsRequest, Outcome, UpsertRequest, WriteReply, WriteResult};
 pub use proto::{
     CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health, Hit, IdPage,
-    PartitionStatus, Point, SearchReply, ServerStatus, StoredPoint, Trace,
+    PartitionStatus, Point, SearchParts, SearchReply, ServerStatus, SlowLog, Span, Stall,
+    StoredPoint, Trace,
 };
 pub use search::{SearchRequest, pack_vector, unpack_vector};
 pub use trellis_types::{Datatype, Metric};

@@ -26,6 +26,7 @@ mod layouts;
 mod routes;
 mod search;
 mod server;
+mod slow_log;
 mod stream;
 mod write;
 
@@ -36,7 +37,8 @@ use parking_lot::Mutex;
 pub use trellis_api::{
     CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings, Datatype,
     DrainReport, Error, ErrorCode, Hit, IdPage, Metric, Outcome, PartitionStatus, Point,
-    SearchReply, SearchRequest, ServerStatus, StoredPoint, Trace, WriteResult,
+    SearchParts, SearchReply, SearchRequest, ServerStatus, SlowLog, Span, Stall, StoredPoint,
+    Trace, WriteResult,
 };
 use trellis_api::{Result, proto};
 use trellis_routing::Hedger;
@@ -46,6 +48,7 @@ pub use crate::access::Access;
 use crate::call::call;
 pub use crate::import::*;
 use crate::routes::Routes;
+pub use crate::slow_log::SlowSearch;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
 const HEDGE_BURST: u32 = 256;

@@ -109,6 +109,10 @@ impl Routes {
         Some(choices[next].clone())
     }
 
+    pub fn servers(&self) -> Vec<Arc<Server>> {
+        self.servers.load().values().cloned().collect()
+    }
+
     pub fn server_count(&self) -> usize {
         self.servers.load().len()
     }

@@ -495,9 +495,9 @@ impl Engine {
         let reranking = self.rerankings.get_mut(&number).expect("the reranking is under way");
         let round = reranking.next_round(now);
         if !round.is_empty() {
-            let began = reranking.began();
+            let (began, ticket) = (reranking.began(), reranking.ticket());
             self.outputs.extend(round.into_iter().map(|(partition, record)| Output::Read {
-                id: RecordReadId { reranking: number, partition, began },
+                id: RecordReadId { reranking: number, partition, began, ticket },
                 record,
             }));
             return;

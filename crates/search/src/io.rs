@@ -36,11 +36,16 @@ pub struct RecordReadId {
     pub(crate) reranking: u64,
     pub(crate) partition: PartitionId,
     pub(crate) began: Moment,
+    pub(crate) ticket: SearchTicket,
 }
 
 impl RecordReadId {
     pub fn partition(self) -> PartitionId {
         self.partition
+    }
+
+    pub fn ticket(self) -> SearchTicket {
+        self.ticket
     }
 
     /// When the read's search began. The oldest search's reads should go first.

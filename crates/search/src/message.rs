@@ -24,6 +24,12 @@ pub struct ThreadId {
 )]
 pub struct SearchTicket(pub(crate) u64);
 
+impl std::fmt::Display for SearchTicket {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
 /// A message between two search threads. It may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SearchMessage {
@@ -70,6 +76,22 @@ impl SearchMessage {
     /// waits.
     pub fn is_background(&self) -> bool {
         self.baton_to_walk().is_some_and(|baton| !baton.is_for_client())
+    }
+
+    /// The ticket and the coordinator of the client's search, if any, whose baton this message
+    /// brings for a visit.
+    pub fn begins_visit(&self) -> Option<(SearchTicket, ThreadId)> {
+        let baton = self.baton_to_walk().filter(|baton| baton.is_for_client())?;
+        Some((baton.ticket, baton.coordinator))
+    }
+
+    /// The ticket of the search, if any, whose visit to the sender is over.
+    pub fn ends_visit(&self) -> Option<SearchTicket> {
+        match &self.body {
+            MessageBody::Baton(baton) => Some(baton.ticket),
+            MessageBody::News { news: News::HandedOff(_), .. } => None,
+            MessageBody::News { ticket, .. } => Some(*ticket),
+        }
     }
 
     fn baton_to_walk(&self) -> Option<&Baton> {

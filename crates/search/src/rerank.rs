@@ -11,6 +11,7 @@ use trellis_vector::Space;
 use crate::baton::Baton;
 use crate::forwarded_hit::PointerSources;
 use crate::io::Read;
+use crate::message::SearchTicket;
 use crate::provisional::{self, ProvisionalFilter};
 use crate::shortlist::{self, Shortlist};
 use crate::view::CollectionView;
@@ -47,6 +48,10 @@ impl Reranking {
             reads_out: 0,
             baton,
         }
+    }
+
+    pub fn ticket(&self) -> SearchTicket {
+        self.baton.ticket
     }
 
     /// When the search began, by this server's clock.

@@ -6,6 +6,7 @@
 //! It reopens if a running walk is slow to end, as when its thread has been descheduled, and at
 //! intervals during a long backlog of changes.
 
+use std::mem::take;
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -41,12 +42,31 @@ struct GateState {
     walks: [usize; 2],
     shift: usize,
     is_control_waiting: bool,
+    /// What the control thread is doing, and since when it has done so with the gate closed.
+    activity: &'static str,
+    activity_since: Option<Instant>,
+    /// The longest activity of the present closing, and that of the last one.
+    longest: (Duration, &'static str),
+    last_closed_for: &'static str,
+}
+
+impl GateState {
+    fn begin_activity(&mut self, next: &'static str) {
+        let now = self.closed_since.map(|_| Instant::now());
+        if let (Some(now), Some(since)) = (now, self.activity_since) {
+            self.longest = self.longest.max((now - since, self.activity));
+        }
+        (self.activity, self.activity_since) = (next, now);
+    }
 }
 
 /// Permission to walk. No replica changes until this is dropped.
 pub struct Pass<'a> {
     gate: &'a WalkGate,
     shift: usize,
+    /// How long the gate kept this walk out, and the control thread's longest activity meanwhile.
+    pub waited: Duration,
+    pub waited_for: &'static str,
 }
 
 impl WalkGate {
@@ -56,15 +76,22 @@ impl WalkGate {
     /// ask for another.
     pub fn enter(&self) -> Pass<'_> {
         let mut state = self.lock();
+        let kept_out_since = state.closed_since.map(|_| Instant::now());
         state.waiting += 1;
         state = self.opened.wait_while(state, |state| state.closed_since.is_some()).expect(SOUND);
         state.waiting -= 1;
         let shift = state.shift;
         state.walks[shift] += 1;
-        Pass { gate: self, shift }
+        let waited = kept_out_since.map_or(Duration::ZERO, |since| since.elapsed());
+        Pass { gate: self, shift, waited, waited_for: state.last_closed_for }
     }
 
     fn admit(&self, mut state: MutexGuard<GateState>) {
+        if state.closed_since.is_some() {
+            let activity = state.activity;
+            state.begin_activity(activity);
+            (state.last_closed_for, state.activity_since) = (take(&mut state.longest).1, None);
+        }
         let is_awaited = state.closed_since.take().is_some() && state.waiting > 0;
         drop(state);
         if is_awaited {
@@ -92,10 +119,12 @@ impl Gate for WalkGate {
         let mut patience = PATIENCE;
         let asked = Instant::now();
         state.is_control_waiting = true;
+        let activity = state.activity;
         loop {
             let shift = state.shift;
             let has_walks = |state: &mut GateState| state.walks[shift] > 0;
             state.closed_since = Some(Instant::now());
+            state.begin_activity("waiting for a walk");
             state = self.emptied.wait_timeout_while(state, patience, has_walks).expect(SOUND).0;
             if !has_walks(&mut state) {
                 break;
@@ -105,6 +134,7 @@ impl Gate for WalkGate {
             state = self.emptied.wait_while(self.lock(), has_walks).expect(SOUND);
             patience *= 4;
         }
+        state.begin_activity(activity);
         state.delay = asked.elapsed();
         (state.closed_since, state.is_control_waiting) = (Some(Instant::now()), false);
     }
@@ -118,6 +148,10 @@ impl Gate for WalkGate {
         if state.delay < PATIENCE {
             self.admit(state);
         }
+    }
+
+    fn begin_activity(&self, activity: &'static str) {
+        self.lock().begin_activity(activity);
     }
 }
 
@@ -160,6 +194,25 @@ mod tests {
             drop(straggler);
         });
         assert!(changed.load(SeqCst));
+    }
+
+    #[test]
+    fn a_walk_that_waited_learns_the_longest_activity_and_not_the_last() {
+        let gate = WalkGate::default();
+        assert!(gate.enter().waited.is_zero());
+        gate.begin_activity("sweep");
+        gate.close();
+        scope(|scope| {
+            let walk = scope.spawn(|| gate.enter());
+            while gate.lock().waiting == 0 {
+                yield_now();
+            }
+            gate.lock().activity_since = Some(Instant::now() - Duration::from_secs(60));
+            gate.begin_activity("link");
+            gate.open();
+            let pass = walk.join().unwrap();
+            assert_eq!((pass.waited.is_zero(), pass.waited_for), (false, "sweep"));
+        });
     }
 
     #[test]

@@ -21,6 +21,7 @@ use trellis_types::{CollectionId, ServerId};
 use crate::inbox::{Caller, ControlInbox, InboxEvent};
 use crate::memory::Memory;
 use crate::searcher::{RecallMonitors, Searchers};
+use crate::slow_log::SlowLogger;
 use crate::transport::Transport;
 
 const MAX_REQUESTS: usize = 8192;
@@ -40,6 +41,7 @@ pub struct Handle {
     pub inbox: ControlInbox,
     pub view: ArcSwap<View>,
     pub recall_monitors: RecallMonitors,
+    pub slow_log: Arc<SlowLogger>,
     /// Set after construction, because the search threads need a handle to start, but before any
     /// connection is accepted.
     searchers: OnceLock<Searchers>,
@@ -73,6 +75,7 @@ impl Handle {
             permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
             view: ArcSwap::default(),
             recall_monitors: RecallMonitors::default(),
+            slow_log: Arc::default(),
             searchers: OnceLock::new(),
             api_view: watch::Sender::new(None),
             server,

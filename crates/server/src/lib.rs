@@ -14,6 +14,7 @@ mod clock;
 mod config;
 mod connections;
 mod control;
+mod cpu_times;
 mod gate;
 mod handle;
 mod import;
@@ -29,6 +30,7 @@ mod reservation;
 mod searcher;
 #[allow(unsafe_code)]
 mod signals;
+mod slow_log;
 mod transport;
 
 use std::sync::Arc;

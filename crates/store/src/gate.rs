@@ -15,6 +15,10 @@ pub trait Gate: std::fmt::Debug + Send + Sync {
     /// Opens the gate before a short piece of work that changes no replica, unless closing it has
     /// lately been slow.
     fn ease(&self);
+
+    /// Names what the writing thread does from now on, so that a walk that has to wait can say for
+    /// what.
+    fn begin_activity(&self, activity: &'static str);
 }
 
 /// The gate of a host that searches and writes on one thread, such as the simulator.
@@ -27,4 +31,6 @@ impl Gate for NoGate {
     fn open(&self) {}
 
     fn ease(&self) {}
+
+    fn begin_activity(&self, _: &'static str) {}
 }

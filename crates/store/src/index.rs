@@ -111,6 +111,11 @@ impl SharedIndex {
         self.gate.ease();
     }
 
+    /// See [`Gate::begin_activity`].
+    pub fn begin_activity(&self, activity: &'static str) {
+        self.gate.begin_activity(activity);
+    }
+
     /// Marks an id's new vertex as provisional, before it is inserted, or confirms it with `None`.
     /// A confirmed vertex never becomes provisional again, so a search may check the mark at any
     /// time after it has seen the vertex.

@@ -10,6 +10,7 @@ mod output;
 mod secrets;
 mod serve;
 mod settings;
+mod slow_log;
 mod status;
 
 use std::process::ExitCode;
@@ -44,6 +45,8 @@ enum Command {
     Export(export::Args),
     /// Show the servers, partitions, leaders, lag and backlogs
     Status(status::Args),
+    /// Show recent slow or failed searches, and where their time went
+    SlowLog(slow_log::Args),
     /// Show or change the settings of the whole cluster
     Settings(settings::Args),
     /// Wait for backlogs to drain, then audit a collection's graph; exit 1 on damage
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
         Command::Import(args) => block_on(import::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Status(args) => block_on(status::run(args)),
+        Command::SlowLog(args) => block_on(slow_log::run(args)),
         Command::Settings(args) => block_on(settings::run(args)),
         Command::Check(args) => block_on(check::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),

@@ -72,6 +72,18 @@ impl PartitionCommand {
         Ok(commands)
     }
 
+    /// What the slow-search log calls the work of applying the command.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Intend { .. } | Self::Deliver { .. } | Self::Acknowledge { .. } => "write",
+            Self::Link { .. } | Self::PlaceBackEdges(_) | Self::Adopt(_) => "link",
+            Self::Condemn => "condemn",
+            Self::Sweep { .. } => "sweep",
+            Self::Free => "free",
+            Self::Advance(_) | Self::HandOver(_) => "growth",
+        }
+    }
+
     /// The ticket of the write that the command begins, if it is an `Intend`.
     pub fn ticket(&self) -> Option<ItemTicket> {
         if let Self::Intend { ticket, .. } = self { Some(*ticket) } else { None }

@@ -122,7 +122,11 @@ impl PartitionState {
         self.applied = index;
         self.protocol.totals.entries += 1;
         self.protocol.totals.entry_bytes += entry.len() as u64;
-        commands.into_iter().for_each(|command| self.apply_command(command));
+        for command in commands {
+            self.index.begin_activity(command.name());
+            self.apply_command(command);
+        }
+        self.index.begin_activity("raft");
         Ok(())
     }
 

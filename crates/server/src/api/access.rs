@@ -61,7 +61,7 @@ fn needed(method: &Method, path: &str) -> Trust {
         [
             "trellis.v1.Trellis",
             "Search" | "SearchStream" | "Get" | "GetCollection" | "ListCollections" | "GetCluster"
-            | "GetUsage" | "ListIds" | "GetRoutes",
+            | "GetUsage" | "GetSlowLog" | "GetTimes" | "ListIds" | "GetRoutes",
         ] => Trust::Reader,
         ["trellis.v1.Import", "Run" | "SendRows"] => Trust::Writer,
         ["trellis.v1.Import", ..] => Trust::Peer,

@@ -108,6 +108,15 @@ impl Trellis for Grpc {
         Ok(Response::new(self.0.usage()))
     }
 
+    async fn get_slow_log(&self, request: Request<SlowLogRequest>) -> GrpcResult<SlowLog> {
+        let (call, SlowLogRequest { since_us }) = open(request);
+        reply(self.0.slow_log(&call, since_us).await)
+    }
+
+    async fn get_times(&self, request: Request<Empty>) -> GrpcResult<Times> {
+        reply(self.0.times(&open(request).0).await)
+    }
+
     async fn check(&self, request: Request<CollectionName>) -> GrpcResult<CheckReport> {
         reply(self.0.check(&request.get_ref().collection).await)
     }

@@ -9,10 +9,11 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use trellis_api::proto::Usage;
+use trellis_api::proto::{Times, Usage};
 use trellis_api::{ClusterStatus, Outcome, PartitionStatus, ServerStatus};
 use trellis_search::Answer;
 
+use super::call::Call;
 use super::latencies::LatencyHistogram;
 use super::service::Service;
 use crate::refusals;
@@ -98,7 +99,7 @@ impl Metrics {
 }
 
 impl Service {
-    pub async fn render_metrics(&self) -> String {
+    pub async fn render_metrics(&self, call: &Call) -> String {
         let (usage, me) = (self.usage(), self.health().server);
         let mut cluster = self.cluster_without_usage().await.unwrap_or_default();
         let server = cluster.servers.iter().find(|server| Some(server.id) == me);
@@ -112,6 +113,7 @@ impl Service {
         register_server(registry, &server, &usage);
         registry.register("load", "Busy share of search threads", ConstGauge::new(self.load()));
         self.register_recall(registry);
+        self.register_times(registry, self.times(call).await.unwrap_or_default());
         register_cluster(registry, &cluster);
         // Each partition is reported by its leader alone, so that a sum over servers is right.
         cluster.partitions.retain(|partition| partition.leader == Some(server.id));
@@ -120,6 +122,32 @@ impl Service {
         let mut text = String::new();
         encode(&mut text, &root).expect("a string takes any write");
         text
+    }
+
+    fn register_times(&self, registry: &mut Registry, times: Times) {
+        type Seconds<const LABELS: usize> =
+            Family<[(&'static str, String); LABELS], Counter<f64, AtomicU64>>;
+        let [parts, stalls, runnable] = [(); 3].map(|()| Seconds::<1>::default());
+        let cpu = Seconds::<2>::default();
+        for (part, ms) in times.searches.unwrap_or_default().named() {
+            parts.get_or_create(&[("part", part.into())]).inc_by(ms / 1e3);
+        }
+        for (cause, time) in self.handle.slow_log.stalled() {
+            stalls.get_or_create(&[("cause", cause.into())]).inc_by(time.as_secs_f64());
+        }
+        // The time of `other` is a difference of rounded counts. It can fall, which a counter must
+        // not.
+        for (kind, used) in times.threads.into_iter().filter(|(kind, _)| kind != "other") {
+            let kind = ("threads", kind);
+            for (mode, seconds) in [("user", used.user_seconds), ("kernel", used.kernel_seconds)] {
+                cpu.get_or_create(&[kind.clone(), ("mode", mode.into())]).inc_by(seconds);
+            }
+            runnable.get_or_create(&[kind]).inc_by(used.runnable_seconds);
+        }
+        registry.register("search_part_seconds", "Where searches' time went here", parts);
+        registry.register("stall_seconds", "Time for which search threads were stalled", stalls);
+        registry.register("thread_cpu_seconds", "CPU time by kind of thread", cpu);
+        registry.register("thread_runnable_seconds", "Time spent waiting for a core", runnable);
     }
 
     fn register_recall(&self, registry: &mut Registry) {

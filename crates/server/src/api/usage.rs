@@ -10,15 +10,20 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
 use tonic::transport::Channel;
 use trellis_api::proto::trellis_client::TrellisClient;
-use trellis_api::proto::{Empty, Usage};
+use trellis_api::proto::{Empty, Times, Usage};
+use trellis_api::{Result, SlowLog};
 
+use super::call::Call;
 use super::service::Service;
+use crate::cpu_times;
 use crate::memory::resident_bytes;
 use crate::transport::Transport;
 
 /// How long to wait for a peer's usage. A frozen server that is not yet known to be down delays a
 /// status by this much.
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The memory of a copy of an entry of the slow-search log, and of its JSON.
+const BYTES_PER_LOG_ENTRY: usize = 512;
 
 impl Service {
     pub fn usage(&self) -> Usage {
@@ -39,6 +44,18 @@ impl Service {
             measured_recall: recalls.collect(),
             ..self.metrics.usage()
         }
+    }
+
+    pub async fn times(&self, call: &Call) -> Result<Times> {
+        let threads = call.offload(cpu_times::by_kind_of_thread).await?;
+        Ok(Times { searches: Some(self.handle.searchers().search_times()), threads })
+    }
+
+    pub async fn slow_log(&self, call: &Call, since_us: u64) -> Result<SlowLog> {
+        let log = self.handle.slow_log.read(since_us);
+        let entries = log.searches.len() + log.visits.len() + log.stalls.len();
+        call.reserve_now(entries * BYTES_PER_LOG_ENTRY)?;
+        Ok(log)
     }
 }
 

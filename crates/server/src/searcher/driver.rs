@@ -21,8 +21,10 @@ use trellis_store::{Reader, RecordHandle};
 use trellis_types::Moment;
 
 use super::links::{self, Links};
+use super::spans::{Mark, Part, Spans};
+use super::stalls::StallWatch;
 use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared};
-use crate::clock::now;
+use crate::clock::{self, now};
 
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
@@ -45,14 +47,15 @@ pub(super) struct Driver {
     wanted: Vec<(RecordReadId, RecordHandle)>,
     record_buffer: Vec<u8>,
     /// `None` until the server has joined a cluster.
-    joined: Option<(Engine, Links)>,
+    joined: Option<(Engine, Links, Spans)>,
+    stalls: StallWatch,
     /// The events that start a walk, each with its arrival time. They are ordered by the latest
     /// time at which each can afford to start.
-    queue: BTreeMap<(Moment, u64), (SearcherEvent, Moment)>,
+    queue: BTreeMap<(Moment, u64), (SearcherEvent, Mark)>,
     enqueued: u64,
     /// A separate queue for the walks of linking and of shadow searches. A bulk load sends as many
     /// as the thread can run, so in one queue they would delay clients' searches or get them shed.
-    background_queue: VecDeque<(SearcherEvent, Moment)>,
+    background_queue: VecDeque<(SearcherEvent, Mark)>,
     answers: FxHashMap<SearchTicket, Callback<Result<Answer, SearchError>>>,
     linkings: FxHashMap<SearchTicket, Callback<Option<Vec<LinkCandidate>>>>,
 }
@@ -66,6 +69,7 @@ impl Driver {
     ) -> Self {
         Self {
             thread,
+            stalls: StallWatch::new(shared.handle.slow_log.clone()),
             shared,
             searcher,
             reader,
@@ -85,6 +89,7 @@ impl Driver {
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
         let mut events = Vec::new();
         loop {
+            let due = timer_at;
             if self.queue.is_empty()
                 && self.background_queue.is_empty()
                 && !self.has_suspended_walk()
@@ -99,7 +104,7 @@ impl Driver {
                 tokio::task::yield_now().await;
                 events.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
             }
-            let wake = self.turn(events.drain(..));
+            let wake = self.turn(events.drain(..), due);
             // Reset the timer only if it has fired or must fire sooner. Waking too early is
             // harmless.
             if wake < timer_at || timer.is_elapsed() {
@@ -109,11 +114,17 @@ impl Driver {
         }
     }
 
-    /// Does one turn's work, and returns when the next is due if nothing else happens.
-    fn turn(&mut self, events: impl Iterator<Item = (SearcherEvent, Moment)>) -> Moment {
+    /// Does one turn's work, and returns when the next is due if nothing else happens. `due` is
+    /// when the timer was to fire.
+    fn turn(
+        &mut self,
+        events: impl Iterator<Item = (SearcherEvent, Moment)>,
+        due: Moment,
+    ) -> Moment {
         self.join();
         let view = self.shared.handle.view.load();
         for (event, arrived) in events {
+            let arrived = self.stalls.mark(arrived);
             let (is_background, affordable) = match &event {
                 SearcherEvent::Search(request, _) => {
                     (request.is_shadow, Some(affordable_wait(request.deadline)))
@@ -134,8 +145,9 @@ impl Driver {
                 // Drop the message. If it is a baton, its coordinator will send another copy.
                 (SearcherEvent::Message(_), _) if self.queue.len() >= 2 * MAX_QUEUED => {}
                 (event, Some(affordable)) => {
+                    self.stalls.record_search(arrived.at);
                     self.enqueued += 1;
-                    self.queue.insert((arrived + affordable, self.enqueued), (event, arrived));
+                    self.queue.insert((arrived.at + affordable, self.enqueued), (event, arrived));
                 }
             }
         }
@@ -155,10 +167,9 @@ impl Driver {
             self.resume_walk(&view);
             time = now();
         }
-        while let Some((event, arrived)) = self
-            .background_queue
-            .pop_front_if(|(_, arrived)| self.queue.is_empty() || time - *arrived > BACKGROUND_WAIT)
-        {
+        while let Some((event, arrived)) = self.background_queue.pop_front_if(|(_, arrived)| {
+            self.queue.is_empty() || time - arrived.at > BACKGROUND_WAIT
+        }) {
             self.handle(&view, event, Some(arrived));
             time = now();
             if time - began >= TURN {
@@ -166,28 +177,29 @@ impl Driver {
             }
         }
 
-        if let Some((engine, _)) = &mut self.joined {
+        if let Some((engine, ..)) = &mut self.joined {
             engine.handle_timeout(&view, time);
         }
         self.carry_out(&view, time);
         self.reader.submit();
-        let Some((engine, _)) = &mut self.joined else { return Moment::NEVER };
+        let Some((engine, _, spans)) = &mut self.joined else { return Moment::NEVER };
         let head = self.queue.first_key_value();
-        engine.set_queue_wait(head.map_or(Duration::ZERO, |(_, &(_, since))| time - since));
+        engine.set_queue_wait(head.map_or(Duration::ZERO, |(_, &(_, since))| time - since.at));
         engine.set_queue_len(self.queue.len());
         self.searcher.backlog.store(engine.backlog(), Relaxed);
         let (work, wait, shedder) = (engine.work(), engine.wait(time), engine.shedder());
-        *self.searcher.report.lock() = DriverReport { work, wait, shedder };
-        engine.poll_timeout()
+        *self.searcher.report.lock() = DriverReport { work, wait, shedder, times: spans.totals };
+        engine.poll_timeout().min(self.stalls.poll(engine.endpoint(), due, time))
     }
 
     fn has_suspended_walk(&self) -> bool {
-        self.joined.as_ref().is_some_and(|(engine, _)| engine.has_suspended_walk())
+        self.joined.as_ref().is_some_and(|(engine, ..)| engine.has_suspended_walk())
     }
 
     fn resume_walk(&mut self, view: &View) {
-        let Some((engine, _)) = &mut self.joined else { return };
+        let Some((engine, ..)) = &mut self.joined else { return };
         let gate_guard = self.shared.gate.enter();
+        self.stalls.record_pass(&gate_guard);
         let now = now();
         engine.resume_walk(view, gate_guard, now);
         self.carry_out(view, now);
@@ -201,44 +213,56 @@ impl Driver {
             let engine = Engine::new(ThreadId { server, thread: self.thread }, first_ticket);
             let (handle, searcher) = (self.shared.handle.clone(), self.searcher.clone());
             let links = Links::new(cluster, engine.endpoint(), handle, searcher);
-            self.joined = Some((engine, links));
+            let spans = Spans::new(engine.endpoint(), self.shared.handle.slow_log.clone());
+            self.joined = Some((engine, links, spans));
         }
     }
 
     /// Handles one event. `queued` is the arrival time of an event that has waited in a queue. Only
     /// those events can start a walk, so only they enter the gate.
-    fn handle(&mut self, view: &View, event: SearcherEvent, queued: Option<Moment>) {
+    fn handle(&mut self, view: &View, event: SearcherEvent, queued: Option<Mark>) {
         let gate_guard = queued.map(|_| self.shared.gate.enter());
+        gate_guard.iter().for_each(|pass| self.stalls.record_pass(pass));
         // Read the clock afresh for each event, because a lease must be checked against a time
         // after the search arrived.
         let now = now();
-        let waited = now - queued.unwrap_or(now);
-        if let Some((engine, _)) = &mut self.joined {
+        let started = self.stalls.mark(now);
+        let arrived = queued.unwrap_or(started);
+        let waited = now - arrived.at;
+        if let Some((engine, ..)) = &mut self.joined {
             engine.set_queue_len(self.queue.len());
         }
-        match (event, self.joined.as_mut().map(|(engine, _)| engine)) {
-            (SearcherEvent::Search(mut request, reply), Some(engine)) => {
+        match (event, self.joined.as_mut().map(|(engine, _, spans)| (engine, spans))) {
+            (SearcherEvent::Search(mut request, reply), Some((engine, spans))) => {
+                let is_for_client = !request.is_shadow;
                 // Shadow searches are delayed on purpose, so their wait is no sign of overload.
-                if !request.is_shadow {
+                if is_for_client {
                     engine.set_queue_wait(waited);
                 }
                 request.deadline = request.deadline.saturating_sub(waited);
                 let (handle, me) = (&self.shared.handle, engine.endpoint().server);
                 let reply =
                     handle.observe_recall(&mut request, reply, (view, me, now), &self.searcher);
-                self.answers.insert(engine.search(view, request, now), reply);
+                let ticket = engine.search(view, request, now);
+                self.answers.insert(ticket, reply);
+                if is_for_client {
+                    spans.begin_search(ticket, arrived, started);
+                }
             }
-            (SearcherEvent::Link(request, reply), Some(engine)) => {
+            (SearcherEvent::Link(request, reply), Some((engine, _))) => {
                 self.linkings.insert(engine.link(view, request, now), reply);
             }
-            (SearcherEvent::Message(mut message), Some(engine)) => {
+            (SearcherEvent::Message(mut message), Some((engine, spans))) => {
                 message.spend(waited);
                 if !message.is_background() {
                     engine.set_queue_wait(waited);
                 }
+                if let Some((ticket, coordinator)) = message.begins_visit() {
+                    spans.begin_visit(ticket, coordinator, arrived, started);
+                }
                 engine.handle_message(view, message, now);
             }
-            (SearcherEvent::PeerLost(server), Some(engine)) => {
+            (SearcherEvent::PeerLost(server), Some((engine, _))) => {
                 engine.handle_peer_lost(view, server, now)
             }
             (SearcherEvent::Search(_, reply), None) => reply(Err(SearchError::UnknownCollection)),
@@ -250,7 +274,7 @@ impl Driver {
                 );
             }
             (SearcherEvent::BatonConnection(stream, from), _) => {
-                if let Some((_, links)) = &self.joined {
+                if let Some((_, links, _)) = &self.joined {
                     links.accept(stream, from);
                 }
             }
@@ -264,7 +288,7 @@ impl Driver {
     }
 
     fn complete_reads(&mut self, view: &View) {
-        let Some((engine, _)) = &mut self.joined else { return };
+        let Some((engine, ..)) = &mut self.joined else { return };
         let now = now();
         self.reader.complete(|(id, first), record| {
             let read = match record {
@@ -292,13 +316,14 @@ impl Driver {
 
     /// Gives the engine the wanted records that are cached, and asks the disk for the rest.
     fn look_up(&mut self, view: &View, now: Moment) {
-        let (engine, _) = self.joined.as_mut().expect("an engine wanted them");
+        let (engine, _, spans) = self.joined.as_mut().expect("an engine wanted them");
         for (id, record) in self.wanted.drain(..) {
             if let Some(cached) =
                 self.shared.handle.memory.cache.get(&record, &mut self.record_buffer)
             {
                 engine.handle_record(view, id, Read::Cached(cached), now);
             } else {
+                spans.switch(id.ticket(), Part::Disk, || self.stalls.mark(clock::now()));
                 let first = !self.reader.is_reading(&record);
                 self.reader.request(record, id.began(), (id, first));
             }
@@ -306,18 +331,28 @@ impl Driver {
     }
 
     fn take_outputs(&mut self) {
-        let Some((engine, links)) = &mut self.joined else { return };
+        let Some((engine, links, spans)) = &mut self.joined else { return };
+        let mark = || self.stalls.mark(now());
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Send { to, message } if to == engine.endpoint() => {
+                    if let Some(ticket) = message.ends_visit() {
+                        spans.switch(ticket, Part::Queue, mark);
+                    }
                     self.searcher.send(SearcherEvent::Message(message));
                 }
-                Output::Send { to, message } => links.send(to, &message),
+                Output::Send { to, message } => {
+                    if let Some(ticket) = message.ends_visit() {
+                        spans.depart(ticket, mark());
+                    }
+                    links.send(to, &message);
+                }
                 Output::Read { id, record } => {
                     self.shared.handle.memory.cache.prefetch(&record);
                     self.wanted.push((id, record));
                 }
                 Output::Answer { ticket, result } => {
+                    spans.answer(ticket, &result, mark());
                     self.answers.remove(&ticket).expect("one answer for each search")(result);
                 }
                 Output::Neighbours { ticket, neighbours } => {

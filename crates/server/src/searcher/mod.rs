@@ -4,6 +4,8 @@
 mod driver;
 mod links;
 mod recall;
+mod spans;
+mod stalls;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
@@ -14,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{self, Builder};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
+use trellis_api::SearchParts;
 use trellis_search::{
     Answer, EngineRequest, LinkCandidate, LinkingRequest, SearchError, SearchMessage, Shedder,
     ThreadId, WorkCounts, WriteQuota,
@@ -24,6 +27,7 @@ use trellis_types::{Moment, ServerId};
 use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
 pub use self::recall::RecallMonitors;
+use self::spans::PartTimes;
 use crate::Handle;
 use crate::api::{Api, ApiClient};
 use crate::clock::now;
@@ -90,6 +94,7 @@ struct DriverReport {
     work: WorkCounts,
     wait: Duration,
     shedder: Shedder,
+    times: PartTimes,
 }
 
 /// All of a server's search threads.
@@ -200,6 +205,12 @@ impl Searchers {
             reads: sum.reads + work.reads,
             cache_hits: sum.cache_hits + work.cache_hits,
         })
+    }
+
+    /// The sum of the spans of all clients' searches so far.
+    pub fn search_times(&self) -> SearchParts {
+        let times = self.threads.iter().map(|thread| thread.report.lock().times);
+        times.fold(PartTimes::default(), PartTimes::plus).in_ms()
     }
 
     fn next(&self, round_robin: &AtomicUsize) -> &Searcher {

@@ -217,6 +217,7 @@ fn note_moves(slab: SlabId, moves: &mut &[MovedRecord], changes: &mut SlabChange
 impl SharedIndex {
     /// Captures what a checkpoint must save. Only the thread that writes the index may call this.
     pub fn capture(&self, options: CheckpointOptions) -> IndexCapture {
+        self.begin_activity("checkpoint");
         self.write().seal_journal();
         self.open_gate();
         self.read().capture(options)
@@ -227,6 +228,7 @@ impl SharedIndex {
     /// because a moved record's old and new places are both valid until the end.
     pub fn install(&self, checkpoint: &mut IndexCheckpoint) -> bool {
         let IndexCheckpoint { manifest, merge, installed_moves } = checkpoint;
+        self.begin_activity("checkpoint");
         let mut index = self.write();
         if *installed_moves == 0 {
             merge.begin(&mut index.records);

@@ -20,6 +20,7 @@ mod recovery;
 mod resize;
 mod restart;
 mod security;
+mod slow_log;
 mod upgrade;
 mod witness;
 mod writes;

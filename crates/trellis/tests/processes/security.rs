@@ -123,6 +123,7 @@ async fn a_client_needs_a_key_and_a_write_needs_a_read_write_one() {
         ("GET /openapi.json", 200, 200, 200),
         ("GET /metrics", 401, 200, 200),
         ("GET /v1/cluster", 401, 200, 200),
+        ("GET /v1/slow-log", 401, 200, 200),
         ("POST /v1/collections/c/search", 401, 400, 400),
         ("POST /v1/collections/c/upsert", 401, 403, 400),
         ("DELETE /v1/collections/absent", 401, 403, 404),

@@ -85,6 +85,14 @@ pub struct Deletion {
     pub force: bool,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Since {
+    /// Leave out what was logged before this time, in microseconds since 1970.
+    #[serde(default)]
+    pub since_us: u64,
+}
+
 /// A JSON body. The `Content-Type` is not looked at, so that plain `curl -d` works.
 pub struct JsonBody<T>(pub T);
 

@@ -16,14 +16,14 @@ use bytes::Bytes;
 use trellis_api::{
     CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionList, CollectionSettings,
     DrainReport, Error, ErrorBody, ErrorCode, GetReply, Health, IdPage, IdsRequest, ListIdsRequest,
-    SearchReply, SearchRequest, UpsertRequest, WriteReply,
+    SearchReply, SearchRequest, SlowLog, UpsertRequest, WriteReply,
 };
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::json::{Deletion, Failed, Failures, JsonBody, Name};
+use self::json::{Deletion, Failed, Failures, JsonBody, Name, Since};
 use super::call::Call;
 use super::service::Service;
 
@@ -65,6 +65,7 @@ pub fn routes(service: Arc<Service>) -> Router {
         .routes(routes!(cluster))
         .routes(routes!(configure))
         .routes(routes!(drain))
+        .routes(routes!(slow_log))
         .routes(routes!(healthz))
         .routes(routes!(readyz))
         .routes(routes!(metrics))
@@ -241,6 +242,22 @@ async fn drain(
     Ok(Json(service.drain(server).await?))
 }
 
+/// This server's slow-search log
+///
+/// It says where the time of each slow or failed search went, and when a search thread was stalled.
+/// A search's visits to other servers are in their logs, under the same ticket.
+#[utoipa::path(get, path = "/v1/slow-log", tag = "cluster", params(Since),
+    responses((status = OK, description = "The recent entries", body = SlowLog), Failures))]
+async fn slow_log(
+    State(service): ServiceState,
+    Extension(call): Extension<Call>,
+    since: Result<Query<Since>, QueryRejection>,
+) -> Result<Response, Failed> {
+    let Query(since) = since.map_err(|_| Error::invalid("`since_us` must be a whole number"))?;
+    let log = service.slow_log(&call, since.since_us).await?;
+    Ok(call.offload(move || Json(log).into_response()).await?)
+}
+
 /// Whether the process is alive
 #[utoipa::path(get, path = "/healthz", tag = "cluster",
     responses((status = OK, description = "It is", body = Health)))]
@@ -266,8 +283,11 @@ async fn readyz(State(service): ServiceState) -> HttpResult<Health> {
 /// This server's metrics, for Prometheus
 #[utoipa::path(get, path = "/metrics", tag = "cluster", responses(
     (status = OK, description = "OpenMetrics text", content_type = "application/openmetrics-text", body = String)))]
-async fn metrics(State(service): ServiceState) -> impl IntoResponse {
-    ([(CONTENT_TYPE, OPENMETRICS)], service.render_metrics().await)
+async fn metrics(
+    State(service): ServiceState,
+    Extension(call): Extension<Call>,
+) -> impl IntoResponse {
+    ([(CONTENT_TYPE, OPENMETRICS)], service.render_metrics(&call).await)
 }
 
 pub fn is_grpc(headers: &HeaderMap) -> bool {

@@ -69,6 +69,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md).
 - [words.md](words.md): replacing coined words with the field's terms, with a table for reading older commits.
 - [unsafe-code.md](unsafe-code.md): what Miri and AddressSanitizer can and cannot see of each `unsafe` module.
 - [bugs-found.md](bugs-found.md): what the fault tests found.
+- [slow-log.md](slow-log.md): recording where slow searches' time goes, and giving each burst of them a cause.
 - [load-generator.md](load-generator.md): measuring recall and latency while the collection is being written to.
 
 ## Where it stands

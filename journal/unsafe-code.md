@@ -19,7 +19,7 @@ It fails if a file has `unsafe` code and is not on its list.
 | `standin`: `bend`, `exact/sieve` | choosing instructions | AVX2 and AVX-512 | the host's |
 | `store`: `reader/ring` | buffers that the kernel fills later | no io_uring | yes |
 | `server`: `priority`, `signals`, `searcher/driver` | system calls, a signal handler, and registering a descriptor | no | yes, in real servers too |
-| `bench`: `load/pace` | registering a descriptor | no | yes |
+| `bench`: `load/pace`, `measure/pauses` | registering a descriptor, and a system call | no | yes |
 | `fuzz`: `allocator` | a limit in front of the system's allocator | | yes |
 
 The block cache's arena has no `unsafe` code: it uses `memmap2`'s anonymous maps.

@@ -15,6 +15,9 @@ use rustix::time::{
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::sync::oneshot;
+
+use crate::measure::LoopLag;
 
 /// A thread wakes to send no more often than this, so that at high rates one wake-up serves several
 /// requests. The wait counts as part of their latency.
@@ -22,6 +25,7 @@ const MIN_SLEEP: Duration = Duration::from_micros(100);
 /// The most requests that a thread sends in one burst. A thread that has fallen behind then handles
 /// replies before it sends more.
 const MAX_BURST: usize = 256;
+const PROBE_LAG_EVERY: Duration = Duration::from_millis(2);
 
 /// The times of Poisson arrivals until `end`. Evenly spaced arrivals would never bunch up, and so
 /// would understate the tail latency. The number of arrivals is exact, so that no trial is lighter
@@ -65,6 +69,25 @@ pub async fn open_loop<F: Future>(
         record(result);
     }
     Ok(())
+}
+
+/// Measures how late this thread reads its sockets, from `start` until `stop`'s sender is dropped.
+/// The client cannot see when a reply reached its socket. But a timer's descriptor is served in the
+/// same way as a socket, and it becomes readable at a known time.
+pub async fn probe_lag(start: Instant, mut stop: oneshot::Receiver<()>) -> io::Result<LoopLag> {
+    let (alarm, mut lag) = (Alarm::new()?, LoopLag::default());
+    loop {
+        let due = Instant::now() + PROBE_LAG_EVERY;
+        alarm.set(PROBE_LAG_EVERY)?;
+        tokio::select! {
+            biased;
+            rung = alarm.rings() => rung?,
+            _ = &mut stop => return Ok(lag),
+        }
+        if let Some(measured) = due.checked_duration_since(start) {
+            lag.record(measured, due.elapsed());
+        }
+    }
 }
 
 /// A timer on `timerfd`. Tokio's own timer rounds up to the millisecond, which is as long as a

@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::StreamExt;
 use trellis_client::{Access, Client, SearchRequest};
 
-use super::pace::{open_loop, poisson};
+use super::pace::{open_loop, poisson, probe_lag};
 use super::trial::{Pace, Trial, join};
 use crate::answers::{Sample, SearchSpan, WriteHistory, check, check_order};
 use crate::data::Queries;
@@ -64,9 +64,12 @@ impl Searches<'_> {
         let threads = trial.generators * trial.threads();
         let deadline = trial.asking.deadline();
         let samples = trial.samples.div_ceil(trial.threads());
-        let mut tally = SearchTally::new(trial.warm_up, deadline, samples as usize, thread);
+        let mut tally =
+            SearchTally::new(trial.warm_up, deadline, trial.p99_under_ms, samples as usize, thread);
         let mut numbers = (thread..queries.count()).step_by(threads as usize);
         let goes_on = || !stop.load(Ordering::Relaxed);
+        let (stop_probe, stopped) = tokio::sync::oneshot::channel();
+        let probe = tokio::spawn(probe_lag(*began + trial.warm_up, stopped));
         match trial.pace {
             Pace::Open { per_s } => {
                 let schedule = poisson(per_s / threads as f64, trial.end(), thread);
@@ -89,6 +92,8 @@ impl Searches<'_> {
                 }
             }
         }
+        drop(stop_probe);
+        tally.loop_lag = probe.await??;
         Ok(tally)
     }
 

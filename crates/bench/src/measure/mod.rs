@@ -1,13 +1,16 @@
 //! What clients and servers saw during a trial, and the report that is made of it.
 
 mod backlog;
+mod bursts;
 mod conditions;
 mod distribution;
 mod monitor;
+mod pauses;
 mod report;
 mod servers;
 mod table;
 mod tally;
+mod times;
 
 pub use backlog::Backlogs;
 pub use conditions::{MIN_RECALL, P99_UNDER_MS};
@@ -16,4 +19,4 @@ pub use monitor::Monitor;
 pub use report::{Observed, TrialReport};
 pub(crate) use table::row;
 pub use table::{mebibytes, verdict};
-pub use tally::{Ending, SearchTally, WriteTally};
+pub use tally::{Ending, LoopLag, SearchTally, WriteTally};

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use rustix::time::{ClockId, clock_gettime};
 use trellis_api::ClusterStatus;
 
+use super::bursts::Evidence;
+use super::pauses::{MachinePauses, PauseProbes};
+use super::times::{MINUTE, TimesReading};
 use super::{Backlogs, Latencies};
 use crate::load::RunningTrial;
-use crate::target::Target;
+use crate::target::{BenchClient, Target};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -23,6 +26,16 @@ pub struct Monitor {
     pub peak_rss_bytes: BTreeMap<u32, u64>,
     /// The network's round-trip times, measured before the load starts.
     pub round_trips: Latencies,
+    /// One reading at the end of the warm-up, one after each minute, and one at the end.
+    pub times: Vec<TimesReading>,
+    pub machine: MachinePauses,
+    /// What the servers' slow-search logs have shown.
+    pub evidence: Evidence,
+    /// For each server, the time by its own clock up to which its log has been read.
+    read_until_us: BTreeMap<u32, u64>,
+    /// When the logs were last asked for, and the servers that answered.
+    last_asked: (f64, Vec<u32>),
+    probes: PauseProbes,
 }
 
 #[derive(Clone)]
@@ -32,22 +45,33 @@ pub struct Reading {
 }
 
 impl Reading {
-    fn take(target: &Target) -> Result<Self> {
-        let own_cpu = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
-        Ok(Self { cluster: target.control.cluster()?, own_cpu })
+    fn take(target: &Target, probes: &PauseProbes) -> Result<Self> {
+        Ok(Self { own_cpu: own_cpu(probes), cluster: target.control.cluster()? })
     }
+}
+
+fn own_cpu(probes: &PauseProbes) -> Duration {
+    let all = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    all.saturating_sub(probes.cpu())
 }
 
 impl Monitor {
     pub fn start(target: &Target) -> Result<Self> {
         let round_trips = round_trips(&target.control.cluster()?);
-        let first = Reading::take(target)?;
+        let probes = PauseProbes::start();
+        let first = Reading::take(target, &probes)?;
         Ok(Self {
             last: first.clone(),
             first,
             backlogs: Vec::new(),
             peak_rss_bytes: BTreeMap::new(),
             round_trips,
+            times: Vec::new(),
+            machine: MachinePauses::default(),
+            evidence: Evidence::default(),
+            read_until_us: BTreeMap::new(),
+            last_asked: Default::default(),
+            probes,
         })
     }
 
@@ -56,26 +80,57 @@ impl Monitor {
         let RunningTrial { trial, target, began, unanswered_writes, .. } = run;
         let mut warming_up = !trial.warm_up.is_zero();
         let mut next_look = if warming_up { trial.warm_up } else { LOOK_EVERY };
+        let start = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + trial.warm_up;
+        let start_us = start.saturating_sub(began.elapsed()).as_micros() as u64;
         loop {
             let (over, now) = (is_over(), began.elapsed());
+            if over || now >= trial.warm_up + MINUTE * self.times.len() as u32 {
+                self.read_times(&target.control, now);
+            }
             if over || now >= next_look {
                 next_look = now + LOOK_EVERY;
                 let unanswered = unanswered_writes.load(Ordering::Relaxed);
                 // A failed reading is skipped. A cluster that is too busy to report its status will
                 // fail the trial's other conditions.
-                if let Ok(reading) = Reading::take(target) {
+                if let Ok(reading) = Reading::take(target, &self.probes) {
                     if std::mem::take(&mut warming_up) {
                         self.first = reading.clone();
                     }
                     let backlog = Backlogs::of(&reading.cluster, &target.name);
                     self.record(reading, Backlogs { unanswered, ..backlog });
                 }
+                let second = began.elapsed().as_secs_f64() - trial.warm_up.as_secs_f64();
+                self.read_logs(&target.control, start_us, second);
             }
             if over {
+                self.machine = self.probes.finish(*began + trial.warm_up);
                 return now;
             }
             std::thread::sleep(Duration::from_millis(2));
         }
+    }
+
+    fn read_times(&mut self, control: &BenchClient, at: Duration) {
+        let own_cpu = own_cpu(&self.probes);
+        let answers = control.runtime.block_on(control.client.times()).into_iter();
+        let servers = answers.filter_map(|(id, times)| Some((id, times.ok()?))).collect();
+        self.times.push(TimesReading { at, own_cpu, servers });
+    }
+
+    /// Reads what is new in the servers' slow-search logs. They are bounded, so this cannot wait
+    /// for the trial's end. `start_us` is the end of the warm-up, and `second` counts from there.
+    fn read_logs(&mut self, control: &BenchClient, start_us: u64, second: f64) {
+        let since_us = |id| self.read_until_us.get(&id).copied().unwrap_or(start_us);
+        let answers = control.runtime.block_on(control.client.slow_logs(since_us)).into_iter();
+        let (ids, logs): (Vec<_>, Vec<_>) =
+            answers.filter_map(|(id, log)| Some((id, log.ok()?))).unzip();
+        self.read_until_us.extend(ids.iter().zip(&logs).map(|(&id, log)| (id, log.now_us)));
+        self.evidence.add_logs(&logs, start_us);
+        let (before, had_answered) = &self.last_asked;
+        for &silent in had_answered.iter().filter(|id| !ids.contains(id)) {
+            self.evidence.add_silence(silent, *before, second);
+        }
+        self.last_asked = (second, ids);
     }
 
     fn record(&mut self, reading: Reading, backlog: Backlogs) {

@@ -6,10 +6,13 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::backlog::Trend;
+use super::bursts::{Bursts, Cause};
 use super::conditions;
 use super::distribution::Spread;
+use super::pauses::MachinePauses;
 use super::servers::{Costs, ratio};
 use super::tally::{IntervalTally, MOMENT, WINDOW};
+use super::times::{Minute, TimesPerSearch};
 use super::{Latency, Monitor, SearchTally, WriteTally};
 use crate::answers::{AnswerBreaches, Grade, RecallScorer, WriteHistory};
 use crate::data::Queries;
@@ -41,6 +44,11 @@ pub struct TrialReport {
     pub servers: Costs,
     pub generator: Generator,
     pub network_round_trip_ms: Latency,
+    pub times_per_search: TimesPerSearch,
+    pub machine: MachinePauses,
+    /// A search is slow if it takes `p99_under_ms` or more.
+    pub bursts: Bursts,
+    pub minutes: Vec<Minute>,
     pub windows: Vec<ReportWindow>,
     /// The searches of each half second. This is printed only in JSON.
     pub timeline: Vec<TimelinePoint>,
@@ -99,7 +107,9 @@ pub struct Generator {
     pub count: u64,
     pub cores: f64,
     pub cpu_us_per_search: f64,
+    /// How late searches were sent, and how late their threads turned to reading replies.
     pub lateness_ms: Latency,
+    pub reading_lateness_ms: Latency,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -183,9 +193,10 @@ impl Observed {
             figures.wrong_answers.record(breach);
         }
 
-        let Monitor { first, last, round_trips, .. } = monitor;
+        let Monitor { first, last, round_trips, times, .. } = monitor;
         let sent = figures.searches.sent;
-        let own_cpu_s = (last.own_cpu - first.own_cpu).as_secs_f64();
+        let own_cpu_s = last.own_cpu.saturating_sub(first.own_cpu).as_secs_f64();
+        let per_s = ratio(sent as f64, seconds);
         TrialReport {
             pace: trial.pace,
             seconds,
@@ -198,13 +209,29 @@ impl Observed {
                 cores: ratio(own_cpu_s, seconds),
                 cpu_us_per_search: ratio(own_cpu_s * 1e6, (sent / trial.generators) as f64),
                 lateness_ms: searches.lateness.in_ms(),
+                reading_lateness_ms: searches.loop_lag.delays.in_ms(),
             },
             network_round_trip_ms: round_trips.in_ms(),
+            times_per_search: TimesPerSearch::between(&times[0], &times[times.len() - 1], per_s),
+            machine: monitor.machine.clone(),
+            bursts: self.bursts(per_s),
+            minutes: Minute::all(&searches.windows, times, self.measured),
             windows: self.windows(&grades),
             timeline: searches.moments.iter().enumerate().map(TimelinePoint::of).collect(),
             unmet: conditions::unmet(&figures, trial.p99_under_ms),
             figures,
         }
+    }
+
+    fn bursts(&self, per_s: f64) -> Bursts {
+        let mut evidence = self.monitor.evidence.clone();
+        for pause in &self.monitor.machine.pauses {
+            evidence.add_stall(Cause::new("machine_pause", None), pause.from_second, pause.ms);
+        }
+        for &(from_second, ms) in &self.searches.loop_lag.stalls {
+            evidence.add_stall(Cause::new("generator_late", None), from_second, ms);
+        }
+        evidence.bursts(&self.searches.slow, per_s)
     }
 
     fn searches(&self, seconds: f64) -> SearchFigures {

@@ -1,11 +1,15 @@
 //! A report as a table for people.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use super::backlog::Backlogs;
+use super::bursts::{Burst, Bursts, Cause, PartsMs};
 use super::distribution::{Latency, Spread};
+use super::pauses::MachinePauses;
 use super::report::{Figures, Generator, RecallFigures, ReportWindow, TrialReport};
 use super::servers::Costs;
+use super::times::{Minute, ThreadsUs, TimesPerSearch};
 use crate::answers::AnswerBreaches;
 use crate::load::Pace;
 
@@ -56,17 +60,37 @@ impl Display for TrialReport {
             row!(f, "backlog, early", "{}", backlog.early)?;
             row!(f, "backlog, late", "{}", backlog.late)?;
         }
+        let (cpu_us, cores) = (servers.cpu_us_per_search, servers.cores);
+        row!(f, "server CPU", "{cpu_us:.0} µs a search, {cores:.1} cores")?;
+        self.times_per_search.fmt(f)?;
         servers.fmt(f)?;
-        let Generator { count, cores, cpu_us_per_search: cpu_us, lateness_ms } = generator;
+        let Generator { count, cores, cpu_us_per_search: cpu_us, lateness_ms, .. } = generator;
         row!(f, "generator CPU", "{cpu_us:.0} µs a search, {cores:.1} cores (1 of {count})")?;
         row!(f, "generator lateness", "{lateness_ms}")?;
+        row!(f, "  in reading replies", "{}", generator.reading_lateness_ms)?;
         row!(f, "network round trip", "{}", self.network_round_trip_ms)?;
+        row!(f, "machine pauses", "{}", self.machine)?;
+        self.bursts.fmt(f)?;
         if let Pace::Open { .. } = pace {
             row!(f, "conditions", "{}", verdict(&self.unmet))?;
         }
         if self.windows.len() > 1 {
             writeln!(f, "\nsecond  searches  partial   errors  p99 ms  recall")?;
             self.windows.iter().try_for_each(|window| writeln!(f, "{window}"))?;
+        }
+        if self.minutes.len() > 1 {
+            writeln!(
+                f,
+                "\nminute  searches   failed  p50 ms  p99 ms  generator µs  server µs  servers"
+            )?;
+            self.minutes.iter().try_for_each(|minute| writeln!(f, "{minute}"))?;
+        }
+        if !self.bursts.each.is_empty() {
+            writeln!(
+                f,
+                "\n burst at s      ms     slow   failed  worst ms  cause; mean ms in each part"
+            )?;
+            self.bursts.each.iter().try_for_each(|burst| writeln!(f, "{burst}"))?;
         }
         Ok(())
     }
@@ -94,8 +118,6 @@ impl TrialReport {
 
 impl Display for Costs {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let (cpu_us, cores) = (self.cpu_us_per_search, self.cores);
-        row!(f, "server CPU", "{cpu_us:.0} µs a search, {cores:.1} cores")?;
         let reads = self.reads_per_search;
         let hit_rate = 100.0 * self.cache_hit_rate;
         row!(f, "server reads", "{reads:.1} a search, {hit_rate:.1}% of blocks cached")?;
@@ -110,6 +132,86 @@ impl Display for Costs {
         let [peak, allowed] = [server.peak_rss_bytes, server.ssd_profile_bytes].map(mebibytes);
         let id = server.id;
         row!(f, "ssd profile", "{standing}: server {id} peaked at {peak} MiB, of {allowed} allowed")
+    }
+}
+
+impl Display for TimesPerSearch {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        for (kind, ThreadsUs { user_us, kernel_us, runnable_us }) in &self.threads {
+            let cpu = format!("{user_us:.0} µs user, {kernel_us:.0} kernel");
+            row!(f, format!("  {kind} threads"), "{cpu}; {runnable_us:.0} waiting for a core")?;
+        }
+        row!(f, "a search on servers", "{} µs", by_size(&self.parts_us, 0))
+    }
+}
+
+/// Lists the parts from the largest down, without those that round to nothing.
+fn by_size(parts: &PartsMs, decimals: usize) -> String {
+    let mut parts = Vec::from_iter(parts);
+    parts.retain(|&(_, time)| time * 10f64.powi(decimals as i32) >= 0.5);
+    parts.sort_by(|a, b| b.1.total_cmp(a.1));
+    Vec::from_iter(parts.iter().map(|(part, time)| format!("{part} {time:.decimals$}"))).join(", ")
+}
+
+impl Display for MachinePauses {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let longest = self.pauses.iter().map(|pause| pause.ms).fold(0.0, f64::max);
+        let (count, cores) = (self.pauses.len(), self.cores_watched);
+        write!(f, "{count} on {cores} cores, the longest {longest:.1} ms")?;
+        if !self.real_time {
+            write!(f, "; real-time priority was REFUSED, so waits for a busy core count too")?;
+        }
+        Ok(())
+    }
+}
+
+/// The totals, by cause.
+impl Display for Bursts {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        if self.slow_searches == 0 {
+            return row!(f, "slow or failed", "none");
+        }
+        let parts = by_size(&self.parts_ms, 1);
+        row!(f, "slow or failed", "{}, with a mean of {parts} ms", self.slow_searches)?;
+        let mut totals = BTreeMap::<&str, [u64; 3]>::new();
+        for burst in &self.each {
+            let [bursts, searches, failed] = totals.entry(&burst.cause.kind).or_default();
+            *bursts += 1;
+            *searches += burst.searches;
+            *failed += burst.failed;
+        }
+        totals.into_iter().try_for_each(|(kind, [bursts, searches, failed])| {
+            let cause = Cause::new(kind, None);
+            row!(f, "", "{cause}: {searches} in {bursts} bursts, of which {failed} failed")
+        })
+    }
+}
+
+impl Display for Burst {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { from_second, ms, searches, failed, worst_ms, cause, .. } = self;
+        write!(f, "{from_second:>11.3}{ms:>8.0}{searches:>9}{failed:>9}{worst_ms:>10.1}  {cause}")?;
+        if let Some(stall_ms) = self.stall_ms {
+            write!(f, " for {stall_ms:.0} ms")?;
+        }
+        write!(f, "; {}", by_size(&self.parts_ms, 1))
+    }
+}
+
+impl Display for Cause {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        f.write_str(&self.kind.replace('_', " "))?;
+        self.server.map_or(Ok(()), |server| write!(f, " on server {server}"))?;
+        self.activity.as_ref().map_or(Ok(()), |activity| write!(f, " ({activity})"))
+    }
+}
+
+impl Display for Minute {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { from_second, sent, failed, p50_ms, p99_ms, times } = self;
+        write!(f, "{:>6}{sent:>10}{failed:>9}{p50_ms:>8.2}{p99_ms:>8.2}", from_second / 60)?;
+        let TimesPerSearch { generator_cpu_us, server_cpu_us, servers_counted, .. } = times;
+        write!(f, "{generator_cpu_us:>14.0}{server_cpu_us:>11.0}{servers_counted:>9}")
     }
 }
 

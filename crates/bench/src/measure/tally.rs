@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use trellis_api::{Outcome, Trace};
 
+use super::bursts::{MIN_STALL_MS, SlowGroup, SlowTally};
 use super::distribution::{Counts, Latencies};
 use crate::answers::{AnswerBreach, AnswerBreaches, Sample};
 
@@ -57,10 +58,35 @@ impl IntervalTally {
     }
 }
 
+/// How late the generator's threads have been in turning to their sockets. A reply that has arrived
+/// waits that long to be read.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LoopLag {
+    pub delays: Latencies,
+    /// The longer delays: when each began, in seconds after the warm-up, and its milliseconds.
+    pub stalls: Vec<(f64, f64)>,
+}
+
+impl LoopLag {
+    /// `due` counts from the end of the warm-up.
+    pub fn record(&mut self, due: Duration, delay: Duration) {
+        self.delays.record(delay);
+        if in_ms(delay) >= MIN_STALL_MS {
+            self.stalls.push((due.as_secs_f64(), in_ms(delay)));
+        }
+    }
+}
+
+fn in_ms(time: Duration) -> f64 {
+    time.as_secs_f64() * 1e3
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct SearchTally {
     warm_up: Duration,
     deadline: Duration,
+    /// A search that takes this long is slow.
+    slow_ms: f64,
     /// One tally for each [`WINDOW`] after the warm-up.
     pub windows: Vec<IntervalTally>,
     /// The same searches, in one tally for each [`MOMENT`].
@@ -68,6 +94,8 @@ pub struct SearchTally {
     pub error_reasons: BTreeMap<String, u64>,
     /// The delay from each search's scheduled send to its real one.
     pub lateness: Latencies,
+    pub loop_lag: LoopLag,
+    pub slow: SlowTally,
     pub handoffs: Counts,
     pub steps: Counts,
     pub scanned: Counts,
@@ -86,9 +114,15 @@ pub struct SearchTally {
 }
 
 impl SearchTally {
-    pub fn new(warm_up: Duration, deadline: Duration, max_samples: usize, seed: u64) -> Self {
+    pub fn new(
+        warm_up: Duration,
+        deadline: Duration,
+        slow_ms: f64,
+        max_samples: usize,
+        seed: u64,
+    ) -> Self {
         let random = Some(Random::seed_from_u64(!seed));
-        Self { warm_up, deadline, max_samples, random, ..Self::default() }
+        Self { warm_up, deadline, slow_ms, max_samples, random, ..Self::default() }
     }
 
     /// The window of a search that was due at this time, or `None` during the warm-up.
@@ -102,6 +136,19 @@ impl SearchTally {
         }
         let Some(measured) = sample.due.checked_sub(self.warm_up) else { return };
         let mut latency = sample.span.answered.saturating_sub(sample.due);
+        let unsent = sample.span.sent.saturating_sub(sample.due);
+        let has_failed = !matches!(ending, Ending::Replied { partial: false, .. });
+        if has_failed || in_ms(latency) >= self.slow_ms {
+            self.slow.record(SlowGroup {
+                searches: 1,
+                failed: has_failed.into(),
+                first_due: measured.as_secs_f64(),
+                last_answered: (measured + latency).as_secs_f64(),
+                worst_ms: in_ms(latency),
+                total_ms: in_ms(latency),
+                unsent_ms: in_ms(unsent),
+            });
+        }
         let failure = match &ending {
             Ending::Replied { trace, .. } => {
                 self.handoffs.record(trace.handoffs);
@@ -121,7 +168,7 @@ impl SearchTally {
         }
         self.window(periods_in(measured, WINDOW)).record(latency, &ending);
         self.moment(periods_in(measured, MOMENT)).record(latency, &ending);
-        self.lateness.record(sample.span.sent.saturating_sub(sample.due));
+        self.lateness.record(unsent);
         self.keep_or_drop(sample);
     }
 
@@ -158,6 +205,9 @@ impl SearchTally {
             *self.error_reasons.entry(reason).or_default() += count;
         }
         self.lateness.merge(&other.lateness);
+        self.loop_lag.delays.merge(&other.loop_lag.delays);
+        self.loop_lag.stalls.extend(other.loop_lag.stalls);
+        self.slow.merge(other.slow);
         self.handoffs.merge(&other.handoffs);
         self.steps.merge(&other.steps);
         self.scanned.merge(&other.scanned);
@@ -209,7 +259,7 @@ mod tests {
     use crate::answers::SearchSpan;
 
     fn tally(max_samples: usize) -> SearchTally {
-        SearchTally::new(Duration::from_secs(2), Duration::from_millis(50), max_samples, 0)
+        SearchTally::new(Duration::from_secs(2), Duration::from_millis(50), 15.0, max_samples, 0)
     }
 
     fn search([due, sent, answered]: [u64; 3]) -> Sample {

@@ -1,9 +1,11 @@
-//! `trellis bench` against real servers: the main job, freshness rounds, and that it notices a
-//! cluster which gives wrong answers.
+//! `trellis bench` against real servers: the main job, freshness rounds, the causes of bursts, and
+//! that it notices a cluster which gives wrong answers.
 
 use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use trellis_standin::DIM;
 
@@ -68,6 +70,51 @@ fn an_assistant_sends_half_of_the_searches_and_all_are_counted() {
     assert_recall_and_no_wrong_answer(&report);
     assert_eq!(report["searches"]["sent"], 400, "{report}");
     assert_eq!(report["recall"]["samples"], 200, "{report}");
+}
+
+/// Runs searches, and freezes a process for two seconds once they reach the second server. Returns
+/// the report. Only a search that takes half a second is slow, so a busy machine makes no bursts.
+fn report_of_a_freeze(cluster: &Cluster, victim: impl Fn(&Child) -> u32) -> Value {
+    let load = "--rate 300 --inserts 0 --deletes 0 --warm-up 0 --seconds 8 --p99-ms 500";
+    let run = bench(cluster, &format!("run {load}")).stdout(Stdio::piped()).spawn().unwrap();
+    eventually("searches arrive", || {
+        cluster.http(0).get("/v1/cluster").ok()["servers"][1]["searches"].as_u64() > Some(10)
+    });
+    let victim = Pid::from_raw(victim(&run) as i32).unwrap();
+    kill_process(victim, Signal::STOP).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    kill_process(victim, Signal::CONT).unwrap();
+    serde_json::from_slice(&run.wait_with_output().unwrap().stdout).unwrap()
+}
+
+fn cause_of_the_largest_burst(report: &Value) -> &Value {
+    let bursts = report["bursts"]["each"].as_array().unwrap().iter();
+    &bursts.max_by_key(|burst| burst["searches"].as_u64()).expect("a burst")["cause"]
+}
+
+#[test]
+fn the_burst_that_a_frozen_server_causes_is_put_down_to_it() {
+    let cluster = loaded(3);
+    let frozen = &cluster.servers()[1];
+    let report = report_of_a_freeze(&cluster, |_| frozen.pid);
+    let cause = json!({"kind": "paused", "server": frozen.id, "activity": null});
+    assert_eq!(cause_of_the_largest_burst(&report), &cause, "{report}");
+
+    let (times, minute) = (&report["times_per_search"], &report["minutes"][0]);
+    assert!(times["threads"]["search"]["user_us"].as_f64() > Some(0.0), "{report}");
+    assert!(times["parts_us"]["walk"].as_f64() > Some(0.0), "{report}");
+    assert_eq!((&minute["sent"], &minute["threads"]), (&json!(2400), &times["threads"]));
+}
+
+/// Freezing the generator freezes its probes of the cores too, as a pause of its machine would.
+#[test]
+fn the_burst_that_a_pause_of_the_generators_machine_causes_is_put_down_to_no_server() {
+    let report = report_of_a_freeze(&loaded(3), Child::id);
+    let cause = json!({"kind": "machine_pause", "server": null, "activity": null});
+    assert_eq!(cause_of_the_largest_burst(&report), &cause, "{report}");
+    for lateness in ["lateness_ms", "reading_lateness_ms"] {
+        assert!(report["generator"][lateness]["max"].as_f64() > Some(500.0), "{report}");
+    }
 }
 
 #[test]

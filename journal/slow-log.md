@@ -41,12 +41,14 @@ That is 0.25% of a search of 300 µs. A loop keeps its data in the cache, so the
 
 **Wrong guess: that a thread could wake every 5 ms to look for pauses.** On an idle release build each wake-up took 74 to 84 µs, which is
 1.3% of a core. So pauses are found by the timer that the thread sets anyway for hedges, and it wakes for their sake only every 50 ms, for a
-second after its last search. The price is that a pause which begins with no timer near is measured short, or missed.
+second after its last search. That came to 24 wake-ups in 0.7 s, and 0.3 to 0.7% of a core, on a thread with nothing else to do. The price
+is that a pause which begins with no timer near is measured short, or missed.
 
 ## A trial
-1M vectors on six servers of two threads, on the same busy host, under `trellis bench run --rate 2000 --seconds 125`. One server was stopped for
-half a second, and later another was killed. The report put both down to the right server, as `paused` and `silent`. Of its 91 bursts, 65 were
-`no_core`, as they should be with that load average, and 4 were unexplained. Threads still woke every 5 ms in that run.
+1M vectors on six servers of two threads, on the same busy host, under `trellis bench run --rate 2000 --seconds 125`. One server was stopped
+for half a second, and later another was killed. The report put both down to the right server, as `paused` and `silent`. Of its 91 bursts,
+65 were `no_core`, as they should be with that load average, and 4 were unexplained. Threads still woke every 5 ms in that run. A second
+run, with the present timer, named both servers again.
 
 ## What is left
 - A burst is matched with a stall by time alone. The client does not report which server a slow search was waiting for.

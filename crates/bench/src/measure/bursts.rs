@@ -238,25 +238,31 @@ impl Evidence {
 }
 
 fn parts_ms(group: &SlowGroup, logged: &LoggedSearches) -> PartsMs {
-    let mut parts = PartsMs::from([("client", group.unsent_ms / group.searches as f64)]);
+    let searches = group.searches as f64;
+    let sent_ms = (group.total_ms - group.unsent_ms) / searches;
+    // The servers log their slowest searches, including some that the client had stopped waiting
+    // for. So their parts are scaled down if they would add up to more than the client saw.
+    let logged_ms: f64 = logged.ms.values().sum();
+    let on_servers_ms = ratio(logged_ms, logged.count as f64).min(sent_ms);
+    let (client, network) = (group.unsent_ms / searches, sent_ms - on_servers_ms);
+    let mut parts = PartsMs::from([("client", client), ("network", network)]);
     for (&(part, _), ms) in &logged.ms {
-        *parts.entry(part).or_default() += ratio(*ms, logged.count as f64);
+        *parts.entry(part).or_default() += on_servers_ms * ratio(*ms, logged_ms);
     }
-    let rest_ms = group.total_ms / group.searches as f64 - parts.values().sum::<f64>();
-    parts.insert("network", rest_ms.max(0.0));
     parts
 }
 
 /// The cause of a burst that no stall set off. It names a server if most of the part was on one.
 fn largest_part(burst: &SlowGroup, logged: &LoggedSearches, parts: &PartsMs) -> Cause {
-    let (&part, &ms) = parts.iter().max_by(|a, b| a.1.total_cmp(b.1)).expect("there are parts");
+    let (&part, _) = parts.iter().max_by(|a, b| a.1.total_cmp(b.1)).expect("there are parts");
     match part {
         _ if 2 * logged.refused > logged.count && burst.failed > 0 => Cause::new("overload", None),
         "client" => Cause::new("generator_late", None),
         "network" => Cause::new("unexplained", None),
         _ => {
-            let half = ms * logged.count as f64 / 2.0;
-            let most = logged.ms.iter().find(|&(&(name, _), &ms)| name == part && ms > half);
+            let mut by_server = logged.ms.iter().filter(|&(&(name, _), _)| name == part);
+            let total_ms: f64 = by_server.clone().map(|(_, ms)| ms).sum();
+            let most = by_server.find(|&(_, ms)| 2.0 * ms > total_ms);
             Cause::new(part, most.and_then(|(&(_, server), _)| server))
         }
     }
@@ -332,6 +338,11 @@ mod tests {
         assert_eq!(causes(&log_of_searches(16, "full", disk), &prompt), ["disk on server 3"]);
         assert_eq!(causes(&log_of_searches(2, "full", disk), &prompt), ["unexplained"]);
         assert_eq!(causes(&log_of_searches(16, "full", disk), &late), ["generator late"]);
+        let stuck = SearchParts { disk_ms: 500.0, ..SearchParts::default() };
+        assert_eq!(
+            causes(&log_of_searches(16, "full", stuck), &slow(&[(500, 1050)], 15.0)),
+            ["generator late"]
+        );
         prompt.0.values_mut().for_each(|group| group.failed = 40);
         assert_eq!(causes(&log_of_searches(16, "overloaded", disk), &prompt), ["overload"]);
     }

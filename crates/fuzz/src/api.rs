@@ -117,14 +117,14 @@ static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
     let address = free.expect("a free port");
     let data = tempfile::tempdir().expect("a directory");
     let config = Config {
-        data_dir: data.path().into(),
-        listen: address.to_string(),
-        threads: Some(1),
-        memory_bytes: Some(4 << 30),
+        data: Some(data.path().into()),
+        listen: Some(address.to_string()),
+        threads: 1.try_into().ok(),
+        memory: "4GiB".parse().ok(),
         ..Config::default()
     };
     std::thread::spawn(move || {
-        trellis_server::serve(config).expect("the server runs");
+        trellis_server::serve(config, "fuzz").expect("the server runs");
         drop(data);
     });
     let create = http("PUT", "/v1/collections/c", JSON_CALLS[0].2.as_bytes());

@@ -1,11 +1,14 @@
-//! A server's settings.
+//! A server's settings, which are both the flags of `trellis serve` and the keys of its TOML file.
+//! A setting that is `None` takes its default.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::num::NonZeroU8;
-use std::path::PathBuf;
+use std::num::{NonZeroU8, NonZeroUsize};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use serde::Deserialize;
 use trellis_cluster::{Build, Endpoint, ServerMetadata};
 use trellis_node::Growth;
 use trellis_security::{Identity, Keys};
@@ -17,73 +20,104 @@ use crate::transport::Transport;
 /// The smallest memory budget: what a server with no data uses, plus a little working space.
 const MIN_MEMORY_BYTES: u64 = 64 << 20;
 const MAX_THREADS: usize = 256;
+const DEFAULT_LISTEN: &str = "127.0.0.1:7700";
 
-/// A setting that is `None` takes its default.
-#[derive(Clone, Debug, Default)]
+#[derive(clap::Args, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// The name of this build, as `trellis status` shows it.
-    pub build_name: String,
-    pub data_dir: PathBuf,
-    /// The `host:port` that serves HTTP, gRPC and peers. Port 0 takes any free one.
-    pub listen: String,
-    /// The `host:port` that others use, if it is not `listen`. When listening on every interface,
-    /// the default is this host's address on the route to the cluster.
+    /// The directory for this server's data, which no other server may use
+    #[arg(long, env = "TRELLIS_DATA", value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// The host:port for HTTP, gRPC and other servers [default: 127.0.0.1:7700]
+    #[arg(long, env = "TRELLIS_LISTEN", value_name = "ADDR")]
+    pub listen: Option<String>,
+    /// The host:port that others use to reach it, if that is not --listen
+    #[arg(long, env = "TRELLIS_ADVERTISE", value_name = "ADDR")]
     pub advertise: Option<String>,
-    /// Servers of the cluster to join. If the list is empty, a server that belongs to no cluster
-    /// bootstraps a new one.
+    /// Servers of the cluster to join; with none, a new server founds a cluster
+    #[arg(long, env = "TRELLIS_JOIN", value_name = "ADDR", value_delimiter = ',')]
     pub join: Vec<String>,
-    /// The directory of this server's certificate. With it, every connection needs TLS.
-    pub tls_dir: Option<PathBuf>,
-    /// The file of API keys. With it, every client needs a key.
-    pub keys_file: Option<PathBuf>,
-    /// Allows listening beyond loopback without TLS and API keys.
+    /// This server's directory from `trellis certs`; with it, every connection needs TLS
+    #[arg(long, env = "TRELLIS_TLS", value_name = "DIR")]
+    pub tls: Option<PathBuf>,
+    /// The file from `trellis key`; with it, every client needs an API key
+    #[arg(long, env = "TRELLIS_KEYS", value_name = "FILE")]
+    pub keys: Option<PathBuf>,
+    /// Listen beyond loopback even without --tls and --keys
+    #[arg(long, env = "TRELLIS_INSECURE")]
     pub insecure: bool,
-    /// Further domain names by which browsers may reach a server that has no keys.
-    pub allow_hosts: Vec<String>,
-    /// The most connections that the API keeps open, if there are descriptors and memory for them.
+    /// Domain names, such as a proxy's, by which browsers may reach a server that has no --keys
+    #[arg(long, env = "TRELLIS_ALLOW_HOST", value_name = "NAME", value_delimiter = ',')]
+    pub allow_host: Vec<String>,
+    /// The most connections that the API keeps open; a new one then displaces the slowest [default: 10000]
+    #[arg(long, env = "TRELLIS_MAX_CONNECTIONS", value_name = "N")]
     pub max_connections: Option<u32>,
-    /// This server's failure zone. Replicas of a partition go to different zones where they can.
+    /// Write each line of the log as a JSON object
+    #[arg(long, env = "TRELLIS_LOG_JSON")]
+    pub log_json: bool,
+    /// All that the process may use, such as 8GiB [default: half of the machine's]
+    #[arg(long, env = "TRELLIS_MEMORY", value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
+    /// Its failure zone; a partition's replicas go to different zones where they can
+    #[arg(long, env = "TRELLIS_ZONE", value_name = "NAME")]
     pub zone: Option<String>,
-    /// The process's memory budget. By default, half of the machine's memory or of its cgroup's
-    /// limit.
-    pub memory_bytes: Option<u64>,
-    /// Search threads. By default, one for each core.
-    pub threads: Option<usize>,
-    /// Hard-link blobs from peers on this host instead of copying them. That saves disk, but damage
-    /// to one copy is then damage to all.
+    /// Search threads [default: one for each core]
+    #[arg(long, env = "TRELLIS_THREADS", value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// Hard-link files from servers on this host instead of copying them
+    #[arg(long, env = "TRELLIS_SHARE_FILES")]
     pub share_files: bool,
-    /// A server that is silent for this long has its replicas rebuilt elsewhere.
-    pub rebuild_after: Option<Duration>,
-    /// How long every server must have been able to read a newer format before the cluster uses it.
-    pub finalize_after: Option<Duration>,
-    /// Whether a partition whose other voters have all lost their disks is recovered from this
-    /// server's replica alone.
-    pub revive: bool,
-    /// The ids of servers that are gone for good. This server does not wait for them, as witnesses,
-    /// to confirm that its disk is not an old one.
-    pub without_witnesses: Vec<u32>,
-    /// How many reads each search thread keeps in flight.
+    /// How long a server may be silent before its replicas are rebuilt elsewhere [default: 300]
+    #[arg(long, env = "TRELLIS_REBUILD_AFTER_S", value_name = "SECONDS")]
+    pub rebuild_after_s: Option<u64>,
+    /// How long every server must be able to read a newer format before the cluster uses it, after
+    /// which no server can be rolled back [default: 600]
+    #[arg(long, env = "TRELLIS_FINALIZE_AFTER_S", value_name = "SECONDS")]
+    pub finalize_after_s: Option<u64>,
+    /// Reads in flight for each search thread; raise it for a disk with a long latency [default: 8, and
+    /// fewer with over 15 threads]
+    #[arg(long, env = "TRELLIS_READ_DEPTH", value_name = "N")]
     pub read_depth: Option<NonZeroU8>,
-    /// How fast this server may fetch blobs to rebuild a replica.
-    pub rebuild_bytes_per_s: Option<u64>,
-    /// How many vectors this server may reassign to new cells each second, for each search thread.
-    /// With zero, it starts no new generation while it leads the metadata.
-    pub reassignments_per_s: Option<u32>,
-    /// Writes are refused once less than this much disk is free, so that the log and checkpoints
-    /// can go on. By default, 2% of the file system, from 16 MiB to 512 MiB.
-    pub reserved_disk_bytes: Option<u64>,
+    /// How much this server may fetch each second to rebuild a replica [default: 64MiB]
+    #[arg(long, env = "TRELLIS_REBUILD_RATE", value_name = "SIZE")]
+    pub rebuild_rate: Option<ByteSize>,
+    /// How many vectors an idle server may reassign each second, for each search thread, when a
+    /// collection's cells change; with 0 on every server they never change
+    /// [default: 8000]
+    #[serde(alias = "move_rate")]
+    #[arg(long, alias = "move-rate", env = "TRELLIS_REASSIGN_RATE", value_name = "VECTORS")]
+    pub reassign_rate: Option<u32>,
+    /// Refuse writes once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]
+    #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
+    pub reserve_disk: Option<ByteSize>,
+    /// Go on from this server's replica of any partition whose other replicas' disks have all been emptied; writes that only those had are lost
+    #[serde(skip)]
+    #[arg(long)]
+    pub revive: bool,
+    /// Do not wait for this server, which is gone for good, to confirm that this one's disk is not old; if it is old, saved writes may be lost
+    #[serde(skip)]
+    #[arg(long, value_name = "SERVER", value_delimiter = ',')]
+    pub without_witness: Vec<u32>,
 }
 
 impl Config {
+    pub(crate) fn data_dir(&self) -> Result<&Path> {
+        self.data.as_deref().context("give the data directory with --data")
+    }
+
+    pub(crate) fn listen(&self) -> &str {
+        self.listen.as_deref().unwrap_or(DEFAULT_LISTEN)
+    }
+
     /// Loads the TLS identity and the API keys of a server that is listening on `bound`. Fails if
     /// the settings would leave it exposed.
     pub(crate) fn protection(&self, bound: SocketAddr) -> Result<(Transport, Option<Keys>)> {
         ensure!(
-            self.tls_dir.is_some() || self.keys_file.is_none(),
+            self.tls.is_some() || self.keys.is_none(),
             "--keys needs --tls, without which anyone could pose as a server"
         );
         ensure!(
-            self.keys_file.is_some() || self.insecure || bound.ip().to_canonical().is_loopback(),
+            self.keys.is_some() || self.insecure || bound.ip().to_canonical().is_loopback(),
             "anyone who can reach {bound} could read and change the data; give --tls and --keys \
              (see `trellis certs` and `trellis key`), or --insecure on a network that you trust"
         );
@@ -92,29 +126,32 @@ impl Config {
         let host = host.trim_matches(['[', ']']);
         let unusable = |path: &PathBuf| format!("cannot use {}", path.display());
         let identity =
-            self.tls_dir.as_ref().map(|dir| Identity::load(dir, host).context(unusable(dir)));
-        let keys = self.keys_file.as_ref().map(|file| Keys::load(file).context(unusable(file)));
+            self.tls.as_ref().map(|dir| Identity::load(dir, host).context(unusable(dir)));
+        let keys = self.keys.as_ref().map(|file| Keys::load(file).context(unusable(file)));
         Ok((Transport::new(identity.transpose()?), keys.transpose()?))
     }
 
     /// Checks the settings and fills in the defaults, for a server that is listening on `bound`.
-    pub(crate) fn resolve(&self, bound: SocketAddr) -> Result<trellis_node::Config> {
+    pub(crate) fn resolve(&self, bound: SocketAddr, build: &str) -> Result<trellis_node::Config> {
         let endpoint = self.endpoint(bound)?;
-        let memory_bytes = self.memory_bytes.map_or_else(memory::default_budget_bytes, Ok)?;
+        let memory_bytes =
+            self.memory.map_or_else(memory::default_budget_bytes, |size| Ok(size.0))?;
         ensure!(
             memory_bytes >= MIN_MEMORY_BYTES,
             "--memory must be at least {} MiB",
             MIN_MEMORY_BYTES >> 20
         );
         let cores = || std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
-        let threads = self.threads.unwrap_or_else(cores);
-        ensure!((1..=MAX_THREADS).contains(&threads), "--threads must be from 1 to {MAX_THREADS}");
+        let threads = self.threads.map_or_else(cores, usize::from);
+        ensure!(threads <= MAX_THREADS, "--threads must be from 1 to {MAX_THREADS}");
 
-        let shared_dir = self.share_files.then(|| std::path::absolute(&self.data_dir));
-        let join = self.join.iter().map(|address| self::endpoint(address));
-        let reserve = self.reserved_disk_bytes.map_or_else(|| self.default_reserve_bytes(), Ok);
+        let data_dir = self.data_dir()?;
+        let shared_dir = self.share_files.then(|| std::path::absolute(data_dir));
+        let join = self.peers().map(self::endpoint);
+        let reserve =
+            self.reserve_disk.map_or_else(|| default_reserve_bytes(data_dir), |size| Ok(size.0));
         let growth = Growth::default();
-        let reassignments_per_s = self.reassignments_per_s.unwrap_or(growth.reassignments_per_s);
+        let reassignments_per_s = self.reassign_rate.unwrap_or(growth.reassignments_per_s);
         let reassignments_per_s = reassignments_per_s.saturating_mul(threads as u32);
         let defaults = trellis_node::Config::new(endpoint.clone());
         Ok(trellis_node::Config {
@@ -123,15 +160,19 @@ impl Config {
                 zone: self.zone.clone(),
                 memory_bytes,
                 threads: threads as u32,
-                build: Build::current(&self.build_name),
+                build: Build::current(build),
             },
             join: join.collect::<Result<_>>()?,
             shared_dir: shared_dir.transpose().context("cannot resolve the data directory")?,
-            rebuild_after: self.rebuild_after.unwrap_or(defaults.rebuild_after),
-            finalize_after: self.finalize_after.unwrap_or(defaults.finalize_after),
+            rebuild_after: self.rebuild_after_s.map_or(defaults.rebuild_after, Duration::from_secs),
+            finalize_after: self
+                .finalize_after_s
+                .map_or(defaults.finalize_after, Duration::from_secs),
             revive: self.revive,
-            without_witnesses: self.without_witnesses.iter().copied().map(ServerId).collect(),
-            rebuild_bytes_per_s: self.rebuild_bytes_per_s.unwrap_or(defaults.rebuild_bytes_per_s),
+            without_witnesses: self.without_witness.iter().copied().map(ServerId).collect(),
+            rebuild_bytes_per_s: self
+                .rebuild_rate
+                .map_or(defaults.rebuild_bytes_per_s, |size| size.0),
             reserved_disk_bytes: reserve?,
             log_bytes: (memory_bytes / 8).min(256 << 20),
             tail_bytes: (memory_bytes / 128).min(64 << 20),
@@ -146,8 +187,8 @@ impl Config {
             None if bound.ip().is_unspecified() => {
                 Ok(self.outward_address(bound).to_string().into())
             }
-            None if self.listen.ends_with(":0") => Ok(bound.to_string().into()),
-            None => endpoint(&self.listen),
+            None if self.listen().ends_with(":0") => Ok(bound.to_string().into()),
+            None => endpoint(self.listen()),
         }
     }
 
@@ -155,7 +196,7 @@ impl Config {
     fn outward_address(&self, bound: SocketAddr) -> SocketAddr {
         // Connecting a UDP socket picks a route but sends nothing. The last address is reserved for
         // documentation, so it selects the default route.
-        let mut destinations = self.join.iter().map(String::as_str).chain(["192.0.2.1:9"]);
+        let mut destinations = self.peers().chain(["192.0.2.1:9"]);
         let ip = destinations.find_map(|destination| {
             let socket = UdpSocket::bind((bound.ip(), 0)).ok()?;
             socket.connect(destination).ok()?;
@@ -164,10 +205,18 @@ impl Config {
         SocketAddr::new(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), bound.port())
     }
 
-    fn default_reserve_bytes(&self) -> Result<u64> {
-        let usage = rustix::fs::statvfs(&self.data_dir).context("cannot measure the disk")?;
-        Ok((usage.f_blocks * usage.f_frsize / 50).clamp(16 << 20, 512 << 20))
+    /// The `host:port` of each server to join. A URL is accepted too, because that is what users have
+    /// at hand.
+    fn peers(&self) -> impl Iterator<Item = &str> {
+        let addresses =
+            self.join.iter().map(|peer| peer.split_once("://").map_or(&**peer, |(_, rest)| rest));
+        addresses.map(|address| address.trim_end_matches('/'))
     }
+}
+
+fn default_reserve_bytes(data_dir: &Path) -> Result<u64> {
+    let usage = rustix::fs::statvfs(data_dir).context("cannot measure the disk")?;
+    Ok((usage.f_blocks * usage.f_frsize / 50).clamp(16 << 20, 512 << 20))
 }
 
 fn endpoint(address: &str) -> Result<Endpoint> {
@@ -177,4 +226,18 @@ fn endpoint(address: &str) -> Result<Endpoint> {
         "{address:?} is not of the form host:port"
     );
     Ok(address.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_to_join_may_be_a_url_and_a_missing_setting_takes_its_default() {
+        let config = Config { join: vec!["http://peer:1/".into()], ..Config::default() };
+        assert_eq!(
+            (Vec::from_iter(config.peers()), config.listen()),
+            (vec!["peer:1"], DEFAULT_LISTEN)
+        );
+    }
 }

@@ -57,21 +57,21 @@ pub use crate::signals::log_fatal_signals;
 /// Runs a server until a signal such as SIGTERM stops it, and returns once it has handed over its
 /// leaderships. It installs process-wide handlers and leaves threads running, so the process should
 /// exit afterwards.
-pub fn serve(config: Config) -> anyhow::Result<()> {
+pub fn serve(config: Config, build: &str) -> anyhow::Result<()> {
     prepare_process();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(run(config));
+    let result = runtime.block_on(run(config, build));
     runtime.shutdown_background();
     result
 }
 
-async fn run(config: Config) -> anyhow::Result<()> {
+async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     let mut stop_signals = signals::listen()?;
-    let listener = listener::bind(&config.listen).await?;
-    let (handle, mut stopped) = start(&config, &listener)?;
+    let listener = listener::bind(config.listen()).await?;
+    let (handle, mut stopped) = start(&config, build, &listener)?;
     let memory_mib = handle.server.memory_bytes >> 20;
     let permits = connections::permits(config.max_connections, handle.server.memory_bytes);
-    let (endpoint, build) = (&handle.server.endpoint, &config.build_name);
+    let endpoint = &handle.server.endpoint;
     tracing::info!(%endpoint, memory_mib, max_connections = permits, build, "listening");
 
     let connections = Connections::new(permits, Budget::new(handle.memory.clone()));
@@ -90,12 +90,19 @@ async fn run(config: Config) -> anyhow::Result<()> {
 
 type Stopped = oneshot::Receiver<std::io::Result<()>>;
 
-fn start(config: &Config, listener: &TcpListener) -> anyhow::Result<(Arc<Handle>, Stopped)> {
+fn start(
+    config: &Config,
+    build: &str,
+    listener: &TcpListener,
+) -> anyhow::Result<(Arc<Handle>, Stopped)> {
+    let data_dir = config.data_dir()?;
     let (transport, keys) = config.protection(listener.local_addr()?)?;
-    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&config.data_dir)?);
+    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(data_dir)?);
     let gate = Arc::new(WalkGate::default());
-    let node_config =
-        trellis_node::Config { gate: gate.clone(), ..config.resolve(listener.local_addr()?)? };
+    let node_config = trellis_node::Config {
+        gate: gate.clone(),
+        ..config.resolve(listener.local_addr()?, build)?
+    };
     let server = node_config.server.clone();
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
     // Open the node on a short-lived thread. The log entries that it reads are freed later, as they
@@ -104,15 +111,15 @@ fn start(config: &Config, listener: &TcpListener) -> anyhow::Result<(Arc<Handle>
     let open = || Node::open(node_config, disk.clone(), seed, clock::now());
     let node = std::thread::scope(|scope| scope.spawn(open).join())
         .expect("a panic ends the process")
-        .with_context(|| format!("cannot start from {}", config.data_dir.display()))?;
+        .with_context(|| format!("cannot start from {}", data_dir.display()))?;
 
     let poll = mio::Poll::new()?;
     let handle =
         Arc::new(Handle::new(server, disk, transport, ControlInbox::new(poll.registry())?));
     let machine = rustix::system::uname();
     let own_names =
-        [&*handle.server.endpoint, &config.listen, &machine.nodename().to_string_lossy()];
-    let api = Api::new(handle.clone(), keys, AllowedHosts::new(&own_names, &config.allow_hosts));
+        [&*handle.server.endpoint, config.listen(), &machine.nodename().to_string_lossy()];
+    let api = Api::new(handle.clone(), keys, AllowedHosts::new(&own_names, &config.allow_host));
     let depth = config.read_depth.map_or(read_depth(handle.threads()), |depth| depth.get().into());
     handle.set_searchers(Searchers::spawn(handle.clone(), api, gate, depth)?);
     let control = Control::new(node, poll, handle.clone())?;

@@ -23,17 +23,22 @@ const JSON_MESSAGES: &[&str] = &[
     "SearchParts",
     "Stall",
 ];
+const JSON_ENUMS: &[&str] = &["Outcome", "Metric", "Datatype"];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     // Default stubs let a test stand in for a server with only the calls that it needs.
     let mut builder =
         tonic_prost_build::configure().bytes(".").btree_map(".").generate_default_stubs(true);
-    for message in JSON_MESSAGES {
+    for message in JSON_MESSAGES.iter().chain(JSON_ENUMS) {
         builder = builder.type_attribute(
             format!(".trellis.v1.{message}"),
             "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]",
         );
+    }
+    for name in JSON_ENUMS {
+        let lowercase = r#"#[serde(rename_all = "lowercase")]"#;
+        builder = builder.type_attribute(format!(".trellis.v1.{name}"), lowercase);
     }
     for id in ["Point.id", "StoredPoint.id", "Hit.id", "IdPage.next"] {
         builder =

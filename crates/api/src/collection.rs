@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use trellis_types::{Datatype, Metric, Schema};
 use utoipa::ToSchema;
-use utoipa::openapi::{Object, ObjectBuilder, Type};
 
 use crate::limits::{self, DEFAULT_TARGET_RECALL, MAX_NAME_BYTES};
 use crate::{Error, Result, proto};
@@ -29,10 +28,10 @@ pub struct CollectionSettings {
     #[schema(minimum = 1, maximum = 4096, example = 4)]
     pub dim: u32,
     #[serde(default)]
-    #[schema(schema_with = metric_schema)]
+    #[schema(value_type = proto::Metric)]
     pub metric: Metric,
     #[serde(default)]
-    #[schema(schema_with = datatype_schema)]
+    #[schema(value_type = proto::Datatype)]
     pub datatype: Datatype,
     /// The share of its true nearest neighbours that each search aims to return.
     #[serde(default = "default_target_recall")]
@@ -65,9 +64,9 @@ pub struct Collection {
     /// name.
     pub id: u32,
     pub dim: u32,
-    #[schema(schema_with = metric_schema)]
+    #[schema(value_type = proto::Metric)]
     pub metric: Metric,
-    #[schema(schema_with = datatype_schema)]
+    #[schema(value_type = proto::Datatype)]
     pub datatype: Datatype,
     pub target_recall: f32,
     /// Live vectors.
@@ -104,25 +103,6 @@ pub struct CollectionList {
 
 fn default_target_recall() -> f32 {
     DEFAULT_TARGET_RECALL
-}
-
-fn metric_schema() -> Object {
-    let meaning = "`l2` (the default) is the squared Euclidean distance, `cosine` one minus the \
-                   cosine, and `dot` the negated dot product. Smaller is always nearer.";
-    choice(&["l2", "cosine", "dot"], meaning)
-}
-
-fn datatype_schema() -> Object {
-    let meaning = "How components are stored: `f32` (the default), or `f16` at half the size.";
-    choice(&["f32", "f16"], meaning)
-}
-
-fn choice(values: &[&str], description: &str) -> Object {
-    ObjectBuilder::new()
-        .schema_type(Type::String)
-        .enum_values(Some(values.iter().copied()))
-        .description(Some(description))
-        .build()
 }
 
 impl From<CollectionSettings> for proto::CollectionSettings {

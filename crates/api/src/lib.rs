@@ -18,10 +18,10 @@ pub mod proto {
 
 pub use collection::{Collection, CollectionList, CollectionSettings, validate_name};
 pub use error::{Error, ErrorBody, ErrorCode, Result};
-pub use point::{IdsRequest, ListIdsRequest, Outcome, UpsertRequest, WriteReply, WriteResult};
+pub use point::{IdsRequest, ListIdsRequest, UpsertRequest, WriteReply, WriteResult};
 pub use proto::{
     CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health, Hit, IdPage,
-    PartitionStatus, Point, SearchParts, SearchReply, ServerStatus, SlowLog, Span, Stall,
+    Outcome, PartitionStatus, Point, SearchParts, SearchReply, ServerStatus, SlowLog, Span, Stall,
     StoredPoint, Trace,
 };
 pub use search::{SearchRequest, pack_vector, unpack_vector};

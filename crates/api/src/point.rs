@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 use utoipa::openapi::{ArrayBuilder, ObjectBuilder, SchemaFormat, Type};
 
 use crate::limits::MAX_BATCH;
-use crate::{Point, proto};
+use crate::{Outcome, Point, proto};
 
 /// Points to insert, or to overwrite where their ids exist.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -45,18 +45,6 @@ pub struct ListIdsRequest {
     pub from: u64,
 }
 
-/// How a write ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Outcome {
-    /// The write is on disk on a majority of replicas, and every later search sees it.
-    Saved,
-    /// The write will never take effect.
-    Refused,
-    /// The write may take effect once, later.
-    Unknown,
-}
-
 /// How the write of one id ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct WriteResult {
@@ -78,23 +66,18 @@ pub struct WriteReply {
 
 impl From<WriteResult> for proto::WriteResult {
     fn from(WriteResult { id, outcome, partition, reason }: WriteResult) -> Self {
-        let outcome = match outcome {
-            Outcome::Saved => proto::Outcome::Saved,
-            Outcome::Refused => proto::Outcome::Refused,
-            Outcome::Unknown => proto::Outcome::Unknown,
-        };
         Self { id, outcome: outcome.into(), partition, reason }
     }
 }
 
 impl From<proto::WriteResult> for WriteResult {
     fn from(result: proto::WriteResult) -> Self {
-        let outcome = match result.outcome() {
-            proto::Outcome::Saved => Outcome::Saved,
-            proto::Outcome::Refused => Outcome::Refused,
-            proto::Outcome::Unknown => Outcome::Unknown,
-        };
-        Self { id: result.id, outcome, partition: result.partition, reason: result.reason }
+        Self {
+            id: result.id,
+            outcome: result.outcome(),
+            partition: result.partition,
+            reason: result.reason,
+        }
     }
 }
 

@@ -37,7 +37,7 @@ use self::call::{Call, CallShape, Terms};
 pub use self::grpc::GrpcResult;
 use self::service::Service;
 use crate::Handle;
-use crate::connections::{Connection, ConnectionPermit, Watched};
+use crate::connections::{Connection, ConnectionPermit, watched};
 use crate::searcher::Searcher;
 use crate::transport::{self, Stream, Trust};
 
@@ -90,7 +90,7 @@ impl Api {
         let Ok(stream) = transport::adopt(stream) else { return };
         let connection = permit.connection.clone();
         let is_tls = matches!(stream, Either::Right(_));
-        let socket = TokioIo::new(Watched::new(stream, connection.clone(), WINDOW_BYTES as usize));
+        let socket = TokioIo::new(watched(stream, connection.clone(), WINDOW_BYTES as usize));
         let session = Arc::new(ApiSession { api: self, connection, trust, is_tls, searcher });
         let service = service_fn(move |request| session.clone().serve(request));
         let mut builder = auto::Builder::new(TokioExecutor::new());

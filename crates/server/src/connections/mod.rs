@@ -24,7 +24,7 @@ use trellis_types::Moment;
 pub use self::budget::{Budget, Charge, Side};
 use self::connection::Activity;
 pub use self::connection::{ClientTransfer, Connection, Direction, WorkGuard};
-pub use self::watched::Watched;
+pub use self::watched::watched;
 use crate::clock::now;
 
 const DEFAULT_MAX_CONNECTIONS: u32 = 10_000;

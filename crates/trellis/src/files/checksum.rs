@@ -5,7 +5,7 @@
 //! uncovered, and the file needs no trailer that other Parquet readers would reject.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, BufReader, Read, Seek, Write};
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result};
@@ -52,10 +52,11 @@ impl Write for ChecksumWriter {
 /// Reads the whole file, and says whether it holds `checksum` and matches it.
 pub fn matches(file: &File, checksum: &str) -> io::Result<bool> {
     let Some(offset) = find_in_tail(file, checksum)? else { return Ok(false) };
-    let mut hasher = Xxh3::new();
-    hash_range(&mut hasher, file, 0, offset)?;
-    hasher.update(PLACEHOLDER.as_bytes());
-    hash_range(&mut hasher, file, offset + checksum.len() as u64, file.metadata()?.len())?;
+    let (mut hasher, mut reader) = (Xxh3::new(), BufReader::with_capacity(READ_BYTES, file));
+    reader.rewind()?;
+    io::copy(&mut reader.by_ref().take(offset), &mut hasher)?;
+    reader.seek_relative(PLACEHOLDER.len() as i64)?;
+    io::copy(&mut PLACEHOLDER.as_bytes().chain(reader), &mut hasher)?;
     Ok(text_of(&hasher) == checksum)
 }
 
@@ -71,14 +72,4 @@ fn find_in_tail(file: &File, text: &str) -> io::Result<Option<u64>> {
     file.read_exact_at(&mut tail, start)?;
     let found = tail.windows(PLACEHOLDER.len()).rposition(|bytes| bytes == text.as_bytes());
     Ok(found.map(|position| start + position as u64))
-}
-
-fn hash_range(hasher: &mut Xxh3, file: &File, start: u64, end: u64) -> io::Result<()> {
-    let mut buffer = Vec::new();
-    for offset in (start..end).step_by(READ_BYTES) {
-        buffer.resize((end - offset).min(READ_BYTES as u64) as usize, 0);
-        file.read_exact_at(&mut buffer, offset)?;
-        hasher.update(&buffer);
-    }
-    Ok(())
 }

@@ -11,7 +11,6 @@ use std::cell::Cell;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -99,7 +98,7 @@ pub fn newest_encoded_by<T>(run: impl FnOnce() -> T) -> (T, FormatVersion) {
 /// Encodes a value in `version`, and returns the version that the value needs. If that is newer
 /// than `version`, fields were left out and the value must be encoded again.
 fn append_in(version: FormatVersion, value: &impl Format, bytes: &mut Vec<u8>) -> FormatVersion {
-    let serialize = || postcard::serialize_with_flavor(&(version, value), Appender(bytes));
+    let serialize = || postcard::to_io(&(version, value), bytes);
     let (result, needed) = since::in_version(version, serialize);
     result.expect("plain data can always be encoded");
     needed
@@ -135,29 +134,6 @@ fn take_within<T: Format>(
     let (value, rest) = result.map_err(malformed)?;
     *bytes = rest;
     Ok(value)
-}
-
-/// Lets postcard write to the end of a borrowed vector.
-struct Appender<'a>(&'a mut Vec<u8>);
-
-impl Flavor for Appender<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
 }
 
 #[cfg(test)]

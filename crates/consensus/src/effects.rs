@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use trellis_types::ServerId;
 use trellis_types::format::FormatVersion;
 
+use crate::GroupId;
 use crate::log::LogBatcher;
-use crate::output::Output;
+use crate::output::{GroupEvent, Output};
 use crate::wire::GroupEnvelope;
 use crate::witness::Witness;
 
@@ -30,6 +31,11 @@ impl Effects {
 
     pub fn emit(&mut self, output: Output) {
         self.outputs.push_back(output);
+    }
+
+    /// Tells the host of an event in a group.
+    pub fn tell(&mut self, group: GroupId, event: GroupEvent) {
+        self.emit(Output::Group(group, event));
     }
 
     pub fn send(&mut self, envelope: GroupEnvelope) {

@@ -32,8 +32,8 @@ pub use config::{Config, MAX_PROMPT_SERVERS, longest_heartbeat_period};
 pub use groups::Groups;
 pub use log::{BadLog, Recovery};
 pub use output::{
-    Checkpoint, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, ReplicaStatus, Snapshot,
-    Urgency,
+    Checkpoint, GroupEvent, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, ReplicaStatus,
+    Snapshot, Urgency,
 };
 pub use peers::PeerStatus;
 pub use wire::Packet;

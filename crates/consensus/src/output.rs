@@ -22,40 +22,46 @@ pub enum Output {
     Write { batch: u64, record: Vec<u8> },
     /// The records of all earlier batches may be dropped.
     Obsolete { before_batch: u64 },
+    /// Something has happened to this server's replica of a group.
+    Group(GroupId, GroupEvent),
+}
+
+#[derive(Debug)]
+pub enum GroupEvent {
     /// Apply a committed entry, where searches will see it. Indexes rise, with gaps.
-    Apply { group: GroupId, index: u64, data: Bytes },
+    Apply { index: u64, data: Bytes },
     /// This replica now leads, and has applied everything that earlier leaders committed.
-    Leading { group: GroupId, term: u64 },
+    Leading { term: u64 },
     /// This replica no longer leads. Its reads have failed, and the fate of its unapplied
     /// proposals is unknown: another entry may be applied at the same index.
-    Deposed { group: GroupId },
+    Deposed,
     /// Nothing that this replica has proposed at index `from` or later will ever be applied.
-    Overruled { group: GroupId, from: u64 },
+    Overruled { from: u64 },
     /// At the leader: no replica will ever again answer without the entries up to `index`.
-    Settled { group: GroupId, index: u64 },
+    Settled { index: u64 },
     /// Like `Settled`, but at a replica that does not lead. Such a replica finds out later, and
     /// only while all voters keep up, unless the entry is
     /// [announced](crate::Groups::announce_once_settled). While the group is changing its leader,
     /// this is the only way to learn that an entry has settled.
-    SeenSettled { group: GroupId, index: u64 },
+    SeenSettled { index: u64 },
     /// At the leader: this read and all earlier ones may be answered from the present state.
-    Readable { group: GroupId, read: ReadId },
+    Readable { read: ReadId },
     /// The replica may answer searches until this moment. It replaces the last one, and may be
     /// earlier.
-    Lease { group: GroupId, until: Moment },
+    Lease { until: Moment },
     /// Take a checkpoint, unless one is under way. Repeated every second while it is needed.
     /// `is_awaited` is set if a member cannot catch up until the checkpoint has been taken.
-    CheckpointWanted { group: GroupId, is_awaited: bool },
+    CheckpointWanted { is_awaited: bool },
     /// The log now names this checkpoint durably, so the files of earlier ones may go.
-    CheckpointSaved { group: GroupId, index: u64 },
+    CheckpointSaved { index: u64 },
     /// Fetch and sync the snapshot's files, then call `install`. The group may be new to this
     /// server. Repeated every second while it is needed, so it may be ignored while busy.
     Fetch { from: ServerId, snapshot: Snapshot },
     /// The replica cannot decode the change of membership at `index`, and has stopped as if by
     /// [`Groups::halt`](crate::Groups::halt).
-    Halted { group: GroupId, index: u64, error: Unreadable },
+    Halted { index: u64, error: Unreadable },
     /// The replica is gone: drop its state.
-    Removed { group: GroupId, why: Removal },
+    Removed { why: Removal },
 }
 
 /// Why a replica is gone.

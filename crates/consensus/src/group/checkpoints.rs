@@ -12,7 +12,7 @@ use crate::GroupId;
 use crate::effects::Effects;
 use crate::log::{HardState, LogRecord, RecoveredGroup};
 use crate::membership::MemberId;
-use crate::output::{Checkpoint, Mark, Output, Snapshot};
+use crate::output::{Checkpoint, GroupEvent, Mark, Snapshot};
 use crate::wire::GroupMessage;
 use crate::witness::BootId;
 
@@ -97,7 +97,7 @@ impl Group {
     pub(super) fn announce_saved_checkpoints(&mut self, effects: &mut Effects) {
         let unsynced = &mut self.saved.unsynced;
         while let Some((index, _)) = unsynced.pop_front_if(|(_, b)| effects.log.is_synced(*b)) {
-            effects.emit(Output::CheckpointSaved { group: self.id, index });
+            effects.tell(self.id, GroupEvent::CheckpointSaved { index });
         }
     }
 
@@ -158,7 +158,7 @@ impl Group {
         let recent = reachable && self.bytes_since_checkpoint() < self.tail_bytes / 2;
         let is_awaited = !behind.is_empty() && !recent;
         if (overdue || is_awaited) && self.applied() > self.checkpoint().index {
-            effects.emit(Output::CheckpointWanted { group: self.id, is_awaited });
+            effects.tell(self.id, GroupEvent::CheckpointWanted { is_awaited });
         }
         for to in behind.into_iter().filter(|_| reachable).flat_map(|id| self.membership.get(id)) {
             let snapshot = Snapshot { group: self.id, to, checkpoint: self.checkpoint().clone() };

@@ -7,7 +7,7 @@
 
 use super::Group;
 use crate::effects::Effects;
-use crate::output::Output;
+use crate::output::{GroupEvent, Output};
 
 impl Group {
     pub fn halt(&mut self, effects: &mut Effects) {
@@ -22,12 +22,15 @@ impl Group {
                 packet.envelopes.retain(|envelope| envelope.group != id);
                 true
             }
-            Output::Apply { group, .. }
-            | Output::Leading { group, .. }
-            | Output::Settled { group, .. }
-            | Output::SeenSettled { group, .. }
-            | Output::Readable { group, .. }
-            | Output::Lease { group, .. } => *group != id,
+            Output::Group(
+                group,
+                GroupEvent::Apply { .. }
+                | GroupEvent::Leading { .. }
+                | GroupEvent::Settled { .. }
+                | GroupEvent::SeenSettled { .. }
+                | GroupEvent::Readable { .. }
+                | GroupEvent::Lease { .. },
+            ) => *group != id,
             _ => true,
         });
         for envelopes in effects.outbox.values_mut() {

@@ -13,7 +13,7 @@ use super::Group;
 use super::settle::Settlement;
 use crate::effects::Effects;
 use crate::membership::MemberId;
-use crate::output::{NotTaken, Output, ReadId, Urgency};
+use crate::output::{GroupEvent, NotTaken, ReadId, Urgency};
 use crate::wire::{Commit, LogEntry};
 use crate::witness::Incarnation;
 
@@ -29,7 +29,7 @@ pub(super) struct Leadership {
     term: u64,
     /// The index of the term's first entry.
     pub began: u64,
-    /// Whether the host has been sent [`Output::Leading`] for this term.
+    /// Whether the host has been sent [`GroupEvent::Leading`] for this term.
     pub announced: bool,
     ticks: u32,
     /// The tick at which each follower was last heard.
@@ -119,7 +119,7 @@ impl Group {
         }
         if std::mem::replace(&mut self.leadership, next).is_some_and(|last| last.announced) {
             tracing::info!(group = %self.id, "no longer leading");
-            effects.emit(Output::Deposed { group: self.id });
+            effects.tell(self.id, GroupEvent::Deposed);
         }
         self.heartbeat_soon();
     }
@@ -163,13 +163,13 @@ impl Group {
             }
             leadership.announced = true;
             tracing::info!(%group, term = leadership.term, "leading");
-            effects.emit(Output::Leading { group, term: leadership.term });
+            effects.tell(group, GroupEvent::Leading { term: leadership.term });
             // Send a heartbeat at once, so that the previous leader learns which of its proposals
             // are void and can answer its clients.
             self.timers.heartbeat_due = true;
         }
         while let Some((_, read)) = leadership.reads.pop_front_if(|(index, _)| *index <= applied) {
-            effects.emit(Output::Readable { group, read });
+            effects.tell(group, GroupEvent::Readable { read });
         }
         self.settle(effects);
     }
@@ -188,7 +188,7 @@ impl Group {
         let raft = &self.node.raft;
         let follows = raft.state == StateRole::Follower && raft.term == term;
         if follows && commit.term == term && std::mem::take(&mut self.has_led) {
-            effects.emit(Output::Overruled { group: self.id, from: began });
+            effects.tell(self.id, GroupEvent::Overruled { from: began });
         }
     }
 

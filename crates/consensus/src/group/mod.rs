@@ -33,7 +33,7 @@ use crate::effects::Effects;
 use crate::lease::Leases;
 use crate::log::{HardState, LogRecord, RecoveredGroup};
 use crate::membership::{GroupMember, MemberId, Membership};
-use crate::output::{GroupStatus, Output, Removal, ReplicaStatus};
+use crate::output::{GroupEvent, GroupStatus, Removal, ReplicaStatus};
 use crate::wire::{Commit, GroupEnvelope, GroupMessage, RaftMessage};
 use crate::witness::{BootId, Incarnation};
 
@@ -84,7 +84,7 @@ pub(crate) struct Group {
     /// Raft messages that are held back, each with the batch that must be synced before it is sent.
     held: VecDeque<(u64, Message)>,
     owed: OwedReplies,
-    /// The last index that was reported to the host in [`Output::SeenSettled`].
+    /// The last index that was reported to the host in [`GroupEvent::SeenSettled`].
     seen_settled: u64,
     announcements: Announcements,
     /// This replica has been leader in this boot, and has yet to learn from a successor which of
@@ -171,11 +171,11 @@ impl Group {
     /// Tells the host that this replica has been removed.
     pub fn dissolve(self, why: Removal, effects: &mut Effects) {
         let group = self.id;
-        effects.emit(Output::Lease { group, until: Moment::ZERO });
+        effects.tell(group, GroupEvent::Lease { until: Moment::ZERO });
         if self.leadership.is_some_and(|leadership| leadership.announced) {
-            effects.emit(Output::Deposed { group });
+            effects.tell(group, GroupEvent::Deposed);
         }
-        effects.emit(Output::Removed { group, why });
+        effects.tell(group, GroupEvent::Removed { why });
     }
 
     pub fn me(&self) -> MemberId {
@@ -224,7 +224,7 @@ impl Group {
 
     fn publish_lease(&mut self, until: Moment, effects: &mut Effects) {
         self.published_lease = until;
-        effects.emit(Output::Lease { group: self.id, until });
+        effects.tell(self.id, GroupEvent::Lease { until });
     }
 
     /// Becomes a follower in the present term, with no leader.
@@ -286,7 +286,10 @@ impl Group {
             GroupMessage::Witnessed(index) => self.handle_witnessed(from, index),
             GroupMessage::Offer(snapshot) => {
                 if self.needs(&snapshot.checkpoint) {
-                    effects.emit(Output::Fetch { from: from.server, snapshot: *snapshot });
+                    effects.tell(
+                        self.id,
+                        GroupEvent::Fetch { from: from.server, snapshot: *snapshot },
+                    );
                 }
             }
             GroupMessage::Absent => self.handle_absent(from),

@@ -9,7 +9,7 @@ use super::{Group, MAX_HELD_MESSAGES};
 use crate::effects::Effects;
 use crate::log::LogRecord;
 use crate::membership::{MemberId, Membership};
-use crate::output::Output;
+use crate::output::GroupEvent;
 use crate::wire::{GroupMessage, LogEntry, RaftMessage};
 
 impl Group {
@@ -92,11 +92,11 @@ impl Group {
                 Ok(next) => self.adopt_membership(next, effects),
                 Err(error) => {
                     self.halt(effects);
-                    effects.emit(Output::Halted { group: self.id, index, error });
+                    effects.tell(self.id, GroupEvent::Halted { index, error });
                 }
             }
         } else if !data.is_empty() {
-            effects.emit(Output::Apply { group: self.id, index, data });
+            effects.tell(self.id, GroupEvent::Apply { index, data });
         }
     }
 }

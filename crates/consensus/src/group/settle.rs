@@ -18,7 +18,7 @@ use super::leader::Leadership;
 use super::{Group, MAX_HELD_MESSAGES};
 use crate::effects::Effects;
 use crate::membership::{GroupMember, MemberId, Membership};
-use crate::output::Output;
+use crate::output::GroupEvent;
 use crate::wire::{Commit, GroupMessage};
 
 /// The leader's state for settling entries.
@@ -113,7 +113,7 @@ impl Group {
             .min(on_every_disk.max(settlement.witnessed(self.me, &self.membership)));
         if index > settlement.settled {
             settlement.settled = index;
-            effects.emit(Output::Settled { group: self.id, index });
+            effects.tell(self.id, GroupEvent::Settled { index });
         }
         if newly_committed > 0 {
             self.broadcast(GroupMessage::Settle(self.commit()), effects);
@@ -162,7 +162,7 @@ impl Group {
         }
         if index > self.seen_settled {
             self.seen_settled = index;
-            effects.emit(Output::SeenSettled { group: self.id, index });
+            effects.tell(self.id, GroupEvent::SeenSettled { index });
         }
     }
 

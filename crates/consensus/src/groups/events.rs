@@ -10,7 +10,7 @@ use super::{Admission, Groups};
 use crate::group::{Group, MAX_HELD_MESSAGES};
 use crate::lease::Stamp;
 use crate::log::LogRecord;
-use crate::output::{Output, Removal};
+use crate::output::{GroupEvent, Output, Removal};
 use crate::wire::{GroupEnvelope, GroupMessage, Packet, Roles};
 use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
 
@@ -112,7 +112,9 @@ impl Groups {
         } else if let GroupMessage::Offer(snapshot) = envelope.message {
             // A server has one member in a group, so any earlier member here has been removed.
             self.retire(id);
-            return self.effects.emit(Output::Fetch { from: from.server, snapshot: *snapshot });
+            return self
+                .effects
+                .tell(id, GroupEvent::Fetch { from: from.server, snapshot: *snapshot });
         } else {
             GroupMessage::Absent
         };
@@ -227,8 +229,9 @@ impl Groups {
         }
         expelled.into_iter().for_each(|group| self.retire(group));
 
-        let changes_leader =
-            |output: &Output| matches!(output, Output::Leading { .. } | Output::Deposed { .. });
+        let changes_leader = |output: &Output| {
+            matches!(output, Output::Group(_, GroupEvent::Leading { .. } | GroupEvent::Deposed))
+        };
         if std::mem::take(&mut self.roles_stale) || self.effects.outputs.iter().any(changes_leader)
         {
             let groups = self.groups.values();

@@ -12,10 +12,10 @@ use crate::GroupId;
 use crate::config::Config;
 use crate::effects::Effects;
 use crate::group::Group;
-use crate::log::{BadLog, LogRecord, Recovery, Restart};
+use crate::log::{BadLog, LogRecord, Recovery};
 use crate::membership::{GroupMember, Membership};
 use crate::output::{
-    Checkpoint, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Urgency,
+    Checkpoint, GroupEvent, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Urgency,
 };
 use crate::peers::{PeerStatus, Peers};
 use crate::wire::GroupEnvelope;
@@ -61,11 +61,13 @@ impl Groups {
     /// Starts from what the log holds. Load the [`checkpoints`](Self::checkpoints) before the
     /// first poll, which begins to apply the entries after them.
     pub fn new(config: Config, recovery: Recovery, now: Moment) -> Result<Self, BadLog> {
-        let Restart { incarnation, directory, mut log, groups, retired, witness } =
-            recovery.finish(config.log_bytes)?;
+        let mut log = recovery.resume_log(config.log_bytes);
+        let Recovery { incarnation, directory, groups: fragments, retired, witness, .. } = recovery;
         let boot_id = BootId(config.seed);
-        let recover = |(id, durable)| (id, Group::recover(id, durable, &config, now));
-        let groups: BTreeMap<_, _> = groups.into_iter().map(recover).collect();
+        let mut groups = BTreeMap::new();
+        for (id, fragments) in fragments {
+            groups.insert(id, Group::recover(id, fragments.finish()?, &config, now));
+        }
         let mut peers = Peers::new(config.server);
         let members = groups.values().flat_map(|group| group.membership().servers());
         let partners: BTreeSet<_> = members.filter(|&server| server != config.server).collect();
@@ -123,8 +125,7 @@ impl Groups {
     /// the snapshot's state before it polls again.
     pub fn install(&mut self, snapshot: Snapshot) -> bool {
         let id = snapshot.group;
-        let removing =
-            |output: &Output| matches!(output, Output::Removed { group, .. } if *group == id);
+        let removing = |output: &Output| matches!(output, Output::Group(group, GroupEvent::Removed { .. }) if *group == id);
         if !self.may_host(id, snapshot.to) || self.effects.outputs.iter().any(removing) {
             return false;
         }
@@ -137,8 +138,7 @@ impl Groups {
         let installed =
             group.me() == snapshot.to.id && group.install(snapshot.checkpoint, &mut self.effects);
         if installed {
-            let covered =
-                |output: &Output| matches!(output, Output::Apply { group, .. } if *group == id);
+            let covered = |output: &Output| matches!(output, Output::Group(group, GroupEvent::Apply { .. }) if *group == id);
             self.effects.outputs.retain(|output| !covered(output));
         }
         installed
@@ -182,7 +182,7 @@ impl Groups {
         group.propose(data, urgency)
     }
 
-    /// Makes every replica emit [`Output::SeenSettled`] as soon as `index` has settled, at the cost
+    /// Makes every replica emit [`GroupEvent::SeenSettled`] as soon as `index` has settled, at the cost
     /// of one more message to each. Any replica may become the leader, so call this on all of them.
     pub fn announce_once_settled(&mut self, group: GroupId, index: u64) {
         if let Some(group) = self.groups.get_mut(&group) {
@@ -190,7 +190,7 @@ impl Groups {
         }
     }
 
-    /// Starts a linearizable read, which ends in [`Output::Readable`] or [`Output::Deposed`].
+    /// Starts a linearizable read, which ends in [`GroupEvent::Readable`] or [`GroupEvent::Deposed`].
     /// It depends on no clock.
     pub fn read(&mut self, group: GroupId) -> Result<ReadId, NotTaken> {
         self.groups.get_mut(&group).ok_or(NotTaken::NotLeader)?.read()
@@ -238,8 +238,7 @@ impl Groups {
     /// time. Returns `None` if the host has yet to poll some of the group's entries, or the replica
     /// has halted.
     pub fn mark(&self, group: GroupId) -> Option<Mark> {
-        let unapplied =
-            |output: &Output| matches!(output, Output::Apply { group: of, .. } if *of == group);
+        let unapplied = |output: &Output| matches!(output, Output::Group(of, GroupEvent::Apply { .. }) if *of == group);
         let replica = self.groups.get(&group).filter(|replica| !replica.is_halted);
         let replica = replica.filter(|_| !self.effects.outputs.iter().any(unapplied))?;
         Some(replica.mark(self.effects.log.next_batch()))

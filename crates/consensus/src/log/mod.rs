@@ -7,8 +7,8 @@
 mod recovery;
 mod writer;
 
+pub(crate) use recovery::RecoveredGroup;
 pub use recovery::{BadLog, Recovery};
-pub(crate) use recovery::{RecoveredGroup, Restart};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
 use trellis_types::format::Format;

@@ -25,20 +25,21 @@ pub enum BadLog {
 /// The state that has been recovered from the log so far. The default is that of an empty disk.
 #[derive(Debug, Default)]
 pub struct Recovery {
-    incarnation: Option<Incarnation>,
-    directory: Option<u64>,
+    /// `None` on an empty disk.
+    pub(crate) incarnation: Option<Incarnation>,
+    pub(crate) directory: Option<u64>,
     first_batch: u64,
     batch_bytes: Vec<u32>,
     position: u64,
-    groups: BTreeMap<GroupId, Fragments>,
-    retired: BTreeMap<GroupId, u32>,
-    witness: Witness,
+    pub(crate) groups: BTreeMap<GroupId, Fragments>,
+    pub(crate) retired: BTreeMap<GroupId, u32>,
+    pub(crate) witness: Witness,
 }
 
 /// The records that have been read for one group. Its entries may come before its `Base` record, if
 /// the batch with the previous `Base` has been dropped.
 #[derive(Debug, Default)]
-struct Fragments {
+pub(crate) struct Fragments {
     base: Option<(MemberId, Checkpoint)>,
     state: HardState,
     first_index: u64,
@@ -52,17 +53,6 @@ pub(crate) struct RecoveredGroup {
     pub state: HardState,
     /// The entries after the checkpoint, each with the batch that holds it.
     pub entries: VecDeque<(LogEntry, u64)>,
-}
-
-/// A server's durable state.
-pub(crate) struct Restart {
-    /// `None` on an empty disk.
-    pub incarnation: Option<Incarnation>,
-    pub directory: Option<u64>,
-    pub log: LogBatcher,
-    pub groups: BTreeMap<GroupId, RecoveredGroup>,
-    pub retired: BTreeMap<GroupId, u32>,
-    pub witness: Witness,
 }
 
 impl Recovery {
@@ -123,22 +113,14 @@ impl Recovery {
         Ok(())
     }
 
-    pub(crate) fn finish(self, log_bytes: u64) -> Result<Restart, BadLog> {
-        let groups =
-            self.groups.into_iter().map(|(id, group)| group.finish().map(|group| (id, group)));
-        Ok(Restart {
-            incarnation: self.incarnation,
-            directory: self.directory,
-            log: LogBatcher::resume(self.first_batch, &self.batch_bytes, self.position, log_bytes),
-            groups: groups.collect::<Result<_, BadLog>>()?,
-            retired: self.retired,
-            witness: self.witness,
-        })
+    /// A batcher that carries on where the replayed log ends.
+    pub(crate) fn resume_log(&self, log_bytes: u64) -> LogBatcher {
+        LogBatcher::resume(self.first_batch, &self.batch_bytes, self.position, log_bytes)
     }
 }
 
 impl Fragments {
-    fn finish(self) -> Result<RecoveredGroup, BadLog> {
+    pub fn finish(self) -> Result<RecoveredGroup, BadLog> {
         let Self { base, mut state, first_index, entries } = self;
         let (member, checkpoint) = base.ok_or(BadLog::Damaged("a group has no checkpoint"))?;
         if !checkpoint.is_valid() || member.serial == 0 || state.term >= MAX_COUNTER {

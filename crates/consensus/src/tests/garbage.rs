@@ -6,7 +6,7 @@ use trellis_types::{Moment, ServerId};
 
 use super::cluster::{Cluster, GROUP, ms};
 use super::host::Disk;
-use crate::{Config, Groups, Output, Recovery};
+use crate::{Config, GroupEvent, Groups, Output, Recovery};
 
 fn garble(bytes: &mut [u8], rng: &mut StdRng) {
     let byte = &mut bytes[rng.random_range(0..bytes.len())];
@@ -43,7 +43,7 @@ fn run_alone(groups: &mut Groups, now: Moment) {
     while let Some(output) = groups.poll(now) {
         match output {
             Output::Write { batch, .. } => groups.handle_synced(batch),
-            Output::Fetch { snapshot, .. } => drop(groups.install(snapshot)),
+            Output::Group(_, GroupEvent::Fetch { snapshot, .. }) => drop(groups.install(snapshot)),
             _ => {}
         }
     }

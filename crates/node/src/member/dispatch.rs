@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use trellis_cluster::{METADATA_GROUP, Metadata};
-use trellis_consensus::{Output as Event, Snapshot};
+use trellis_consensus::{GroupEvent, Output as Event};
 use trellis_replica::Operation;
 use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
@@ -190,34 +190,21 @@ impl Member {
                 }
                 Event::Write { batch, record } => self.log.push(batch, record),
                 Event::Obsolete { before_batch } => self.log.release_before(before_batch),
-                Event::Halted { group, index, error } => {
+                Event::Group(group, GroupEvent::Halted { index, error }) => {
                     self.replicas.halt(cx, group, format_args!("log entry {index}"), &error)
                 }
-                Event::Apply { group, .. }
-                | Event::Leading { group, .. }
-                | Event::Deposed { group }
-                | Event::Overruled { group, .. }
-                | Event::Settled { group, .. }
-                | Event::SeenSettled { group, .. }
-                | Event::Readable { group, .. }
-                | Event::Lease { group, .. }
-                | Event::CheckpointWanted { group, .. }
-                | Event::CheckpointSaved { group, .. }
-                | Event::Fetch { snapshot: Snapshot { group, .. }, .. }
-                | Event::Removed { group, .. } => match group {
-                    METADATA_GROUP => self.handle_registry_event(event),
-                    partition => self.replicas.handle_event(cx, partition, event),
-                },
+                Event::Group(METADATA_GROUP, event) => self.handle_registry_event(event),
+                Event::Group(partition, event) => self.replicas.handle_event(cx, partition, event),
             }
         }
         self.cx.config.gate.open();
     }
 
     /// Handles an event from the metadata's Raft group.
-    fn handle_registry_event(&mut self, event: Event) {
+    fn handle_registry_event(&mut self, event: GroupEvent) {
         let cx = &mut self.cx;
         match event {
-            Event::Apply { index, data, .. } => {
+            GroupEvent::Apply { index, data } => {
                 let Some((proposer, decided)) = self.metadata_voter.apply(cx, index, &data) else {
                     return;
                 };
@@ -230,18 +217,18 @@ impl Member {
                     false => {}
                 }
             }
-            Event::Fetch { snapshot, .. } => {
+            GroupEvent::Fetch { snapshot, .. } => {
                 self.metadata_voter.install(cx, snapshot);
                 self.offer_applied_metadata();
             }
-            Event::Readable { read, .. } => {
+            GroupEvent::Readable { read } => {
                 if let Some(applied) = self.metadata_voter.metadata() {
                     self.lookups.handle_readable(cx, read, applied.version);
                 }
             }
-            Event::Deposed { .. } => self.lookups.handle_deposed(),
-            Event::CheckpointWanted { .. } => self.metadata_voter.want_checkpoint(),
-            Event::Removed { .. } => self.metadata_voter.handle_removed(cx),
+            GroupEvent::Deposed => self.lookups.handle_deposed(),
+            GroupEvent::CheckpointWanted { .. } => self.metadata_voter.want_checkpoint(),
+            GroupEvent::Removed { .. } => self.metadata_voter.handle_removed(cx),
             _ => {}
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_consensus::{Groups, ReadId};
+use trellis_consensus::{GroupEvent, Groups};
 use trellis_graph::LongVectors;
 use trellis_search::LinkCandidate;
 use trellis_store::{Gate, SharedIndex};
@@ -208,35 +208,24 @@ impl Partitions {
         }
     }
 
-    pub fn handle_deposed(&mut self, partition: PartitionId) {
-        self.cx.resume_soon();
-        if let Some(replica) = self.replicas.get_mut(&partition) {
-            replica.step_down(&mut self.cx);
-        }
-    }
-
-    /// Nothing that the replica has proposed at index `from` or later will ever be applied.
-    pub fn handle_overruled(&mut self, partition: PartitionId, from: u64) {
-        self.cx.resume_soon();
-        if let Some(replica) = self.replicas.get_mut(&partition) {
-            replica.hand_back(&mut self.cx, from..);
-        }
-    }
-
-    /// Notes that the entries up to `index` have settled: every replica that answers a search from
-    /// now on has applied them.
-    pub fn handle_settled(&mut self, partition: PartitionId, index: u64) {
+    /// Takes in the events that need nothing of the host: a deposition, overruled or settled
+    /// entries, and confirmed reads. Others are ignored.
+    pub fn handle_event(&mut self, partition: PartitionId, event: &GroupEvent) {
         let Some(replica) = self.replicas.get_mut(&partition) else { return };
-        replica.state.index.raise_settled(index);
-        if let Some(leader) = &mut replica.leader {
-            self.cx.resume_soon();
-            leader.handle_settled(index);
+        match *event {
+            GroupEvent::Deposed => replica.step_down(&mut self.cx),
+            GroupEvent::Overruled { from } => replica.hand_back(&mut self.cx, from..),
+            GroupEvent::Settled { index } | GroupEvent::SeenSettled { index } => {
+                replica.state.index.raise_settled(index);
+                let Some(leader) = &mut replica.leader else { return };
+                leader.handle_settled(index);
+            }
+            GroupEvent::Readable { read } => {
+                _ = self.tell_leader(partition, LeaderEvent::Readable(read))
+            }
+            _ => return,
         }
-    }
-
-    pub fn handle_readable(&mut self, partition: PartitionId, read: ReadId) {
         self.cx.resume_soon();
-        self.tell_leader(partition, LeaderEvent::Readable(read));
     }
 }
 

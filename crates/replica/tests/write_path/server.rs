@@ -141,6 +141,7 @@ impl Server {
     }
 
     fn drain_groups(&mut self, now: Moment, items: &mut Vec<Item>) {
+        use consensus::GroupEvent::*;
         use consensus::Output::*;
         let mut wanted = Vec::new();
         while let Some(output) = self.groups.poll(now) {
@@ -150,25 +151,20 @@ impl Server {
                     self.log.push(record);
                     self.groups.handle_synced(batch);
                 }
-                Apply { group, index, data } => {
+                Group(group, Apply { index, data }) => {
                     self.applied.push((group, data.to_vec()));
                     self.partitions.apply(group, index, &data, now).unwrap();
                 }
-                Leading { group, .. } => self.partitions.handle_leading(group, now),
-                Deposed { group } => self.partitions.handle_deposed(group),
-                Overruled { group, from } => self.partitions.handle_overruled(group, from),
-                Settled { group, index } | SeenSettled { group, index } => {
-                    self.partitions.handle_settled(group, index)
-                }
-                Readable { group, read } => self.partitions.handle_readable(group, read),
-                Lease { group, until } => {
+                Group(group, Leading { .. }) => self.partitions.handle_leading(group, now),
+                Group(group, Lease { until }) => {
                     self.partitions.index(group).inspect(|index| index.set_lease_until(until));
                 }
-                CheckpointWanted { group, .. } => wanted.push(group),
-                Fetch { from, snapshot } => items.push(Item::Fetch(from, snapshot)),
-                Removed { group, .. } => self.partitions.remove(group),
-                Halted { error, .. } => panic!("{error}"),
-                Obsolete { .. } | CheckpointSaved { .. } => {}
+                Group(group, CheckpointWanted { .. }) => wanted.push(group),
+                Group(_, Fetch { from, snapshot }) => items.push(Item::Fetch(from, snapshot)),
+                Group(group, Removed { .. }) => self.partitions.remove(group),
+                Group(_, Halted { error, .. }) => panic!("{error}"),
+                Group(group, event) => self.partitions.handle_event(group, &event),
+                Obsolete { .. } => {}
             }
         }
         wanted.into_iter().for_each(|partition| self.checkpoint(partition));

@@ -11,7 +11,7 @@ use trellis_types::ServerId;
 
 use super::{Cluster, DELAY, History, Server, ms};
 use crate::tests::host::{Process, State};
-use crate::{GroupId, Mark, Output, Snapshot};
+use crate::{GroupEvent, GroupId, Mark, Output, Snapshot};
 
 pub(super) enum Event {
     Packet(ServerId, Vec<u8>),
@@ -91,7 +91,9 @@ impl Cluster {
         let mut checkpoints_wanted = Vec::new();
         while let Some(output) = self.process(server).groups.poll(now) {
             match output {
-                Output::CheckpointWanted { group, .. } => checkpoints_wanted.push(group),
+                Output::Group(group, GroupEvent::CheckpointWanted { .. }) => {
+                    checkpoints_wanted.push(group)
+                }
                 output => self.carry_out(server, output),
             }
         }
@@ -129,10 +131,16 @@ impl Cluster {
                 let before_batch = before_batch.saturating_sub(self.rng.random_range(0..20));
                 self.servers[server].disk.retain(|(batch, _)| *batch >= before_batch);
             }
-            Output::Apply { group, data, .. } if self.servers[server].cannot_decode == data => {
+            Output::Group(group, event) => self.handle_group_event(server, group, event),
+        }
+    }
+
+    fn handle_group_event(&mut self, server: usize, group: GroupId, event: GroupEvent) {
+        match event {
+            GroupEvent::Apply { data, .. } if self.servers[server].cannot_decode == data => {
                 self.process(server).groups.halt(group)
             }
-            Output::Apply { group, index, data } => {
+            GroupEvent::Apply { index, data } => {
                 let state = &mut self.process(server).replica(group).state;
                 state.apply(index, &data);
                 let state = *state;
@@ -143,7 +151,7 @@ impl Cluster {
                 }
                 assert_eq!(states.get(&index), Some(&state), "server {server} has diverged");
             }
-            Output::Leading { group, term } => {
+            GroupEvent::Leading { term } => {
                 self.process(server).replica(group).leading = Some(term);
                 self.counts.elections += 1;
                 // A server that was frozen may announce a term that a later one has overtaken.
@@ -151,24 +159,24 @@ impl Cluster {
                 let earlier = history.settled_by_term.range(..=term).map(|(_, &index)| index).max();
                 self.assert_fresh(server, group, history.entry_at(earlier.unwrap_or(0)));
             }
-            Output::Deposed { group } => {
+            GroupEvent::Deposed => {
                 self.process(server).replica(group).leading = None;
                 self.history(group).reads.retain(|read| read.0 != server);
             }
-            Output::Overruled { group, from } => {
+            GroupEvent::Overruled { from } => {
                 self.process(server).replica(group).overruled_from = Some(from)
             }
-            Output::Settled { group, index } => {
+            GroupEvent::Settled { index } => {
                 let term =
                     self.process(server).replica(group).leading.expect("only leaders settle");
                 self.history(group).settled = self.settled(group).max(index);
                 self.history(group).settled_by_term.insert(term, index);
             }
-            Output::SeenSettled { group, index } => {
+            GroupEvent::SeenSettled { index } => {
                 self.assert_fresh(server, group, self.histories[&group].entry_at(index));
                 self.history(group).settled = self.settled(group).max(index);
             }
-            Output::Readable { group, read } => {
+            GroupEvent::Readable { read } => {
                 let reads = &mut self.history(group).reads;
                 let done = reads.extract_if(.., |&mut (at, id, _)| at == server && id <= read);
                 for (_, _, newest) in done.collect::<Vec<_>>() {
@@ -176,15 +184,13 @@ impl Cluster {
                     self.counts.reads += 1;
                 }
             }
-            Output::Lease { group, until } => {
-                self.process(server).replica(group).lease_until = until
-            }
-            Output::Fetch { snapshot, .. } => {
+            GroupEvent::Lease { until } => self.process(server).replica(group).lease_until = until,
+            GroupEvent::Fetch { snapshot, .. } => {
                 self.schedule(self.fetch_time, server, Event::Fetched(snapshot));
             }
-            Output::Removed { group, .. } => drop(self.process(server).replicas.remove(&group)),
-            Output::Halted { .. } => self.counts.halts += 1,
-            Output::CheckpointWanted { .. } | Output::CheckpointSaved { .. } => {}
+            GroupEvent::Removed { .. } => drop(self.process(server).replicas.remove(&group)),
+            GroupEvent::Halted { .. } => self.counts.halts += 1,
+            GroupEvent::CheckpointWanted { .. } | GroupEvent::CheckpointSaved { .. } => {}
         }
     }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_cluster::METADATA_GROUP;
-use trellis_consensus::{Groups, Output as Event};
+use trellis_consensus::{GroupEvent, Groups};
 use trellis_replica::{Stored, WriteLayout};
 use trellis_store::{Error, Manifest};
 use trellis_types::format::Unreadable;
@@ -101,12 +101,12 @@ impl Replicas {
     }
 
     /// Handles an event from a partition's Raft group.
-    pub fn handle_event(&mut self, cx: &mut MemberContext, id: PartitionId, event: Event) {
+    pub fn handle_event(&mut self, cx: &mut MemberContext, id: PartitionId, event: GroupEvent) {
         match (event, self.all.get_mut(&id)) {
-            (Event::Fetch { from, snapshot }, _) => {
+            (GroupEvent::Fetch { from, snapshot }, _) => {
                 self.receive(cx, id, from, Arrival::Snapshot(snapshot))
             }
-            (Event::Removed { why, .. }, Some(_)) => {
+            (GroupEvent::Removed { why }, Some(_)) => {
                 tracing::info!(partition = %id, ?why, "replica removed");
                 self.all.remove(&id);
                 cx.partitions.remove(id);

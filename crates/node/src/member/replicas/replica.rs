@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_consensus::{Checkpoint, Output as Event};
+use trellis_consensus::{Checkpoint, GroupEvent};
 use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
 
@@ -68,50 +68,36 @@ impl LocalReplica {
         self.is_current() && now < self.last_leased + period
     }
 
-    pub(super) fn handle_event(&mut self, cx: &mut MemberContext, event: Event) {
+    pub(super) fn handle_event(&mut self, cx: &mut MemberContext, event: GroupEvent) {
         let (id, is_current) = (self.id, self.is_current());
+        cx.partitions.handle_event(id, &event);
         match event {
-            Event::Apply { index, data, .. } => {
+            GroupEvent::Apply { index, data } => {
                 let is_halted = is_current && self.apply(cx, index, &data).is_none();
                 if !is_halted && (!is_current || self.backlog_after.is_some()) {
                     self.backlog.push_back((index, data));
                 }
             }
-            Event::Leading { .. } => {
+            GroupEvent::Leading { .. } => {
                 self.leads = true;
                 if is_current {
                     cx.partitions.handle_leading(id, cx.now);
                 }
             }
-            Event::Deposed { .. } => {
-                self.leads = false;
-                self.settled = 0;
-                cx.partitions.handle_deposed(id);
-            }
-            Event::Overruled { from, .. } => cx.partitions.handle_overruled(id, from),
-            Event::Settled { index, .. } => {
-                self.settled = index;
-                cx.partitions.handle_settled(id, index);
-            }
-            Event::SeenSettled { index, .. } => cx.partitions.handle_settled(id, index),
-            Event::Readable { read, .. } => cx.partitions.handle_readable(id, read),
-            Event::Lease { until, .. } => {
+            GroupEvent::Deposed => (self.leads, self.settled) = (false, 0),
+            GroupEvent::Settled { index } => self.settled = index,
+            GroupEvent::Lease { until } => {
                 self.lease_until = until;
                 self.last_leased = self.last_leased.max(until);
                 if let Some(index) = cx.partitions.index(id).filter(|_| is_current) {
                     index.set_lease_until(until);
                 }
             }
-            Event::CheckpointWanted { is_awaited, .. } => {
+            GroupEvent::CheckpointWanted { is_awaited } => {
                 self.checkpoints.handle_wanted(is_awaited)
             }
-            Event::CheckpointSaved { index, .. } => self.checkpoints.handle_saved(index),
-            Event::Send { .. }
-            | Event::Write { .. }
-            | Event::Obsolete { .. }
-            | Event::Halted { .. }
-            | Event::Fetch { .. }
-            | Event::Removed { .. } => {}
+            GroupEvent::CheckpointSaved { index } => self.checkpoints.handle_saved(index),
+            _ => {}
         }
     }
 
@@ -138,7 +124,7 @@ impl LocalReplica {
             }
             if self.leads {
                 cx.partitions.handle_leading(self.id, cx.now);
-                cx.partitions.handle_settled(self.id, self.settled);
+                cx.partitions.handle_event(self.id, &GroupEvent::Settled { index: self.settled });
             }
         }
         Some(())

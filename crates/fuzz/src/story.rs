@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trellis_cluster::{Metadata, MetadataCommand, Settings};
 use trellis_import::{BuildOptions, Shape, build_in_process};
-use trellis_node::{Reply, Request, Write};
+use trellis_node::{Operation, Reply, Request, Write};
 use trellis_replica::complete_first_checkpoint;
 use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};
 use trellis_types::format;
@@ -56,7 +56,10 @@ pub fn go_on(cluster: &mut Cluster) {
     cluster.run_for(2 * SECOND);
     for server in 0..SERVERS {
         write(cluster, server, 100 + server as u64);
-        cluster.request(server, Request::Get { collection, ids: vec![1, 50, 89, 999], timeout });
+        cluster.request(
+            server,
+            Request::Operate(collection, Operation::Get(vec![1, 50, 89, 999]), timeout),
+        );
         for k in [1, 10] {
             let (vector, deadline) = (vector(server as u64), SECOND / 4);
             let search = trellis_search::EngineRequest::new(collection, vector, k, deadline);
@@ -66,7 +69,7 @@ pub fn go_on(cluster: &mut Cluster) {
     cluster.request(1, Request::Status);
     cluster.request(2, Request::Create(settings("other")));
     cluster.run_for(SECOND / 2);
-    cluster.request(0, Request::Check { collection, timeout: 2 * SECOND });
+    cluster.request(0, Request::Operate(collection, Operation::Check, 2 * SECOND));
     cluster.run_for(2 * SECOND);
 }
 
@@ -88,7 +91,7 @@ fn write(cluster: &mut Cluster, server: usize, round: u64) {
     let upsert = |id| Write::Upsert { id, vector: vector(1000 * round + id) };
     let writes =
         vec![upsert(ROWS + round), upsert(round % 7), Write::Delete { id: 10 + round % 70 }];
-    cluster.request(server, Request::Write { collection: COLLECTION, writes, timeout: SECOND });
+    cluster.request(server, Request::Operate(COLLECTION, Operation::Write(writes), SECOND));
 }
 
 fn settings(name: &str) -> Settings {

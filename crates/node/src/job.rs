@@ -7,23 +7,9 @@ use trellis_cluster::balance::TargetPlacement;
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, PartitionId};
 
+use crate::Lane;
 use crate::enrolment::{OpenError, Recovered};
 use crate::member::{collections, growth, log_writer, replicas, transfer};
-
-/// The kind of a job. A host should not let one lane's jobs hold up another's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
-    /// Appending to the log. There is one such job at a time.
-    Log,
-    /// A few reads or a small write, for which somebody waits.
-    Quick,
-    /// Reading or writing one chunk of a blob that is being copied.
-    Transfer,
-    /// Loads, checkpoints and audits, which may take seconds.
-    Slow,
-    /// Planning, which can keep several cores busy for minutes.
-    Plan,
-}
 
 pub struct Job {
     lane: Lane,

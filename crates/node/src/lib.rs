@@ -18,10 +18,11 @@ mod wire;
 pub use config::{Config, Growth};
 pub use enrolment::{Incompatible, OpenError};
 pub use io::{ApiView, Channel, Input, Output};
-pub use job::{Done, Job, Lane};
+pub use job::{Done, Job};
 pub use node::Node;
-pub use request::{Error, Reply, Request};
+pub use request::{Reply, Request, rejected};
 pub use status::{PartitionStatus, ServerStatus, Status};
 pub use trellis_replica::{
-    CheckSummary, LinkingTicket, Refusal, RequestId, StoredVector, Write, WriteOutcome, Written,
+    CheckSummary, Error, Lane, LinkingTicket, Operation, Refusal, RequestId, StoredVector, Write,
+    WriteOutcome, Written,
 };

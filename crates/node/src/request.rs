@@ -4,7 +4,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use trellis_cluster::{Metadata, MetadataCommand, Rejection, Settings};
-use trellis_replica::{CheckSummary, IdPage, StoredVector, Write, Written};
+use trellis_replica::{
+    CheckSummary, Error, IdPage, Operation, StoredVector, WritePathReply, Written,
+};
 use trellis_store::Manifest;
 use trellis_types::{CollectionId, PartitionId};
 
@@ -12,14 +14,8 @@ use crate::Status;
 
 #[derive(Debug)]
 pub enum Request {
-    /// Upserts and deletes, each of which has an outcome of its own.
-    Write { collection: CollectionId, writes: Vec<Write>, timeout: Duration },
-    /// Reads the vectors of these ids.
-    Get { collection: CollectionId, ids: Vec<u64>, timeout: Duration },
-    /// Lists a page of ids, starting at `from`.
-    List { collection: CollectionId, from: u64, timeout: Duration },
-    /// Waits for the collection's backlogs to drain, and audits its graph.
-    Check { collection: CollectionId, timeout: Duration },
+    /// Anything that the write path does with a collection, and its time-out.
+    Operate(CollectionId, Operation, Duration),
     /// A linearizable read of which collection has this name or, with no name, of all the metadata.
     Lookup { name: Option<String>, timeout: Duration },
     /// Polls every live server for the cluster's status.
@@ -55,71 +51,24 @@ pub enum Reply {
     Failed(Error),
 }
 
-/// Why a request failed, in words that say what to change.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Error {
-    #[error("there is no such collection; create it first")]
-    NoSuchCollection,
-    #[error("a collection of that name exists or is being imported; delete it or use another name")]
-    NameTaken,
-    /// The request is wrong, and changed nothing.
-    #[error("{0}")]
-    Invalid(String),
-    /// The request was not taken, and changed nothing.
-    #[error("{0}")]
-    Unavailable(String),
-    #[error("the server has too many requests waiting; send fewer at once")]
-    Overloaded,
-    /// The request may yet take effect.
-    #[error("{0}")]
-    TimedOut(String),
-}
-
-impl Error {
-    pub fn not_a_member() -> Self {
-        Self::Unavailable("this server is joining or leaving its cluster; try another".into())
-    }
-
-    pub fn not_served() -> Self {
-        let reason = "this server is starting or stopping, is still loading the collection, or \
-                      has just dropped it; try again, or try another";
-        Self::Unavailable(reason.into())
+/// The error for a change that the metadata has rejected.
+pub fn rejected(rejection: Rejection) -> Error {
+    match rejection {
+        Rejection::NoSuchCollection => Error::NoSuchCollection,
+        Rejection::NameTaken => Error::NameTaken,
+        Rejection::BeingDropped => Error::Unavailable(rejection.to_string()),
+        _ => Error::Invalid(rejection.to_string()),
     }
 }
 
-impl From<Rejection> for Error {
-    fn from(rejection: Rejection) -> Self {
-        match rejection {
-            Rejection::NoSuchCollection => Self::NoSuchCollection,
-            Rejection::NameTaken => Self::NameTaken,
-            Rejection::BeingDropped => Self::Unavailable(rejection.to_string()),
-            Rejection::OutOfOrder
-            | Rejection::BadPlacement
-            | Rejection::NoSuchServer
-            | Rejection::TooFewServers
-            | Rejection::TooFewZones => Self::Invalid(rejection.to_string()),
-        }
-    }
-}
-
-impl From<trellis_replica::WritePathReply> for Reply {
-    fn from(reply: trellis_replica::WritePathReply) -> Self {
-        use trellis_replica::{Error as Failure, WritePathReply as Answer};
+impl From<WritePathReply> for Reply {
+    fn from(reply: WritePathReply) -> Self {
         match reply {
-            Answer::Written(written) => Self::Written(written),
-            Answer::Found(found) => Self::Found(found),
-            Answer::Listed(page) => Self::Listed(page),
-            Answer::Report(report) => Self::Report(report),
-            Answer::Failed(failure) => Self::Failed(match failure {
-                // That this server lacks the collection does not prove that it does not exist,
-                // since the server's metadata may be stale.
-                Failure::NoSuchCollection => Error::not_served(),
-                Failure::Invalid(reason) => Error::Invalid(reason),
-                Failure::Overloaded => Error::Overloaded,
-                Failure::Unavailable(_) | Failure::NoMajority(_) | Failure::NotDrained => {
-                    Error::Unavailable(failure.to_string())
-                }
-            }),
+            WritePathReply::Written(written) => Self::Written(written),
+            WritePathReply::Found(found) => Self::Found(found),
+            WritePathReply::Listed(page) => Self::Listed(page),
+            WritePathReply::Report(report) => Self::Report(report),
+            WritePathReply::Failed(error) => Self::Failed(error),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a server can tell an operator about its cluster.
 
-use trellis_cluster::{Build, ClusterSettings};
+use trellis_cluster::{ClusterSettings, ServerMetadata};
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, PartitionId, ServerId};
 
@@ -22,17 +22,14 @@ pub struct Status {
 #[derive(Clone, Debug)]
 pub struct ServerStatus {
     pub id: ServerId,
-    pub endpoint: String,
-    pub zone: Option<String>,
-    pub threads: u32,
-    /// The server's build or, if it is down, the build that it last ran.
-    pub build: Build,
+    /// What the server has said of itself or, if it is down, what it last said.
+    pub metadata: ServerMetadata,
     pub up: bool,
     /// Whether every replica placed on it may answer searches.
     pub ready: bool,
     pub disk_full: bool,
     pub memory_full: bool,
-    pub memory_budget_bytes: u64,
+
     /// The size on disk of its replicas' checkpoints.
     pub index_bytes: u64,
     /// Live vectors, over all of its replicas.

@@ -10,14 +10,23 @@ use crate::message::ItemTicket;
 /// A piece of blocking work for one replica. It may be run on any thread, at any later time.
 pub struct ReplicaJob {
     pub(crate) partition: PartitionId,
-    pub(crate) lane: Lane,
+    pub lane: Lane,
     pub(crate) work: Box<dyn FnOnce() -> Product + Send>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Lane {
+/// The kind of a job. A host should not let one lane's jobs hold up another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Appending to the log. There is one such job at a time.
+    Log,
+    /// A few reads or a small write, for which somebody waits.
     Quick,
+    /// Reading or writing one chunk of a blob that is being copied.
+    Transfer,
+    /// Loads, checkpoints and audits, which may take seconds.
     Slow,
+    /// Planning, which can keep several cores busy for minutes.
+    Plan,
 }
 
 /// The version that a get has located.
@@ -49,12 +58,6 @@ pub(crate) enum Product {
 }
 
 impl ReplicaJob {
-    /// Whether the job is a read or two that a client waits for, and so must not queue behind slow
-    /// jobs.
-    pub fn is_quick(&self) -> bool {
-        self.lane == Lane::Quick
-    }
-
     pub fn run(self) -> Done {
         Done { partition: self.partition, product: (self.work)() }
     }

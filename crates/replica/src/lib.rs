@@ -41,7 +41,7 @@ pub use checkpoint::{
     IMPORTED_VERSION, ReplicaCapture, ReplicaCheckpoint, Stored, complete_first_checkpoint,
 };
 pub use context::Output;
-pub use job::{Done, ReplicaJob};
+pub use job::{Done, Lane, ReplicaJob};
 pub use layout::WriteLayout;
 pub use leader::LinkingTicket;
 pub use message::ReplicaPacket;

@@ -12,7 +12,9 @@ use crate::{IdPage, WriteLayout};
 pub struct RequestId(pub u64);
 
 /// What a request asks of its collection.
+#[derive(Debug)]
 pub enum Operation {
+    /// Upserts and deletes, each of which has an outcome of its own.
     Write(Vec<Write>),
     /// Reads the vectors of these ids. Each id is read linearizably.
     Get(Vec<u64>),
@@ -55,7 +57,7 @@ pub struct Written {
     pub partition: PartitionId,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteOutcome {
     Saved,
     /// The write will never take effect.
@@ -98,7 +100,7 @@ pub struct StoredVector {
 }
 
 /// What `check` found in one collection.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CheckSummary {
     pub live: u64,
     pub edges: u64,
@@ -127,20 +129,38 @@ pub enum WritePathReply {
     Failed(Error),
 }
 
+/// Why a request failed, in words that say what to change.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error("there is no such collection; create it first")]
     NoSuchCollection,
+    #[error("a collection of that name exists or is being imported; delete it or use another name")]
+    NameTaken,
+    /// The request is wrong, and changed nothing.
     #[error("{0}")]
     Invalid(String),
-    #[error("partition {0} did not answer in time; try again when its servers are back")]
-    Unavailable(PartitionId),
-    #[error("partition {0} has no live majority, so it cannot be checked; see `trellis status`")]
-    NoMajority(PartitionId),
+    /// The request was not taken, and changed nothing.
+    #[error("{0}")]
+    Unavailable(String),
     #[error("the server has too many requests waiting; send fewer at once")]
     Overloaded,
-    #[error("the backlogs did not drain in time; stop writing to the collection, and check again")]
-    NotDrained,
+    /// The request may yet take effect.
+    #[error("{0}")]
+    TimedOut(String),
+}
+
+impl Error {
+    pub fn not_a_member() -> Self {
+        Self::Unavailable("this server is joining or leaving its cluster; try another".into())
+    }
+
+    /// That this server lacks a collection does not prove that it does not exist, since the
+    /// server's metadata may be stale.
+    pub fn not_served() -> Self {
+        let reason = "this server is starting or stopping, is still loading the collection, or \
+                      has just dropped it; try again, or try another";
+        Self::Unavailable(reason.into())
+    }
 }
 
 /// One replica's size and backlogs.

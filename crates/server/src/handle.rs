@@ -9,8 +9,8 @@ use tokio::time::{Instant, sleep};
 use trellis_api::{Error, ErrorCode, Result, limits};
 use trellis_cluster::{ClusterSettings, Metadata, MetadataCommand, ServerMetadata, Settings};
 use trellis_node::{
-    ApiView, CheckSummary, Error as NodeError, Reply, Request, ServerStatus, Status, StoredVector,
-    Write, Written,
+    ApiView, CheckSummary, Error as NodeError, Operation, Reply, Request, ServerStatus, Status,
+    StoredVector, Write, Written,
 };
 use trellis_replica::IdPage;
 use trellis_search::View;
@@ -230,17 +230,17 @@ impl Handle {
         writes: Vec<Write>,
     ) -> Result<Vec<Written>> {
         let timeout = limits::write_timeout(writes.len());
-        ask!(self, Request::Write { collection, writes, timeout }, Reply::Written(written) => written)
+        ask!(self, Request::Operate(collection, Operation::Write(writes), timeout), Reply::Written(written) => written)
     }
 
     /// Absent ids are left out.
     pub async fn get(&self, collection: CollectionId, ids: Vec<u64>) -> Result<Vec<StoredVector>> {
-        let request = Request::Get { collection, ids, timeout: REQUEST_TIMEOUT };
+        let request = Request::Operate(collection, Operation::Get(ids), REQUEST_TIMEOUT);
         ask!(self, request, Reply::Found(found) => found)
     }
 
     pub async fn list(&self, collection: CollectionId, from: u64) -> Result<IdPage> {
-        let request = Request::List { collection, from, timeout: REQUEST_TIMEOUT };
+        let request = Request::Operate(collection, Operation::List(from), REQUEST_TIMEOUT);
         ask!(self, request, Reply::Listed(page) => page)
     }
 
@@ -249,7 +249,7 @@ impl Handle {
     }
 
     pub async fn check(&self, collection: CollectionId) -> Result<CheckSummary> {
-        let request = Request::Check { collection, timeout: CHECK_TIMEOUT };
+        let request = Request::Operate(collection, Operation::Check, CHECK_TIMEOUT);
         ask!(self, request, Reply::Report(report) => report)
     }
 
@@ -299,8 +299,7 @@ impl Handle {
 
     async fn request(&self, request: Request) -> Result<Reply> {
         let permits = match request {
-            Request::Get { .. }
-            | Request::List { .. }
+            Request::Operate(_, Operation::Get(_) | Operation::List(_), _)
             | Request::Lookup { .. }
             | Request::Status => &self.read_permits,
             _ => &self.permits,

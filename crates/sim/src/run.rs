@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use trellis_cluster::{ClusterSettings, MetadataCommand, REPLICAS};
-use trellis_node::{PartitionStatus, Reply, Request};
+use trellis_node::{Operation, PartitionStatus, Reply, Request};
 use trellis_types::CollectionId;
 use trellis_types::Metric;
 
@@ -172,7 +172,7 @@ fn defect(reply: &Reply, servers: usize) -> Option<String> {
 /// Runs the graph's `check`, and then gets every id and searches for every stored vector one last
 /// time.
 fn audit(world: &mut World, collection: CollectionId) -> Result<(), Breach> {
-    let check = Request::Check { collection, timeout: RECOVERY };
+    let check = Request::Operate(collection, Operation::Check, RECOVERY);
     let server = world.rng.below(world.scenario.servers);
     let report = match world.ask(server, check)? {
         Reply::Report(report) => report,

@@ -40,7 +40,7 @@ impl Balancer {
 
     /// Proposes what the cluster needs, if this server leads the metadata.
     pub fn plan(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
-        if !cx.leads(METADATA_GROUP) || !changes.is_idle() {
+        if !cx.leads(METADATA_GROUP) || !changes.is_idle(cx) {
             return;
         }
         changes.propose_plan(cx, planner::plan(&cx.metadata, cx, cx.config.rebuild_after));

@@ -6,17 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_cluster::{
-    CommandOutcome, METADATA_GROUP, MetadataCommand, PartitionOrigin, ProposalTicket, Settings,
-    planner,
+    CommandOutcome, METADATA_GROUP, Metadata, MetadataCommand, PartitionOrigin, ProposalTicket,
+    Settings, planner,
 };
 use trellis_store::Manifest;
 use trellis_types::timing::CHANGE_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::drops::{self, Drops, PendingDrop};
+use super::drops;
 use super::{MemberContext, metadata_voter};
 use crate::wire::{Message, MetadataMessage};
-use crate::{Error, Reply, RequestId};
+use crate::{Error, Reply, RequestId, rejected};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(300);
 const MAX_PROPOSALS: usize = 256;
@@ -27,7 +27,6 @@ pub struct MetadataChanges {
     /// The imports that this boot of the server began. An importer holds the strong reference for
     /// as long as it runs.
     imports: BTreeMap<ProposalTicket, Weak<()>>,
-    drops: Drops,
 }
 
 struct Proposal {
@@ -46,7 +45,6 @@ impl MetadataChanges {
             next_ticket: ProposalTicket { server, number: seed },
             proposals: BTreeMap::new(),
             imports: BTreeMap::new(),
-            drops: Drops::default(),
         }
     }
 
@@ -91,7 +89,7 @@ impl MetadataChanges {
         let deadline = cx.now + CHANGE_TIMEOUT;
         let proposal = Proposal { command, request, sent_at: None, deadline, decided: None };
         if self.proposals.len() >= MAX_PROPOSALS {
-            return proposal.fail(cx, Error::Overloaded);
+            return proposal.reply(cx, Reply::Failed(Error::Overloaded));
         }
         self.proposals.insert(ticket, proposal);
         self.send_due(cx);
@@ -115,7 +113,7 @@ impl MetadataChanges {
     /// Proposes a planner's commands. They are discarded if any proposal is still pending, since
     /// the plan did not take that into account.
     pub fn propose_plan(&mut self, cx: &mut MemberContext, commands: Vec<MetadataCommand>) {
-        if self.is_idle() {
+        if self.is_idle(cx) {
             for command in commands {
                 tracing::info!(?command, "planned");
                 self.propose(cx, None, command);
@@ -123,8 +121,9 @@ impl MetadataChanges {
         }
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.proposals.is_empty()
+    /// Whether this server's metadata includes all that it has proposed.
+    pub fn is_idle(&self, cx: &MemberContext) -> bool {
+        self.proposals.values().all(|proposal| proposal.is_shown(&cx.metadata))
     }
 
     /// Records that the leader has applied a proposal, and that `version` of the metadata includes
@@ -140,11 +139,6 @@ impl MetadataChanges {
             proposal.decided = Some((outcome, version));
             self.answer_decided(cx);
         }
-    }
-
-    pub fn handle_new_version(&mut self, cx: &mut MemberContext) {
-        self.answer_decided(cx);
-        self.drops.answer(cx);
     }
 
     /// Aborts abandoned imports, closes the partitions of dropped collections, and fails or resends
@@ -165,13 +159,18 @@ impl MetadataChanges {
             let voters = voters.join(", ");
             let advice =
                 format!("most of servers {voters} must be up to change the cluster's metadata");
-            let error = match proposal.sent_at {
-                Some(_) => Error::TimedOut(format!("the change may yet take effect; {advice}")),
-                None => Error::Unavailable(advice),
+            let error = match (&proposal.command, proposal.sent_at) {
+                // The drop itself goes on.
+                (&MetadataCommand::Drop(id), _) if proposal.is_shown(&cx.metadata) => {
+                    Error::TimedOut(format!("the collection {}", drops::progress(cx, id)))
+                }
+                (_, Some(_)) => {
+                    Error::TimedOut(format!("the change may yet take effect; {advice}"))
+                }
+                (_, None) => Error::Unavailable(advice),
             };
-            proposal.fail(cx, error);
+            proposal.reply(cx, Reply::Failed(error));
         }
-        self.drops.fail_overdue(cx, now);
     }
 
     fn send_due(&mut self, cx: &mut MemberContext) {
@@ -191,26 +190,21 @@ impl MetadataChanges {
     }
 
     /// Answers the decided proposals that this server's own metadata includes. Waiting for that
-    /// lets the client's next request here rely on the change.
-    fn answer_decided(&mut self, cx: &mut MemberContext) {
-        let version = cx.metadata.version;
-        let is_shown = |_: &ProposalTicket, proposal: &mut Proposal| {
-            proposal.decided.is_some_and(|(_, shown_by)| shown_by <= version)
+    /// lets the client's next request here rely on the change. A drop also waits until its
+    /// collection is gone, though of several drops of one collection only the first succeeds.
+    pub fn answer_decided(&mut self, cx: &mut MemberContext) {
+        let metadata = cx.metadata.clone();
+        let is_over = |_: &ProposalTicket, proposal: &mut Proposal| {
+            let mut dropping = metadata.dropping_collections();
+            proposal.is_shown(&metadata)
+                && dropping.all(|(id, _)| proposal.command != MetadataCommand::Drop(id))
         };
-        for (_, proposal) in self.proposals.extract_if(.., is_shown) {
-            let Proposal { request: Some(request), deadline, decided, .. } = proposal else {
-                continue;
+        for (_, proposal) in self.proposals.extract_if(.., is_over) {
+            let reply = match proposal.decided.expect("it was shown").0 {
+                Ok(collection) => Reply::Changed { collection, version: metadata.version },
+                Err(rejection) => Reply::Failed(rejected(rejection)),
             };
-            let reply = match decided.expect("it was shown").0 {
-                Ok(collection) => Reply::Changed { collection, version },
-                Err(rejection) => Reply::Failed(rejection.into()),
-            };
-            match proposal.command {
-                MetadataCommand::Drop(collection) => self
-                    .drops
-                    .reply_when_dropped(cx, PendingDrop { request, collection, reply, deadline }),
-                _ => cx.reply(request, reply),
-            }
+            proposal.reply(cx, reply);
         }
     }
 
@@ -228,9 +222,14 @@ impl MetadataChanges {
 }
 
 impl Proposal {
-    fn fail(self, cx: &mut MemberContext, error: Error) {
+    /// Whether the proposal has been decided, and `metadata` includes it.
+    fn is_shown(&self, metadata: &Metadata) -> bool {
+        self.decided.is_some_and(|(_, version)| version <= metadata.version)
+    }
+
+    fn reply(self, cx: &mut MemberContext, reply: Reply) {
         if let Some(request) = self.request {
-            cx.fail(request, error);
+            cx.reply(request, reply);
         }
     }
 }

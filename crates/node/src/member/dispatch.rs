@@ -5,14 +5,13 @@ use std::sync::Arc;
 
 use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::{GroupEvent, Output as Event};
-use trellis_replica::Operation;
 use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
 use super::{Member, MemberEnding, admission, growth, metadata_voter};
 use crate::job::JobResult;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
-use crate::{Done, Error, Input, Lane, Output, Request, RequestId};
+use crate::{Done, Error, Input, Output, Request, RequestId};
 
 impl Member {
     pub fn handle(&mut self, input: Input, now: Moment) {
@@ -43,21 +42,8 @@ impl Member {
         let cx = &mut self.cx;
         match request {
             _ if self.departure.has_begun() => cx.fail(id, Error::not_a_member()),
-            Request::Write { collection, writes, timeout } => cx.partitions.handle_request(
-                id,
-                collection,
-                Operation::Write(writes),
-                timeout,
-                cx.now,
-            ),
-            Request::Get { collection, ids, timeout } => {
-                cx.partitions.handle_request(id, collection, Operation::Get(ids), timeout, cx.now)
-            }
-            Request::List { collection, from, timeout } => {
-                cx.partitions.handle_request(id, collection, Operation::List(from), timeout, cx.now)
-            }
-            Request::Check { collection, timeout } => {
-                cx.partitions.handle_request(id, collection, Operation::Check, timeout, cx.now)
+            Request::Operate(collection, operation, timeout) => {
+                cx.partitions.handle_request(id, collection, operation, timeout, cx.now)
             }
             Request::Lookup { name, timeout } => self.lookups.begin(cx, id, name, timeout),
             Request::Status => self.status_polls.request(id),
@@ -165,10 +151,7 @@ impl Member {
         for step in cx.partitions.poll(&mut cx.groups, cx.now) {
             match step {
                 Step::Send { to, message } => cx.send(to, Message::Replica(message)),
-                Step::Job(job) => {
-                    let lane = if job.is_quick() { Lane::Quick } else { Lane::Slow };
-                    cx.spawn(lane, move || JobResult::Partitions(job.run()));
-                }
+                Step::Job(job) => cx.spawn(job.lane, move || JobResult::Partitions(job.run())),
                 Step::Link(ticket, request) => cx.outputs.push(Output::Link(ticket, request)),
                 Step::Reply(id, reply) => cx.reply(id, reply.into()),
                 Step::Damaged { partition, error } => {

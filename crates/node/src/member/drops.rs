@@ -13,51 +13,9 @@
 //! finished through any crash, as soon as its partitions have majorities.
 
 use trellis_cluster::MetadataCommand;
-use trellis_types::{CollectionId, Moment, PartitionId};
+use trellis_types::{CollectionId, PartitionId};
 
 use super::MemberContext;
-use crate::{Error, Reply, RequestId};
-
-/// The requests for drops that the metadata has decided on, and that have yet to take effect.
-#[derive(Default)]
-pub struct Drops(Vec<PendingDrop>);
-
-pub struct PendingDrop {
-    pub request: RequestId,
-    pub collection: CollectionId,
-    /// The reply to give once the collection is gone. Of several drops of one collection, only the
-    /// first succeeds.
-    pub reply: Reply,
-    pub deadline: Moment,
-}
-
-impl Drops {
-    pub fn reply_when_dropped(&mut self, cx: &mut MemberContext, drop: PendingDrop) {
-        self.0.push(drop);
-        self.answer(cx);
-    }
-
-    pub fn answer(&mut self, cx: &mut MemberContext) {
-        let metadata = cx.metadata.clone();
-        let is_gone = |drop: &mut PendingDrop| {
-            metadata.collections.get(&drop.collection).is_none_or(|left| !left.is_dropping)
-        };
-        for PendingDrop { request, mut reply, .. } in self.0.extract_if(.., is_gone) {
-            if let Reply::Changed { version, .. } = &mut reply {
-                *version = metadata.version;
-            }
-            cx.reply(request, reply);
-        }
-    }
-
-    /// Stops waiting for the drops whose time is up by `now`. The drops themselves go on.
-    pub fn fail_overdue(&mut self, cx: &mut MemberContext, now: Moment) {
-        for drop in self.0.extract_if(.., |drop| drop.deadline <= now) {
-            let message = format!("the collection {}", progress(cx, drop.collection));
-            cx.fail(drop.request, Error::TimedOut(message));
-        }
-    }
-}
 
 /// Does step 2 for the partitions that this server leads, and returns the report to propose.
 pub fn close_partitions(cx: &mut MemberContext) -> Option<MetadataCommand> {
@@ -73,7 +31,7 @@ pub fn warnings(cx: &MemberContext) -> impl Iterator<Item = String> {
         .map(|(id, collection)| format!("collection `{}` {}", collection.name, progress(cx, id)))
 }
 
-fn progress(cx: &MemberContext, collection: CollectionId) -> String {
+pub fn progress(cx: &MemberContext, collection: CollectionId) -> String {
     let is_leaderless = |&partition: &PartitionId| cx.groups.leader(partition).is_none();
     match cx.metadata.partitions_of(collection).find(is_leaderless) {
         Some(partition) => format!(

@@ -295,7 +295,7 @@ impl Member {
         }
         self.routers.retain(cx, |id| metadata.collections.contains_key(id));
         self.replicas.retire_dropped(cx);
-        self.changes.handle_new_version(cx);
+        self.changes.answer_decided(cx);
         self.lookups.handle_new_version(cx);
         self.balancer.continue_moves(cx, &mut self.changes);
     }

@@ -74,21 +74,17 @@ pub fn status(
 }
 
 fn server_status(cx: &MemberContext, id: ServerId, summary: &ServerSummary) -> ServerStatus {
-    let server = &cx.metadata.servers[&id];
     let sum = |of: fn(&ReplicaSummary) -> u64| {
         summary.replicas.iter().map(of).fold(0, u64::saturating_add)
     };
     ServerStatus {
         id,
-        endpoint: server.endpoint.to_string(),
-        zone: server.zone.clone(),
-        threads: server.threads,
-        build: server.build.clone(),
+        metadata: cx.metadata.servers[&id].clone(),
         up: cx.liveness.is_up(id),
         ready: summary.ready,
         disk_full: cx.liveness.condition(id).is_some_and(|condition| condition.disk_full),
         memory_full: cx.liveness.condition(id).is_some_and(|condition| condition.memory_full),
-        memory_budget_bytes: server.memory_bytes,
+
         index_bytes: sum(|replica| replica.disk_bytes),
         stored_vectors: sum(|replica| replica.figures.live),
         metadata_version: summary.metadata_version,
@@ -135,7 +131,7 @@ fn warnings(status: &Status) -> Vec<String> {
         warnings.push(NO_METADATA_LEADER.into());
     }
     for server in &status.servers {
-        let ServerStatus { id, endpoint, .. } = server;
+        let (id, endpoint) = (server.id, &server.metadata.endpoint);
         if !server.up {
             warnings.push(format!("server {id} ({endpoint}) is down"));
         } else if server.disk_full {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::Settings;
-use trellis_node::{Config, Input, Reply, Request, RequestId};
+use trellis_node::{Config, Input, Operation, Reply, Request, RequestId};
 use trellis_types::ServerId;
 
 use crate::cluster::{Cluster, config, settings, upsert};
@@ -37,7 +37,7 @@ fn a_replica_that_is_moving_does_not_wait_for_the_routine_checkpoints_of_all_oth
         }
         assert!(id < 10_000, "the replicas did not move");
         let writes = (0..4).map(|n| upsert(4 * id + n)).collect();
-        let write = Request::Write { collection, writes, timeout: Duration::from_secs(5) };
+        let write = Request::Operate(collection, Operation::Write(writes), Duration::from_secs(5));
         cluster.give("a", Input::Request(RequestId(1 << 32 | id), write));
         cluster.step();
     }

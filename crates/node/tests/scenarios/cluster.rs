@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::{Metadata, Settings};
 use trellis_node::{
-    ApiView, Config, Input, Node, Output, Reply, Request, RequestId, Write, WriteOutcome,
+    ApiView, Config, Input, Node, Operation, Output, Reply, Request, RequestId, Write, WriteOutcome,
 };
 use trellis_search::View;
 use trellis_store::MemoryDisk;
@@ -144,7 +144,7 @@ impl Cluster {
     pub fn stored(&mut self, address: &str, collection: CollectionId) -> Vec<u64> {
         let ids = (0..10).collect();
         let timeout = Duration::from_secs(5);
-        match self.ask(address, Request::Get { collection, ids, timeout }) {
+        match self.ask(address, Request::Operate(collection, Operation::Get(ids), timeout)) {
             Reply::Found(found) => found.iter().map(|found| found.id).collect(),
             other => panic!("{other:?}"),
         }
@@ -152,7 +152,9 @@ impl Cluster {
 
     pub fn write(&mut self, address: &str, collection: CollectionId, write: Write) -> WriteOutcome {
         let timeout = Duration::from_secs(5);
-        match self.ask(address, Request::Write { collection, writes: vec![write], timeout }) {
+        match self
+            .ask(address, Request::Operate(collection, Operation::Write(vec![write]), timeout))
+        {
             Reply::Written(written) => written[0].outcome,
             other => panic!("{other:?}"),
         }

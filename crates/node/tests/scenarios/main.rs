@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use trellis_cluster::MetadataCommand;
 use trellis_node::{
-    Config, Error, Growth, Input, Node, Refusal, Reply, Request, Write, WriteOutcome,
+    Config, Error, Growth, Input, Node, Operation, Refusal, Reply, Request, Write, WriteOutcome,
 };
 use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES};
 use trellis_types::{Moment, ServerId};
@@ -192,8 +192,11 @@ fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead(
         cluster.start("b", config("b"), disk);
         cluster.start("c", config("c"), third);
         cluster.run_for(10);
-        let get =
-            Request::Get { collection, ids: (0..200).collect(), timeout: Duration::from_secs(5) };
+        let get = Request::Operate(
+            collection,
+            Operation::Get((0..200).collect()),
+            Duration::from_secs(5),
+        );
         assert!(matches!(cluster.ask("c", get), Reply::Found(found) if found.len() == 200));
     }
 }
@@ -317,7 +320,7 @@ fn a_write_that_meets_a_damaged_directory_waits_for_the_next_leader() {
         let collection = cluster.create();
         let writes = (0..5000).map(upsert).collect();
         let timeout = Duration::from_secs(50);
-        cluster.ask("a", Request::Write { collection, writes, timeout });
+        cluster.ask("a", Request::Operate(collection, Operation::Write(writes), timeout));
         cluster.run_for(5);
         let disk = &cluster.hosts[victim].disk;
         for blob in disk.list().unwrap().into_iter().filter(|name| name.starts_with("blob")) {

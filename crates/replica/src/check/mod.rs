@@ -143,11 +143,15 @@ impl Check {
         if self.subjects.values().any(|subject| !cx.topology.is_up(subject.leader)) {
             self.start_again(cx);
         }
-        if let Some(partition) = self.long_leaderless(cx) {
-            return Some(WritePathReply::Failed(Error::NoMajority(partition)));
+        let failed = |why| Some(WritePathReply::Failed(Error::Unavailable(why)));
+        if let Some(id) = self.long_leaderless(cx) {
+            return failed(format!(
+                "partition {id} has no live majority, so it cannot be checked; see `trellis status`"
+            ));
         }
         if cx.now >= self.deadline {
-            return Some(WritePathReply::Failed(Error::NotDrained));
+            let advice = "stop writing to the collection, and check again";
+            return failed(format!("the backlogs did not drain in time; {advice}"));
         }
         let done =
             !self.ask_to_drain(cx) && !self.ask_for_inventories(cx) && !self.ask_for_tallies(cx);

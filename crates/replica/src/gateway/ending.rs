@@ -48,7 +48,9 @@ impl Gateway {
             let Some(item) = self.items.get(&number) else { continue };
             if item.is_read() {
                 let batch = self.batches.get_mut(&request).expect("an item has a batch");
-                batch.results = Results::Failed(Error::Unavailable(item.awaited));
+                let (partition, advice) = (item.awaited, "try again when its servers are back");
+                let why = format!("partition {partition} did not answer in time; {advice}");
+                batch.results = Results::Failed(Error::Unavailable(why));
                 self.end_get(cx, number, None);
             } else if item.held_by.is_some() {
                 self.end_unknown(cx, number);

@@ -93,7 +93,7 @@ impl Partitions {
         }
         self.gateway.forget(&mut self.cx, &layout);
         for check in self.checks.extract_if(.., |check| check.layout.collection == collection) {
-            self.cx.fail(check.request, Error::NoSuchCollection);
+            self.cx.fail(check.request, Error::not_served());
         }
     }
 

@@ -24,7 +24,7 @@ impl Partitions {
         let cx = &mut self.cx;
         cx.note_event(now);
         let Some(layout) = self.layouts.get(&collection).cloned() else {
-            return cx.fail(id, Error::NoSuchCollection);
+            return cx.fail(id, Error::not_served());
         };
         let request = AcceptedRequest { id, layout, deadline: now + timeout };
         match operation {

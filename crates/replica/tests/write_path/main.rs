@@ -349,7 +349,8 @@ fn check_names_a_partition_without_a_majority_long_before_its_time_out() {
     let mut cluster = Cluster::new(11);
     [ServerId(0), ServerId(2)].into_iter().for_each(|server| cluster.crash(server));
     let began = cluster.now;
-    assert_eq!(cluster.try_check(), WritePathReply::Failed(Error::NoMajority(PartitionId(1))));
+    let why = "partition 1 has no live majority, so it cannot be checked; see `trellis status`";
+    assert_eq!(cluster.try_check(), WritePathReply::Failed(Error::Unavailable(why.into())));
     assert!(cluster.now - began < Duration::from_secs(20));
 }
 

@@ -130,7 +130,9 @@ impl Service {
         patience: Duration,
     ) -> Result<(CollectionId, Stored)> {
         match self.look_up(name, patience).await? {
-            (_, stored) if stored.is_dropping => Err(from_node(Rejection::BeingDropped.into())),
+            (_, stored) if stored.is_dropping => {
+                Err(from_node(trellis_node::rejected(Rejection::BeingDropped)))
+            }
             found => Ok(found),
         }
     }

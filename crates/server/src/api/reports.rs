@@ -58,16 +58,16 @@ impl Service {
         let status = self.handle.status().await?;
         let servers = status.servers.into_iter().map(|server| ServerStatus {
             id: server.id.0,
-            url: self.handle.transport.url(&server.endpoint),
+            url: self.handle.transport.url(&server.metadata.endpoint),
             up: server.up,
             ready: server.ready,
-            zone: server.zone.unwrap_or_default(),
-            memory_budget_bytes: server.memory_budget_bytes,
+            zone: server.metadata.zone.unwrap_or_default(),
+            memory_budget_bytes: server.metadata.memory_bytes,
             index_bytes: server.index_bytes,
             stored_vectors: server.stored_vectors,
-            oldest_format: server.build.formats.start().0.into(),
-            newest_format: server.build.formats.end().0.into(),
-            build: server.build.name,
+            oldest_format: server.metadata.build.formats.start().0.into(),
+            newest_format: server.metadata.build.formats.end().0.into(),
+            build: server.metadata.build.name,
             ..Default::default()
         });
         let partitions = status.partitions.into_iter().map(|partition| PartitionStatus {

@@ -89,8 +89,16 @@ impl World {
             (timeout, ServerEvent::Control(ControlEvent::Input(input)))
         };
         let (deadline, server_event) = match call.clone() {
-            ClientCall::Write(writes) => to_node(Request::Write { collection, writes, timeout }),
-            ClientCall::Get(id) => to_node(Request::Get { collection, ids: vec![id], timeout }),
+            ClientCall::Write(writes) => to_node(Request::Operate(
+                collection,
+                trellis_node::Operation::Write(writes),
+                timeout,
+            )),
+            ClientCall::Get(id) => to_node(Request::Operate(
+                collection,
+                trellis_node::Operation::Get(vec![id]),
+                timeout,
+            )),
             ClientCall::Search { vector, k } => {
                 let deadline = SEARCH_DEADLINE + 20 * self.scenario.network_delay;
                 let mut request =

@@ -70,12 +70,8 @@ fn surplus(
 }
 
 /// Whether a server has been down for so long that its replicas are to be rebuilt.
-pub(crate) fn is_dead(
-    health: &impl ClusterHealth,
-    server: ServerId,
-    rebuild_after: Duration,
-) -> bool {
-    health.down_for(server).is_some_and(|span| span >= rebuild_after)
+pub(crate) fn is_dead(health: &impl ClusterHealth, server: ServerId, after: Duration) -> bool {
+    health.down_for(server).is_some_and(|span| span >= after)
 }
 
 /// Whether a server is down and should be replaced without more waiting: it is dead or draining.

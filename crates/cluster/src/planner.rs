@@ -53,9 +53,10 @@ pub fn plan(
     health: &impl ClusterHealth,
     rebuild_after: Duration,
 ) -> Vec<MetadataCommand> {
-    let down_for = |server, limit| health.down_for(server).is_some_and(|span| span >= limit);
     let mut commands: Vec<_> = (metadata.collections.iter())
-        .filter(|(_, c)| c.importer.is_some_and(|by| down_for(by.server, ABORT_IMPORT_AFTER)))
+        .filter(|(_, c)| {
+            c.importer.is_some_and(|by| moves::is_dead(health, by.server, ABORT_IMPORT_AFTER))
+        })
         .map(|(&id, _)| MetadataCommand::Abort(id))
         .collect();
     commands.extend(moves::finish(metadata, health, rebuild_after));

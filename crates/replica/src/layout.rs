@@ -12,7 +12,7 @@ use trellis_vector::Space;
 /// only add cells and partitions, so an outdated layout is incomplete but never wrong.
 pub struct WriteLayout {
     pub collection: CollectionId,
-    pub space: Space,
+    pub space: Arc<Space>,
     pub router: Arc<Router>,
     /// The partition of each cell.
     pub owners: Vec<PartitionId>,

@@ -63,14 +63,14 @@ impl Memory {
         self.unused_bytes().saturating_sub(self.lent_bytes.load(Ordering::Relaxed))
     }
 
-    /// Withholds memory from the cache for requests in flight, which can allocate faster than the
-    /// resident size is measured. What they have already allocated is then counted twice, which
-    /// errs on the safe side.
-    pub fn add_requests(&self, bytes: u64) {
+    /// Withholds memory from the cache for requests in flight or an import, which can allocate
+    /// faster than the resident size is measured. What they have already allocated is then counted
+    /// twice, which errs on the safe side.
+    pub fn add_lent(&self, bytes: u64) {
         self.lent_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    pub fn remove_requests(&self, bytes: u64) {
+    pub fn remove_lent(&self, bytes: u64) {
         self.lent_bytes.fetch_sub(bytes, Ordering::Relaxed);
     }
 
@@ -80,7 +80,7 @@ impl Memory {
     }
 
     pub fn lend(self: &Arc<Self>, bytes: u64) -> MemoryLoan {
-        self.lent_bytes.fetch_add(bytes, Ordering::Relaxed);
+        self.add_lent(bytes);
         release_holes(0);
         release_free_pages();
         self.fit_cache();
@@ -109,7 +109,7 @@ impl Memory {
 
 impl Drop for MemoryLoan {
     fn drop(&mut self) {
-        self.memory.lent_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.memory.remove_lent(self.bytes);
         release_free_pages();
     }
 }

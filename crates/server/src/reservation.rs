@@ -76,13 +76,15 @@ impl Handle {
         let is_transient =
             |code| matches!(code, ErrorCode::DeadlineExceeded | ErrorCode::Unavailable);
         let insist = async {
-            for _ in 1..ATTACH_TRIES {
+            let mut tries = 1..ATTACH_TRIES;
+            loop {
                 match self.change(Request::Attach(partition, manifest.clone())).await {
-                    Err(error) if is_transient(error.code) => sleep(ATTACH_PAUSE).await,
+                    Err(error) if is_transient(error.code) && tries.next().is_some() => {
+                        sleep(ATTACH_PAUSE).await
+                    }
                     outcome => return outcome.map(drop),
                 }
             }
-            self.change(Request::Attach(partition, manifest)).await.map(drop)
         };
         // Also watch the metadata, because a try that timed out may take effect late, and the retry
         // is then rejected.
@@ -107,14 +109,13 @@ impl Handle {
 
 impl Reservation {
     /// Records the collection's router and partitions in the metadata. For each cell, `owners`
-    /// gives its partition as an index into `placements`. Returns the partitions' ids, in the order
-    /// of `placements`.
+    /// gives its partition as an index into `placements`. Returns once this server uses the layout.
     pub async fn lay_out(
         &self,
         router: &Router,
         owners: Vec<u32>,
         placements: Vec<Vec<ServerId>>,
-    ) -> Result<Vec<PartitionId>> {
+    ) -> Result<()> {
         let collection = self.collection;
         let blobs = self.handle.blobs(Metadata::router_owner(collection));
         let bytes = format::encode(router);
@@ -123,7 +124,7 @@ impl Reservation {
         let router = written.map_err(|error| Error::unavailable(error.to_string()))?;
         let command = MetadataCommand::LayOut { collection, router, owners, placements };
         self.handle.commit(command).await?;
-        Ok(self.handle.layout(collection).await?.partitions.clone())
+        self.handle.layout(collection).await.map(drop)
     }
 
     /// Waits until every live server can search the collection by its id.

@@ -112,7 +112,7 @@ fn servers_on_one_host_can_share_a_blob() {
     });
     let id = first.write(&contents(300_000)).unwrap();
     second.link_from(&root.path().join("a"), &id).unwrap();
-    first.remove(&id).unwrap();
+    first.retain([]).unwrap();
     assert!(second.read(&id).unwrap() == contents(300_000));
 }
 

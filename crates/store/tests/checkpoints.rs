@@ -201,7 +201,8 @@ fn small_changes_to_a_large_graph_are_saved_as_layers_that_are_merged_and_at_las
 fn a_checkpoint_taken_afresh_needs_no_earlier_layer() {
     let mut replica = Replica::new(3);
     replica.insert(100);
-    replica.blobs.remove(&replica.checkpoint().layers[0]).unwrap();
+    let manifest = replica.checkpoint();
+    replica.blobs.retain(manifest.blobs().filter(|&blob| blob != manifest.layers[0])).unwrap();
     replica.insert(500);
     let failure = replica.shared.capture(CheckpointOptions::default()).write(&replica.blobs).err();
     assert!(matches!(failure, Some(Error::BadBlob { .. })));

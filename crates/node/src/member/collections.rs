@@ -37,7 +37,7 @@ pub struct Routers {
 /// A collection's layout, in the forms that writes and searches want.
 pub struct Open {
     pub layout: Arc<WriteLayout>,
-    pub space: Arc<Space>,
+
     /// For each cell, its partition's position in the layout.
     pub cells: Arc<[u32]>,
 }
@@ -176,7 +176,7 @@ impl Routers {
             agreed.owners.iter().map(|owner| positions.get(owner).copied().unwrap_or(0)).collect();
         let layout = Arc::new(WriteLayout {
             collection: id,
-            space: Space::new(schema),
+            space: Arc::new(Space::new(schema)),
             router,
             owners: agreed.owners.clone(),
             partitions: agreed.partitions.clone(),
@@ -186,7 +186,7 @@ impl Routers {
         });
         tracing::info!(collection = %id, version = ?layout.version, "using a layout");
         cx.partitions.add_collection(layout.clone());
-        cx.collections.insert(id, Open { layout, space: Arc::new(Space::new(schema)), cells });
+        cx.collections.insert(id, Open { layout, cells });
         cx.is_stale = true;
 
         // Old routers' files are removed in the middle of a generation, because no router for the

@@ -87,7 +87,7 @@ impl LongVectorLists {
 
     /// The partitions of a collection for which this server needs a list and has none.
     pub fn unlisted(&self, open: &Open) -> impl Iterator<Item = PartitionId> {
-        let by_dot = open.space.schema().metric == Metric::Dot;
+        let by_dot = open.layout.space.schema().metric == Metric::Dot;
         let partitions = open.layout.partitions.iter().copied();
         partitions.filter(move |id| by_dot && !self.lists.contains_key(id))
     }

@@ -108,7 +108,7 @@ fn searchable(cx: &MemberContext, open: &Open, long: &LongVectorLists) -> Collec
     let partitions = &open.layout.partitions;
     let placement = |&id| ServingReplicas { id, servers: searchers_of(cx, id) };
     let layout = RoutingLayout {
-        space: open.space.clone(),
+        space: open.layout.space.clone(),
         router: open.layout.router.clone(),
         cells: open.cells.clone(),
         partitions: partitions.iter().map(placement).collect(),

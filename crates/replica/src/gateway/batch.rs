@@ -4,7 +4,6 @@
 use rustc_hash::FxHashMap;
 use trellis_types::PartitionId;
 
-use super::item::PendingItem;
 use crate::request::AcceptedRequest;
 use crate::{Error, IdPage, StoredVector, WriteOutcome, WritePathReply, Written};
 
@@ -25,16 +24,6 @@ pub(super) enum Results {
     Found(FxHashMap<u64, StoredVector>),
     Listed(IdPage),
     Failed(Error),
-}
-
-impl Results {
-    /// Adds a write's outcome. `at` is the partition to report with it, if the outcome names one.
-    pub fn add(&mut self, item: &mut PendingItem, outcome: WriteOutcome, at: Option<PartitionId>) {
-        let partition = at.or_else(|| item.home_partition()).unwrap_or(item.awaited);
-        if let Self::Written(outcomes) = self {
-            outcomes.insert(item.id, (outcome, partition));
-        }
-    }
 }
 
 impl RequestBatch {

@@ -28,7 +28,7 @@ impl Gateway {
         for number in Vec::from_iter(hopeless.map(|(&number, _)| number)) {
             match self.items[&number].is_read() {
                 true => self.retry(cx, number),
-                false => self.end_unknown(cx, number),
+                false => self.end_write(cx, number, WriteOutcome::Unknown, None),
             }
         }
     }
@@ -53,7 +53,7 @@ impl Gateway {
                 batch.results = Results::Failed(Error::Unavailable(why));
                 self.end_get(cx, number, None);
             } else if item.held_by.is_some() {
-                self.end_unknown(cx, number);
+                self.end_write(cx, number, WriteOutcome::Unknown, None);
             } else {
                 self.refuse_late(cx, number);
             }
@@ -70,17 +70,24 @@ impl Gateway {
     }
 
     pub(super) fn refuse(&mut self, cx: &mut WriteContext, number: u64, why: Refusal) {
-        self.end(cx, number, |item, all| {
-            all.add(item, WriteOutcome::Refused(why), why.partition())
+        self.end_write(cx, number, WriteOutcome::Refused(why), why.partition());
+    }
+
+    /// Ends a write. Its result names the partition `at`, or else its vector's home, or else the
+    /// partition that it was waiting for.
+    pub(super) fn end_write(
+        &mut self,
+        cx: &mut WriteContext,
+        number: u64,
+        outcome: WriteOutcome,
+        at: Option<PartitionId>,
+    ) {
+        self.end(cx, number, |item, results| {
+            let partition = at.or_else(|| item.home_partition()).unwrap_or(item.awaited);
+            if let Results::Written(outcomes) = results {
+                outcomes.insert(item.id, (outcome, partition));
+            }
         });
-    }
-
-    pub(super) fn end_saved(&mut self, cx: &mut WriteContext, number: u64, partition: PartitionId) {
-        self.end(cx, number, |item, all| all.add(item, WriteOutcome::Saved, Some(partition)));
-    }
-
-    pub(super) fn end_unknown(&mut self, cx: &mut WriteContext, number: u64) {
-        self.end(cx, number, |item, all| all.add(item, WriteOutcome::Unknown, None));
     }
 
     pub(super) fn end_get(&mut self, cx: &mut WriteContext, number: u64, stored: Option<&[u8]>) {

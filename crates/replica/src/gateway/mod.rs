@@ -28,7 +28,7 @@ use crate::context::WriteContext;
 use crate::leader::{Misplaced, ReassignBatch};
 use crate::message::ItemResponse;
 use crate::request::AcceptedRequest;
-use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout};
+use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout, WriteOutcome};
 
 /// Once the items of one class take this much memory, new requests of that class are refused.
 const MAX_WAITING_BYTES: usize = 32 << 20;
@@ -171,7 +171,9 @@ impl Gateway {
     pub fn handle_response(&mut self, cx: &mut WriteContext, number: u64, response: ItemResponse) {
         let Some(item) = self.items.get_mut(&number) else { return };
         match (response, item.is_read()) {
-            (ItemResponse::Saved(partition), false) => self.end_saved(cx, number, partition),
+            (ItemResponse::Saved(partition), false) => {
+                self.end_write(cx, number, WriteOutcome::Saved, Some(partition))
+            }
             // A leader whose files are damaged transfers its leadership within a tick, so the retry
             // should reach a sound replica.
             (ItemResponse::Refused(why @ Refusal::Unreadable(_)), false) => {
@@ -179,7 +181,9 @@ impl Gateway {
                 self.retry(cx, number);
             }
             (ItemResponse::Refused(why), false) => self.refuse(cx, number, why),
-            (ItemResponse::Stalled, false) => self.end_unknown(cx, number),
+            (ItemResponse::Stalled, false) => {
+                self.end_write(cx, number, WriteOutcome::Unknown, None)
+            }
             (ItemResponse::Listed(page), true) => self.end(cx, number, |_, results| {
                 if let Results::Listed(merged) = results {
                     merged.merge(page);

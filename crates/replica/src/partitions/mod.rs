@@ -97,10 +97,6 @@ impl Partitions {
         }
     }
 
-    pub fn layout(&self, collection: CollectionId) -> Option<&Arc<WriteLayout>> {
-        self.layouts.get(&collection)
-    }
-
     pub fn set_topology(&mut self, topology: Topology) {
         for partition in self.cx.topology.elected_in(&topology) {
             let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());

@@ -66,7 +66,7 @@ impl Cluster {
         let version = Default::default();
         let layout = Arc::new(WriteLayout {
             collection: COLLECTION,
-            space,
+            space: space.into(),
             router,
             owners,
             partitions,

@@ -45,7 +45,8 @@ impl Default for Metrics {
     fn default() -> Self {
         Self {
             searches: Outcomes::new(["full", "partial", "error"]),
-            writes: Outcomes::new(["saved", "refused", "unknown"]),
+            // In the order of `Outcome`.
+            writes: Outcomes::new(["unknown", "saved", "refused"]),
             search_seconds: LatencyHistogram::default(),
             write_seconds: Histogram::new(exponential_buckets(1e-3, 2.0, 14)),
             handoffs: Counter::default(),
@@ -62,12 +63,7 @@ impl Metrics {
     }
 
     pub fn count_write(&self, outcome: Outcome) {
-        let [saved, refused, unknown] = &self.writes.counters;
-        match outcome {
-            Outcome::Saved => saved.inc(),
-            Outcome::Refused => refused.inc(),
-            Outcome::Unknown => unknown.inc(),
-        };
+        self.writes.counters[outcome as usize].inc();
     }
 
     pub fn time_write(&self, took: Duration) {
@@ -77,13 +73,13 @@ impl Metrics {
     /// The part of a server's usage that is counted here.
     pub fn usage(&self) -> Usage {
         let [full, partial, error] = self.searches.counters.each_ref().map(Counter::get);
-        let [saved, ..] = &self.writes.counters;
+
         Usage {
             searches: full + partial + error,
             incomplete_searches: partial + error,
             handoffs: self.handoffs.get(),
             latency_counts: self.search_seconds.counts(),
-            saved_writes: saved.get(),
+            saved_writes: self.writes.counters[Outcome::Saved as usize].get(),
             ..Default::default()
         }
     }

@@ -86,7 +86,7 @@ impl Budget {
             pool.is_short.store(true, Relaxed);
             return false;
         }
-        self.memory.add_requests(bytes as u64);
+        self.memory.add_lent(bytes as u64);
         if bytes >= URGENT_BYTES {
             self.memory.fit_cache();
         }
@@ -95,7 +95,7 @@ impl Budget {
 
     fn give_back(&self, side: Side, bytes: usize) {
         self.pools[side as usize].used_bytes.fetch_sub(bytes, Relaxed);
-        self.memory.remove_requests(bytes as u64);
+        self.memory.remove_lent(bytes as u64);
     }
 
     /// The cap on one charge. A larger request is counted as this size, so that even a server with

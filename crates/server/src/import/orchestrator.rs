@@ -12,12 +12,12 @@ use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
 use trellis_api::{CollectionSettings, Error, Result, validate_name};
-use trellis_cluster::{REPLICAS, ServerMetadata, Settings};
+use trellis_cluster::{Metadata, REPLICAS, Settings};
 use trellis_import::{Plan, Sealed, Shape};
-use trellis_types::{CollectionId, Schema, ServerId};
+use trellis_types::{CollectionId, ServerId};
 
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone, decode};
-use super::importer::{Events, Importer, RowSample, out_of_turn};
+use super::importer::{Events, Importer, out_of_turn};
 use super::{build_failed, worker};
 use crate::Handle;
 
@@ -54,13 +54,6 @@ struct Orchestrator {
     reserved: Option<CollectionId>,
 }
 
-/// A server that takes part in the import.
-struct Participant {
-    connection: ImportConnection,
-    url: String,
-    zone: Option<String>,
-}
-
 impl Orchestrator {
     async fn import(&mut self) -> Result<Imported> {
         let Step::Start(start) = self.importer.next().await? else { return Err(out_of_turn()) };
@@ -76,21 +69,31 @@ impl Orchestrator {
         let collection = reservation.collection;
         self.reserved = Some(collection);
 
-        let members = self.members(collection).await?;
+        let (metadata, servers) = self.builders().await?;
+        let urls: Vec<_> = servers
+            .iter()
+            .map(|id| self.handle.transport.url(&metadata.servers[id].endpoint))
+            .collect();
+        let addresses: Vec<_> = servers.iter().copied().zip(urls.clone()).collect();
+        let connect =
+            |(id, url): &(_, String)| ImportConnection::new(&self.handle, collection, *id, url);
+        let members = addresses.iter().map(connect).collect::<Result<Vec<_>>>()?;
         let shape = Shape::new(rows, members.len());
         let memory_bytes = worker::memory_bytes(&self.handle);
         let loan = self.handle.memory.lend(memory_bytes as u64);
         let sample =
             self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
-        let Plan { router, owners, placement } = plan(schema, shape, sample, &members).await?;
+        let plan = move || {
+            Plan::new(schema, shape, &sample.ids, &sample.vectors, &metadata.with_zones(&servers))
+        };
+        let Plan { router, owners, placement } =
+            worker::on_pool(&worker::pool(usize::MAX)?, plan).await?;
         drop(loan);
         let partitions = placement.len() as u32;
         reservation.lay_out(&router, owners.clone(), placement.clone()).await?;
-        let servers = members.iter().map(|member| (member.connection.server, member.url.clone()));
-        let spec = ImportSpec { owners, placement, servers: servers.collect() };
+        let spec = ImportSpec { owners, placement, servers: addresses };
         command_all(&members, &ImportCommand::Begin(spec)).await?;
 
-        let urls = members.iter().map(|member| member.url.clone()).collect();
         self.importer.tell(Event::Intake(ImportIntake { import: collection.0, urls })).await;
         let Step::Finished(_) = self.importer.next().await? else { return Err(out_of_turn()) };
 
@@ -104,7 +107,7 @@ impl Orchestrator {
 
     /// The servers that are up and not draining. Fails if they are too few to give each partition
     /// its full number of replicas.
-    async fn members(&self, collection: CollectionId) -> Result<Vec<Participant>> {
+    async fn builders(&self) -> Result<(Arc<Metadata>, Vec<ServerId>)> {
         // Wait briefly for silent servers, because a server that is left out gets none of the
         // collection.
         let (registered, asked) = (self.handle.metadata()?.servers.len(), Instant::now());
@@ -112,41 +115,20 @@ impl Orchestrator {
             sleep(REPORT_INTERVAL).await;
         }
         let (metadata, view) = (self.handle.metadata()?, self.handle.view());
-        let member = |(&id, server): (&ServerId, &ServerMetadata)| {
-            let url = self.handle.transport.url(&server.endpoint);
-            let connection = ImportConnection::new(&self.handle, collection, id, &url)?;
-            Ok(Participant { connection, url, zone: server.zone.clone() })
-        };
-        let up = metadata.servers.iter().filter(|(id, _)| view.loads.contains_key(id));
-        let up = up.filter(|(id, _)| !metadata.draining.contains(id));
-        let members = up.map(member).collect::<Result<Vec<_>>>()?;
+        let members: Vec<_> =
+            metadata.staying_servers().filter(|id| view.loads.contains_key(id)).collect();
         let needed = metadata.servers.len().min(REPLICAS);
         if members.len() < needed {
             let message = format!("an import needs {needed} servers up, not {}", members.len());
             return Err(Error::unavailable(message));
         }
-        Ok(members)
+        Ok((metadata, members))
     }
-}
-
-async fn plan(
-    schema: Schema,
-    shape: Shape,
-    sample: RowSample,
-    members: &[Participant],
-) -> Result<Plan> {
-    let zones: Vec<_> =
-        members.iter().map(|member| (member.connection.server, member.zone.clone())).collect();
-    let plan = move || {
-        let zones: Vec<_> = zones.iter().map(|(id, zone)| (*id, zone.as_deref())).collect();
-        Plan::new(schema, shape, &sample.ids, &sample.vectors, &zones)
-    };
-    worker::on_pool(&worker::pool(usize::MAX)?, plan).await
 }
 
 struct StageRunner<'a> {
     importer: &'a Importer,
-    members: &'a [Participant],
+    members: &'a [ImportConnection],
     rows: u64,
 }
 
@@ -206,8 +188,8 @@ impl StageRunner<'_> {
     }
 }
 
-async fn command_all(members: &[Participant], command: &ImportCommand) -> Result<Vec<Bytes>> {
-    let call = async |Participant { connection, .. }: &Participant| {
+async fn command_all(members: &[ImportConnection], command: &ImportCommand) -> Result<Vec<Bytes>> {
+    let call = async |connection: &ImportConnection| {
         connection.call(command, Bytes::new()).await.map_err(|error| {
             if error.code.blames_request() {
                 return error;

@@ -165,10 +165,6 @@ impl Blobs {
         self.open(id).is_ok()
     }
 
-    pub fn remove(&self, id: &BlobId) -> Result<()> {
-        self.disk.remove(&id.file_name())
-    }
-
     /// Removes all of this partition's blobs except those in `keep`. Blobs that are open stay
     /// readable.
     ///

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::batch::BatchPosition;
-use crate::disk::{TemporaryFile, whole_pages};
+use crate::disk::{TemporaryFile, whole_pages, write_file};
 use crate::{Disk, Error, File, Pages, Result};
 
 const FILE_PREFIX: &str = "log-";
@@ -105,9 +105,7 @@ impl Log {
     /// refused.
     pub fn lay_reserve(disk: &Arc<dyn Disk>, reserve_bytes: usize) -> Result<()> {
         if disk.open(RESERVE_FILE).is_err() {
-            let draft = TemporaryFile::new(disk)?;
-            draft.file.write_at(&Pages::zeroed(reserve_bytes), 0)?;
-            draft.publish(RESERVE_FILE)?;
+            write_file(disk, RESERVE_FILE, &vec![0; reserve_bytes])?;
         }
         Ok(())
     }

@@ -21,36 +21,17 @@ pub struct Matrix {
 }
 
 /// The type of a vector's components in the file. All are little-endian.
-#[derive(Clone, Copy)]
-enum Element {
-    U8,
-    I8,
-    F16,
-    F32,
-    F64,
+struct Element {
+    bytes: usize,
+    decode: Box<Decoder>,
 }
 
-impl Element {
-    fn bytes(self) -> usize {
-        match self {
-            Self::U8 | Self::I8 => 1,
-            Self::F16 => 2,
-            Self::F32 => 4,
-            Self::F64 => 8,
-        }
-    }
+type Decoder = dyn Fn(&[u8]) -> Vec<f32> + Send + Sync;
 
-    fn decode(self, bytes: &[u8]) -> Vec<f32> {
-        fn each<const N: usize>(bytes: &[u8], decode: impl Fn([u8; N]) -> f32) -> Vec<f32> {
-            bytes.as_chunks().0.iter().copied().map(decode).collect()
-        }
-        match self {
-            Self::U8 => each(bytes, |x| u8::from_le_bytes(x).into()),
-            Self::I8 => each(bytes, |x| i8::from_le_bytes(x).into()),
-            Self::F16 => each(bytes, |x| f16::from_le_bytes(x).into()),
-            Self::F32 => each(bytes, f32::from_le_bytes),
-            Self::F64 => each(bytes, |x| f64::from_le_bytes(x) as f32),
-        }
+impl Element {
+    fn new<const N: usize>(decode: impl Fn([u8; N]) -> f32 + Send + Sync + 'static) -> Self {
+        let decode = move |bytes: &[u8]| bytes.as_chunks().0.iter().copied().map(&decode).collect();
+        Self { bytes: N, decode: Box::new(decode) }
     }
 }
 
@@ -60,8 +41,14 @@ impl Matrix {
         let mut header = [[0; 4]; 2];
         file.read_exact_at(header.as_flattened_mut(), 0).context(SHORT_HEADER)?;
         let [rows, dim] = header.map(u32::from_le_bytes);
-        Self { file, header_bytes: 8, rows: rows.into(), dim: dim as usize, element: Element::F32 }
-            .checked()
+        Self {
+            file,
+            header_bytes: 8,
+            rows: rows.into(),
+            dim: dim as usize,
+            element: Element::new(f32::from_le_bytes),
+        }
+        .checked()
     }
 
     pub fn npy(mut file: File) -> Result<Self> {
@@ -81,11 +68,11 @@ impl Matrix {
             other => other.descr(),
         };
         let element = match &*dtype {
-            "|u1" => Element::U8,
-            "|i1" => Element::I8,
-            "<f2" => Element::F16,
-            "<f4" => Element::F32,
-            "<f8" => Element::F64,
+            "|u1" => Element::new(|x| u8::from_le_bytes(x).into()),
+            "|i1" => Element::new(|x| i8::from_le_bytes(x).into()),
+            "<f2" => Element::new(|x| f16::from_le_bytes(x).into()),
+            "<f4" => Element::new(f32::from_le_bytes),
+            "<f8" => Element::new(|x| f64::from_le_bytes(x) as f32),
             _ => bail!("its dtype is {dtype}; save vectors.astype('float32')"),
         };
         Self { header_bytes: file.stream_position()?, file, rows, dim: dim.try_into()?, element }
@@ -96,7 +83,7 @@ impl Matrix {
         let Self { rows, dim, .. } = self;
         let elements = u128::from(rows) * dim as u128;
         let expected = elements
-            .saturating_mul(self.element.bytes() as u128)
+            .saturating_mul(self.element.bytes as u128)
             .saturating_add(self.header_bytes.into());
         let actual = u128::from(self.file.metadata()?.len());
         let fault = if actual < expected { "truncated" } else { "too long" };
@@ -134,10 +121,10 @@ impl RowSource for Matrix {
     }
 
     fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
-        let row_bytes = (self.dim * self.element.bytes()) as u64;
+        let row_bytes = (self.dim * self.element.bytes) as u64;
         let mut bytes = vec![0; ((range.end - range.start) * row_bytes) as usize];
         self.file.read_exact_at(&mut bytes, self.header_bytes + range.start * row_bytes)?;
-        Ok(Rows { ids: range.collect(), vectors: self.element.decode(&bytes) })
+        Ok(Rows { ids: range.collect(), vectors: (self.element.decode)(&bytes) })
     }
 }
 

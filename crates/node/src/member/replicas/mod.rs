@@ -274,5 +274,5 @@ fn read_checkpoint(cx: &mut MemberContext, id: PartitionId, manifest: Bytes, sou
 }
 
 fn layout_of(cx: &MemberContext, id: PartitionId) -> Option<Arc<WriteLayout>> {
-    cx.partitions.layout(cx.metadata.partitions.get(&id)?.collection).cloned()
+    Some(cx.collections.get(&cx.metadata.partitions.get(&id)?.collection)?.layout.clone())
 }

@@ -93,10 +93,6 @@ pub(crate) struct DirectoryTable {
 }
 
 impl DirectoryTable {
-    fn open(blobs: &Blobs, id: &BlobId, fences: Fences) -> Result<Self> {
-        Ok(Self { blob: blobs.open(id)?, fences })
-    }
-
     fn block_of(&self, id: u64) -> Option<usize> {
         let after = self.fences.first_ids.partition_point(|&first| first <= id);
         after.checked_sub(1).filter(|_| id <= self.fences.last_id)
@@ -141,7 +137,7 @@ impl TableWriter {
     }
 
     pub fn finish(self, blobs: &Blobs) -> Result<DirectoryTable> {
-        DirectoryTable::open(blobs, &self.writer.finish()?, self.fences)
+        Ok(DirectoryTable { blob: blobs.open(&self.writer.finish()?)?, fences: self.fences })
     }
 }
 
@@ -184,7 +180,11 @@ impl Directory {
             let reason = "its patch is out of order".into();
             return Err(Error::Damaged { file: "a directory".into(), reason });
         }
-        Ok(Self { patch, summary, ..Self::new(DirectoryTable::open(blobs, table, fences)?) })
+        Ok(Self {
+            patch,
+            summary,
+            ..Self::new(DirectoryTable { blob: blobs.open(table)?, fences })
+        })
     }
 
     /// The table's blob and the delta, for a checkpoint. The directory must not have changed since
@@ -235,9 +235,7 @@ impl Directory {
     /// patch is then too large, rewrites the table, which blocks. A `patience` below 1 lowers the
     /// limit on the patch.
     pub fn write(&self, blobs: &Blobs, patience: f64) -> Result<Self> {
-        let mut recent = Vec::from_iter(self.recent.iter().map(|(&id, &new)| (id, new)));
-        recent.sort_unstable_by_key(|&(id, _)| id);
-        let patch: Arc<[_]> = overlay(self.patch.iter().copied(), recent).collect();
+        let patch: Arc<[_]> = self.changes_in(&(0..=u64::MAX)).collect();
         let limit =
             |table: &DirectoryTable| patience * MAX_PATCH_SHARE * table.fences.summary.count as f64;
         let table = self.table.clone();

@@ -37,12 +37,19 @@ impl Directory {
     }
 
     pub fn range_scan(&self, ids: RangeInclusive<u64>) -> RangeScan {
+        RangeScan { changes: self.changes_in(&ids).collect(), table: self.table.clone(), ids }
+    }
+
+    /// All changes to `ids` since the table was written, in order.
+    pub(super) fn changes_in(
+        &self,
+        ids: &RangeInclusive<u64>,
+    ) -> impl Iterator<Item = DirectoryChange> {
         let patched = self.patch_from(*ids.start()).iter().take_while(|(id, _)| ids.contains(id));
         let recent = self.recent.iter().filter(|(id, _)| ids.contains(id));
         let mut recent: Vec<DirectoryChange> = recent.map(|(&id, &new)| (id, new)).collect();
         recent.sort_unstable_by_key(|&(id, _)| id);
-        let changes = overlay(patched.copied(), recent).collect();
-        RangeScan { ids, table: self.table.clone(), changes }
+        overlay(patched.copied(), recent)
     }
 
     fn patch_from(&self, first: u64) -> &[DirectoryChange] {

@@ -105,21 +105,16 @@ fn default_target_recall() -> f32 {
     DEFAULT_TARGET_RECALL
 }
 
+/// In the order of their numbers, which are the same in Rust and in protobuf.
+const METRICS: [Metric; 3] = [Metric::L2, Metric::Cosine, Metric::Dot];
+const DATATYPES: [Datatype; 2] = [Datatype::F32, Datatype::F16];
+
 impl From<CollectionSettings> for proto::CollectionSettings {
     fn from(settings: CollectionSettings) -> Self {
-        let metric = match settings.metric {
-            Metric::L2 => proto::Metric::L2,
-            Metric::Cosine => proto::Metric::Cosine,
-            Metric::Dot => proto::Metric::Dot,
-        };
-        let datatype = match settings.datatype {
-            Datatype::F32 => proto::Datatype::F32,
-            Datatype::F16 => proto::Datatype::F16,
-        };
         Self {
             dim: settings.dim,
-            metric: metric.into(),
-            datatype: datatype.into(),
+            metric: settings.metric as i32,
+            datatype: settings.datatype as i32,
             target_recall: Some(settings.target_recall),
         }
     }
@@ -129,17 +124,12 @@ impl TryFrom<proto::CollectionSettings> for CollectionSettings {
     type Error = Error;
 
     fn try_from(settings: proto::CollectionSettings) -> Result<Self> {
-        let metric = match settings.metric.try_into() {
-            Ok(proto::Metric::L2) => Metric::L2,
-            Ok(proto::Metric::Cosine) => Metric::Cosine,
-            Ok(proto::Metric::Dot) => Metric::Dot,
-            Err(_) => return Err(Error::invalid("`metric` must be l2, cosine or dot")),
-        };
-        let datatype = match settings.datatype.try_into() {
-            Ok(proto::Datatype::F32) => Datatype::F32,
-            Ok(proto::Datatype::F16) => Datatype::F16,
-            Err(_) => return Err(Error::invalid("`datatype` must be f32 or f16")),
-        };
+        let &metric = METRICS
+            .get(settings.metric as usize)
+            .ok_or_else(|| Error::invalid("`metric` must be l2, cosine or dot"))?;
+        let &datatype = DATATYPES
+            .get(settings.datatype as usize)
+            .ok_or_else(|| Error::invalid("`datatype` must be f32 or f16"))?;
         let target_recall = settings.target_recall.unwrap_or(DEFAULT_TARGET_RECALL);
         Ok(Self { dim: settings.dim, metric, datatype, target_recall })
     }
@@ -211,5 +201,20 @@ mod tests {
             assert!(validate_name(name).is_err(), "{name:?} was accepted");
         }
         assert_eq!(validate_name("Photos_v2.1-eu"), Ok(()));
+    }
+
+    #[test]
+    fn a_metric_or_datatype_has_the_same_number_in_rust_and_in_protobuf() {
+        for (number, metric) in (0..).zip(METRICS) {
+            let name = proto::Metric::try_from(number).unwrap().as_str_name();
+            assert_eq!(
+                (metric as i32, name),
+                (number, &*format!("METRIC_{metric:?}").to_uppercase())
+            );
+        }
+        for (number, datatype) in (0..).zip(DATATYPES) {
+            let name = proto::Datatype::try_from(number).unwrap().as_str_name();
+            assert_eq!((datatype as i32, name), (number, &*format!("DATATYPE_{datatype:?}")));
+        }
     }
 }

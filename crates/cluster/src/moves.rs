@@ -69,7 +69,7 @@ fn surplus(
     })
 }
 
-/// Whether a server has been down for so long that its replicas are to be rebuilt.
+/// Whether a server has been down for `after`, and so is to be given up on.
 pub(crate) fn is_dead(health: &impl ClusterHealth, server: ServerId, after: Duration) -> bool {
     health.down_for(server).is_some_and(|span| span >= after)
 }

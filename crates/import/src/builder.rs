@@ -148,12 +148,14 @@ impl Builder {
         let own = (0..).zip(cells).filter(|&(partition, _)| plan.builder(partition) == me);
         for (partition, cells) in own {
             let spool = || Spool::new(disk, cells.len());
-            let rows = spool()?;
-            let slots = spool()?;
-            let edges = spool()?;
-            let offers = spool()?;
-            let directory = Spool::new(disk, 1)?;
-            let build = PartitionBuild { cells, rows, slots, edges, offers, directory };
+            let build = PartitionBuild {
+                rows: spool()?,
+                slots: spool()?,
+                edges: spool()?,
+                offers: spool()?,
+                directory: Spool::new(disk, 1)?,
+                cells,
+            };
             builds.insert(partition, Arc::new(build));
         }
         let own_cells: usize = builds.values().map(|build| build.cells.len()).sum();

@@ -11,6 +11,7 @@ use std::thread::{available_parallelism, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use rustix::process::Signal;
 use serde::Deserialize;
 use trellis_store::read_depth;
@@ -26,29 +27,38 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LOG_TAIL_LINES: usize = 10;
 
 /// What a new cluster should be like.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct ClusterOptions {
-    /// The `trellis` program.
-    pub binary: PathBuf,
+    /// How many servers; fewer than 3 cannot survive the loss of one
+    #[arg(long, value_name = "N", default_value_t = 3)]
     pub servers: usize,
-    /// The first server's port. By default, the start of any free range.
+    /// The first server's port, which the others' follow [default: any free range]
+    #[arg(long, value_name = "PORT")]
     pub base_port: Option<u16>,
-    /// The memory budget of each server. By default the servers share half of the host's memory.
-    pub memory_bytes: Option<u64>,
-    /// The search threads of each server. By default the servers share the host's cores.
-    pub threads: Option<usize>,
-    /// Whether replicas hard-link their files instead of copying them. Never use this in fault
-    /// tests, because damage to one copy would damage them all.
+    /// Each server's memory, such as 512MiB [default: an equal share of half the host's]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
+    /// Each server's search threads [default: an equal share of the host's cores]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// Let replicas hard-link their files: a third of the disk, but one copy, so never for fault tests
+    #[arg(long)]
     pub share_files: bool,
-    /// The number of zones, to which the servers are assigned round robin. By default there are
-    /// none.
+    /// Deal the servers into this many failure zones, in turn
+    #[arg(long, value_name = "N")]
     pub zones: Option<NonZeroUsize>,
-    /// Whether every connection needs TLS, and every client an API key.
+    /// Make certificates and an API key in the directory, and require them
+    #[arg(long)]
     pub tls: bool,
+    /// The `trellis` program.
+    #[arg(skip)]
+    pub binary: PathBuf,
     /// More flags for every `trellis serve`.
+    #[arg(skip)]
     pub flags: Vec<String>,
     /// Whether the servers outlive this process. Otherwise they end when the cluster is dropped, or
     /// when this process dies in any way.
+    #[arg(skip)]
     pub detached: bool,
 }
 
@@ -92,8 +102,10 @@ impl LocalCluster {
         let host_bytes = host.totalram * u64::from(host.mem_unit);
         let mut file = ClusterFile {
             servers: Vec::new(),
-            memory_bytes: options.memory_bytes.unwrap_or(host_bytes / 2 / count as u64),
-            threads: options.threads.unwrap_or((available_parallelism()?.get() / count).max(1)),
+            memory_bytes: options.memory.map_or(host_bytes / 2 / count as u64, |size| size.0),
+            threads: options
+                .threads
+                .map_or((available_parallelism()?.get() / count).max(1), usize::from),
             share_files: options.share_files,
             zones: options.zones,
             flags: options.flags,

@@ -52,8 +52,8 @@ pub struct Incompatible {
 }
 
 impl Incompatible {
-    pub(crate) fn with_cluster(config: &Config, format: FormatVersion) -> Self {
-        Self { subject: "the cluster is", format, build: config.server.build.clone() }
+    pub(crate) fn new(subject: &'static str, config: &Config, format: FormatVersion) -> Self {
+        Self { subject, format, build: config.server.build.clone() }
     }
 }
 
@@ -148,9 +148,8 @@ pub fn recover(
 }
 
 fn check_format(config: &Config, format: FormatVersion) -> Result<(), Incompatible> {
-    let build = &config.server.build;
-    let refusal = || Incompatible { subject: "its files are", format, build: build.clone() };
-    build.reads(format).then_some(()).ok_or_else(refusal)
+    let refusal = || Incompatible::new("its files are", config, format);
+    config.server.build.reads(format).then_some(()).ok_or_else(refusal)
 }
 
 /// The versions that the disk is marked with. A crash in [`mark_format`] can leave two.

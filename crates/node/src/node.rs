@@ -153,7 +153,7 @@ impl Node {
     }
 
     fn fail(&mut self, format: FormatVersion) -> NodeState {
-        let failure = Incompatible::with_cluster(&self.config, format);
+        let failure = Incompatible::new("the cluster is", &self.config, format);
         tracing::error!("stopping: {failure}");
         self.failure = Some(failure);
         NodeState::Stopping

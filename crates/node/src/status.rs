@@ -1,15 +1,16 @@
 //! What a server can tell an operator about its cluster.
 
-use trellis_cluster::{ClusterSettings, ServerMetadata};
-use trellis_types::format::FormatVersion;
+use std::sync::Arc;
+
+use trellis_cluster::Metadata;
+use trellis_replica::ReplicaFigures;
 use trellis_types::{CollectionId, PartitionId, ServerId};
 
 #[derive(Clone, Debug)]
 pub struct Status {
-    pub format: FormatVersion,
-    pub is_format_held: bool,
-    pub settings: ClusterSettings,
-    pub metadata_leader: Option<ServerId>,
+    /// The metadata from which the rest was made.
+    pub metadata: Arc<Metadata>,
+    /// One for each of `metadata.servers`, in the same order.
     pub servers: Vec<ServerStatus>,
     /// The partitions of the collections that clients can see.
     pub partitions: Vec<PartitionStatus>,
@@ -22,13 +23,11 @@ pub struct Status {
 #[derive(Clone, Debug)]
 pub struct ServerStatus {
     pub id: ServerId,
-    /// What the server has said of itself or, if it is down, what it last said.
-    pub metadata: ServerMetadata,
+
     pub up: bool,
     /// Whether every replica placed on it may answer searches.
     pub ready: bool,
     pub disk_full: bool,
-    pub memory_full: bool,
 
     /// The size on disk of its replicas' checkpoints.
     pub index_bytes: u64,
@@ -44,7 +43,7 @@ pub struct ServerStatus {
 pub struct PartitionStatus {
     pub id: PartitionId,
     pub collection: CollectionId,
-    pub collection_name: String,
+
     /// The servers that vote, or are about to.
     pub replicas: Vec<ServerId>,
     /// The servers with an extra replica that has no vote: one that is moving there, or that a hot
@@ -59,13 +58,6 @@ pub struct PartitionStatus {
     pub count_is_current: bool,
     /// How many log entries the slowest replica is behind.
     pub lag: u64,
-    /// Vectors that are saved and wait to be linked.
-    pub unlinked: u64,
-    /// Outbox messages that wait for an ack, plus one for each vertex's worth of back-edges that
-    /// wait to be placed.
-    pub outbox_messages: u64,
-    /// Deleted vectors whose slots are not yet free.
-    pub tombstones: u64,
-    /// How many reassignments of vectors to new cells the partition's directory has begun.
-    pub reassignments: u64,
+    /// The backlogs of the replica that is furthest ahead.
+    pub figures: ReplicaFigures,
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_search::LinkingRequest;
-use trellis_store::{Gate, NoGate};
+use trellis_store::Gate;
 use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
@@ -65,13 +65,13 @@ pub(crate) struct WriteContext {
 }
 
 impl WriteContext {
-    pub fn new(me: ServerId, seed: u64) -> Self {
+    pub fn new(me: ServerId, seed: u64, gate: Arc<dyn Gate>) -> Self {
         Self {
             me,
             now: Moment::ZERO,
             format: FormatVersion::OLDEST,
             topology: TopologyCache::default(),
-            gate: Arc::new(NoGate),
+            gate,
             loopback: VecDeque::new(),
             linking_backlog: 0,
             reassign_batches: Vec::new(),

@@ -174,6 +174,7 @@ pub struct ReplicaFigures {
     pub outbox_messages: u64,
     /// Deleted vertices whose slots are not yet free.
     pub tombstones: u64,
+    /// How many reassignments of vectors to new cells the partition's directory has begun.
     pub reassignments: u64,
     pub memory_bytes: u64,
 }

@@ -141,7 +141,8 @@ pub(crate) fn wait_until_whole(world: &mut World) -> Result<(), Breach> {
         let server = world.rng.below(world.scenario.servers);
         let reply = world.ask(server, Request::Status)?;
         if let Reply::Status(status) = &reply {
-            world.reshaping.reassignments = status.partitions.iter().map(|p| p.reassignments).sum();
+            world.reshaping.reassignments =
+                status.partitions.iter().map(|p| p.figures.reassignments).sum();
         }
         if let Some(defect) = defect(&reply, world.scenario.servers) {
             whole_since = None;

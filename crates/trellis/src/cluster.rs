@@ -6,7 +6,6 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use bytesize::ByteSize;
 use trellis_local::{ClusterOptions, Credentials, LocalCluster};
 
 use crate::output::{print, table};
@@ -14,7 +13,12 @@ use crate::output::{print, table};
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
     /// Make a new cluster, and return when it is ready
-    Up(Up),
+    Up {
+        #[command(flatten)]
+        place: DirArgs,
+        #[command(flatten)]
+        options: ClusterOptions,
+    },
     /// Start again whichever servers are not running
     Start(DirArgs),
     /// Add servers to a running cluster
@@ -36,47 +40,11 @@ pub struct DirArgs {
     dir: PathBuf,
 }
 
-#[derive(clap::Args)]
-pub struct Up {
-    #[command(flatten)]
-    place: DirArgs,
-    /// How many servers; fewer than 3 cannot survive the loss of one
-    #[arg(long, value_name = "N", default_value = "3")]
-    servers: NonZeroUsize,
-    /// The first server's port, which the others' follow [default: any free range]
-    #[arg(long, value_name = "PORT")]
-    base_port: Option<u16>,
-    /// Each server's memory, such as 512MiB [default: an equal share of half the host's]
-    #[arg(long, value_name = "SIZE")]
-    memory: Option<ByteSize>,
-    /// Each server's search threads [default: an equal share of the host's cores]
-    #[arg(long, value_name = "N")]
-    threads: Option<NonZeroUsize>,
-    /// Let replicas hard-link their files: a third of the disk, but one copy
-    #[arg(long)]
-    share_files: bool,
-    /// Deal the servers into this many failure zones, in turn
-    #[arg(long, value_name = "N")]
-    zones: Option<NonZeroUsize>,
-    /// Make certificates and an API key in the directory, and require them
-    #[arg(long)]
-    tls: bool,
-}
-
 pub fn run(command: ClusterCommand) -> Result<()> {
     match command {
-        ClusterCommand::Up(up) => {
-            let options = ClusterOptions {
-                base_port: up.base_port,
-                memory_bytes: up.memory.map(|size| size.as_u64()),
-                threads: up.threads.map(NonZeroUsize::get),
-                share_files: up.share_files,
-                zones: up.zones,
-                tls: up.tls,
-                detached: true,
-                ..ClusterOptions::new(current_exe()?, up.servers.get())
-            };
-            list(&LocalCluster::up(&up.place.dir, options)?)
+        ClusterCommand::Up { place, options } => {
+            let options = ClusterOptions { binary: current_exe()?, detached: true, ..options };
+            list(&LocalCluster::up(&place.dir, options)?)
         }
         ClusterCommand::Start(place) => list(&place.change(LocalCluster::start)?),
         ClusterCommand::Add { place, servers } => {

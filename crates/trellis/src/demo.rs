@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use indicatif::HumanCount;
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,7 +23,7 @@ use crate::output::print;
 
 const COLLECTION: &str = "demo";
 const SERVERS: usize = 6;
-const SERVER_MEMORY_BYTES: u64 = 1 << 30;
+const SERVER_MEMORY: ByteSize = ByteSize::gib(1);
 const QUERIES: u64 = 2000;
 const SEARCHES_AT_ONCE: usize = 4;
 const K: usize = 10;
@@ -61,8 +62,11 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn tour(dir: &Path, vectors: u64) -> Result<()> {
     say!("1. Start {SERVERS} servers, each a process with its own port and data directory");
-    let memory_bytes = Some(SERVER_MEMORY_BYTES);
-    let options = ClusterOptions { memory_bytes, ..ClusterOptions::new(current_exe()?, SERVERS) };
+
+    let options = ClusterOptions {
+        memory: Some(SERVER_MEMORY),
+        ..ClusterOptions::new(current_exe()?, SERVERS)
+    };
     let mut cluster = LocalCluster::up(dir, options)?;
     let urls = cluster.urls();
     say!("  {} to {}", urls[0], urls[SERVERS - 1]);

@@ -59,7 +59,7 @@ impl MemberContext {
             format: metadata.format,
             collections: BTreeMap::new(),
             liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
-            partitions: Partitions::new(me, seed).behind(config.gate.clone()),
+            partitions: Partitions::new(me, seed, config.gate.clone()),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
             outputs: Vec::new(),
             unreadables: Unreadables::new(me),

@@ -89,7 +89,7 @@ pub fn update_topology(cx: &mut MemberContext) {
         replicas: voters(id).unwrap_or_else(|| cx.metadata.voters(id).to_vec()),
         leader: cx.groups.leader(id),
     };
-    let up = || cx.liveness.heartbeats().map(|(server, _)| server);
+    let up = || cx.liveness.live_servers().into_iter();
     cx.partitions.set_topology(Topology {
         partitions: cx.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
         up: up().collect(),

@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use trellis_cluster::{METADATA_GROUP, REPLICAS};
+use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::{METADATA_GROUP, REPLICAS, ServerMetadata};
 use trellis_types::{PartitionId, ServerId};
 
 use super::{MemberContext, balance, drops};
@@ -37,16 +38,7 @@ pub fn status(
         .filter_map(|&id| partition_status(cx, id, best_replicas.get(&id).copied(), last_count(id)))
         .collect();
 
-    let status = Status {
-        format: cx.metadata.format,
-        is_format_held: cx.metadata.is_format_held,
-        settings: cx.metadata.settings,
-        metadata_leader: cx.groups.leader(METADATA_GROUP),
-        servers,
-        partitions,
-        warnings: Vec::new(),
-    };
-    let mut warnings = warnings(&status);
+    let mut warnings = warnings(cx, &partitions);
     warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
     warnings.extend(balance::warnings(cx));
     warnings.extend(drops::warnings(cx));
@@ -70,7 +62,7 @@ pub fn status(
             )
         }));
     }
-    Status { warnings, ..status }
+    Status { metadata: cx.metadata.clone(), servers, partitions, warnings }
 }
 
 fn server_status(cx: &MemberContext, id: ServerId, summary: &ServerSummary) -> ServerStatus {
@@ -79,11 +71,10 @@ fn server_status(cx: &MemberContext, id: ServerId, summary: &ServerSummary) -> S
     };
     ServerStatus {
         id,
-        metadata: cx.metadata.servers[&id].clone(),
+
         up: cx.liveness.is_up(id),
         ready: summary.ready,
         disk_full: cx.liveness.condition(id).is_some_and(|condition| condition.disk_full),
-        memory_full: cx.liveness.condition(id).is_some_and(|condition| condition.memory_full),
 
         index_bytes: sum(|replica| replica.disk_bytes),
         stored_vectors: sum(|replica| replica.figures.live),
@@ -100,12 +91,12 @@ fn partition_status(
 ) -> Option<PartitionStatus> {
     let partition = &cx.metadata.partitions[&id];
     let collection = cx.metadata.collections.get(&partition.collection);
-    let collection = collection.filter(|collection| collection.importer.is_none())?;
-    let figures = best_replica.map(|replica| replica.figures).unwrap_or_default();
+    collection.filter(|collection| collection.importer.is_none())?;
+
     Some(PartitionStatus {
         id,
         collection: partition.collection,
-        collection_name: collection.name.clone(),
+
         replicas: cx.metadata.voters(id).to_vec(),
         read_replicas: cx.metadata.non_voters(id),
         serving: cx.servers_serving(id).collect(),
@@ -113,43 +104,39 @@ fn partition_status(
         count: best_replica.map_or(last_count, |replica| replica.figures.live),
         count_is_current: best_replica.is_some_and(|replica| replica.serves),
         lag: best_replica.map_or(0, |replica| replica.lag),
-        unlinked: figures.unlinked,
-        outbox_messages: figures.outbox_messages,
-        tombstones: figures.tombstones,
-        reassignments: figures.reassignments,
+        figures: best_replica.map(|replica| replica.figures).unwrap_or_default(),
     })
 }
 
-fn warnings(status: &Status) -> Vec<String> {
+fn warnings(cx: &MemberContext, partitions: &[PartitionStatus]) -> Vec<String> {
     let mut warnings = Vec::new();
-    match status.servers.len() {
+    match cx.metadata.servers.len() {
         1 => warnings.push(ONE_SERVER.into()),
         2 => warnings.push(TWO_SERVERS.into()),
         _ => {}
     }
-    if status.metadata_leader.is_none() {
+    if !cx.has_leader(METADATA_GROUP) {
         warnings.push(NO_METADATA_LEADER.into());
     }
-    for server in &status.servers {
-        let (id, endpoint) = (server.id, &server.metadata.endpoint);
-        if !server.up {
-            warnings.push(format!("server {id} ({endpoint}) is down"));
-        } else if server.disk_full {
-            warnings.push(format!("server {id} ({endpoint}) has a full disk"));
-        } else if server.memory_full {
-            warnings.push(format!(
-                "server {id} ({endpoint}) has no memory for more vectors; raise its --memory"
-            ));
-        }
+    for (&id, ServerMetadata { endpoint, .. }) in &cx.metadata.servers {
+        let trouble = match cx.liveness.condition(id) {
+            None => "is down",
+            Some(condition) if condition.disk_full => "has a full disk",
+            Some(condition) if condition.memory_full => {
+                "has no memory for more vectors; raise its --memory"
+            }
+            Some(_) => continue,
+        };
+        warnings.push(format!("server {id} ({endpoint}) {trouble}"));
     }
     let mut warn_of = |what: &str, is_so: &dyn Fn(&PartitionStatus) -> bool| {
         let ids: Vec<_> =
-            status.partitions.iter().filter(|p| is_so(p)).map(|p| p.id.to_string()).collect();
+            partitions.iter().filter(|p| is_so(p)).map(|p| p.id.to_string()).collect();
         if !ids.is_empty() {
             warnings.push(format!("partitions {what}: {}", ids.join(", ")));
         }
     };
-    let wanted = REPLICAS.min(status.servers.len());
+    let wanted = REPLICAS.min(cx.metadata.servers.len());
     warn_of("with no leader, which refuse writes", &|partition| partition.leader.is_none());
     warn_of(&format!("with fewer than {wanted} replicas serving"), &|partition| {
         partition.serving.len() < wanted

@@ -41,21 +41,17 @@ pub struct Partitions {
 impl Partitions {
     /// `seed` must differ from boot to boot, so that a response to an earlier boot is not mistaken
     /// for one to this boot.
-    pub fn new(me: ServerId, seed: u64) -> Self {
+    ///
+    /// Any call that changes an index closes `gate`. The host must open it again, and may do so
+    /// once after many calls.
+    pub fn new(me: ServerId, seed: u64, gate: Arc<dyn Gate>) -> Self {
         Self {
-            cx: WriteContext::new(me, seed),
+            cx: WriteContext::new(me, seed, gate),
             layouts: BTreeMap::new(),
             replicas: BTreeMap::new(),
             gateway: Gateway::default(),
             checks: Vec::new(),
         }
-    }
-
-    /// Sets the gate, which any call that changes an index closes. The host must open it again, and
-    /// may do so once after many calls.
-    pub fn behind(mut self, gate: Arc<dyn Gate>) -> Self {
-        self.cx.gate = gate;
-        self
     }
 
     /// Allows commands, messages and checkpoints up to this format version.

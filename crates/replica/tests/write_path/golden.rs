@@ -49,7 +49,7 @@ fn record() -> Samples {
 }
 
 fn start(layout: &Arc<WriteLayout>, blobs: &Blobs, manifest: Option<&Manifest>) -> Partitions {
-    let mut partitions = Partitions::new(SERVER, 0);
+    let mut partitions = Partitions::new(SERVER, 0, Arc::new(trellis_store::NoGate));
     partitions.add_collection(layout.clone());
     partitions.start(
         layout.collection,

@@ -48,7 +48,7 @@ impl Server {
             recovery.replay(record).unwrap();
         }
         let groups = Groups::new(Config::new(id, seed), recovery, now).unwrap();
-        let mut partitions = Partitions::new(id, seed);
+        let mut partitions = Partitions::new(id, seed, Arc::new(trellis_store::NoGate));
         partitions.add_collection(layout.clone());
         let mut server =
             Self { id, groups, partitions, disk, log, applied: Vec::new(), layout: layout.clone() };

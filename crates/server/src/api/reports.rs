@@ -6,6 +6,8 @@ use trellis_api::{
     ClusterSettings, ClusterStatus, CollectionSettings, DrainReport, Error, Health,
     PartitionStatus, Result, ServerStatus,
 };
+use trellis_cluster::Metadata;
+use trellis_node::Status;
 use trellis_types::ServerId;
 use trellis_types::format;
 use trellis_types::timing::ROUTES_TIMEOUT;
@@ -55,24 +57,26 @@ impl Service {
     }
 
     pub async fn cluster_without_usage(&self) -> Result<ClusterStatus> {
-        let status = self.handle.status().await?;
-        let servers = status.servers.into_iter().map(|server| ServerStatus {
-            id: server.id.0,
-            url: self.handle.transport.url(&server.metadata.endpoint),
-            up: server.up,
-            ready: server.ready,
-            zone: server.metadata.zone.unwrap_or_default(),
-            memory_budget_bytes: server.metadata.memory_bytes,
-            index_bytes: server.index_bytes,
-            stored_vectors: server.stored_vectors,
-            oldest_format: server.metadata.build.formats.start().0.into(),
-            newest_format: server.metadata.build.formats.end().0.into(),
-            build: server.metadata.build.name,
-            ..Default::default()
+        let Status { metadata, servers, partitions, warnings } = self.handle.status().await?;
+        let servers = servers.into_iter().zip(metadata.servers.values()).map(|(server, listed)| {
+            ServerStatus {
+                id: server.id.0,
+                url: self.handle.transport.url(&listed.endpoint),
+                up: server.up,
+                ready: server.ready,
+                zone: listed.zone.clone().unwrap_or_default(),
+                memory_budget_bytes: listed.memory_bytes,
+                index_bytes: server.index_bytes,
+                stored_vectors: server.stored_vectors,
+                oldest_format: listed.build.formats.start().0.into(),
+                newest_format: listed.build.formats.end().0.into(),
+                build: listed.build.name.clone(),
+                ..Default::default()
+            }
         });
-        let partitions = status.partitions.into_iter().map(|partition| PartitionStatus {
+        let partitions = partitions.into_iter().map(|partition| PartitionStatus {
             id: partition.id.0,
-            collection: partition.collection_name,
+            collection: metadata.collections[&partition.collection].name.clone(),
             replicas: numbers(&partition.replicas),
             read_replicas: numbers(&partition.read_replicas),
             serving: numbers(&partition.serving),
@@ -80,16 +84,16 @@ impl Service {
             count: partition.count,
             count_is_current: partition.count_is_current,
             lag: partition.lag,
-            linking_backlog: partition.unlinked,
-            outbox_backlog: partition.outbox_messages,
-            tombstones: partition.tombstones,
-            reassignments: partition.reassignments,
+            linking_backlog: partition.figures.unlinked,
+            outbox_backlog: partition.figures.outbox_messages,
+            tombstones: partition.figures.tombstones,
+            reassignments: partition.figures.reassignments,
         });
         let servers = servers.collect();
         let partitions = partitions.collect();
-        let settings = Some(shown_settings(status.settings.require_witness, status.is_format_held));
-        let format = status.format.0.into();
-        Ok(ClusterStatus { servers, partitions, settings, format, warnings: status.warnings })
+        let settings = Some(shown_settings(&metadata));
+        let format = metadata.format.0.into();
+        Ok(ClusterStatus { servers, partitions, settings, format, warnings })
     }
 
     pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings> {
@@ -100,8 +104,7 @@ impl Service {
         if let Some(require_witness) = require_witness {
             self.handle.configure(trellis_cluster::ClusterSettings { require_witness }).await?;
         }
-        let metadata = self.handle.metadata()?;
-        Ok(shown_settings(metadata.settings.require_witness, metadata.is_format_held))
+        Ok(shown_settings(&*self.handle.metadata()?))
     }
 
     pub async fn drain(&self, server: u32) -> Result<DrainReport> {
@@ -164,8 +167,11 @@ impl Service {
     }
 }
 
-fn shown_settings(require_witness: bool, is_format_held: bool) -> ClusterSettings {
-    ClusterSettings { require_witness: Some(require_witness), hold_format: Some(is_format_held) }
+fn shown_settings(metadata: &Metadata) -> ClusterSettings {
+    ClusterSettings {
+        require_witness: Some(metadata.settings.require_witness),
+        hold_format: Some(metadata.is_format_held),
+    }
 }
 
 fn numbers(servers: &[ServerId]) -> Vec<u32> {

@@ -53,8 +53,8 @@ impl Cluster {
 
     pub fn up_as(options: ClusterOptions) -> Self {
         let options = ClusterOptions {
-            memory_bytes: options.memory_bytes.or(Some(1 << 30)),
-            threads: Some(2),
+            memory: options.memory.or(Some(bytesize::ByteSize::gib(1))),
+            threads: 2.try_into().ok(),
             ..options
         };
         let dir = scratch_dir();

@@ -33,7 +33,7 @@ fn the_recorded_build_is_upgraded_under_load_after_a_roll_back_half_way() {
     let flags = ["--finalize-after-s", "0"].map(String::from).to_vec();
     let options = ClusterOptions {
         flags,
-        memory_bytes: Some(256 << 20),
+        memory: Some(bytesize::ByteSize::mib(256)),
         ..ClusterOptions::new(&old, SERVERS)
     };
     let mut cluster = Cluster::up_as(options);

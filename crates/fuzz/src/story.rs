@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trellis_cluster::{Metadata, MetadataCommand, Settings};
 use trellis_import::{BuildOptions, Shape, build_in_process};
-use trellis_node::{Operation, Reply, Request, Write};
+use trellis_node::{Operation, Reply, Request, Write, WritePathReply};
 use trellis_replica::complete_first_checkpoint;
 use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};
 use trellis_types::format;
@@ -41,7 +41,10 @@ pub fn used_disks() -> Vec<MemoryDisk> {
         go_on(&mut cluster);
         assert_eq!(cluster.full_answers, 2 * SERVERS);
         let last = cluster.replies.last();
-        assert!(matches!(last, Some(Reply::Report(report)) if report.live > 0), "{last:?}");
+        assert!(
+            matches!(last, Some(Reply::Operated(WritePathReply::Report(report))) if report.live > 0),
+            "{last:?}"
+        );
         disks
     });
     DISKS.iter().map(MemoryDisk::copy).collect()

@@ -24,5 +24,5 @@ pub use request::{Reply, Request, rejected};
 pub use status::{PartitionStatus, ServerStatus, Status};
 pub use trellis_replica::{
     CheckSummary, Error, Lane, LinkingTicket, Operation, Refusal, RequestId, StoredVector, Write,
-    WriteOutcome, Written,
+    WriteOutcome, WritePathReply, Written,
 };

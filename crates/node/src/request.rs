@@ -4,9 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use trellis_cluster::{Metadata, MetadataCommand, Rejection, Settings};
-use trellis_replica::{
-    CheckSummary, Error, IdPage, Operation, StoredVector, WritePathReply, Written,
-};
+use trellis_replica::{Error, Operation, WritePathReply};
 use trellis_store::Manifest;
 use trellis_types::{CollectionId, PartitionId};
 
@@ -33,12 +31,7 @@ pub enum Request {
 
 #[derive(Debug)]
 pub enum Reply {
-    /// One for each write, in the order given.
-    Written(Vec<Written>),
-    /// The vectors in the order asked for, with absent ids left out.
-    Found(Vec<StoredVector>),
-    Listed(IdPage),
-    Report(CheckSummary),
+    Operated(WritePathReply),
     Status(Status),
     /// A copy of the metadata. What was looked up is as the copy shows it, at some moment between
     /// the request and the reply.
@@ -58,17 +51,5 @@ pub fn rejected(rejection: Rejection) -> Error {
         Rejection::NameTaken => Error::NameTaken,
         Rejection::BeingDropped => Error::Unavailable(rejection.to_string()),
         _ => Error::Invalid(rejection.to_string()),
-    }
-}
-
-impl From<WritePathReply> for Reply {
-    fn from(reply: WritePathReply) -> Self {
-        match reply {
-            WritePathReply::Written(written) => Self::Written(written),
-            WritePathReply::Found(found) => Self::Found(found),
-            WritePathReply::Listed(page) => Self::Listed(page),
-            WritePathReply::Report(report) => Self::Report(report),
-            WritePathReply::Failed(error) => Self::Failed(error),
-        }
     }
 }

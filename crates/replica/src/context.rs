@@ -32,8 +32,8 @@ pub enum Output {
     /// A linking search to run. Give its result to
     /// [`Partitions::handle_neighbours`](crate::Partitions).
     Link(LinkingTicket, LinkingRequest),
-    /// The reply to a request. Every request gets exactly one.
-    Reply(RequestId, WritePathReply),
+    /// Every request gets exactly one. A request that fails has changed nothing.
+    Reply(RequestId, Result<WritePathReply, Error>),
     /// The replica's files could not be read, and must be repaired or rebuilt.
     Damaged { partition: PartitionId, error: trellis_store::Error },
 }
@@ -105,12 +105,8 @@ impl WriteContext {
         self.output(Output::Job(ReplicaJob { partition, lane, work: Box::new(work) }));
     }
 
-    pub fn reply(&mut self, request: RequestId, reply: WritePathReply) {
+    pub fn reply(&mut self, request: RequestId, reply: Result<WritePathReply, Error>) {
         self.output(Output::Reply(request, reply));
-    }
-
-    pub fn fail(&mut self, request: RequestId, error: Error) {
-        self.reply(request, WritePathReply::Failed(error));
     }
 
     pub fn send(&mut self, to: ServerId, message: ReplicaMessage) {

@@ -116,7 +116,7 @@ pub struct CheckSummary {
     pub unlisted: u64,
 }
 
-/// The reply to a request. Every request gets exactly one.
+/// The reply to a request that has not failed.
 #[derive(Clone, Debug, PartialEq)]
 pub enum WritePathReply {
     /// One for each write, in the order given.
@@ -125,8 +125,6 @@ pub enum WritePathReply {
     Found(Vec<StoredVector>),
     Listed(IdPage),
     Report(CheckSummary),
-    /// The request changed nothing.
-    Failed(Error),
 }
 
 /// Why a request failed, in words that say what to change.

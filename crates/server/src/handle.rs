@@ -9,10 +9,8 @@ use tokio::time::{Instant, sleep};
 use trellis_api::{Error, ErrorCode, Result, limits};
 use trellis_cluster::{ClusterSettings, Metadata, MetadataCommand, ServerMetadata, Settings};
 use trellis_node::{
-    ApiView, CheckSummary, Error as NodeError, Operation, Reply, Request, ServerStatus, Status,
-    StoredVector, Write, Written,
+    ApiView, Error as NodeError, Operation, Reply, Request, ServerStatus, Status, WritePathReply,
 };
-use trellis_replica::IdPage;
 use trellis_search::View;
 use trellis_store::Disk;
 use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
@@ -223,34 +221,23 @@ impl Handle {
         self.change_everywhere(MetadataCommand::HoldFormat(is_held)).await
     }
 
-    /// Returns one result for each write, in order. An error means that none was taken.
-    pub async fn write(
+    /// Has the write path carry out an operation, and returns its reply, which is of the same kind. An
+    /// error means that nothing was changed, unless it is a time-out.
+    pub async fn operate(
         &self,
         collection: CollectionId,
-        writes: Vec<Write>,
-    ) -> Result<Vec<Written>> {
-        let timeout = limits::write_timeout(writes.len());
-        ask!(self, Request::Operate(collection, Operation::Write(writes), timeout), Reply::Written(written) => written)
-    }
-
-    /// Absent ids are left out.
-    pub async fn get(&self, collection: CollectionId, ids: Vec<u64>) -> Result<Vec<StoredVector>> {
-        let request = Request::Operate(collection, Operation::Get(ids), REQUEST_TIMEOUT);
-        ask!(self, request, Reply::Found(found) => found)
-    }
-
-    pub async fn list(&self, collection: CollectionId, from: u64) -> Result<IdPage> {
-        let request = Request::Operate(collection, Operation::List(from), REQUEST_TIMEOUT);
-        ask!(self, request, Reply::Listed(page) => page)
+        operation: Operation,
+    ) -> Result<WritePathReply> {
+        let timeout = match &operation {
+            Operation::Write(writes) => limits::write_timeout(writes.len()),
+            Operation::Get(_) | Operation::List(_) => REQUEST_TIMEOUT,
+            Operation::Check => CHECK_TIMEOUT,
+        };
+        ask!(self, Request::Operate(collection, operation, timeout), Reply::Operated(reply) => reply)
     }
 
     pub async fn status(&self) -> Result<Status> {
         ask!(self, Request::Status, Reply::Status(status) => status)
-    }
-
-    pub async fn check(&self, collection: CollectionId) -> Result<CheckSummary> {
-        let request = Request::Operate(collection, Operation::Check, CHECK_TIMEOUT);
-        ask!(self, request, Reply::Report(report) => report)
     }
 
     /// Makes a request that creates or changes a collection, and returns the collection's id.

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use trellis_cluster::{ClusterSettings, MetadataCommand, REPLICAS};
-use trellis_node::{Operation, PartitionStatus, Reply, Request};
+use trellis_node::{Operation, PartitionStatus, Reply, Request, WritePathReply};
 use trellis_types::CollectionId;
 use trellis_types::Metric;
 
@@ -176,7 +176,7 @@ fn audit(world: &mut World, collection: CollectionId) -> Result<(), Breach> {
     let check = Request::Operate(collection, Operation::Check, RECOVERY);
     let server = world.rng.below(world.scenario.servers);
     let report = match world.ask(server, check)? {
-        Reply::Report(report) => report,
+        Reply::Operated(WritePathReply::Report(report)) => report,
         other => return Rule::Recovers.broken(format!("check ended in {other:?}")),
     };
 

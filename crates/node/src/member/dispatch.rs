@@ -11,7 +11,7 @@ use trellis_types::{Moment, ServerId};
 use super::{Member, MemberEnding, admission, growth, metadata_voter};
 use crate::job::JobResult;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
-use crate::{Done, Error, Input, Output, Request, RequestId};
+use crate::{Done, Error, Input, Output, Reply, Request, RequestId};
 
 impl Member {
     pub fn handle(&mut self, input: Input, now: Moment) {
@@ -153,7 +153,9 @@ impl Member {
                 Step::Send { to, message } => cx.send(to, Message::Replica(message)),
                 Step::Job(job) => cx.spawn(job.lane, move || JobResult::Partitions(job.run())),
                 Step::Link(ticket, request) => cx.outputs.push(Output::Link(ticket, request)),
-                Step::Reply(id, reply) => cx.reply(id, reply.into()),
+                Step::Reply(id, reply) => {
+                    cx.reply(id, reply.map_or_else(Reply::Failed, Reply::Operated))
+                }
                 Step::Damaged { partition, error } => {
                     self.replicas.handle_damage(cx, partition, &error)
                 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::{Metadata, Settings};
 use trellis_node::{
-    ApiView, Config, Input, Node, Operation, Output, Reply, Request, RequestId, Write, WriteOutcome,
+    ApiView, Config, Input, Node, Operation, Output, Reply, Request, RequestId, Write,
+    WriteOutcome, WritePathReply,
 };
 use trellis_search::View;
 use trellis_store::MemoryDisk;
@@ -145,7 +146,9 @@ impl Cluster {
         let ids = (0..10).collect();
         let timeout = Duration::from_secs(5);
         match self.ask(address, Request::Operate(collection, Operation::Get(ids), timeout)) {
-            Reply::Found(found) => found.iter().map(|found| found.id).collect(),
+            Reply::Operated(WritePathReply::Found(found)) => {
+                found.iter().map(|found| found.id).collect()
+            }
             other => panic!("{other:?}"),
         }
     }
@@ -155,7 +158,7 @@ impl Cluster {
         match self
             .ask(address, Request::Operate(collection, Operation::Write(vec![write]), timeout))
         {
-            Reply::Written(written) => written[0].outcome,
+            Reply::Operated(WritePathReply::Written(written)) => written[0].outcome,
             other => panic!("{other:?}"),
         }
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use trellis_cluster::MetadataCommand;
 use trellis_node::{
     Config, Error, Growth, Input, Node, Operation, Refusal, Reply, Request, Write, WriteOutcome,
+    WritePathReply,
 };
 use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES};
 use trellis_types::{Moment, ServerId};
@@ -197,7 +198,9 @@ fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead(
             Operation::Get((0..200).collect()),
             Duration::from_secs(5),
         );
-        assert!(matches!(cluster.ask("c", get), Reply::Found(found) if found.len() == 200));
+        assert!(
+            matches!(cluster.ask("c", get), Reply::Operated(WritePathReply::Found(found)) if found.len() == 200)
+        );
     }
 }
 

@@ -134,7 +134,7 @@ impl Check {
     }
 
     /// Sends the requests that are due. Returns the reply once the check has finished or failed.
-    pub fn poll(&mut self, cx: &mut WriteContext) -> Option<WritePathReply> {
+    pub fn poll(&mut self, cx: &mut WriteContext) -> Option<Result<WritePathReply, Error>> {
         if !cx.due(self.next_poll) {
             return None;
         }
@@ -143,7 +143,7 @@ impl Check {
         if self.subjects.values().any(|subject| !cx.topology.is_up(subject.leader)) {
             self.start_again(cx);
         }
-        let failed = |why| Some(WritePathReply::Failed(Error::Unavailable(why)));
+        let failed = |why| Some(Err(Error::Unavailable(why)));
         if let Some(id) = self.long_leaderless(cx) {
             return failed(format!(
                 "partition {id} has no live majority, so it cannot be checked; see `trellis status`"
@@ -155,7 +155,7 @@ impl Check {
         }
         let done =
             !self.ask_to_drain(cx) && !self.ask_for_inventories(cx) && !self.ask_for_tallies(cx);
-        done.then(|| WritePathReply::Report(self.report()))
+        done.then(|| Ok(WritePathReply::Report(self.report())))
     }
 
     fn long_leaderless(&mut self, cx: &WriteContext) -> Option<PartitionId> {

@@ -36,8 +36,8 @@ impl RequestBatch {
         outcomes.iter().filter(|(_, end)| end.0 != WriteOutcome::Saved).map(|(&id, _)| id).collect()
     }
 
-    pub fn into_reply(self) -> WritePathReply {
-        match self.results {
+    pub fn into_reply(self) -> Result<WritePathReply, Error> {
+        Ok(match self.results {
             Results::Written(outcomes) => {
                 let written = |id| {
                     let (outcome, partition) = outcomes[&id];
@@ -50,7 +50,7 @@ impl RequestBatch {
                 WritePathReply::Found(found.collect())
             }
             Results::Listed(page) => WritePathReply::Listed(page),
-            Results::Failed(error) => WritePathReply::Failed(error),
-        }
+            Results::Failed(error) => return Err(error),
+        })
     }
 }

@@ -66,7 +66,8 @@ impl Gateway {
                 Write::Upsert { id, vector } => match request.layout.space.store(vector) {
                     Ok(bytes) => ItemTask::Upsert { vector: bytes.into(), home: None, from: None },
                     Err(why) => {
-                        return cx.fail(request_id, Error::Invalid(format!("id {id}: {why}")));
+                        return cx
+                            .reply(request_id, Err(Error::Invalid(format!("id {id}: {why}"))));
                     }
                 },
                 Write::Delete { .. } => ItemTask::Delete,
@@ -87,7 +88,7 @@ impl Gateway {
 
     pub fn get(&mut self, cx: &mut WriteContext, request: AcceptedRequest, ids: Vec<u64>) {
         if self.waiting_bytes[Class::Get as usize] >= MAX_WAITING_BYTES {
-            return cx.fail(request.id, Error::Overloaded);
+            return cx.reply(request.id, Err(Error::Overloaded));
         }
         let tasks = ids.iter().map(|&id| (id, ItemTask::Get)).collect();
         let results = Results::Found(FxHashMap::default());

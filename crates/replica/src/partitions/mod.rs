@@ -89,7 +89,7 @@ impl Partitions {
         }
         self.gateway.forget(&mut self.cx, &layout);
         for check in self.checks.extract_if(.., |check| check.layout.collection == collection) {
-            self.cx.fail(check.request, Error::not_served());
+            self.cx.reply(check.request, Err(Error::not_served()));
         }
     }
 

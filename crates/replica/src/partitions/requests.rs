@@ -24,14 +24,16 @@ impl Partitions {
         let cx = &mut self.cx;
         cx.note_event(now);
         let Some(layout) = self.layouts.get(&collection).cloned() else {
-            return cx.fail(id, Error::not_served());
+            return cx.reply(id, Err(Error::not_served()));
         };
         let request = AcceptedRequest { id, layout, deadline: now + timeout };
         match operation {
             Operation::Write(writes) => self.gateway.write(cx, request, writes),
             Operation::Get(ids) => self.gateway.get(cx, request, ids),
             Operation::List(from) => self.gateway.list(cx, request, from),
-            Operation::Check if self.checks.len() >= MAX_CHECKS => cx.fail(id, Error::Overloaded),
+            Operation::Check if self.checks.len() >= MAX_CHECKS => {
+                cx.reply(id, Err(Error::Overloaded))
+            }
             Operation::Check => self.checks.push(Check::new(cx, request)),
         }
     }

@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use trellis_graph::{Router, SlotState};
 use trellis_replica::{
-    CheckSummary, Done, LinkingTicket, Operation, Output, RequestId, StoredVector, Write,
+    CheckSummary, Done, Error, LinkingTicket, Operation, Output, RequestId, StoredVector, Write,
     WriteLayout, WritePathReply, Written,
 };
 use trellis_search::{LinkCandidate, LinkingRequest};
@@ -47,7 +47,7 @@ pub struct Cluster {
     pub searches_fail: bool,
     /// Whether linking searches miss fresh vertices, as real ones may, since no edge leads to them.
     pub searches_miss_fresh: bool,
-    pub replies: BTreeMap<RequestId, WritePathReply>,
+    pub replies: BTreeMap<RequestId, Result<WritePathReply, Error>>,
     arrivals: BTreeMap<(Moment, u64), (ServerId, Arrival)>,
     counter: u64,
 }
@@ -164,7 +164,7 @@ impl Cluster {
     pub fn write(&mut self, writes: Vec<Write>) -> Vec<Written> {
         let via = self.any_server();
         let request = self.begin_write(via, writes);
-        let WritePathReply::Written(written) = self.wait(request) else {
+        let Ok(WritePathReply::Written(written)) = self.wait(request) else {
             panic!("the write failed")
         };
         written
@@ -192,7 +192,7 @@ impl Cluster {
         let via = self.any_server();
         let request = self.begin_get(via, ids);
         match self.wait(request) {
-            WritePathReply::Found(found) => found,
+            Ok(WritePathReply::Found(found)) => found,
             other => panic!("the get ended in {other:?}"),
         }
     }
@@ -202,12 +202,12 @@ impl Cluster {
         let via = self.any_server();
         let request = self.begin_list(via);
         match self.wait(request) {
-            WritePathReply::Listed(page) => page.next.is_none().then_some(page.ids),
+            Ok(WritePathReply::Listed(page)) => page.next.is_none().then_some(page.ids),
             _ => None,
         }
     }
 
-    pub fn try_check(&mut self) -> WritePathReply {
+    pub fn try_check(&mut self) -> Result<WritePathReply, Error> {
         let (request, via) = (self.request(), self.any_server());
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
         partitions.handle_request(request, COLLECTION, Operation::Check, 20 * TIMEOUT, self.now);
@@ -216,12 +216,12 @@ impl Cluster {
 
     pub fn check(&mut self) -> CheckSummary {
         match self.try_check() {
-            WritePathReply::Report(report) => report,
+            Ok(WritePathReply::Report(report)) => report,
             other => panic!("the check ended in {other:?}"),
         }
     }
 
-    pub fn wait(&mut self, request: RequestId) -> WritePathReply {
+    pub fn wait(&mut self, request: RequestId) -> Result<WritePathReply, Error> {
         let deadline = self.now + 21 * TIMEOUT;
         while !self.replies.contains_key(&request) {
             assert!(self.now < deadline, "{request:?} got no reply");

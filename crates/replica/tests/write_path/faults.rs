@@ -27,7 +27,7 @@ impl Register {
     fn follow(&mut self, cluster: &mut Cluster) -> Option<WriteOutcome> {
         let (via, request, _) = self.writing.as_ref()?;
         let outcome = match cluster.replies.remove(request) {
-            Some(WritePathReply::Written(written)) => written[0].outcome,
+            Some(Ok(WritePathReply::Written(written))) => written[0].outcome,
             Some(other) => panic!("a write ended in {other:?}"),
             None if cluster.crashed.contains_key(via) => WriteOutcome::Unknown,
             None => return None,

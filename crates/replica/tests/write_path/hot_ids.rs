@@ -28,7 +28,7 @@ pub fn begin_upserts(cluster: &mut Cluster, id: u64, vectors: &[Vec<f32>]) -> Ve
 
 fn outcomes(cluster: &mut Cluster, requests: Vec<RequestId>) -> Vec<WriteOutcome> {
     let outcome = |request| match cluster.wait(request) {
-        WritePathReply::Written(written) => written[0].outcome,
+        Ok(WritePathReply::Written(written)) => written[0].outcome,
         other => panic!("the write ended in {other:?}"),
     };
     requests.into_iter().map(outcome).collect()

@@ -147,7 +147,9 @@ fn writes_that_queue_up_for_one_id_are_all_saved_by_making_the_last() {
     let writes = upserts(&mut cluster, [1; 100]);
     let begin = |write: &Write| cluster.begin_write(ServerId(0), vec![write.clone()]);
     for request in writes.iter().map(begin).collect::<Vec<_>>() {
-        let WritePathReply::Written(written) = cluster.wait(request) else { panic!("not written") };
+        let Ok(WritePathReply::Written(written)) = cluster.wait(request) else {
+            panic!("not written")
+        };
         assert_eq!(written[0].outcome, WriteOutcome::Saved);
     }
     let vector = cluster.get(vec![1]).remove(0).vector;
@@ -170,7 +172,7 @@ fn one_bad_vector_fails_its_whole_batch() {
     let mut writes = upserts(&mut cluster, 0..5);
     writes.push(Write::Upsert { id: 5, vector: vec![1.0] });
     let request = cluster.begin_write(ServerId(0), writes);
-    assert!(matches!(cluster.wait(request), WritePathReply::Failed(Error::Invalid(_))));
+    assert!(matches!(cluster.wait(request), Err(Error::Invalid(_))));
     assert_sound(&mut cluster, 0);
 }
 
@@ -288,7 +290,7 @@ fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
 
     let writes = upserts(&mut cluster, 1000..1200);
     let request = cluster.begin_write(via, writes);
-    let WritePathReply::Written(written) = cluster.wait(request) else {
+    let Ok(WritePathReply::Written(written)) = cluster.wait(request) else {
         panic!("the write failed")
     };
     let outcomes =
@@ -350,7 +352,7 @@ fn check_names_a_partition_without_a_majority_long_before_its_time_out() {
     [ServerId(0), ServerId(2)].into_iter().for_each(|server| cluster.crash(server));
     let began = cluster.now;
     let why = "partition 1 has no live majority, so it cannot be checked; see `trellis status`";
-    assert_eq!(cluster.try_check(), WritePathReply::Failed(Error::Unavailable(why.into())));
+    assert_eq!(cluster.try_check(), Err(Error::Unavailable(why.into())));
     assert!(cluster.now - began < Duration::from_secs(20));
 }
 
@@ -362,11 +364,13 @@ fn a_flood_of_reads_neither_turns_a_write_away_nor_goes_ahead_of_it() {
     let lists: Vec<_> = (0..1000).map(|_| cluster.begin_list(via)).collect();
     let gets: Vec<_> = (0..40).map(|_| cluster.begin_get(via, (0..10_000).collect())).collect();
     let refused = cluster.wait(*gets.last().unwrap());
-    assert!(matches!(refused, WritePathReply::Failed(Error::Overloaded)), "the flood is too small");
+    assert!(matches!(refused, Err(Error::Overloaded)), "the flood is too small");
 
     let writes = upserts(&mut cluster, [1]);
     let write = cluster.begin_write(via, writes);
-    let WritePathReply::Written(written) = cluster.wait(write) else { panic!("the write failed") };
+    let Ok(WritePathReply::Written(written)) = cluster.wait(write) else {
+        panic!("the write failed")
+    };
     assert_eq!(written[0].outcome, WriteOutcome::Saved);
     assert!(!cluster.is_answered(gets[5]) && !cluster.is_answered(lists[500]));
 }
@@ -381,9 +385,9 @@ fn an_overloaded_gateway_answers_an_empty_batch_of_writes() {
     }
     let (one, none) = (cluster.begin_write(via, deletes(1)), cluster.begin_write(via, deletes(0)));
 
-    let WritePathReply::Written(one) = cluster.wait(one) else { panic!("the write failed") };
+    let Ok(WritePathReply::Written(one)) = cluster.wait(one) else { panic!("the write failed") };
     assert_eq!(one[0].outcome, WriteOutcome::Refused(Refusal::Overloaded), "too small a flood");
-    assert_eq!(cluster.wait(none), WritePathReply::Written(Vec::new()));
+    assert_eq!(cluster.wait(none), Ok(WritePathReply::Written(Vec::new())));
 }
 
 /// A search at any replica may be waiting for a removal to settle, and cannot wait for the next

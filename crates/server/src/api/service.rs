@@ -12,6 +12,7 @@ use trellis_api::{
     CheckReport, Error, ErrorCode, GetReply, IdPage, Outcome, Point, Result, StoredPoint,
     WriteReply, WriteResult, limits,
 };
+use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{StoredVector, Write, WriteOutcome, Written};
 use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, Schema};
@@ -78,8 +79,9 @@ impl Service {
         let id = self.resolve_for(name, ids.len(), reply_fits).await?;
         call.reserve(ids.len() * (BYTES_PER_ID + dim.into_inner() * BYTES_PER_FLOAT)).await?;
         let handle = self.handle.clone();
-        let found = call.detach(async move { handle.get(id, ids).await }).await?;
-        let found = found.map_err(about(name))?;
+        let found =
+            call.detach(async move { handle.operate(id, Operation::Get(ids)).await }).await?;
+        let WritePathReply::Found(found) = found.map_err(about(name))? else { unreachable!() };
         let point = |StoredVector { id, vector, partition }| StoredPoint {
             id,
             vector,
@@ -90,13 +92,15 @@ impl Service {
 
     pub async fn list_ids(&self, name: &str, from: u64) -> Result<IdPage> {
         let id = self.resolve(name, LOOKUP_TIMEOUT, |_| Ok(())).await?;
-        let page = self.handle.list(id, from).await.map_err(about(name))?;
+        let listed = self.handle.operate(id, Operation::List(from)).await;
+        let WritePathReply::Listed(page) = listed.map_err(about(name))? else { unreachable!() };
         Ok(IdPage { ids: page.ids.into_iter().collect(), next: page.next })
     }
 
     pub async fn check(&self, name: &str) -> Result<CheckReport> {
         let (id, _) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
-        let report = self.handle.check(id).await.map_err(about(name))?;
+        let checked = self.handle.operate(id, Operation::Check).await;
+        let WritePathReply::Report(report) = checked.map_err(about(name))? else { unreachable!() };
         Ok(CheckReport {
             live: report.live,
             edges: report.edges,
@@ -111,9 +115,12 @@ impl Service {
     async fn write(&self, name: &str, id: CollectionId, writes: Vec<Write>) -> Result<WriteReply> {
         let results: Vec<_> = if self.handle.searchers().admit_write() {
             let began = Instant::now();
-            let written = self.handle.write(id, writes).await;
+            let written = self.handle.operate(id, Operation::Write(writes)).await;
             self.metrics.time_write(began.elapsed());
-            written.map_err(about(name))?.into_iter().map(result).collect()
+            let WritePathReply::Written(written) = written.map_err(about(name))? else {
+                unreachable!()
+            };
+            written.into_iter().map(result).collect()
         } else {
             // Refuse each item instead of failing the call. A client would retry a failed call on
             // another server, and the write would not be shed.

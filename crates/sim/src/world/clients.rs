@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use trellis_node::{Input, Reply, Request, RequestId, Write, WriteOutcome};
+use trellis_node::{Input, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply};
 use trellis_store::directory_share;
 use trellis_types::{CollectionId, PartitionId, Phase};
 use trellis_vector::Scoring;
@@ -187,8 +187,12 @@ impl World {
 impl From<Reply> for Response {
     fn from(reply: Reply) -> Self {
         match reply {
-            Reply::Written(items) => Self::Written(items.iter().map(|item| item.outcome).collect()),
-            Reply::Found(mut found) => Self::Got(found.pop().map(|found| found.vector)),
+            Reply::Operated(WritePathReply::Written(items)) => {
+                Self::Written(items.iter().map(|item| item.outcome).collect())
+            }
+            Reply::Operated(WritePathReply::Found(mut found)) => {
+                Self::Got(found.pop().map(|found| found.vector))
+            }
             Reply::Failed(trellis_node::Error::TimedOut(_)) => Self::Lost,
             Reply::Failed(error) => Self::Failed(error.to_string()),
             other => panic!("no client asked for {other:?}"),

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_types::{PartitionId, ServerId};
 
-use crate::planner::{ClusterHealth, replica_counts};
+use crate::planner::{ClusterHealth, replica_counts, tally};
 use crate::{Metadata, REPLICAS};
 
 /// Where replicas are to be once they have all moved.
@@ -95,8 +95,7 @@ fn best_move(
     servers: &[ServerId],
     totals: &BTreeMap<ServerId, usize>,
 ) -> Option<ReplicaMove> {
-    let mut counts = BTreeMap::<ServerId, usize>::new();
-    pool.values().flatten().for_each(|&server| *counts.entry(server).or_default() += 1);
+    let counts = tally(pool.values().flatten().copied());
     let count = |server| counts.get(&server).copied().unwrap_or(0);
     let fullness = |server| (count(server), totals.get(&server).copied().unwrap_or(0));
     let mut emptiest_first = servers.to_vec();

@@ -6,13 +6,12 @@
 //! partition never has fewer replicas to search than it had before, its spread over zones depends
 //! only on which server is dropped, and a move whose receiver dies is simply undone.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
 
 use crate::balance::{TargetPlacement, sharers};
-use crate::planner::{ClusterHealth, can_receive, catching_up, replica_counts};
+use crate::planner::{ClusterHealth, can_receive, catching_up, replica_counts, tally};
 use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS};
 
 /// The most moves under way among the partitions that one server is the preferred leader of. A copy
@@ -126,8 +125,7 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
     // Draining servers are emptied first, since an operator is waiting for that.
     waiting.sort_by_key(|&(&id, _)| metadata.voters(id).iter().all(|s| servers.contains(s)));
     let sender = |id| metadata.placement(id)[0];
-    let mut sending = BTreeMap::<ServerId, usize>::new();
-    metadata.moving_partitions().for_each(|id| *sending.entry(sender(id)).or_default() += 1);
+    let mut sending = tally(metadata.moving_partitions().map(sender));
     let begin = |receiver| {
         let next = waiting.iter().position(|&(&id, wanted)| {
             sending.get(&sender(id)).is_none_or(|&moves| moves < MOVES_PER_SENDER)

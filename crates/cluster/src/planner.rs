@@ -126,10 +126,7 @@ fn repairs(
 /// until no preferred leader leads two or more partitions more than another voter of the same
 /// partition.
 pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, PartitionMetadata>) {
-    let mut leaderships = BTreeMap::<ServerId, usize>::new();
-    for partition in partitions.values() {
-        *leaderships.entry(partition.placement[0]).or_default() += 1;
-    }
+    let mut leaderships = tally(partitions.values().map(|partition| partition.placement[0]));
     // Every swap lowers the sum of the squares of the counts, so this ends.
     let mut swapped = true;
     while std::mem::take(&mut swapped) {
@@ -175,8 +172,13 @@ fn preference(
 }
 
 pub(crate) fn replica_counts(metadata: &Metadata) -> BTreeMap<ServerId, usize> {
+    tally(metadata.partitions.values().flat_map(|partition| &partition.placement).copied())
+}
+
+/// How often each server occurs.
+pub(crate) fn tally(servers: impl Iterator<Item = ServerId>) -> BTreeMap<ServerId, usize> {
     let mut counts = BTreeMap::new();
-    for &server in metadata.partitions.values().flat_map(|partition| &partition.placement) {
+    for server in servers {
         *counts.entry(server).or_default() += 1;
     }
     counts

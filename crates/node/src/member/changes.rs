@@ -13,8 +13,8 @@ use trellis_store::Manifest;
 use trellis_types::timing::CHANGE_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
+use super::MemberContext;
 use super::drops;
-use super::{MemberContext, metadata_voter};
 use crate::wire::{Message, MetadataMessage};
 use crate::{Error, Reply, RequestId, rejected};
 
@@ -179,12 +179,8 @@ impl MetadataChanges {
             let is_due = proposal.sent_at.is_none_or(|at| cx.now >= at + REPEAT_AFTER);
             if is_due && proposal.decided.is_none() {
                 proposal.sent_at = Some(cx.now);
-                let command = proposal.command.clone();
-                if leader == cx.me {
-                    metadata_voter::append(cx, ticket, command);
-                } else {
-                    cx.send(leader, Message::Metadata(MetadataMessage::Propose(ticket, command)));
-                }
+                let propose = MetadataMessage::Propose(ticket, proposal.command.clone());
+                cx.send(leader, Message::Metadata(propose));
             }
         }
     }

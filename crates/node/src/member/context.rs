@@ -1,7 +1,7 @@
 //! What all parts of a member share: what the server knows of its cluster, the two state machines
 //! that it hosts (`Groups` and `Partitions`), and the means to send, to reply and to start jobs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +39,8 @@ pub struct MemberContext {
     pub groups: Groups,
     pub partitions: Partitions,
     pub messenger: Messenger,
+    /// The messages that this server has sent to itself, and has yet to handle.
+    pub loopback: VecDeque<Message>,
     pub outputs: Vec<Output>,
     pub unreadables: Unreadables,
     /// Whether the member needs a refresh: something has changed that may affect the views or the
@@ -61,6 +63,7 @@ impl MemberContext {
             liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
             partitions: Partitions::new(me, seed, config.gate.clone()),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
+            loopback: VecDeque::new(),
             outputs: Vec::new(),
             unreadables: Unreadables::new(me),
             is_stale: true,
@@ -74,7 +77,16 @@ impl MemberContext {
     }
 
     pub fn send(&mut self, to: ServerId, message: Message) {
-        self.messenger.send(to, Channel::Control, &message);
+        self.send_on(Channel::Control, to, message);
+    }
+
+    /// A message to this server itself is handled like any other, before the turn ends.
+    pub fn send_on(&mut self, channel: Channel, to: ServerId, message: Message) {
+        if to == self.me {
+            self.loopback.push_back(message);
+        } else {
+            self.messenger.send(to, channel, &message);
+        }
     }
 
     pub fn reply(&mut self, request: RequestId, reply: Reply) {

@@ -164,7 +164,12 @@ impl Member {
     }
 
     pub(super) fn drain_groups(&mut self) {
-        while let Some(event) = self.cx.groups.poll(self.cx.now) {
+        loop {
+            // This server's messages to itself may propose entries, or begin reads.
+            while let Some(message) = self.cx.loopback.pop_front() {
+                self.handle_message(self.cx.me, message, true);
+            }
+            let Some(event) = self.cx.groups.poll(self.cx.now) else { break };
             let cx = &mut self.cx;
             match event {
                 Event::Send { to, packet } => {
@@ -194,12 +199,8 @@ impl Member {
                     return;
                 };
                 self.offer_applied_metadata();
-                match self.cx.leads(METADATA_GROUP) {
-                    true if proposer == self.cx.me => {
-                        self.handle_metadata_message(proposer, decided)
-                    }
-                    true => self.cx.send(proposer, Message::Metadata(decided)),
-                    false => {}
+                if self.cx.leads(METADATA_GROUP) {
+                    self.cx.send(proposer, Message::Metadata(decided));
                 }
             }
             GroupEvent::Fetch { snapshot, .. } => {
@@ -262,7 +263,7 @@ impl Member {
             JobResult::TargetPlacement(target) => {
                 self.balancer.handle_target_placement(cx, &mut self.changes, target)
             }
-            JobResult::Growth(done) => self.grower.handle_done(cx, &mut self.routers, done),
+            JobResult::Growth(done) => self.grower.handle_done(cx, done),
         }
     }
 

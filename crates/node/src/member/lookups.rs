@@ -75,26 +75,22 @@ impl Lookups {
 
     /// Repeats the unconfirmed lookups, since a message may have been lost, the leader replaced, or
     /// this server's copy updated.
-    pub fn repeat(&mut self, cx: &mut MemberContext) {
-        let unconfirmed = self.waiting.iter().filter(|(_, l)| l.version.is_none());
-        let due: Vec<_> =
-            unconfirmed.map(|(&number, l)| (number, known_as(cx, l.name.as_deref()))).collect();
-        due.into_iter().for_each(|(number, collection)| self.ask(cx, number, collection));
+    pub fn repeat(&self, cx: &mut MemberContext) {
+        for (&number, lookup) in self.waiting.iter().filter(|(_, lookup)| lookup.version.is_none())
+        {
+            self.ask(cx, number, known_as(cx, lookup.name.as_deref()));
+        }
     }
 
     /// Asks the metadata's leader, and the replicas of one partition that is being served.
-    fn ask(&mut self, cx: &mut MemberContext, lookup: u64, collection: Option<CollectionId>) {
+    fn ask(&self, cx: &mut MemberContext, lookup: u64, collection: Option<CollectionId>) {
         let partitions = collection.into_iter().flat_map(|id| cx.metadata.partitions_of(id));
         let replicas = partitions
             .map(|partition| Vec::from_iter(cx.servers_serving(partition)))
             .find(|servers| !servers.is_empty())
             .unwrap_or_default();
         for server in replicas.into_iter().chain(cx.groups.leader(METADATA_GROUP)) {
-            if server == cx.me {
-                self.handle_confirm(cx, server, lookup, collection);
-            } else {
-                cx.send(server, Message::Metadata(MetadataMessage::Confirm { lookup, collection }));
-            }
+            cx.send(server, Message::Metadata(MetadataMessage::Confirm { lookup, collection }));
         }
     }
 
@@ -137,7 +133,7 @@ impl Lookups {
         if collection.is_some_and(|collection| holds_lease_in(cx, collection)) {
             // The lease proves that the asker's copy is right about this name, so any version will
             // do.
-            self.confirm(cx, from, lookup, 0);
+            confirm(cx, from, lookup, 0);
         } else if self.reads.len() < MAX_LOOKUPS
             && let Ok(read) = cx.groups.read(METADATA_GROUP)
         {
@@ -149,7 +145,7 @@ impl Lookups {
     /// committed version of the metadata.
     pub fn handle_readable(&mut self, cx: &mut MemberContext, read: ReadId, version: u64) {
         while let Some((_, asker, lookup)) = self.reads.pop_front_if(|r| r.0 <= read) {
-            self.confirm(cx, asker, lookup, version);
+            confirm(cx, asker, lookup, version);
         }
     }
 
@@ -157,14 +153,10 @@ impl Lookups {
     pub fn handle_deposed(&mut self) {
         self.reads.clear();
     }
+}
 
-    fn confirm(&mut self, cx: &mut MemberContext, asker: ServerId, lookup: u64, version: u64) {
-        if asker == cx.me {
-            self.handle_confirmed(cx, lookup, version);
-        } else {
-            cx.send(asker, Message::Metadata(MetadataMessage::Confirmed { lookup, version }));
-        }
-    }
+fn confirm(cx: &mut MemberContext, asker: ServerId, lookup: u64, version: u64) {
+    cx.send(asker, Message::Metadata(MetadataMessage::Confirmed { lookup, version }));
 }
 
 /// The collection that has this name, according to this server's copy of the metadata.

@@ -250,7 +250,7 @@ impl Member {
         self.replicas.repair(cx);
         self.changes.tick(cx);
         self.lookups.repeat(cx);
-        self.grower.tick(cx, &mut self.routers, &mut self.changes);
+        self.grower.tick(cx, &mut self.changes);
         let is_handing_over = leadership::give_up_unfit_leaderships(cx);
         if self.departure.is_over(cx, is_handing_over) {
             self.ending = Some(MemberEnding::Left);

@@ -59,12 +59,7 @@ pub enum Done {
 
 /// The side of the metadata's leader.
 impl Grower {
-    pub fn tick(
-        &mut self,
-        cx: &mut MemberContext,
-        routers: &mut Routers,
-        changes: &mut MetadataChanges,
-    ) {
+    pub fn tick(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
         if !cx.leads(METADATA_GROUP) || cx.config.growth.is_none() {
             self.reports.clear();
             self.draft = None;
@@ -83,7 +78,7 @@ impl Grower {
                 self.draft = Draft::begin(cx, open, &progress, tolerance);
             }
         }
-        self.advance_draft(cx, routers);
+        self.advance_draft(cx);
         let offer = self.draft.as_ref().and_then(Draft::offer);
         let router_at = |server, id| self.report_of(server, id)?.latest_router;
         if let Some((id, _, router)) = offer
@@ -96,15 +91,15 @@ impl Grower {
             let is_busy = is_busy || self.draft.is_some();
             self.ask_at = cx.now + if is_busy { ASK_BUSY_EVERY } else { ASK_IDLE_EVERY };
             for server in cx.liveness.live_servers() {
-                self.send(cx, routers, server, GrowthMessage::Ask { offer });
+                cx.send(server, Message::Growth(GrowthMessage::Ask { offer }));
             }
         }
     }
 
-    fn advance_draft(&mut self, cx: &mut MemberContext, routers: &mut Routers) {
+    fn advance_draft(&mut self, cx: &mut MemberContext) {
         self.draft.take_if(|draft| draft.is_stale(cx));
         if let Some((leader, question)) = self.draft.as_mut().and_then(|draft| draft.advance(cx)) {
-            self.send(cx, routers, leader, question);
+            cx.send(leader, Message::Growth(question));
         }
     }
 
@@ -168,7 +163,7 @@ impl Grower {
                 {
                     routers.router(cx, id, router, Some(from));
                 }
-                self.send(cx, routers, from, GrowthMessage::Reports(reports(cx, routers)));
+                cx.send(from, Message::Growth(GrowthMessage::Reports(reports(cx, routers))));
             }
             GrowthMessage::Reports(reports) => _ = self.reports.insert(from, reports),
             GrowthMessage::WantSample { partition, one_in } => {
@@ -178,17 +173,17 @@ impl Grower {
                 if let Some(draft) = &mut self.draft
                     && draft.add_sample(cx.now, partition, one_in, points)
                 {
-                    self.advance_draft(cx, routers);
+                    self.advance_draft(cx);
                 }
             }
         }
     }
 
-    pub fn handle_done(&mut self, cx: &mut MemberContext, routers: &mut Routers, done: Done) {
+    pub fn handle_done(&mut self, cx: &mut MemberContext, done: Done) {
         match done {
             Done::Sampled(asker, sample) => {
                 self.is_sampling = false;
-                self.send(cx, routers, asker, sample);
+                cx.send_on(Channel::Bulk, asker, Message::Growth(sample));
             }
             Done::Revised(id, from, additions) => {
                 if let Some(draft) = self.draft.take_if(|draft| draft.is_revising(id, from)) {
@@ -211,22 +206,6 @@ impl Grower {
             let sample = GrowthMessage::Sample { partition: of, one_in, points };
             JobResult::Growth(Done::Sampled(asker, sample))
         });
-    }
-
-    fn send(
-        &mut self,
-        cx: &mut MemberContext,
-        routers: &mut Routers,
-        to: ServerId,
-        what: GrowthMessage,
-    ) {
-        match what {
-            _ if to == cx.me => self.handle_message(cx, routers, to, what),
-            GrowthMessage::Sample { .. } => {
-                cx.messenger.send(to, Channel::Bulk, &Message::Growth(what))
-            }
-            _ => cx.send(to, Message::Growth(what)),
-        }
     }
 }
 

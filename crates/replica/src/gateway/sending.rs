@@ -163,17 +163,13 @@ impl Gateway {
 
     /// Takes an item back from a server that has not acted on it, to be sent again.
     pub(super) fn retry(&mut self, cx: &WriteContext, number: u64) {
-        let Some(item) = self.items.get_mut(&number).filter(|item| item.held_by.is_some()) else {
-            return;
-        };
-        let queue = self.queues.entry(item.directory_owner).or_default();
-        item.held_by = None;
-        queue.window.remove(&number);
-        queue.of_class(item.class()).push_front(number);
-        queue.paused_until = cx.now + RETRY_PAUSE;
+        if let Some(item) = self.items.get(&number) {
+            self.redirect(cx, number, item.directory_owner);
+        }
     }
 
-    /// Takes an item back as [`retry`](Self::retry) does, but queues it for the directory `to`.
+    /// Takes an item back, and queues it for the directory `to`. If it was queued there before, it
+    /// goes first.
     pub(super) fn redirect(&mut self, cx: &WriteContext, number: u64, to: PartitionId) {
         let Some(item) = self.items.get_mut(&number).filter(|item| item.held_by.is_some()) else {
             return;
@@ -182,9 +178,14 @@ impl Gateway {
         item.held_by = None;
         self.queues.entry(from).or_default().window.remove(&number);
         let queue = self.queues.entry(to).or_default();
-        queue.of_class(item.class()).push_back(number);
-        // Ids are handed over only to newer partitions. A leader that points to an older one may be
-        // out of date, so pause before asking there.
+        let waiting = queue.of_class(item.class());
+        if to == from {
+            waiting.push_front(number)
+        } else {
+            waiting.push_back(number)
+        }
+        // Pause before asking the same directory again, or an older one: ids are handed over only
+        // to newer partitions, so a leader that points to an older one may be out of date.
         if to <= from {
             queue.paused_until = cx.now + RETRY_PAUSE;
         }

@@ -41,7 +41,8 @@ pub struct ClusterOptions {
     /// Each server's search threads [default: an equal share of the host's cores]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// Let replicas hard-link their files: a third of the disk, but one copy, so never for fault tests
+    /// Let replicas hard-link their files: a third of the disk, but one copy, so never for fault
+    /// tests
     #[arg(long)]
     pub share_files: bool,
     /// Deal the servers into this many failure zones, in turn

@@ -49,7 +49,8 @@ pub struct Config {
     /// Domain names, such as a proxy's, by which browsers may reach a server that has no --keys
     #[arg(long, env = "TRELLIS_ALLOW_HOST", value_name = "NAME", value_delimiter = ',')]
     pub allow_host: Vec<String>,
-    /// The most connections that the API keeps open; a new one then displaces the slowest [default: 10000]
+    /// The most connections that the API keeps open; a new one then displaces the slowest [default:
+    /// 10000]
     #[arg(long, env = "TRELLIS_MAX_CONNECTIONS", value_name = "N")]
     pub max_connections: Option<u32>,
     /// Write each line of the log as a JSON object
@@ -74,8 +75,8 @@ pub struct Config {
     /// which no server can be rolled back [default: 600]
     #[arg(long, env = "TRELLIS_FINALIZE_AFTER_S", value_name = "SECONDS")]
     pub finalize_after_s: Option<u64>,
-    /// Reads in flight for each search thread; raise it for a disk with a long latency [default: 8, and
-    /// fewer with over 15 threads]
+    /// Reads in flight for each search thread; raise it for a disk with a long latency [default: 8,
+    /// and fewer with over 15 threads]
     #[arg(long, env = "TRELLIS_READ_DEPTH", value_name = "N")]
     pub read_depth: Option<NonZeroU8>,
     /// How much this server may fetch each second to rebuild a replica [default: 64MiB]
@@ -90,11 +91,13 @@ pub struct Config {
     /// Refuse writes once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]
     #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
     pub reserve_disk: Option<ByteSize>,
-    /// Go on from this server's replica of any partition whose other replicas' disks have all been emptied; writes that only those had are lost
+    /// Go on from this server's replica of any partition whose other replicas' disks have all been
+    /// emptied; writes that only those had are lost
     #[serde(skip)]
     #[arg(long)]
     pub revive: bool,
-    /// Do not wait for this server, which is gone for good, to confirm that this one's disk is not old; if it is old, saved writes may be lost
+    /// Do not wait for this server, which is gone for good, to confirm that this one's disk is not
+    /// old; if it is old, saved writes may be lost
     #[serde(skip)]
     #[arg(long, value_name = "SERVER", value_delimiter = ',')]
     pub without_witness: Vec<u32>,
@@ -205,8 +208,8 @@ impl Config {
         SocketAddr::new(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), bound.port())
     }
 
-    /// The `host:port` of each server to join. A URL is accepted too, because that is what users have
-    /// at hand.
+    /// The `host:port` of each server to join. A URL is accepted too, because that is what users
+    /// have at hand.
     fn peers(&self) -> impl Iterator<Item = &str> {
         let addresses =
             self.join.iter().map(|peer| peer.split_once("://").map_or(&**peer, |(_, rest)| rest));

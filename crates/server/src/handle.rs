@@ -221,8 +221,8 @@ impl Handle {
         self.change_everywhere(MetadataCommand::HoldFormat(is_held)).await
     }
 
-    /// Has the write path carry out an operation, and returns its reply, which is of the same kind. An
-    /// error means that nothing was changed, unless it is a time-out.
+    /// Has the write path carry out an operation, and returns its reply, which is of the same kind.
+    /// An error means that nothing was changed, unless it is a time-out.
     pub async fn operate(
         &self,
         collection: CollectionId,

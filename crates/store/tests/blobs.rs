@@ -31,7 +31,7 @@ proptest! {
         while copy.position() < id.len {
             copy.write(&blob.read_range(copy.position(), piece_bytes).unwrap()).unwrap();
         }
-        prop_assert!(!target.contains(&id));
+        prop_assert!(target.open(&id).is_err());
         prop_assert_eq!(copy.finish(), Ok(id));
         prop_assert!(target.read(&id).unwrap() == contents(len));
     }
@@ -99,7 +99,8 @@ fn retaining_spares_other_partitions_and_open_blobs() {
     let [kept, dropped] = [&b"kept"[..], b"dropped"].map(|bytes| blobs.write(bytes).unwrap());
     let open = blobs.open(&dropped).unwrap();
     blobs.retain([kept]).unwrap();
-    assert!(blobs.contains(&kept) && neighbour.contains(&theirs) && !blobs.contains(&dropped));
+    assert!(blobs.open(&kept).is_ok() && neighbour.open(&theirs).is_ok());
+    assert!(blobs.open(&dropped).is_err());
     assert_eq!(open.read_range(0, 100).unwrap(), b"dropped");
     assert_eq!(Blobs::owners(&disk), Ok(vec![PartitionId(1), PartitionId(11)]));
 }

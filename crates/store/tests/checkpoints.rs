@@ -224,7 +224,7 @@ fn a_handle_outlives_the_merge_that_removes_its_segment() {
     replica.insert(500);
     replica.delete(|id| id < 20, false);
     replica.checkpoint();
-    assert!(!replica.blobs.contains(handle.blob()));
+    assert!(replica.blobs.open(handle.blob()).is_err());
     assert_eq!(handle.read().unwrap().id, id);
 }
 

@@ -61,7 +61,7 @@ impl DirArgs {
     /// Changes the cluster with its directory locked. Otherwise two commands could both start one
     /// server, and record the pid of the process that then fails.
     fn change(&self, change: impl FnOnce(&mut LocalCluster) -> Result<()>) -> Result<LocalCluster> {
-        let _turn = File::open(&self.dir).and_then(|dir| dir.lock().map(|()| dir));
+        let _lock = File::open(&self.dir).and_then(|dir| dir.lock().map(|()| dir));
         let mut cluster = LocalCluster::open(&self.dir, current_exe()?)?;
         change(&mut cluster)?;
         Ok(cluster)

@@ -41,7 +41,9 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let client = Client::connect(&args.access).await?;
     let began = Instant::now();
-    let collection = describe(&client, &args).await.context("nothing was exported")?;
+    let collection = insist(&args, || client.collection(&args.collection))
+        .await
+        .context("nothing was exported")?;
     let dir = std::path::absolute(&args.file)?.parent().map(Path::to_owned).unwrap_or_default();
     let unwritable = || format!("cannot write {}", args.file.display());
     let draft = NamedTempFile::new_in(&dir).with_context(unwritable)?;
@@ -54,10 +56,6 @@ pub async fn run(args: Args) -> Result<()> {
     let rows = HumanCount(rows);
     let seconds = began.elapsed().as_secs_f64();
     print(&format!("Wrote {rows} vectors to {} in {seconds:.1} s.", args.file.display()))
-}
-
-async fn describe(client: &Client, args: &Args) -> Result<Collection, Error> {
-    insist(args, || client.collection(&args.collection)).await
 }
 
 async fn copy(
@@ -79,7 +77,7 @@ async fn copy(
     }
     // Reads identify the collection by name, so if it was dropped and recreated meanwhile, some
     // rows came from the new one.
-    let id_now = describe(client, args).await?.id;
+    let id_now = insist(args, || client.collection(&args.collection)).await?.id;
     ensure!(id_now == collection.id, "the collection was replaced by another");
     export.finish().map(|()| progress.position())
 }

@@ -182,16 +182,17 @@ impl Groups {
         group.propose(data, urgency)
     }
 
-    /// Makes every replica emit [`GroupEvent::SeenSettled`] as soon as `index` has settled, at the cost
-    /// of one more message to each. Any replica may become the leader, so call this on all of them.
+    /// Makes every replica emit [`GroupEvent::SeenSettled`] as soon as `index` has settled, at the
+    /// cost of one more message to each. Any replica may become the leader, so call this on all of
+    /// them.
     pub fn announce_once_settled(&mut self, group: GroupId, index: u64) {
         if let Some(group) = self.groups.get_mut(&group) {
             group.announce_once_settled(index);
         }
     }
 
-    /// Starts a linearizable read, which ends in [`GroupEvent::Readable`] or [`GroupEvent::Deposed`].
-    /// It depends on no clock.
+    /// Starts a linearizable read, which ends in [`GroupEvent::Readable`] or
+    /// [`GroupEvent::Deposed`]. It depends on no clock.
     pub fn read(&mut self, group: GroupId) -> Result<ReadId, NotTaken> {
         self.groups.get_mut(&group).ok_or(NotTaken::NotLeader)?.read()
     }

@@ -31,11 +31,8 @@ pub struct Neighbourhoods {
 impl Neighbourhoods {
     pub fn of_points(router: &Router, points: &[f32]) -> Self {
         let cells = points.par_chunks_exact(router.dim()).map(|point| shares(router, point));
-        Self::new(cells.collect(), router.cell_count())
-    }
-
-    pub fn new(cells: Vec<Vec<(u32, u8)>>, cell_count: usize) -> Self {
-        let mut sizes = vec![0; cell_count];
+        let cells: Vec<_> = cells.collect();
+        let mut sizes = vec![0; router.cell_count()];
         for near in &cells {
             sizes[near[0].0 as usize] += 1;
         }

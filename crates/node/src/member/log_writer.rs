@@ -18,6 +18,7 @@ const SYNC_SPACING: Duration = Duration::from_millis(2);
 const SYNC_CREDIT_NANOS: u64 = 16_000_000;
 
 /// A batch of the Raft groups is one record of the log, and its number is that record's position.
+#[derive(Default)]
 pub struct LogWriter {
     /// `None` while a job is appending to the log.
     log: Option<Log>,
@@ -41,15 +42,7 @@ pub struct Appended {
 
 impl LogWriter {
     pub fn new(log: Log) -> Self {
-        let next_batch = log.next_position();
-        Self {
-            log: Some(log),
-            waiting: Vec::new(),
-            next_batch,
-            obsolete_before_batch: 0,
-            retry_at: None,
-            paced_until: Moment::ZERO,
-        }
+        Self { next_batch: log.next_position(), log: Some(log), ..Self::default() }
     }
 
     pub fn push(&mut self, batch: u64, record: Vec<u8>) {

@@ -106,10 +106,9 @@ impl LongVectorLists {
         message: LongVectorsMessage,
     ) {
         let own = cx.partitions.long_vectors().find(|&(id, _)| id == partition);
-        let own = own.filter(|_| cx.has_lease(partition)).map(|(_, list)| list.clone());
+        let own = own.filter(|_| cx.has_lease(partition)).map(|(_, list)| list);
         let answer = match (message, own) {
-            (LongVectorsMessage::Want, Some(list)) => LongVectorsMessage::List(list),
-            (LongVectorsMessage::Want, None) => match self.lists.get(&partition) {
+            (LongVectorsMessage::Want, own) => match own.or(self.lists.get(&partition)) {
                 Some(list) => LongVectorsMessage::List(list.clone()),
                 None => return,
             },

@@ -16,6 +16,7 @@ fn silence(peers: usize) -> Duration {
     2 * longest_heartbeat_period(peers)
 }
 
+#[derive(Default)]
 pub struct RelayRoutes {
     me: ServerId,
     peers: BTreeMap<ServerId, PeerRoute>,
@@ -36,7 +37,7 @@ struct PeerRoute {
 
 impl RelayRoutes {
     pub fn new(me: ServerId) -> Self {
-        Self { me, peers: BTreeMap::new(), unheard: Vec::new(), relays: BTreeMap::new() }
+        Self { me, ..Self::default() }
     }
 
     pub fn unheard(&self) -> &[ServerId] {

@@ -304,7 +304,7 @@ impl Fetch {
     fn link(&mut self, cx: &mut MemberContext, blob: BlobId, directory: PathBuf) {
         let blobs = cx.blobs(blob.owner);
         self.step = FetchStep::OnDisk;
-        let link = move || blobs.link_from(&directory, &blob).is_ok() && blobs.contains(&blob);
+        let link = move || blobs.link_from(&directory, &blob).is_ok() && blobs.open(&blob).is_ok();
         cx.spawn(Lane::Transfer, move || JobResult::Transfer(blob.owner, Done::Linked(link())));
     }
 }

@@ -29,7 +29,8 @@ const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// published or gone.
 pub async fn orchestrate(handle: Arc<Handle>, steps: Streaming<ImportStep>, events: Events) {
     let (importer, gone) = Importer::new(steps, events.clone());
-    let mut orchestrator = Orchestrator { handle, importer, reserved: None };
+    let mut orchestrator =
+        Orchestrator { handle, importer, reserved: None, members: Vec::new(), rows: 0 };
     let outcome = tokio::select! {
         outcome = orchestrator.import() => outcome,
         error = gone => Err(error),
@@ -52,6 +53,9 @@ struct Orchestrator {
     handle: Arc<Handle>,
     importer: Importer,
     reserved: Option<CollectionId>,
+    members: Vec<ImportConnection>,
+    /// How many rows the importer announced.
+    rows: u64,
 }
 
 impl Orchestrator {
@@ -77,8 +81,8 @@ impl Orchestrator {
         let addresses: Vec<_> = servers.iter().copied().zip(urls.clone()).collect();
         let connect =
             |(id, url): &(_, String)| ImportConnection::new(&self.handle, collection, *id, url);
-        let members = addresses.iter().map(connect).collect::<Result<Vec<_>>>()?;
-        let shape = Shape::new(rows, members.len());
+        self.members = addresses.iter().map(connect).collect::<Result<_>>()?;
+        let shape = Shape::new(rows, servers.len());
         let memory_bytes = worker::memory_bytes(&self.handle);
         let loan = self.handle.memory.lend(memory_bytes as u64);
         let sample =
@@ -92,14 +96,14 @@ impl Orchestrator {
         let partitions = placement.len() as u32;
         reservation.lay_out(&router, owners.clone(), placement.clone()).await?;
         let spec = ImportSpec { owners, placement, servers: addresses };
-        command_all(&members, &ImportCommand::Begin(spec)).await?;
+        self.command_all(ImportCommand::Begin(spec)).await?;
 
         self.importer.tell(Event::Intake(ImportIntake { import: collection.0, urls })).await;
         let Step::Finished(_) = self.importer.next().await? else { return Err(out_of_turn()) };
 
-        let stages = StageRunner { importer: &self.importer, members: &members, rows };
-        stages.build().await?;
-        stages.watch(ImportStage::Replicating, reservation.served()).await?;
+        self.rows = rows;
+        self.build().await?;
+        self.watch(ImportStage::Replicating, reservation.served()).await?;
         reservation.publish().await?;
         tracing::info!(start.collection, rows, "imported");
         Ok(Imported { rows, partitions })
@@ -124,15 +128,7 @@ impl Orchestrator {
         }
         Ok((metadata, members))
     }
-}
 
-struct StageRunner<'a> {
-    importer: &'a Importer,
-    members: &'a [ImportConnection],
-    rows: u64,
-}
-
-impl StageRunner<'_> {
     /// Makes a graph of the rows that the workers have taken in.
     async fn build(&self) -> Result<()> {
         let mut sealed = Sealed::default();
@@ -150,7 +146,7 @@ impl StageRunner<'_> {
 
     /// Has every worker do one stage, and returns their answers.
     async fn run(&self, stage: ImportStage, task: BuildTask) -> Result<Vec<Bytes>> {
-        self.watch(stage, command_all(self.members, &ImportCommand::Work(task))).await
+        self.watch(stage, self.command_all(ImportCommand::Work(task))).await
     }
 
     /// Waits for `work`, and meanwhile polls the workers and reports their progress. The polling
@@ -182,22 +178,23 @@ impl StageRunner<'_> {
     }
 
     async fn work_done(&self) -> Result<u64> {
-        let answers = command_all(self.members, &ImportCommand::Work(BuildTask::Report)).await?;
+        let answers = self.command_all(ImportCommand::Work(BuildTask::Report)).await?;
         let add = |sum: u64, answer: &Bytes| Ok(sum.saturating_add(decode::<WorkDone>(answer)?.0));
         answers.iter().try_fold(0, add)
     }
-}
 
-async fn command_all(members: &[ImportConnection], command: &ImportCommand) -> Result<Vec<Bytes>> {
-    let call = async |connection: &ImportConnection| {
-        connection.call(command, Bytes::new()).await.map_err(|error| {
-            if error.code.blames_request() {
-                return error;
-            }
-            let server = connection.server;
-            let message = format!("the import failed on server {server}, so run it again: {error}");
-            Error::new(error.code, message)
-        })
-    };
-    try_join_all(members.iter().map(call)).await
+    async fn command_all(&self, command: ImportCommand) -> Result<Vec<Bytes>> {
+        let call = async |connection: &ImportConnection| {
+            connection.call(&command, Bytes::new()).await.map_err(|error| {
+                if error.code.blames_request() {
+                    return error;
+                }
+                let server = connection.server;
+                let message =
+                    format!("the import failed on server {server}, so run it again: {error}");
+                Error::new(error.code, message)
+            })
+        };
+        try_join_all(self.members.iter().map(call)).await
+    }
 }

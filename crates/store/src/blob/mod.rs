@@ -152,17 +152,13 @@ impl Blobs {
         self.disk.sync_names()
     }
 
+    /// Checks that the file has the right size. [`Blob::verify`] checks its contents.
     pub fn open(&self, id: &BlobId) -> Result<Blob> {
         Blob::open(&*self.disk, id)
     }
 
     pub fn read(&self, id: &BlobId) -> Result<Vec<u8>> {
         self.open(id)?.read_range(0, id.len as usize)
-    }
-
-    /// Whether the blob's file exists and has the right size. [`Blob::verify`] checks its contents.
-    pub fn contains(&self, id: &BlobId) -> bool {
-        self.open(id).is_ok()
     }
 
     /// Removes all of this partition's blobs except those in `keep`. Blobs that are open stay

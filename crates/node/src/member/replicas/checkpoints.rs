@@ -121,9 +121,9 @@ impl Replicas {
         let ready = free.filter(|r| r.is_current() && cx.now >= r.checkpoints.retry_at);
         let is_due =
             |r: &&LocalReplica| r.checkpoints.is_wanted || cx.partitions.checkpoint_due(r.id);
-        let turn =
+        let order =
             |r: &&LocalReplica| (!r.checkpoints.is_awaited, r.id <= self.last_checkpointed, r.id);
-        ready.clone().filter(is_due).min_by_key(turn).map(|r| r.id).or_else(|| {
+        ready.clone().filter(is_due).min_by_key(order).map(|r| r.id).or_else(|| {
             let unsaved = ready.map(|r| (cx.partitions.unsaved_bytes(r.id), r.id));
             let total_bytes: u64 = unsaved.clone().map(|(bytes, _)| bytes).sum();
             let is_too_much = total_bytes > cx.config.log_bytes / UNSAVED_DIVISOR;

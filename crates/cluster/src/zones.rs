@@ -17,7 +17,7 @@ impl Metadata {
         firsts.take(REPLICAS).count()
     }
 
-    /// Whether every partition could move onto `servers` by moves that [`may_move`](Self::may_move) allows.
+    /// Whether every partition could move onto `servers` by moves that `may_move` allows.
     pub fn can_keep_spread_on(&self, servers: &[ServerId]) -> bool {
         // With fewer than three zones to choose from, each replica has to stay within its own.
         let fits = |&id: &PartitionId| {

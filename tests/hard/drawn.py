@@ -11,15 +11,18 @@ def log_uniform(rng, low, high):
     return np.exp(rng.uniform(np.log(low), np.log(high)))
 
 
-def distribution(rng, dim):
-    """Clusters of uneven weight and spread, in a stretched and perhaps bent latent space."""
+def distribution(rng, dim, least_spread=0.15):
+    """Clusters of uneven weight and spread, in a stretched and perhaps bent latent space.
+
+    They overlap if their spread is over about a half.
+    """
     latent = dim if rng.random() < 0.4 else min(dim, int(log_uniform(rng, 4, 100)))
     clusters = int(log_uniform(rng, 1, 5000))
     topics = rng.standard_normal((1 + clusters // 30, latent))
     centres = rng.uniform(0, 1.5) * topics[rng.integers(len(topics), size=clusters)]
     centres += rng.standard_normal((clusters, latent))
     unevenness = rng.uniform(0, 0.5, 2)
-    spreads = log_uniform(rng, 0.15, 1.5) * rng.lognormal(0, unevenness[0], (clusters, 1))
+    spreads = log_uniform(rng, least_spread, 1.5) * rng.lognormal(0, unevenness[0], (clusters, 1))
     spreads = spreads * rng.lognormal(0, unevenness[1], (clusters, latent))
     weights = np.arange(1, clusters + 1) ** -rng.uniform(0, 1.2)
     spectrum = np.arange(1, latent + 1) ** -rng.choice([0, 0.25, 0.5, 1])
@@ -140,6 +143,21 @@ def normalised(rng):
     return Case(unit(rows + 1e-9), queries, str(rng.choice(["dot", "cosine"], p=[0.6, 0.4])))
 
 
+def large(rng):
+    """Millions of rows, so that a query's neighbourhood is a small part of a cluster or topic."""
+    dim = int(log_uniform(rng, 24, 160))
+    count = int(log_uniform(rng, 1_000_000, 200_000_000 / max(dim, 64)))
+    draw = distribution(rng, dim, least_spread=0.4)
+    rows = np.vstack([draw(count // 20) for _ in range(20)])
+    noise = log_uniform(rng, 0.05, 1) * rows[:10_000].std(axis=0)
+    queries = {
+        "ordinary": draw(4 * QUERIES),
+        "between": midpoints(rng, rows, QUERIES),
+        "perturbed": draw(QUERIES) + noise * rng.standard_normal((QUERIES, dim)),
+    }
+    return Case(rows, queries, str(rng.choice(["l2", "cosine", "dot"], p=[0.4, 0.5, 0.1])))
+
+
 def with_foreign_queries(family):
     """Adds queries near the mean of the rows, and one other kind that is unlike any row."""
 
@@ -158,4 +176,5 @@ FAMILIES = {
     "drawn": with_foreign_queries(case),
     "composed": with_foreign_queries(composed),
     "normalised": with_foreign_queries(normalised),
+    "large": with_foreign_queries(large),
 }

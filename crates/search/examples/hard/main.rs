@@ -23,7 +23,7 @@ use trellis_standin::ExactNeighbour;
 
 use self::case::{Case, Kind};
 use self::rig::request;
-use self::world::World;
+use self::world::{Way, World};
 
 #[global_allocator]
 static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
@@ -37,9 +37,8 @@ struct Args {
     cases: Vec<PathBuf>,
     #[arg(long, default_value_t = 10)]
     servers: u32,
-    /// Upsert the first rows too, instead of importing them.
-    #[arg(long)]
-    upserted: bool,
+    #[arg(long, value_enum, default_value_t = Way::Imported)]
+    way: Way,
     /// Let one server hold all partitions, so that there are no hand-offs.
     #[arg(long)]
     one_server: bool,
@@ -62,18 +61,18 @@ fn main() -> Result<()> {
     );
     for folder in &args.cases {
         let case = Case::open(folder)?;
-        let mut world = World::open(&case, args.servers, args.upserted)?;
+        let mut world = World::open(&case, args.servers, args.way)?;
         if args.one_server {
             world.plan.placement.fill(vec![trellis_types::ServerId(1)]);
         }
         for kind in case.kinds()? {
             let folder = folder.file_name().unwrap_or_default().to_string_lossy();
-            let name = format!(
-                "{folder}{}{} {}",
-                if args.upserted { "+" } else { "@" },
-                args.servers,
-                kind.name
-            );
+            let way = match args.way {
+                Way::Imported => '@',
+                Way::Upserted => '+',
+                Way::Rewritten => '~',
+            };
+            let name = format!("{folder}{way}{} {}", args.servers, kind.name);
             if let Some(traces) = &args.traces {
                 let path = traces.join(&name);
                 traces::write(&world, &kind, &path)?;

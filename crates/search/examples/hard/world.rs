@@ -37,18 +37,30 @@ pub struct World {
 /// would be.
 type Saved = (Plan, Vec<Vec<serde_bytes::ByteBuf>>);
 
+/// How a case's first rows get into its collection.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Way {
+    Imported,
+    Upserted,
+    /// Upserted, and then written again cell by cell, as a growing collection rewrites them. That
+    /// loses the long edges which the first vertices had.
+    Rewritten,
+}
+
 impl World {
     /// Builds the collection, unless an earlier run has left it in the case's folder.
-    pub fn open(case: &Case, servers: u32, is_upserted: bool) -> Result<Self> {
-        let way = if is_upserted { "upserted" } else { "imported" };
-        let path = case.folder.join(format!("{way}-{servers}.world"));
+    pub fn open(case: &Case, servers: u32, way: Way) -> Result<Self> {
+        let path = case.folder.join(format!("{way:?}-{servers}.world").to_lowercase());
         if !path.exists() {
-            let mut world = match is_upserted {
-                true => Self::empty(case, servers)?,
-                false => Self::imported(case, servers)?,
+            let mut world = match way {
+                Way::Imported => Self::imported(case, servers)?,
+                Way::Upserted | Way::Rewritten => Self::empty(case, servers)?,
             };
             world.upsert(case)?;
-            world.delete(&case.deleted);
+            if way == Way::Rewritten {
+                world.rewrite(case)?;
+            }
+            world.delete(case.deleted.iter().map(|&id| world.addresses[id as usize]));
             std::fs::write(&path, postcard::to_stdvec(&world.save())?)?;
         }
         Self::load(case, postcard::from_bytes(&std::fs::read(path)?)?)
@@ -120,19 +132,42 @@ impl World {
 
     /// Inserts and links all of the case's rows that the world lacks.
     fn upsert(&mut self, case: &Case) -> Result<()> {
-        let space = Space::new(self.schema);
-        while self.addresses.len() < case.rows() {
-            let first = self.addresses.len();
-            for id in first..case.rows().min(first + LINKED_TOGETHER) {
-                let point = space.point_of_stored(&space.store(case.vector(id))?);
-                let home = self.plan.router.home(&point);
-                let address = self.replica(home).write().graph.insert(home, &point, 0);
-                self.addresses.push(address);
-            }
-            self.link(&self.addresses[first..]);
+        for ids in Vec::from_iter(self.addresses.len()..case.rows()).chunks(LINKED_TOGETHER) {
+            let inserted = self.insert(case, ids)?;
+            self.link(&inserted);
+            self.addresses.extend(inserted);
         }
         self.adopt_orphans();
         Ok(())
+    }
+
+    fn rewrite(&mut self, case: &Case) -> Result<()> {
+        let mut ids = Vec::from_iter(0..case.rows());
+        ids.sort_by_key(|&id| self.addresses[id]);
+        for ids in ids.chunks(ids.len() / RECLAIMED_AT + 1) {
+            let old = Vec::from_iter(ids.iter().map(|&id| self.addresses[id]));
+            for ids in ids.chunks(LINKED_TOGETHER) {
+                let inserted = self.insert(case, ids)?;
+                for (&id, &address) in ids.iter().zip(&inserted) {
+                    let old = std::mem::replace(&mut self.addresses[id], address);
+                    self.replica(old.cell).write().graph.tombstone(old);
+                }
+                self.link(&inserted);
+            }
+            self.reclaim(&old);
+        }
+        self.adopt_orphans();
+        Ok(())
+    }
+
+    fn insert(&self, case: &Case, ids: &[usize]) -> Result<Vec<Address>> {
+        let space = Space::new(self.schema);
+        let insert = |&id| {
+            let point = space.point_of_stored(&space.store(case.vector(id))?);
+            let home = self.plan.router.home(&point);
+            Ok(self.replica(home).write().graph.insert(home, &point, 0))
+        };
+        ids.iter().map(insert).collect()
     }
 
     fn link(&self, vertices: &[Address]) {
@@ -165,24 +200,23 @@ impl World {
         }
     }
 
-    fn delete(&self, ids: &[u64]) {
-        let mut live = self.addresses.len();
-        let mut condemned = BTreeMap::<SlabId, Vec<Address>>::new();
-        let mut count = 0;
-        for &id in ids {
-            let address = self.addresses[id as usize];
+    fn delete(&self, vertices: impl Iterator<Item = Address>) {
+        let mut tombstones = Vec::new();
+        for (deleted, address) in (1..).zip(vertices) {
             self.replica(address.cell).write().graph.tombstone(address);
-            condemned.entry(SlabId::of(address).0).or_default().push(address);
-            (live, count) = (live - 1, count + 1);
-            if count * RECLAIMED_AT > live {
-                self.reclaim(&std::mem::take(&mut condemned));
-                count = 0;
+            tombstones.push(address);
+            if tombstones.len() * RECLAIMED_AT > self.addresses.len() - deleted {
+                self.reclaim(&std::mem::take(&mut tombstones));
             }
         }
         self.adopt_orphans();
     }
 
-    fn reclaim(&self, condemned: &BTreeMap<SlabId, Vec<Address>>) {
+    fn reclaim(&self, tombstones: &[Address]) {
+        let mut condemned = BTreeMap::<SlabId, Vec<Address>>::new();
+        for &address in tombstones {
+            condemned.entry(SlabId::of(address).0).or_default().push(address);
+        }
         let on_slab = |slab| condemned.get(&slab).map_or(&[][..], Vec::as_slice);
         let sweep = |replica: &Arc<SharedIndex>| {
             let graph = &mut replica.write().graph;
@@ -190,7 +224,7 @@ impl World {
             graph.remove_edges(&edge_refs)
         };
         let under_linked: Vec<Address> = self.replicas.par_iter().flat_map_iter(sweep).collect();
-        for &address in condemned.values().flatten() {
+        for &address in tombstones {
             self.replica(address.cell).write().graph.free(address);
         }
         self.link(&under_linked);

@@ -73,14 +73,7 @@ pub(crate) fn estimate(
     if let Some(recorder) = recorder {
         recorder.records.push(RecordedAssessment {
             holder: baton.result_set.trace.servers.len(),
-            inputs: {
-                let t = total(&gains).max(1e-20);
-                let top = gains.iter().map(|g| g.1).fold(0.0, f32::max);
-                let unvisited = baton.near_cells.iter().position(|c| c.live.is_none() && open(c.cell).is_some());
-                let n_open = baton.near_cells.iter().filter(|c| c.live.is_none() && open(c.cell).is_some()).count();
-                let parts = layout.partitions.len() as f32;
-                [&model::inputs_elsewhere(evidence, guesses)[..], evidence.extra.as_flattened(), &[top / t, unvisited.map_or(1000.0, |r| r as f32 + 1.0).ln(), n_open as f32 / baton.near_cells.len() as f32, (1.001 - baton.searched.len() as f32 / parts).ln()]].concat()
-            },
+            inputs: model::inputs_elsewhere(evidence, guesses).to_vec(),
             question: Question::HandOff { searched: baton.searched.clone() },
         });
     }

@@ -87,7 +87,6 @@ pub(crate) struct WalkProgress {
     work: f32,
     /// State that [`stopping::assess`] keeps from one call to the next.
     sure_since: Option<usize>,
-    tally: stopping::Tally,
 }
 
 /// How one slice of a walk ended.
@@ -191,7 +190,6 @@ impl<'a> Walk<'a> {
                 scanned: 0,
                 work: 0.0,
                 sure_since: None,
-                tally: Default::default(),
             }
         });
         Self {
@@ -252,20 +250,14 @@ impl<'a> Walk<'a> {
 
     fn assess(&mut self) -> Assessment {
         let distinct_results = self.distinct_results();
-        let cells = Vec::from_iter(self.baton.near_cells.iter().map(|near| near.cell));
-        self.progress.tally.near_numbers = cells.into_iter().map(|cell| self.local_graph.mention(trellis_types::Address { cell, slot: 0 }).slab_number()).collect();
-        self.local_graph.look_up();
-        self.progress.tally.hits.resize(self.local_graph.slab_count(), 0);
-        self.progress.tally.copies = self.progress.copies.all.len() as f32;
-        self.progress.tally.sigma = match self.progress.beam.live().iter().find_map(|c| Some((c.here()?, c.score))) { Some((v, s)) => self.local_graph.sigma(v, s), None => 0.0 };
         let WalkProgress {
-            beam, near, samples, remote_candidates, edges, work, sure_since, tally, ..
+            beam, near, samples, remote_candidates, edges, work, sure_since, ..
         } = &mut self.progress;
         let local_edges = 1.0 - remote_candidates.len() as f32 / (*edges).max(1) as f32;
         let (baton, local_graph, samples, work) =
             (&*self.baton, &self.local_graph, *samples, *work);
         let seen =
-            Seen { baton, beam, local_graph, near, samples, work, distinct_results, local_edges, tally };
+            Seen { baton, beam, local_graph, near, samples, work, distinct_results, local_edges };
         stopping::assess(&seen, sure_since)
     }
 
@@ -387,17 +379,7 @@ impl<'a> Walk<'a> {
                     .for_each(|edge| prefetch(&dictionary[edge.entry()]));
             }
             stride.drain(..).for_each(|(vertex, score)| self.expand(vertex, score));
-            self.tally_edges();
-            let n = self.edges.len();
-            let remote = self.progress.remote_candidates.len();
             self.follow_edges();
-            let t = &mut self.progress.tally;
-            t.local += (n - (self.progress.remote_candidates.len() - remote)) as f32;
-            t.repeats += self.repeats.len() as f32;
-            t.scored += self.scores.len() as f32;
-            t.score_sum += self.scores.iter().map(|&s| s as f64).sum::<f64>();
-            t.score_squares += self.scores.iter().map(|&s| s as f64 * s as f64).sum::<f64>();
-            t.step_edges += n as f32;
             if self.baton.result_set.trace.steps >= MAX_STEPS {
                 self.baton.result_set.partial = true;
                 return Ok(());
@@ -406,18 +388,7 @@ impl<'a> Walk<'a> {
         }
     }
 
-    fn tally_edges(&mut self) {
-        self.local_graph.look_up();
-        let t = &mut self.progress.tally;
-        t.hits.resize(self.local_graph.slab_count(), 0);
-        for (vertex, _) in &self.edges {
-            t.hits[vertex.slab_number()] += 1;
-        }
-    }
-
     fn expand(&mut self, vertex: WalkVertex, score: f32) {
-        self.progress.tally.steps += 1.0;
-        self.progress.tally.dead += f32::from(!self.local_graph.state(vertex).is_live());
         self.mark_searched(self.local_graph.local_slab(vertex).partition);
         self.baton.result_set.trace.steps += 1;
         self.progress.steps += 1;
@@ -540,7 +511,7 @@ impl<'a> Walk<'a> {
         let is_unseen = recorder.truth.iter().map(|&at| !self.local_graph.has_seen(at)).collect();
         recorder.records.push(RecordedAssessment {
             holder: self.baton.result_set.trace.servers.len(),
-            inputs: [&stopping::model::inputs_here(&assessment.evidence)[..], assessment.evidence.extra.as_flattened()].concat(),
+            inputs: stopping::model::inputs_here(&assessment.evidence).to_vec(),
             question: Question::Walk { share: assessment.share, is_unseen },
         });
     }

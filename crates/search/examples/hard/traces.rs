@@ -22,7 +22,7 @@ const ROWS_PER_SEARCH: usize = 60;
 /// Successive queries take these values of k and of strictness in turn. The stricter searches
 /// record what a walk finds after the point at which it would usually stop.
 const KS: [usize; 8] = [10, 10, 100, 10, 30, 10, 10, 100];
-const STRICTNESS: [f32; 3] = [2.0, 2.0, 2.0];
+const STRICTNESS: [f32; 3] = [1.0, 1.7, 5.0];
 
 pub fn write(world: &World, kind: &Kind, path: &Path) -> Result<()> {
     let queries = kind.queries.par_chunks(world.schema.dim).zip(&kind.truth);

@@ -74,23 +74,6 @@ pub struct Evidence {
     /// The last result's squared distance, divided by the squared distance between results. It is
     /// large if the query lies outside the cluster that holds its results.
     pub outlier: f32,
-    pub extra: [[f32; 4]; 9],
-}
-
-#[derive(Default)]
-pub(crate) struct Tally {
-    pub hits: Vec<u32>,
-    pub near_numbers: Vec<usize>,
-    pub steps: f32,
-    pub dead: f32,
-    pub step_edges: f32,
-    pub local: f32,
-    pub repeats: f32,
-    pub scored: f32,
-    pub score_sum: f64,
-    pub score_squares: f64,
-    pub copies: f32,
-    pub sigma: f32,
 }
 
 /// A slab of one of the query's near cells, which this holder was the first to sample or scan.
@@ -114,7 +97,6 @@ pub(crate) struct Seen<'a, 'b> {
     pub work: f32,
     pub distinct_results: usize,
     pub local_edges: f32,
-    pub tally: &'a Tally,
 }
 
 impl Seen<'_, '_> {
@@ -138,59 +120,7 @@ impl Seen<'_, '_> {
         self.weigh_histories(&mut evidence);
         self.weigh_samples(tail, &mut evidence);
         let best_scan = self.weigh_cells(tail, &mut evidence);
-        evidence.extra = self.extra(tail, distance, scale);
         (evidence, best_scan)
-    }
-
-    fn extra(&self, tail: ScoreTail, distance: f32, scale: f32) -> [[f32; 4]; 9] {
-        let Self { baton, beam, local_graph, tally: t, .. } = *self;
-        let k = baton.judged();
-        let lg = |x: f32, least: f32, most: f32| (x.max(0.0).min(most) + least).ln();
-        let ash = |x: f32| x.max(-300.0).min(300.0).asinh();
-        let total = t.hits.iter().sum::<u32>().max(1) as f32;
-        let met = t.hits.iter().filter(|&&h| h > 0).count() as f32;
-        let single = t.hits.iter().filter(|&&h| h == 1).count() as f32;
-        let top = t.hits.iter().copied().max().unwrap_or(0) as f32;
-        let prior = Prior::new(baton, tail);
-        let cells = || baton.near_cells.iter().zip(&t.near_numbers).filter(|c| c.0.live != Some(0));
-        let unl = |n: &usize| t.hits[*n] == 0 && !local_graph.is_scanned(*n);
-        let n = cells().count().max(1) as f32;
-        let unlinked = cells().filter(|c| unl(c.1)).count() as f32 / n;
-        let unlinked8 = cells().take(8).filter(|c| unl(c.1)).count() as f32 / 8.0;
-        let unlinked_prior: f32 = cells().filter(|c| unl(c.1)).map(|c| prior.shares(c.0.score, c.0.live.map_or(prior.usual_size, |l| l as f32))[1]).sum();
-        let to_near = cells().map(|c| t.hits[*c.1]).sum::<u32>() as f32 / total;
-        let mean = t.score_sum / t.scored.max(1.0) as f64;
-        let sd = (t.score_squares / t.scored.max(1.0) as f64 - mean * mean).max(0.0).sqrt() as f32;
-        let best = &beam.live()[..depth_for(k).min(beam.live().len())];
-        let mine: Vec<_> = best.iter().filter_map(Candidate::here).collect();
-        let m = mine.len().max(1) as f32;
-        let mut slabs: Vec<_> = mine.iter().map(|v| v.slab_number()).collect();
-        slabs.sort_unstable();
-        let most = slabs.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(0) as f32;
-        slabs.dedup();
-        let rank_of = |v: &crate::local_graph::WalkVertex| t.near_numbers.iter().position(|&n| local_graph.address(*v).cell == local_graph.address(crate::local_graph::WalkVertex::new(n, 0)).cell);
-        let outside = mine.iter().filter(|v| rank_of(v).is_none()).count() as f32 / m;
-        let log_rank = mine.iter().map(|v| (rank_of(v).unwrap_or(2 * t.near_numbers.len()) as f32 + 1.0).ln()).sum::<f32>() / m;
-        let residual = mine.iter().map(|v| trellis_vector::squared_offset(local_graph.local_slab(*v).slab.code(v.index()))).sum::<f32>() / m;
-        let home_distance = distance + scale / tail.scale * (baton.home_score() - tail.kth);
-        let open_samples = || self.near.iter().filter(|s| !local_graph.is_scanned(s.slab_number)).filter_map(|s| s.samples);
-        let best_sample = open_samples().flatten().fold(f32::INFINITY, f32::min);
-        let best_mean = open_samples().map(|s| s.iter().sum::<f32>() / 8.0).fold(f32::INFINITY, f32::min);
-        let dev = self.samples.deviation.max(1e-30);
-        let router = &local_graph.layout().router;
-        let d = depth_for(k);
-        let home_live = baton.near_cells[0].live.unwrap_or(0) as f32;
-        [
-            [unlinked, unlinked8, lg(unlinked_prior, 0.01, 1.0), to_near],
-            [lg(met, 1.0, 3000.0), lg(met / total, 0.003, 1.0), lg(single / total, 0.003, 1.0), top / total],
-            [t.repeats / t.local.max(1.0), if t.scored > 0.0 { ash((mean as f32 - tail.kth) / tail.scale) } else { 0.0 }, lg(sd / tail.scale, 0.1, 300.0), t.step_edges / t.steps.max(1.0)],
-            [slabs.len() as f32 / m, most / m, outside, log_rank],
-            [lg(residual / distance.max(1e-30), 0.01, 1000.0), lg(home_distance / residual.max(1e-30), 0.01, 100.0), lg(router.spacing() / distance.max(1e-30), 0.01, 1000.0), lg(t.sigma / tail.scale, 0.01, 30.0)],
-            [ash((best_sample - tail.kth) / tail.scale), ash((best_mean - tail.kth) / dev), lg(dev / tail.scale, 0.1, 300.0), ash((self.samples.nearest - tail.kth) / dev)],
-            [lg(router.cell_count() as f32, 1.0, 6000.0), lg(router.dim() as f32, 1.0, 2000.0), lg(home_live, 100.0, 30000.0), lg(baton.result_set.trace.servers.len() as f32, 1.0, 10.0)],
-            [lg(t.steps / k as f32, 0.1, 500.0), lg(self.work, 1.0, 20000.0), t.dead / t.steps.max(1.0), lg(t.copies, 1.0, 1000.0)],
-            [((beam.score_at((k + d) / 2) - tail.kth) / tail.scale).max(0.0).min(2.0), ash((beam.score_at(beam.width()) - tail.kth) / tail.scale), lg((self.work - t.steps) / t.steps.max(1.0), 0.03, 30.0), lg((tail.kth - beam.score_at(k / 2)) / tail.scale, 0.1, 30.0)],
-        ].map(|r| r.map(|x| if x.is_finite() { x } else { 0.0 }))
     }
 
     fn weigh_histories(&self, evidence: &mut Evidence) {

@@ -20,7 +20,7 @@ mod weights;
 use trellis_types::{Address, PartitionId};
 
 pub use self::evidence::Evidence;
-pub(crate) use self::evidence::{NearSlab, Seen, Tally};
+pub(crate) use self::evidence::{NearSlab, Seen};
 pub(crate) use self::geometry::{Prior, ScoreTail, depth_for};
 pub(crate) use self::samples::{SAMPLES_PER_SLAB, SampleScores, crowd_test};
 

@@ -104,7 +104,6 @@ impl Walk<'_> {
                     self.mark_searched(self.local_graph.local_slab(vertex).partition);
                 }
             }
-            self.tally_edges();
             self.follow_edges();
             self.check_slice()?;
         }

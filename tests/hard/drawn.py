@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from .cases import Case, foreign_kinds, midpoints, unit, zipf_choice
+from .cases import Case, foreign_kinds, midpoints, standin_kinds, unit, zipf_choice
 
 QUERIES = 200
 
@@ -158,6 +158,36 @@ def large(rng):
     return Case(rows, queries, str(rng.choice(["l2", "cosine", "dot"], p=[0.4, 0.5, 0.1])))
 
 
+def embedded(rng):
+    """Millions of unit vectors in overlapping clusters on a curved surface, as an encoder makes.
+
+    The benchmark's stand-in has this form too. With few clusters, the rows are as dense as those of
+    a much larger collection.
+    """
+    dim = int(log_uniform(rng, 48, 256))
+    count = int(log_uniform(rng, 250_000_000, 400_000_000) / max(dim, 80))
+    latent, clusters = int(log_uniform(rng, 14, 44)), int(log_uniform(rng, 100, 10_000))
+    topics = rng.standard_normal((1 + int(clusters / log_uniform(rng, 10, 100)), latent))
+    centres = rng.uniform(0.4, 1) * topics[rng.integers(len(topics), size=clusters)]
+    centres += rng.uniform(0.4, 0.8) * rng.standard_normal((clusters, latent))
+    spreads = rng.uniform(0.5, 1) * rng.lognormal(0, rng.uniform(0.1, 0.35), (clusters, 1))
+    spreads = spreads * rng.lognormal(0, rng.uniform(0.2, 0.7), (clusters, latent))
+    lift = np.float32(rng.standard_normal((latent, 2 * dim)) / latent**0.5)
+    spectrum = (1 + np.arange(dim) / log_uniform(rng, 3, 30)) ** -rng.uniform(0.3, 0.7)
+    project = np.float32(rng.standard_normal((2 * dim, dim)) * spectrum)
+    bend = rng.choice([np.tanh, lambda x: np.maximum(x, 0.3 * x), np.arcsinh])
+    noise, skew = rng.uniform(0, 0.15) / dim**0.5, rng.uniform(0.3, 1)
+
+    def draw(count):
+        cluster = zipf_choice(rng, clusters, count, skew)
+        points = centres[cluster] + spreads[cluster] * rng.standard_normal((count, latent))
+        rows = unit(bend(np.float32(points) @ lift) @ project)
+        return unit(rows + np.float32(noise) * rng.standard_normal((count, dim), np.float32))
+
+    rows = np.vstack([draw(count // 20) for _ in range(20)])
+    return Case(rows, standin_kinds(rng, rows, draw(10_000)).queries, rng.choice(["l2", "cosine"]))
+
+
 def with_foreign_queries(family):
     """Adds queries near the mean of the rows, and one other kind that is unlike any row."""
 
@@ -177,4 +207,5 @@ FAMILIES = {
     "composed": with_foreign_queries(composed),
     "normalised": with_foreign_queries(normalised),
     "large": with_foreign_queries(large),
+    "embedded": embedded,
 }

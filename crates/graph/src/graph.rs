@@ -59,7 +59,9 @@ impl Graph {
             self.cell_refs.add(slab.dictionary());
         }
         self.counts = slabs.iter().map(|slab| slab.counts()).chain([self.counts]).sum();
-        assert!(self.cells.insert(cell, slabs.into()).is_none(), "cell {cell} is already here");
+        // `into` would keep the vector's allocation, and every lookup would pay a cache miss for it.
+        let slabs = SmallVec::from_iter(slabs);
+        assert!(self.cells.insert(cell, slabs).is_none(), "cell {cell} is already here");
         for number in 0..self.slabs(cell).len() as u32 {
             self.note(SlabId { cell, number }, SlabChanges::image);
         }

@@ -15,6 +15,7 @@ mod kernel;
 mod kmeans;
 mod rotation;
 mod scorer;
+mod select;
 mod simd;
 mod space;
 
@@ -23,5 +24,6 @@ pub use columns::{COLUMNS, ColumnTable, Columns};
 pub use distance::{Scoring, dot, squared_distance};
 pub use kmeans::{Clustering, kmeans, mean};
 pub use scorer::Scorer;
+pub use select::{Ranked, likely_cut, lowest, positions_below};
 pub use simd::prefetch;
 pub use space::{BadVector, Space, fingerprint};

@@ -78,7 +78,7 @@ impl Scorer {
         Self::score_all(|at| (&scorers[codes[at].0], codes[at].1), scores);
     }
 
-    /// Sets `scores` to the estimates for `rows`. A row is `row_bytes` long and ends with its code.
+    /// Appends to `scores` the estimates for `rows`. A row is `row_bytes` long and ends with its code.
     pub fn scan(&self, rows: &[u8], row_bytes: usize, scores: &mut Vec<f32>) {
         let code_bytes = SCALAR_BYTES + self.weights.len() / 2;
         let coded = |at: usize| {
@@ -86,8 +86,9 @@ impl Scorer {
             prefetch_beyond(rows, end + SCAN_AHEAD_BYTES);
             (self, &rows[end - code_bytes..end])
         };
-        scores.resize(rows.len() / row_bytes, 0.0);
-        Self::score_all(coded, scores);
+        let known = scores.len();
+        scores.resize(known + rows.len() / row_bytes, 0.0);
+        Self::score_all(coded, &mut scores[known..]);
     }
 
     /// Fills `scores` with estimates. `coded` gives the scorer and the code for each position.

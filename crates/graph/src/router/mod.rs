@@ -12,7 +12,7 @@ mod train;
 use serde::{Deserialize, Serialize, Serializer};
 use trellis_types::format::Format;
 use trellis_types::{CellId, MAX_DIM};
-use trellis_vector::{ColumnTable, Scorer, Scoring, code_bytes, encode, prefetch};
+use trellis_vector::{ColumnTable, Scorer, Scoring, code_bytes, encode, lowest, prefetch};
 
 // How many groups a lookup scans, and how many centroids it measures exactly to choose a home. They
 // decide which cell a vector is stored in, so changing either changes the file format.
@@ -27,6 +27,7 @@ pub struct Router {
     centroids: Centroids,
     groups: Vec<CentroidGroup>,
     group_centroids: ColumnTable,
+    empty_groups: usize,
     spacing: f32,
 }
 
@@ -75,7 +76,8 @@ impl Router {
             groups[group as usize].codes.extend(&code);
         }
         let group_centroids = ColumnTable::new(*dim, of_groups);
-        let mut router = Self { group_centroids, centroids, groups, spacing: 0.0 };
+        let empty_groups = groups.iter().filter(|group| group.cells.is_empty()).count();
+        let mut router = Self { group_centroids, centroids, groups, empty_groups, spacing: 0.0 };
         router.spacing = router.measure_spacing();
         router
     }
@@ -126,37 +128,29 @@ impl Router {
     /// Up to `count` cells whose centroids score best, with their scores, best first.
     /// Under L2 the first is always [`Router::home`].
     pub fn nearest(&self, scoring: Scoring, point: &[f32], count: usize) -> Vec<(CellId, f32)> {
-        let mut groups = LowestScores::new(GROUPS_SCANNED);
-        for (number, score) in (0..).zip(self.group_centroids.scores(scoring, point)) {
-            if groups.would_take(score) && !self.groups[number as usize].cells.is_empty() {
-                groups.admit(number, score);
-            }
-        }
-        let mut cells = LowestScores::new(count.max(CONTENDERS).min(self.cell_count()));
-        let mut scorer = Scorer::default();
-        let mut estimates = Vec::with_capacity(256);
-        let anchor =
-            |number: u32| &self.centroids.of_groups[number as usize * self.dim()..][..self.dim()];
-        for &(number, _) in &groups.best {
-            let CentroidGroup { cells, codes } = &self.groups[number as usize];
+        let groups = self.nearest_groups(scoring, point);
+        let anchor = |number: usize| &self.centroids.of_groups[number * self.dim()..][..self.dim()];
+        for &number in &groups {
+            let CentroidGroup { cells, codes } = &self.groups[number];
             prefetch(anchor(number));
             prefetch(&cells[..]);
             prefetch(&codes[..]);
         }
-        for (number, _) in groups.best {
-            let group = &self.groups[number as usize];
+        let scanned = groups.iter().map(|&number| self.groups[number].cells.len()).sum();
+        let (mut cells, mut estimates) = (Vec::with_capacity(scanned), Vec::with_capacity(scanned));
+        let mut scorer = Scorer::default();
+        for number in groups {
+            let group = &self.groups[number];
             scorer.prepare(scoring, point, anchor(number));
             scorer.scan(&group.codes, code_bytes(self.dim()), &mut estimates);
-            for (cell, &estimate) in group.cells.iter().zip(&estimates) {
-                if cells.would_take(estimate) {
-                    cells.admit(cell.0, estimate);
-                }
-            }
+            cells.extend_from_slice(&group.cells);
         }
 
-        cells.best.iter().for_each(|&(cell, _)| prefetch(self.centroid(CellId(cell))));
-        let measure = |(cell, _)| (CellId(cell), scoring.score(point, self.centroid(CellId(cell))));
-        let mut ranked: Vec<(CellId, f32)> = cells.best.into_iter().map(measure).collect();
+        let best = lowest(&estimates, count.max(CONTENDERS).min(scanned));
+        let best = best.iter().map(|ranked| cells[ranked.number() as usize]);
+        best.clone().for_each(|cell| prefetch(self.centroid(cell)));
+        let mut ranked =
+            Vec::from_iter(best.map(|cell| (cell, scoring.score(point, self.centroid(cell)))));
         // The first cell is chosen from a fixed number of contenders, so that it does not depend on
         // `count`.
         let contenders = CONTENDERS.min(ranked.len());
@@ -164,6 +158,17 @@ impl Router {
         ranked[1..].sort_by(|a, b| a.1.total_cmp(&b.1));
         ranked.truncate(count);
         ranked
+    }
+
+    /// The numbers of the groups that a lookup scans: the nearest of those that have any cells.
+    fn nearest_groups(&self, scoring: Scoring, point: &[f32]) -> Vec<usize> {
+        let scores = self.group_centroids.scores(scoring, point);
+        let nearest = lowest(&scores, GROUPS_SCANNED + self.empty_groups);
+        let numbers = nearest.into_iter().map(|ranked| ranked.number() as usize);
+        numbers
+            .filter(|&number| !self.groups[number].cells.is_empty())
+            .take(GROUPS_SCANNED)
+            .collect()
     }
 
     /// As [`Self::nearest`], but for a large `count`. It measures the exact distance to `8 * count`
@@ -209,38 +214,6 @@ impl TryFrom<Centroids> for Router {
             && groups().all(|&group| (group as usize) < of_groups.len() / dim)
             && of_cells.iter().chain(of_groups).all(|x| x.is_finite());
         if well_formed { Ok(Self::new(centroids)) } else { Err("the router is malformed") }
-    }
-}
-
-/// The few lowest scores offered so far, in order. Of equal scores the earlier wins.
-struct LowestScores {
-    best: Vec<(u32, f32)>,
-    capacity: usize,
-    /// The highest of the scores in `best`.
-    bound: f32,
-}
-
-impl LowestScores {
-    fn new(capacity: usize) -> Self {
-        Self { best: Vec::with_capacity(capacity), capacity, bound: f32::INFINITY }
-    }
-
-    #[inline]
-    fn would_take(&self, score: f32) -> bool {
-        score < self.bound || self.best.len() < self.capacity
-    }
-
-    fn admit(&mut self, item: u32, score: f32) {
-        if self.best.len() < self.capacity {
-            self.best.push((item, score));
-        }
-        let mut rank = self.best.len() - 1;
-        while rank > 0 && self.best[rank - 1].1 > score {
-            self.best[rank] = self.best[rank - 1];
-            rank -= 1;
-        }
-        self.best[rank] = (item, score);
-        self.bound = self.best[self.best.len() - 1].1;
     }
 }
 

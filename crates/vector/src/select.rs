@@ -1,0 +1,109 @@
+//! Picks the lowest few of many scores. A comparison whose outcome is random costs a mispredicted
+//! branch, so nearly all scores are ruled out by comparisons that are vectorised.
+
+use crate::simd::widest;
+
+const SIGN: u32 = 1 << 31;
+
+/// A score and a number packed into an integer, which sorts by the score and then by the number.
+/// Integers sort several times as fast as floats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ranked(u64);
+
+impl Ranked {
+    #[inline]
+    pub fn new(score: f32, number: u32) -> Self {
+        // Adding zero turns -0 into 0, which would otherwise sort after it.
+        let bits = (score + 0.0).to_bits();
+        let ordered = if bits & SIGN == 0 { bits | SIGN } else { !bits };
+        Self(u64::from(ordered) << 32 | u64::from(number))
+    }
+
+    #[inline]
+    pub fn score(self) -> f32 {
+        let ordered = (self.0 >> 32) as u32;
+        f32::from_bits(if ordered & SIGN == 0 { !ordered } else { ordered ^ SIGN })
+    }
+
+    #[inline]
+    pub fn number(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+/// The `count` lowest scores with their positions, in order. Of equal scores the earlier is first.
+pub fn lowest(scores: &[f32], count: usize) -> Vec<Ranked> {
+    let (cut, mut positions) = (likely_cut(scores, count), Vec::with_capacity(4 * count));
+    match cut < f32::INFINITY {
+        true => positions_below(scores, cut.next_up(), &mut positions),
+        false => positions.extend(0..scores.len() as u32),
+    }
+    let mut ranked =
+        Vec::from_iter(positions.into_iter().map(|at| Ranked::new(scores[at as usize], at)));
+    ranked.sort_unstable();
+    ranked.truncate(count);
+    ranked
+}
+
+widest! {
+    /// A score that more than `count` of `scores` are at or below, and not many more. It is
+    /// infinite if there are few scores.
+    ///
+    /// The scores are split into `2 * count` groups or a few more, and the selection runs on only
+    /// the lowest of each.
+    pub fn likely_cut(scores: &[f32], count: usize) -> f32 {
+        let groups = (2 * count + 1).next_multiple_of(16);
+        let Some((first, rest)) = scores.split_at_checked(groups) else { return f32::INFINITY };
+        let mut lowest = first.to_vec();
+        for run in rest.chunks(groups) {
+            for (lowest, &score) in lowest.iter_mut().zip(run) {
+                *lowest = if score < *lowest { score } else { *lowest };
+            }
+        }
+        let mut ranked = Vec::from_iter(lowest.into_iter().map(|score| Ranked::new(score, 0)));
+        ranked.select_nth_unstable(count).1.score()
+    }
+}
+
+widest! {
+    /// Sets `positions` to those of the scores that are below `cut`.
+    pub fn positions_below(scores: &[f32], cut: f32, positions: &mut Vec<u32>) {
+        const RUN: usize = 64;
+        positions.clear();
+        let (runs, rest) = scores.as_chunks::<RUN>();
+        let mut last = [f32::INFINITY; RUN];
+        last[..rest.len()].copy_from_slice(rest);
+        for (first, run) in (0..).step_by(RUN).zip(runs.iter().chain([&last])) {
+            let mut below = 0u64;
+            for (at, &score) in run.iter().enumerate() {
+                below |= u64::from(score < cut) << at;
+            }
+            while below != 0 {
+                positions.push(first + below.trailing_zeros());
+                below &= below - 1;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_lowest_scores_are_those_that_a_stable_sort_puts_first(
+            scores in vec(prop_oneof![-1e3..1e3f32, Just(0.0), Just(-0.0), Just(f32::INFINITY)], 0..600),
+            count in 0..80usize,
+        ) {
+            let mut sorted = Vec::from_iter(scores.iter().copied().zip(0..));
+            sorted.sort_by(|a, b| a.0.partial_cmp(&b.0).unwrap());
+            sorted.truncate(count);
+            let found = lowest(&scores, count).into_iter().map(|at| (at.score(), at.number()));
+            prop_assert_eq!(Vec::from_iter(found), sorted);
+        }
+    }
+}

@@ -74,7 +74,7 @@ pub struct CellRanking {
 impl RoutingLayout {
     /// The server that should begin a search for a checked `vector`, if any holds a nearby cell.
     ///
-    /// `load_score` gives a server's [`load_score`](crate::load_score), or `None` to rule it out.
+    /// `load_score` gives a server's [load score](crate::FailureDetector::load_score), or `None` to rule it out.
     pub fn first_server(
         &self,
         vector: &[f32],

@@ -36,7 +36,7 @@ impl ServerGains {
         self.total
     }
 
-    pub fn gain_at(&self, server: ServerId) -> f32 {
+    fn gain_at(&self, server: ServerId) -> f32 {
         self.gains.iter().find(|&&(known, _)| known == server).map_or(0.0, |&(_, gain)| gain)
     }
 

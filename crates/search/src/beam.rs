@@ -9,12 +9,15 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use rustc_hash::FxHashMap;
+use trellis_vector::{Ranked, likely_cut, positions_below};
 
 use crate::effort::MAX_BEAM;
 use crate::local_graph::WalkVertex;
 
 /// The most vertices in the pool, which then takes a megabyte.
 const MAX_POOL: usize = 1 << 17;
+/// The pool starts with room for nearly every search.
+const USUAL_POOL: usize = 1 << 14;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Candidate {
@@ -46,45 +49,27 @@ pub(crate) enum Entrant {
     Ignored,
 }
 
-/// When and how a walk found a vertex.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Discovery {
-    /// The work that the walk had done by then, in steps.
-    pub work: f32,
-    /// Whether a scan found the vertex after the walk had begun to follow edges, which had missed
-    /// it.
-    pub is_late_scan: bool,
-}
-
-/// What the stopping rule needs to know about a vertex that has been in the beam.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct VertexHistory {
-    pub discovery: Discovery,
-    /// How many more edges have led to the vertex since it was found.
-    pub sightings: u8,
-}
-
 pub(crate) struct Beam {
     width: usize,
     /// How many live vertices are kept in order. It is never less than the width.
     depth: usize,
     live: Vec<Candidate>,
-    /// Live vertices that have yet to be merged into `live`, as [`sort_key`] packs them.
-    arrivals: Vec<u64>,
+    /// Live vertices that have yet to be merged into `live`.
+    arrivals: Vec<Ranked>,
     /// Every live vertex before this position has been expanded.
     cursor: usize,
-    /// The tombstones that have yet to be expanded, as [`sort_key`] packs them. Their number is not
-    /// limited.
-    tombstones: BinaryHeap<Reverse<u64>>,
+    /// The tombstones that have yet to be expanded. Their number is not limited.
+    tombstones: BinaryHeap<Reverse<Ranked>>,
     /// The pool: the score of each vertex in `pool_vertices`. A vertex that has moved into the beam
     /// keeps its entry, with an infinite score.
     pool_scores: Vec<f32>,
     pool_vertices: Vec<WalkVertex>,
     /// How much of the pool [`Self::admit`] has looked through.
     considered: usize,
-    histories: FxHashMap<WalkVertex, VertexHistory>,
-    /// How the vertices that are now being admitted were found.
-    discovery: Discovery,
+    /// A scratch buffer for [`Self::admit`].
+    positions: Vec<u32>,
+    /// For each vertex that has been in the beam, how many edges have led to it since.
+    sightings: FxHashMap<WalkVertex, u32>,
 }
 
 impl Beam {
@@ -106,11 +91,11 @@ impl Beam {
             arrivals: Vec::with_capacity(256),
             cursor: 0,
             tombstones: BinaryHeap::new(),
-            pool_scores: Vec::with_capacity(8192),
-            pool_vertices: Vec::with_capacity(8192),
+            pool_scores: Vec::with_capacity(USUAL_POOL),
+            pool_vertices: Vec::with_capacity(USUAL_POOL),
             considered: 0,
-            histories: FxHashMap::with_capacity_and_hasher(400, Default::default()),
-            discovery: Discovery::default(),
+            positions: Vec::with_capacity(256),
+            sightings: FxHashMap::with_capacity_and_hasher(400, Default::default()),
         }
     }
 
@@ -162,24 +147,21 @@ impl Beam {
     }
 
     /// Moves the vertices that are good enough from the pool into the beam.
-    pub fn admit(
-        &mut self,
-        discovery: Discovery,
-        mut examine: impl FnMut(WalkVertex, f32) -> Entrant,
-    ) {
-        self.discovery = discovery;
+    pub fn admit(&mut self, mut examine: impl FnMut(WalkVertex, f32) -> Entrant) {
         let new = self.considered..self.pool_scores.len();
-        // If there are very many new vertices, admit the best of them first. Those tighten the
-        // bound, so that most of the rest need not be examined.
-        if self.bound() == f32::INFINITY || new.len() > 16 * self.depth {
-            let cut = likely_cut(&self.pool_scores[new.clone()], self.depth);
-            self.admit_below(cut.min(self.bound()), new.clone(), &mut examine);
+        positions_below(&self.pool_scores[new.clone()], self.bound(), &mut self.positions);
+        // If very many are good enough, admit the best of them first. Those tighten the bound, so
+        // that most of the rest need not be examined.
+        if self.positions.len() > 2 * self.depth {
+            let cut = likely_cut(&self.pool_scores[new.clone()], self.depth).min(self.bound());
+            positions_below(&self.pool_scores[new.clone()], cut, &mut self.positions);
+            self.admit_positions(new.start, &mut examine);
+            self.positions.clear();
             if cut < self.bound() {
-                self.admit_below(self.bound(), new, &mut examine);
+                positions_below(&self.pool_scores[new.clone()], self.bound(), &mut self.positions);
             }
-        } else {
-            self.admit_below(self.bound(), new, &mut examine);
         }
+        self.admit_positions(new.start, &mut examine);
         if self.pool_scores.len() > MAX_POOL {
             self.thin_pool();
         }
@@ -193,28 +175,19 @@ impl Beam {
             self.pool().filter(|&(_, score)| score < cut).unzip();
     }
 
-    fn admit_below(
+    /// Admits the vertices at `self.positions`, which count from `first` in the pool.
+    fn admit_positions(
         &mut self,
-        cut: f32,
-        positions: std::ops::Range<usize>,
-        examine: &mut impl FnMut(WalkVertex, f32) -> Entrant,
+        first: usize,
+        mut examine: impl FnMut(WalkVertex, f32) -> Entrant,
     ) {
-        let vertices = &self.pool_vertices[positions.clone()];
-        for (run, vertices) in self.pool_scores[positions].chunks_mut(32).zip(vertices.chunks(32)) {
-            let mut below = 0u32;
-            for (at, &score) in run.iter().enumerate() {
-                below |= u32::from(score < cut) << at;
-            }
-            while below != 0 {
-                let at = below.trailing_zeros() as usize;
-                below &= below - 1;
-                let (vertex, score) =
-                    (vertices[at], std::mem::replace(&mut run[at], f32::INFINITY));
-                match examine(vertex, score) {
-                    Entrant::Live => self.arrivals.push(sort_key(vertex, score)),
-                    Entrant::Tombstone => self.tombstones.push(Reverse(sort_key(vertex, score))),
-                    Entrant::Ignored => {}
-                }
+        let (scores, vertices) = (&mut self.pool_scores[first..], &self.pool_vertices[first..]);
+        for at in self.positions.iter().map(|&at| at as usize) {
+            let (vertex, score) = (vertices[at], std::mem::replace(&mut scores[at], f32::INFINITY));
+            match examine(vertex, score) {
+                Entrant::Live => self.arrivals.push(Ranked::new(score, vertex.0)),
+                Entrant::Tombstone => self.tombstones.push(Reverse(Ranked::new(score, vertex.0))),
+                Entrant::Ignored => {}
             }
         }
         self.merge_arrivals();
@@ -224,13 +197,13 @@ impl Beam {
     /// vertices costs far less than inserting each in turn.
     fn merge_arrivals(&mut self) {
         self.arrivals.sort_unstable();
-        let arrival = |key| {
-            let (vertex, score) = from_sort_key(key);
-            Candidate { score, origin: Origin::Here(vertex), expanded: false }
+        let arrival = |key: Ranked| {
+            let origin = Origin::Here(WalkVertex(key.number()));
+            Candidate { score: key.score(), origin, expanded: false }
         };
         // Merge in place from the back, where the free space is.
         let mut older = self.live.len();
-        self.live.resize(older + self.arrivals.len(), arrival(0));
+        self.live.resize(older + self.arrivals.len(), arrival(Ranked::new(0.0, 0)));
         let live = &mut self.live[..];
         for (ahead, &key) in self.arrivals.iter().enumerate().rev() {
             let arrival = arrival(key);
@@ -240,8 +213,7 @@ impl Beam {
             }
             live[older + ahead] = arrival;
             if older + ahead < self.depth {
-                let history = VertexHistory { discovery: self.discovery, sightings: 0 };
-                self.histories.insert(from_sort_key(key).0, history);
+                self.sightings.insert(WalkVertex(key.number()), 0);
             }
         }
         self.arrivals.clear();
@@ -258,13 +230,13 @@ impl Beam {
     /// Counts an edge that led to a vertex which had been scored already.
     #[inline]
     pub fn count_sighting(&mut self, vertex: WalkVertex) {
-        if let Some(VertexHistory { sightings, .. }) = self.histories.get_mut(&vertex) {
-            *sightings = sightings.saturating_add(1);
+        if let Some(sightings) = self.sightings.get_mut(&vertex) {
+            *sightings += 1;
         }
     }
 
-    pub fn history(&self, vertex: WalkVertex) -> VertexHistory {
-        self.histories.get(&vertex).copied().unwrap_or_default()
+    pub fn repeated_sightings(&self, vertex: WalkVertex) -> u32 {
+        self.sightings.get(&vertex).copied().unwrap_or(0)
     }
 
     /// Takes the best vertex within the width that has yet to be expanded, with its score.
@@ -273,8 +245,8 @@ impl Beam {
             self.cursor += 1;
         }
         let to_beat = self.score_at(self.width.min(self.cursor + 1));
-        if self.tombstones.peek().is_some_and(|best| from_sort_key(best.0).1 < to_beat) {
-            return self.tombstones.pop().map(|best| from_sort_key(best.0));
+        if self.tombstones.peek().is_some_and(|best| best.0.score() < to_beat) {
+            return self.tombstones.pop().map(|best| (WalkVertex(best.0.number()), best.0.score()));
         }
         let next = self.live.get_mut(self.cursor).filter(|_| self.cursor < self.width)?;
         next.expanded = true;
@@ -282,45 +254,13 @@ impl Beam {
     }
 }
 
-/// A score that at least `count` of `scores` are below, ties apart, and not many more.
-///
-/// The scores are split into `2 * count` groups, and the selection runs on only the lowest of each.
-fn likely_cut(scores: &[f32], count: usize) -> f32 {
-    let Some((first, rest)) = scores.split_at_checked(2 * count) else { return f32::INFINITY };
-    let mut lowest = first.to_vec();
-    for run in rest.chunks(lowest.len()) {
-        for (lowest, &score) in lowest.iter_mut().zip(run) {
-            *lowest = if score < *lowest { score } else { *lowest };
-        }
-    }
-    *lowest.select_nth_unstable_by(count, f32::total_cmp).1
-}
-
-/// Packs a score and a vertex into an integer that sorts as the score does. Integers sort several
-/// times as fast as floats.
-#[inline]
-fn sort_key(vertex: WalkVertex, score: f32) -> u64 {
-    let bits = score.to_bits();
-    let ordered = if score.is_sign_negative() { !bits } else { bits | SIGN };
-    u64::from(ordered) << 32 | u64::from(vertex.0)
-}
-
-#[inline]
-fn from_sort_key(key: u64) -> (WalkVertex, f32) {
-    let ordered = (key >> 32) as u32;
-    let bits = if ordered & SIGN == 0 { !ordered } else { ordered ^ SIGN };
-    (WalkVertex(key as u32), f32::from_bits(bits))
-}
-
-const SIGN: u32 = 1 << 31;
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn offer(beam: &mut Beam, scores: &[f32]) {
         beam.offer(scores.iter().map(|_| WalkVertex(0)), scores);
-        beam.admit(Discovery::default(), |_, _| Entrant::Live);
+        beam.admit(|_, _| Entrant::Live);
     }
 
     fn expand_all(beam: &mut Beam) -> Vec<f32> {
@@ -344,7 +284,7 @@ mod tests {
         offer(&mut beam, &[1.0, 5.0, 2.0]);
         assert_eq!(expand_all(&mut beam), [1.0]);
         beam.widen(5);
-        beam.admit(Discovery::default(), |_, _| Entrant::Live);
+        beam.admit(|_, _| Entrant::Live);
         assert_eq!(expand_all(&mut beam), [2.0, 3.0, 4.0, 5.0]);
     }
 }

@@ -18,14 +18,14 @@ const MARGIN: f32 = 0.9;
 /// No estimate ever falls to zero, so a target of 1 is taken to permit this share of misses.
 const FEWEST_MISSES: f32 = 1e-4;
 /// The parts of the allowance for vertices that walks do not reach, for records that are not read,
-/// and for partitions that are not searched. Hand-offs cost the most, so they get all that the
-/// walks have not used, and at least their own part. The parts add up to a little over one, since
-/// they are upper limits that few searches reach together, and `MARGIN` covers the rest.
+/// and for partitions that are not searched. They add up to more than one, since each is an upper
+/// limit on an estimate, and a search usually stops well below it.
 const WALK_PART: f32 = 0.45;
 const READS_PART: f32 = 0.2;
-const HANDOFFS_PART: f32 = 0.4;
-/// A search for one result scores all or nothing, so it allows itself this many times fewer misses.
-const STRICTER_FOR_ONE: f32 = 12.0;
+const HANDOFFS_PART: f32 = 0.65;
+/// A search for one result scores all or nothing, so it allows its reads this many times fewer
+/// misses. The stopping rule's model has learnt the like for walks and hand-offs.
+const STRICTER_FOR_ONE: f32 = 30.0;
 /// A shadow search allows itself this many times fewer misses than an ordinary one.
 const STRICTER_FOR_SHADOW: f32 = 10.0;
 /// The allowance of a linking search: the share of its nearest candidates that it may miss.
@@ -41,7 +41,7 @@ pub(crate) struct Effort {
     pub distinct_results: usize,
     /// The share of its results that the search may expect to miss.
     allowance: f32,
-    /// How much of the allowance the holders' walks have used so far.
+    /// Always zero. It keeps its place in the baton for the sake of builds that still read it.
     used: f32,
 }
 
@@ -79,7 +79,7 @@ impl Effort {
 
     /// The share of the results that may be left in partitions that are never searched.
     pub fn for_handoffs(&self) -> f32 {
-        (self.allowance - self.used).max(HANDOFFS_PART * self.allowance)
+        HANDOFFS_PART * self.allowance
     }
 
     /// Records what a holder's walk is expected to have missed.
@@ -91,11 +91,10 @@ impl Effort {
         if self.is_fixed {
             self.allowance = self.allowance.min(missed / (WALK_PART * share));
         }
-        self.used += missed;
     }
 }
 
 /// How many times worse a miss is when there are so few results that one miss spoils the reply.
-pub(crate) fn all_or_nothing(results: usize) -> f32 {
+fn all_or_nothing(results: usize) -> f32 {
     (STRICTER_FOR_ONE / (results * results) as f32).max(1.0)
 }

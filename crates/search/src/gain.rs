@@ -14,7 +14,8 @@ use trellis_vector::prefetch;
 
 use crate::baton::{Baton, RemoteCandidate};
 use crate::stopping::{
-    Evidence, Prior, Question, RecordedAssessment, Recorder, ScoreTail, depth_for, model,
+    Evidence, Prior, Question, RecordedAssessment, Recorder, ScoreTail, Unsearched, depth_for,
+    model,
 };
 
 /// The gain of a partition that a search cannot be complete without. A gain is otherwise a share
@@ -43,6 +44,8 @@ const GUESS_WEIGHTS: [f32; 2] = [0.1, 0.05];
 /// The least that a near cell adds to its partition's gain. The model can tell that results are
 /// missing when the formula has no idea where, and the baton then tries the near cells in turn.
 const LEAST_GUESS: f32 = 1e-20;
+/// Expected misses count as much if they are this many times the allowance.
+const MUCH: f32 = 1.5;
 
 /// Sets the baton's gains, best first, and drops the remote candidates that no longer matter.
 pub(crate) fn estimate(
@@ -58,31 +61,26 @@ pub(crate) fn estimate(
     // later holder that happens to have the partition can follow it.
     let mut gains = weigh_remote_candidates(baton, layout, point);
     gains.retain(|(partition, _)| !baton.searched.contains(partition));
-    let open = |cell| layout.partition_of(cell).filter(|found| !baton.searched.contains(found));
-
-    // Three totals for the model: by the remote candidates, and by the bold and cautious guesses.
-    let mut guesses = [total(&gains), 0.0, 0.0];
-    let prior = Prior::new(baton, tail);
-    for near_cell in baton.near_cells.iter().filter(|near_cell| near_cell.live.is_none()) {
-        let Some(partition) = open(near_cell.cell) else { continue };
-        let [bold, cautious] = prior.shares(near_cell.score, prior.usual_size);
-        guesses = [guesses[0], guesses[1] + bold, guesses[2] + cautious];
-        let guess = GUESS_WEIGHTS[0] * bold + GUESS_WEIGHTS[1] * cautious;
-        add(&mut gains, partition, guess.max(LEAST_GUESS));
-    }
+    let by_edges = total(&gains);
+    let unsearched = Unsearched { by_edges, ..add_guesses(baton, layout, tail, &mut gains) };
     if let Some(recorder) = recorder {
         recorder.records.push(RecordedAssessment {
             holder: baton.result_set.trace.servers.len(),
-            inputs: model::inputs_elsewhere(evidence, guesses).to_vec(),
+            inputs: model::inputs_elsewhere(evidence, unsearched),
             question: Question::HandOff { searched: baton.searched.clone() },
         });
     }
-    // Scale the gains to the model's total, and then to the results that are wanted, if fewer.
-    if let Some(tail) = found {
-        let raised = model::missed_elsewhere(evidence, guesses) / total(&gains).max(LEAST_GUESS);
-        let wanted = baton.effort.distinct_results.clamp(1, baton.beam.len());
-        let fewer = tail.for_fewer(wanted, baton.beam[wanted - 1].score, evidence.contrast);
-        gains.iter_mut().for_each(|(_, gain)| *gain *= raised * fewer);
+    if found.is_some() {
+        let missed = model::missed_elsewhere(evidence, unsearched);
+        // If much is missing and no near cell is left, the next holder needs more of them to start
+        // from.
+        let mut needs_cells =
+            unsearched.nearest_rank.is_none() && missed > MUCH * baton.effort.for_handoffs();
+        while needs_cells && baton.add_near_cells(layout, point) {
+            needs_cells = add_guesses(baton, layout, tail, &mut gains).nearest_rank.is_none();
+        }
+        let sum = total(&gains);
+        gains.iter_mut().for_each(|(_, gain)| *gain = *gain / sum * missed);
     }
 
     // With too few vertices, every unsearched partition is needed. A second try needs more than k
@@ -113,6 +111,29 @@ pub(crate) fn estimate(
     baton.unlisted.iter().for_each(|&partition| add(&mut gains, partition, CERTAIN));
     gains.sort_by(|a, b| b.1.total_cmp(&a.1));
     baton.gains = gains;
+}
+
+/// Adds to `gains` the [`Prior`]'s guesses for the near cells in unsearched partitions, and returns
+/// their totals.
+fn add_guesses(
+    baton: &Baton,
+    layout: &RoutingLayout,
+    tail: ScoreTail,
+    gains: &mut Vec<(PartitionId, f32)>,
+) -> Unsearched {
+    let (prior, mut unsearched) = (Prior::new(baton, tail), Unsearched::default());
+    let unvisited = baton.near_cells.iter().enumerate().filter(|(_, near)| near.live.is_none());
+    for (rank, near_cell) in unvisited {
+        let partition = layout.partition_of(near_cell.cell);
+        let Some(partition) = partition.filter(|id| !baton.searched.contains(id)) else { continue };
+        let [bold, cautious] = prior.shares(near_cell.score, prior.usual_size);
+        unsearched.bold += bold;
+        unsearched.cautious += cautious;
+        unsearched.nearest_rank.get_or_insert(rank);
+        let guess = GUESS_WEIGHTS[0] * bold + GUESS_WEIGHTS[1] * cautious;
+        add(gains, partition, guess.max(LEAST_GUESS));
+    }
+    unsearched
 }
 
 /// The gain of each partition according to the remote candidates alone. Drops the candidates whose

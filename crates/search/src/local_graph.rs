@@ -7,6 +7,7 @@
 
 use std::cell::OnceCell;
 use std::hint::select_unpredictable;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::RwLockReadGuard;
@@ -160,6 +161,8 @@ pub(crate) struct LocalGraph<'a> {
     clump_scorers: FxHashMap<(usize, u8), Scorer>,
     /// A scratch buffer for [`Self::score_each`].
     codes: Vec<(usize, &'a [u8])>,
+    /// A scratch buffer for [`Self::find_slabs`].
+    unfound: Vec<(usize, PartitionId, &'a VectorIndex)>,
     /// A cache of `index_of`, by the partition's position in the layout.
     indexes: Vec<Option<Option<&'a VectorIndex>>>,
     scratch: &'a mut Scratch,
@@ -186,15 +189,11 @@ impl<'a> LocalGraph<'a> {
             has_clumps: false,
             clump_scorers: FxHashMap::default(),
             codes: Vec::with_capacity(512),
+            unfound: Vec::with_capacity(40),
             indexes: vec![None; layout.partitions.len()],
             scratch,
         };
-        for number in 0..local_graph.scratch.spans.len() {
-            let local_slab =
-                local_graph.local_slab_of(local_graph.scratch.numbering.slabs()[number]);
-            local_slab.inspect(|local| local.slab.prefetch_header());
-            local_graph.local_slabs.push(local_slab);
-        }
+        local_graph.find_slabs(0..local_graph.scratch.spans.len());
         let Scratch { spans, seen, .. } = &mut *local_graph.scratch;
         for (number, (span, local_slab)) in
             spans.iter_mut().zip(&local_graph.local_slabs).enumerate()
@@ -263,11 +262,7 @@ impl<'a> LocalGraph<'a> {
     /// cache misses, and in a loop that does nothing else the chains overlap.
     pub fn look_up(&mut self) {
         let first = self.local_slabs.len();
-        for number in first..self.scratch.numbering.slabs().len() {
-            let local_slab = self.local_slab_of(self.scratch.numbering.slabs()[number]);
-            local_slab.inspect(|local| local.slab.prefetch_header());
-            self.local_slabs.push(local_slab);
-        }
+        self.find_slabs(first..self.scratch.numbering.slabs().len());
         let Scratch { spans, seen, .. } = &mut *self.scratch;
         let mut words = seen.len();
         for (number, local_slab) in self.local_slabs.iter().enumerate().skip(first) {
@@ -284,12 +279,25 @@ impl<'a> LocalGraph<'a> {
         self.scratch.is_scanned.resize(self.local_slabs.len(), false);
     }
 
-    #[inline]
-    fn local_slab_of(&mut self, id: SlabId) -> Option<LocalSlab<'a>> {
-        let position = *self.layout.cells.get(id.cell.0 as usize)? as usize;
-        let partition = self.layout.partitions.get(position)?.id;
-        let index = (*self.indexes[position].get_or_insert_with(|| (self.index_of)(partition)))?;
-        Some(LocalSlab { slab: index.graph.slab(id)?, index, partition })
+    /// Extends `local_slabs` by the slabs with these numbers. Whether a slab is on this server is
+    /// too random for the branch predictor, so that is decided in a pass of its own. The cache
+    /// misses of the second pass then overlap.
+    fn find_slabs(&mut self, numbers: Range<usize>) {
+        self.local_slabs.resize(numbers.end, None);
+        let ids = &self.scratch.numbering.slabs()[numbers.clone()];
+        for (number, id) in numbers.zip(ids) {
+            let Some(&position) = self.layout.cells.get(id.cell.0 as usize) else { continue };
+            let Some(partition) = self.layout.partitions.get(position as usize) else { continue };
+            let index = &mut self.indexes[position as usize];
+            if let Some(index) = *index.get_or_insert_with(|| (self.index_of)(partition.id)) {
+                self.unfound.push((number, partition.id, index));
+            }
+        }
+        for (number, partition, index) in self.unfound.drain(..) {
+            let slab = index.graph.slab(self.scratch.numbering.slabs()[number]);
+            slab.inspect(|slab| slab.prefetch_header());
+            self.local_slabs[number] = slab.map(|slab| LocalSlab { slab, index, partition });
+        }
     }
 
     /// Whether a vertex's slab is on this server. The slot need not exist.
@@ -350,11 +358,15 @@ impl<'a> LocalGraph<'a> {
         self.scratch.is_scanned[slab_number]
     }
 
-    /// Whether the walk has scored a vertex. This is slow.
+    /// The number of a slab that the walk has looked up.
+    pub fn number_if_met(&self, id: SlabId) -> Option<usize> {
+        self.scratch.numbering.get(id).filter(|&number| number < self.local_slabs.len())
+    }
+
+    /// Whether the walk has scored a vertex.
     pub fn has_seen(&self, address: Address) -> bool {
         let (id, index) = SlabId::of(address);
-        let slab_number = self.scratch.numbering.slabs().iter().position(|&known| known == id);
-        slab_number.map(|slab_number| self.scratch.spans[slab_number]).is_some_and(|span| {
+        self.number_if_met(id).map(|number| self.scratch.spans[number]).is_some_and(|span| {
             let at = span.first as usize + index;
             index < span.slots as usize && self.scratch.seen[at / 64] >> (at % 64) & 1 == 1
         })

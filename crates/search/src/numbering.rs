@@ -37,6 +37,11 @@ impl SlabNumbering {
         if self.slabs.get(number) == Some(&slab) { number } else { self.find_or_add(slab) }
     }
 
+    pub fn get(&self, slab: SlabId) -> Option<usize> {
+        let number = self.buckets[self.bucket_for(slab)];
+        (number != EMPTY).then_some(number as usize)
+    }
+
     #[inline(never)]
     fn find_or_add(&mut self, slab: SlabId) -> usize {
         if BUCKETS_PER_SLAB * self.slabs.len() >= self.buckets.len() {

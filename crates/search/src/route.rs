@@ -6,10 +6,6 @@ use trellis_types::ServerId;
 
 use crate::baton::Baton;
 
-/// A hand-off searches all of the next server's gain, however little the allowance was exceeded by.
-/// So it is made only if the excess is over this share of that gain. Like rounding to the nearest
-/// instead of up, that leaves about the allowance unsearched on average.
-const ROUNDING: f32 = 0.4;
 /// An unreachable partition makes the reply partial if it and the partitions of lower gain hold
 /// this share of the allowance. The threshold is below the one for a hand-off, because in a healthy
 /// cluster some holder might have searched the partition without one.
@@ -50,7 +46,7 @@ pub(crate) fn next_stop(
         if replicas.iter().all(|&server| preference(server).is_none()) {
             missing.extend((left > MISSED_SHARE * allowance).then_some(partition));
         } else if let Some(server) = server_gains.best_of(replicas, preference)
-            && left - ROUNDING * server_gains.gain_at(server).min(left) > allowance
+            && left > allowance
         {
             return Some(server);
         }

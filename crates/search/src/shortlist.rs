@@ -10,11 +10,15 @@ use crate::baton::Baton;
 use crate::request::EngineHit;
 use crate::result_set::VersionedHit;
 
-/// A vertex is shortlisted if its score is within this many standard deviations of the k-th. The
-/// margin is wide because the exact k-th distance is not yet known.
-pub(crate) const SHORTLIST_SIGMAS: f32 = 3.0;
 /// A cached record is read if its chance of being a result is above this.
 const CACHED_CHANCE: f32 = 0.03;
+
+/// In a search for `k` results, a vertex is shortlisted if its score is within this many standard
+/// deviations of the k-th. The margin is wide because the k-th score is an estimate too. It is wider
+/// still for very few results, since one miss then spoils the reply.
+pub(crate) fn shortlist_sigmas(k: usize) -> f32 {
+    if k <= 2 { 5.0 } else { 3.0 }
+}
 
 /// The local vertices that may be results and are on disk, best first.
 #[derive(Default)]

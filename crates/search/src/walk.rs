@@ -17,14 +17,14 @@ use trellis_types::{CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, prefetch};
 
 use crate::baton::{Baton, Purpose};
-use crate::beam::{Beam, Candidate, Discovery, Entrant};
+use crate::beam::{Beam, Candidate, Entrant};
 use crate::copies::Copies;
 use crate::effort::MAX_BEAM;
 use crate::local_graph::{LocalGraph, LockedReplicas, Scratch, WalkVertex};
 use crate::shortlist::Shortlist;
 use crate::stopping::{
-    self, Assessment, Evidence, NearSlab, Question, RecordedAssessment, Recorder, SampleScores,
-    Seen,
+    self, Assessment, EdgeCounts, Evidence, NearSlab, Question, RecordedAssessment, Recorder,
+    SampleScores, Scan, Seen,
 };
 use crate::view::CollectionView;
 
@@ -36,9 +36,11 @@ const STRIDE: usize = 16;
 /// The most steps that a search may take. Only a neighbourhood of almost nothing but tombstones
 /// takes this many.
 const MAX_STEPS: u32 = 100_000;
-/// The beam widens by the ratio of the estimated misses to the allowance, raised to this power and
-/// then clamped to `WIDENING`.
-const WIDENING_POWER: f32 = 0.2;
+/// Between two assessments, a walk's work grows by the ratio of the estimated misses to the
+/// allowance raised to this power, and by a share that is within `GROWTH`.
+const GROWTH_POWER: f32 = 0.3;
+const GROWTH: (f32, f32) = (0.12, 1.0);
+/// The least and the most by which the beam's width is multiplied at once.
 const WIDENING: (f32, f32) = (1.2, 2.0);
 /// A walk spends at most this many times as long on scans of its own choice as on steps.
 const MOST_SCANNING: f32 = 1.5;
@@ -51,7 +53,7 @@ const LEAST_SCANNING: f32 = 5.0;
 /// More near cells are fetched if the last is expected to hold over this share of their mean, and
 /// there are fewer than `FEW_NEAR_CELLS`. The router has then hardly told the cells apart, so the
 /// ones after them matter as much.
-const ALIKE: f32 = 0.6;
+const ALIKE: f32 = 0.8;
 const FEW_NEAR_CELLS: usize = 64;
 
 /// What a walk keeps from one slice to the next, besides its baton and its [`Scratch`].
@@ -74,17 +76,15 @@ pub(crate) struct WalkProgress {
     /// The last cell that [`Walk::scan_next_cell`] has scanned.
     last_scanned_cell: Option<(PartitionId, CellId)>,
     /// Set to this server's partitions once the walk has decided to scan all of them. It does when
-    /// that would take no longer than it has taken so far, which at most doubles its time and
+    /// that would take no longer than the search has taken so far, which at most doubles its time and
     /// leaves nothing to guess.
     scans_all: Option<Vec<PartitionId>>,
-    /// The slots that this holder has scanned, for whatever reason.
-    all_scanned: usize,
-    /// This holder's steps, the edges that it has followed, and the slots that it has chosen to scan.
+    /// This holder's steps, the slots that it has scanned, and those of them that it chose to scan
+    /// instead of widening its beam.
     steps: usize,
-    edges: usize,
     scanned: usize,
-    /// The time that the walk's steps and all of its scans have taken, measured in steps.
-    work: f32,
+    scanned_by_choice: usize,
+    edges: EdgeCounts,
     /// State that [`stopping::assess`] keeps from one call to the next.
     sure_since: Option<usize>,
 }
@@ -152,11 +152,11 @@ struct Walk<'a> {
     progress: WalkProgress,
     /// The vertex that is being linked, if it is on this server.
     ignored: Option<WalkVertex>,
-    /// The vertices for [`Self::follow_edges`] to score: the far ends of edges, with the scores of
+    /// The vertices for [`Self::score_unseen`] to score: the far ends of edges, with the scores of
     /// their near ends. That score matters only to a remote candidate. Local vertices that no edge
     /// led to, such as samples, are queued here too, with a score of zero.
     edges: Vec<(WalkVertex, f32)>,
-    /// Scratch buffers for [`Self::follow_edges`].
+    /// Scratch buffers for [`Self::score_unseen`].
     repeats: Vec<WalkVertex>,
     scores: Vec<f32>,
     /// The work that is left in this slice, in edges.
@@ -184,11 +184,10 @@ impl<'a> Walk<'a> {
                 shortlist: Shortlist::default(),
                 last_scanned_cell: None,
                 scans_all: None,
-                all_scanned: 0,
                 steps: 0,
-                edges: 0,
                 scanned: 0,
-                work: 0.0,
+                scanned_by_choice: 0,
+                edges: EdgeCounts::default(),
                 sure_since: None,
             }
         });
@@ -224,10 +223,9 @@ impl<'a> Walk<'a> {
                 continue;
             }
             let mut assessment = self.assess();
-            let spare = if self.baton.effort.is_fixed { 0.0 } else { self.progress.work };
             if self.progress.scans_all.is_some() {
                 assessment.missed = 0.0;
-            } else if self.can_scan_the_rest_in(spare, replicas) {
+            } else if !self.baton.effort.is_fixed && self.can_scan_the_rest(replicas) {
                 self.progress.scans_all = Some(replicas.partitions().collect());
                 self.progress.last_scanned_cell = None;
                 continue;
@@ -248,25 +246,41 @@ impl<'a> Walk<'a> {
         if self.slice_edges == 0 { Err(OutOfSlice) } else { Ok(()) }
     }
 
+    /// The time that this holder's steps and scans have taken, measured in steps.
+    fn work(&self) -> f32 {
+        let per_step = slots_per_step(self.local_graph.point().len());
+        self.progress.steps as f32 + self.progress.scanned as f32 / per_step
+    }
+
     fn assess(&mut self) -> Assessment {
-        let distinct_results = self.distinct_results();
-        let WalkProgress {
-            beam, near, samples, remote_candidates, edges, work, sure_since, ..
-        } = &mut self.progress;
-        let local_edges = 1.0 - remote_candidates.len() as f32 / (*edges).max(1) as f32;
-        let (baton, local_graph, samples, work) =
-            (&*self.baton, &self.local_graph, *samples, *work);
-        let seen =
-            Seen { baton, beam, local_graph, near, samples, work, distinct_results, local_edges };
+        let (distinct_results, work) = (self.distinct_results(), self.work());
+        let WalkProgress { beam, near, samples, edges, copies, steps, sure_since, .. } =
+            &mut self.progress;
+        let best = beam.live().iter().find_map(|found| Some((found.here()?, found.score)));
+        let seen = Seen {
+            code_error: best.map_or(0.0, |(vertex, score)| self.local_graph.sigma(vertex, score)),
+            baton: self.baton,
+            beam,
+            local_graph: &self.local_graph,
+            near,
+            samples: *samples,
+            edges,
+            scanning: (work - *steps as f32) / (*steps).max(1) as f32,
+            copies: copies.all.len(),
+            distinct_results,
+        };
         stopping::assess(&seen, sure_since)
     }
 
-    /// Whether it would take at most `steps` to scan all slots on this server that the walk has not
-    /// scanned. In a large collection the first replica already shows that it would not.
-    fn can_scan_the_rest_in(&self, steps: f32, replicas: &LockedReplicas) -> bool {
-        let affordable = (steps * slots_per_step(self.local_graph.point().len())) as usize;
+    /// Whether scanning all slots on this server that the walk has not scanned would take no longer
+    /// than the search has taken so far, here and on earlier holders. In a large collection the
+    /// first replica already shows that it would.
+    fn can_scan_the_rest(&self, replicas: &LockedReplicas) -> bool {
+        let (trace, dim) = (&self.baton.result_set.trace, self.local_graph.point().len());
+        let affordable =
+            (trace.steps as f32 * slots_per_step(dim)) as usize + trace.scanned as usize;
         let slots = |id| replicas.get(id).expect("a leased replica").graph.counts().slots();
-        let budget = affordable + self.progress.all_scanned;
+        let budget = affordable + self.progress.scanned;
         replicas.partitions().map(slots).try_fold(budget, usize::checked_sub).is_some()
     }
 
@@ -274,19 +288,17 @@ impl<'a> Walk<'a> {
     /// to widen the beam, whichever should find the most for its cost. Returns false if the walk
     /// should stop instead.
     fn try_harder(&mut self, assessment: &Assessment) -> bool {
-        let (effort, layout) = (self.baton.effort, self.local_graph.layout());
+        let (effort, layout, work) = (self.baton.effort, self.local_graph.layout(), self.work());
         // A linking search only follows edges. The rule below would make it spend longer scanning
         // than walking, on every insert.
         if self.baton.purpose == Purpose::Linking || self.baton.result_set.trace.steps >= MAX_STEPS
         {
             return false;
         }
-        let WalkProgress { beam, near, to_scan, steps, scanned, scans_all, .. } =
+        let WalkProgress { beam, near, to_scan, steps, scanned_by_choice, scans_all, .. } =
             &mut self.progress;
         let per_step = slots_per_step(layout.router.dim());
-        let best_scan = assessment.best_scan.map(|(slab_number, promise)| {
-            (slab_number, promise, self.local_graph.slots(slab_number) as f32 / per_step)
-        });
+        let cost = |scan: &Scan| self.local_graph.slots(scan.slab_number) as f32 / per_step;
         let excess = assessment.missed / effort.for_walk(assessment.share);
         let may_stop = !effort.is_fixed && excess <= 1.0;
         let has_scanned_little =
@@ -295,8 +307,8 @@ impl<'a> Walk<'a> {
         let open =
             near.iter().filter(|slab| !self.local_graph.is_scanned(slab.slab_number)).count();
         let has_used_near_cells = near.len() >= 4 && 2 * open < near.len();
-        let are_near_cells_alike =
-            assessment.evidence.beyond > ALIKE && self.baton.near_cells.len() < FEW_NEAR_CELLS;
+        let are_near_cells_alike = assessment.evidence.cells.beyond > ALIKE
+            && self.baton.near_cells.len() < FEW_NEAR_CELLS;
         // A walk that has scanned its whole server needs no more cells, but the gain rule does.
         let wants_more = !may_stop || has_scanned_little || scans_all.is_some();
         if (wants_more && has_used_near_cells || are_near_cells_alike)
@@ -306,36 +318,40 @@ impl<'a> Walk<'a> {
             return true;
         }
         if may_stop {
-            let bargain = best_scan.filter(|&(_, promise, cost)| {
-                has_scanned_little || assessment.missed * promise > BARGAIN * cost
+            let bargain = assessment.scans.first().filter(|scan| {
+                has_scanned_little || assessment.missed * scan.promise > BARGAIN * cost(scan)
             });
-            to_scan.extend(bargain.map(|(slab_number, ..)| slab_number));
+            to_scan.extend(bargain.map(|scan| scan.slab_number));
             return bargain.is_some();
         }
 
-        // Misses fall about in inverse proportion to the steps. So after n steps, one more finds
-        // about 1/n of what is missing. A scan pays if it finds more than that for each step's
-        // worth of its time.
-        //
         // Widening helps only if there is more to expand: vertices in the beam beyond its width,
         // or, once the beam is full and so has a finite bound, vertices in its pool.
         let can_widen =
             !effort.is_fixed && (beam.width() < beam.live().len() || beam.bound().is_finite());
-        if let Some((slab_number, promise, cost)) = best_scan {
-            let pays = cost <= promise * *steps as f32
-                && *scanned as f32 / per_step + cost <= MOST_SCANNING * *steps as f32;
-            if pays || !effort.is_fixed && !can_widen {
-                *scanned += self.local_graph.slots(slab_number);
-                to_scan.push(slab_number);
-                return true;
+        // Misses fall about in inverse proportion to the steps. So after n steps, one more finds
+        // about 1/n of what is missing. A scan pays if it finds more than that for each step's
+        // worth of its time.
+        let steps = *steps as f32;
+        let mut to_spend = work * (excess.powf(GROWTH_POWER) - 1.0).clamp(GROWTH.0, GROWTH.1);
+        for scan in &assessment.scans {
+            let pays = cost(scan) <= scan.promise * steps
+                && *scanned_by_choice as f32 / per_step + cost(scan) <= MOST_SCANNING * steps;
+            let is_wanted = pays || !effort.is_fixed && !can_widen;
+            if is_wanted && (to_scan.is_empty() || cost(scan) < 2.0 * to_spend) {
+                *scanned_by_choice += self.local_graph.slots(scan.slab_number);
+                to_scan.insert(0, scan.slab_number);
+                to_spend -= cost(scan);
             }
         }
-        if can_widen && beam.width() < MAX_BEAM {
-            let factor = excess.powf(WIDENING_POWER).clamp(WIDENING.0, WIDENING.1);
-            beam.widen(
-                ((beam.width() as f32 * factor).ceil() as usize).clamp(beam.width() + 1, MAX_BEAM),
-            );
-            self.admit(false);
+        let factor = 1.0 + to_spend / steps.max(1.0);
+        if can_widen && beam.width() < MAX_BEAM && (to_scan.is_empty() || factor > WIDENING.0) {
+            let width = beam.width() as f32 * factor.clamp(WIDENING.0, WIDENING.1);
+            beam.widen((width.ceil() as usize).clamp(beam.width() + 1, MAX_BEAM));
+            self.admit();
+            return true;
+        }
+        if !to_scan.is_empty() {
             return true;
         }
         self.baton.result_set.partial |= can_widen;
@@ -351,9 +367,8 @@ impl<'a> Walk<'a> {
         self.progress
             .beam
             .offer((0..scores.len()).map(|index| WalkVertex::new(slab_number, index)), &scores);
-        self.admit(self.progress.steps > 0);
-        self.progress.work += scores.len() as f32 / slots_per_step(self.local_graph.point().len());
-        self.progress.all_scanned += scores.len();
+        self.admit();
+        self.progress.scanned += scores.len();
         let scanned = &mut self.baton.result_set.trace.scanned;
         *scanned = scanned.saturating_add(scores.len() as u32);
         self.slice_edges = self.slice_edges.saturating_sub(scores.len().div_ceil(SLOTS_PER_EDGE));
@@ -392,27 +407,32 @@ impl<'a> Walk<'a> {
         self.mark_searched(self.local_graph.local_slab(vertex).partition);
         self.baton.result_set.trace.steps += 1;
         self.progress.steps += 1;
-        self.progress.work += 1.0;
         self.local_graph.mention_neighbours(vertex, score, &mut self.edges);
+    }
+
+    /// As [`Self::score_unseen`], for real edges, which the stopping rule counts.
+    fn follow_edges(&mut self) {
+        self.local_graph.look_up();
+        self.progress.edges.add_targets(&self.edges, self.local_graph.slab_count());
+        self.score_unseen();
+        self.progress.edges.add_outcome(self.repeats.len(), &self.scores);
+        self.repeats.iter().for_each(|&vertex| self.progress.beam.count_sighting(vertex));
     }
 
     /// Scores the far ends of `self.edges` that are on this server and unseen, and offers them to
     /// the beam. Far ends on other servers become remote candidates.
-    fn follow_edges(&mut self) {
+    fn score_unseen(&mut self) {
         let Self { local_graph, progress, edges, repeats, scores, .. } = self;
         self.slice_edges = self.slice_edges.saturating_sub(edges.len());
-        progress.edges += edges.len();
         local_graph.look_up();
         local_graph.classify_edges(edges, &mut progress.remote_candidates, repeats);
         local_graph.score_each(edges, scores);
         progress.beam.offer(edges.drain(..).map(|(vertex, _)| vertex), scores);
-        self.admit(false);
-        self.repeats.iter().for_each(|&vertex| self.progress.beam.count_sighting(vertex));
+        self.admit();
     }
 
-    /// Moves newly scored vertices into the beam, if they are good enough. `is_late_scan` says that
-    /// they come from a scan that was made after the walk had begun to follow edges.
-    fn admit(&mut self, is_late_scan: bool) {
+    /// Moves newly scored vertices into the beam, if they are good enough.
+    fn admit(&mut self) {
         let Self { baton, local_graph, progress, ignored, .. } = self;
         // Skip vertices that are in the baton's beam already, because an earlier holder had a
         // replica of the same partition. Replicas hold the same codes, so only entries with exactly
@@ -429,8 +449,7 @@ impl<'a> Walk<'a> {
             let distance = if sees_distances { score } else { f32::INFINITY };
             progress.copies.take(local_graph, vertex, score, distance)
         };
-        let discovery = Discovery { work: progress.work, is_late_scan };
-        progress.beam.admit(discovery, |vertex, score| match local_graph.state(vertex) {
+        progress.beam.admit(|vertex, score| match local_graph.state(vertex) {
             _ if Some(vertex) == *ignored || is_carried(vertex, score) => Entrant::Ignored,
             SlotState::Fresh | SlotState::Linked if is_copy(vertex, score) => Entrant::Ignored,
             SlotState::Fresh | SlotState::Linked => Entrant::Live,
@@ -511,7 +530,7 @@ impl<'a> Walk<'a> {
         let is_unseen = recorder.truth.iter().map(|&at| !self.local_graph.has_seen(at)).collect();
         recorder.records.push(RecordedAssessment {
             holder: self.baton.result_set.trace.servers.len(),
-            inputs: stopping::model::inputs_here(&assessment.evidence).to_vec(),
+            inputs: stopping::model::inputs_here(&assessment.evidence),
             question: Question::Walk { share: assessment.share, is_unseen },
         });
     }

@@ -47,13 +47,15 @@ struct Args {
     /// Also find the narrowest fixed beam, which takes several times as long.
     #[arg(long)]
     fixed: bool,
-    /// Write what the stopping rule is fitted to into this folder, and score only k of 10 and 100.
+    /// Also write what the stopping rule is fitted to, into this folder.
     #[arg(long)]
     traces: Option<PathBuf>,
 }
 
 fn main() -> Result<()> {
     trellis_allocator::tune();
+    let threads = rayon::ThreadPoolBuilder::new();
+    threads.start_handler(|_| trellis_allocator::keep_spares()).build_global()?;
     let args = Args::parse();
     println!(
         "{:38}   k recall  poor% steps scanned reads hand-offs p99    us away%  fixed",
@@ -74,16 +76,7 @@ fn main() -> Result<()> {
             };
             let name = format!("{folder}{way}{} {}", args.servers, kind.name);
             if let Some(traces) = &args.traces {
-                let path = traces.join(&name);
-                traces::write(&world, &kind, &path)?;
-                let [ten, hundred] = [10, 100].map(|k| Score::of(&world, &kind, k, None));
-                let [ten_s, hundred_s] =
-                    [ten, hundred].map(|at| format!("{} {}", at.recall, at.poor));
-                let score = format!("{ten_s} {hundred_s} {}", case.rows());
-                std::fs::write(format!("{}.score", path.display()), score)?;
-                ten.print(&name, 10, None);
-                hundred.print(&name, 100, None);
-                continue;
+                traces::write(&world, &kind, &traces.join(&name))?;
             }
             for &k in &args.k {
                 let score = Score::of(&world, &kind, k, None);

@@ -1,9 +1,9 @@
 //! Records what the stopping rule's model is asked in real searches, with the true answers, for
 //! `python -m hard.fit`.
 //!
-//! A file is rows of f32: the query's number, its k, the holder's number, the share of the search
-//! that the holder is responsible for, how many true results were missing, and then the model's
-//! inputs.
+//! A file is rows of f32: the collection's size, the query's number, its k, the holder's number, the
+//! share of the search that the holder is responsible for, how many true results were missing, and
+//! then the model's inputs.
 
 use std::path::Path;
 
@@ -18,11 +18,11 @@ use crate::rig::{Rig, request};
 use crate::world::World;
 
 /// A search has about this many rows at most. The last of each holder is always among them.
-const ROWS_PER_SEARCH: usize = 60;
+const ROWS_PER_SEARCH: usize = 40;
 /// Successive queries take these values of k and of strictness in turn. The stricter searches
 /// record what a walk finds after the point at which it would usually stop.
-const KS: [usize; 8] = [10, 10, 100, 10, 30, 10, 10, 100];
-const STRICTNESS: [f32; 3] = [1.0, 1.7, 5.0];
+const KS: [usize; 10] = [10, 1, 100, 10, 1, 10, 30, 3, 10, 1];
+const STRICTNESS: [f32; 3] = [1.0, 2.0, 4.0];
 
 pub fn write(world: &World, kind: &Kind, path: &Path) -> Result<()> {
     let queries = kind.queries.par_chunks(world.schema.dim).zip(&kind.truth);
@@ -88,7 +88,8 @@ fn record(
                 (&mut elsewhere, 1.0, truth.iter().filter(is_far).count())
             }
         };
-        rows.extend([number as f32, k as f32, *holder as f32, share, missing as f32]);
+        rows.extend([world.addresses.len(), number, k, *holder].map(|count| count as f32));
+        rows.extend([share, missing as f32]);
         rows.extend(inputs);
     }
     (here, elsewhere)
@@ -99,7 +100,7 @@ fn record(
 fn results(world: &World, truth: &[ExactNeighbour], k: usize) -> Vec<Address> {
     let last = truth[k - 1].distance;
     let is_equal = |near: &ExactNeighbour| (near.distance - last).abs() <= 1e-6 * last.abs();
-    let is_tied = is_equal(&truth[k - 2]) || truth.get(k).is_some_and(is_equal);
+    let is_tied = k > 1 && is_equal(&truth[k - 2]) || truth.get(k).is_some_and(is_equal);
     let needed = truth[..k].iter().filter(|near| !(is_tied && is_equal(near)));
     needed.map(|near| world.addresses[near.id as usize]).collect()
 }

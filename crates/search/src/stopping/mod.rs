@@ -5,22 +5,23 @@
 //!
 //! - **Sightings**, as in capture and recapture. If edges keep leading back to the same best vertices,
 //!   few can be left that no edge has led to.
-//! - **Yield.** If the later half of the work has found few of the best, more work will find fewer.
+//! - **Edges.** If they have spread over the cells around the query, the graph can be trusted there.
+//!   If they have stayed within one cluster, the walk says nothing about the others.
 //! - **Cells.** The router guesses how the results are spread over the nearest cells. A cell that
 //!   should hold some, and that the walk has hardly entered, may hide a whole cluster.
 //!
 //! journal/stopping.md has the rules that were tried, and how to fit the model again.
 
+mod edges;
 mod evidence;
 mod geometry;
 pub(crate) mod model;
 mod samples;
-mod weights;
 
 use trellis_types::{Address, PartitionId};
 
-pub use self::evidence::Evidence;
-pub(crate) use self::evidence::{NearSlab, Seen};
+pub(crate) use self::edges::EdgeCounts;
+pub(crate) use self::evidence::{Evidence, NearSlab, Seen, Unsearched};
 pub(crate) use self::geometry::{Prior, ScoreTail, depth_for};
 pub(crate) use self::samples::{SAMPLES_PER_SLAB, SampleScores, crowd_test};
 
@@ -44,21 +45,28 @@ pub(crate) struct Assessment {
     /// allowances for walks and reads. It is the share of the best vertices that this holder found,
     /// times the share of its edges that stayed on this server, with a floor ([`LEAST_SHARE`]).
     pub share: f32,
-    /// The number of the unscanned slab that should give the most results for its size, and its
-    /// share of the results that are expected on all unscanned slabs.
-    pub best_scan: Option<(usize, f32)>,
+    /// The few open slabs that should give the most results for their size, the best first.
+    pub scans: Vec<Scan>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Scan {
+    pub slab_number: usize,
+    /// The slab's share of the results that are expected on all open slabs.
+    pub promise: f32,
 }
 
 /// Estimates what a walk has missed. `sure_since` is the beam's width when the estimate last fell
 /// to [`SUREST`]. The caller keeps it between calls, and this updates it.
 pub(crate) fn assess(seen: &Seen, sure_since: &mut Option<usize>) -> Assessment {
-    let Seen { baton, beam, distinct_results, .. } = *seen;
+    let Seen { baton, beam, .. } = *seen;
     let tail = ScoreTail::of(baton.judged(), beam.live().len(), |rank| beam.score_at(rank));
-    let (evidence, best_scan) = seen.weigh(tail.unwrap_or(ScoreTail::UNKNOWN));
-    let earlier_holders = baton.result_set.trace.servers.len() as f32;
-    let least_share = LEAST_SHARE / (1.0 + LESS_FOR_EACH_HOLDER * earlier_holders);
-    let share = (evidence.own * evidence.local_edges).max(least_share);
-    let Some(tail) = tail else { return Assessment { evidence, missed: 1.0, share, best_scan } };
+    let (evidence, scans) = seen.weigh(tail.unwrap_or(ScoreTail::UNKNOWN));
+    let least_share = LEAST_SHARE / (1.0 + LESS_FOR_EACH_HOLDER * evidence.effort.earlier_holders);
+    let share = (evidence.best.own * evidence.edges.local).max(least_share);
+    if tail.is_none() {
+        return Assessment { evidence, missed: 1.0, share, scans };
+    }
 
     let (mut missed, surest) = (model::missed_here(&evidence), SUREST * share);
     if missed <= surest {
@@ -69,8 +77,7 @@ pub(crate) fn assess(seen: &Seen, sure_since: &mut Option<usize>) -> Assessment 
     if let Some(since) = *sure_since {
         missed = missed.min(surest * (since as f32 / beam.width() as f32).powf(FALL_WITH_WIDTH));
     }
-    missed *= tail.for_fewer(distinct_results, beam.score_at(distinct_results), evidence.contrast);
-    Assessment { evidence, missed, share, best_scan }
+    Assessment { evidence, missed, share, scans }
 }
 
 /// Records the model's inputs together with the true results, so that the model can be fitted.

@@ -11,7 +11,7 @@ use crate::baton::{Purpose, RemoteCandidate, Scored};
 use crate::beam::{Candidate, Origin};
 use crate::local_graph::WalkVertex;
 use crate::neighbours::PackedNeighbours;
-use crate::shortlist::SHORTLIST_SIGMAS;
+use crate::shortlist::shortlist_sigmas;
 use crate::stopping::{Assessment, depth_for};
 
 /// How many copies a linking search may return. Copies are kept out of the beam, but a vertex that
@@ -57,7 +57,7 @@ impl Walk<'_> {
             // Any number of exact duplicates may tie, and a few of them are as good as all.
             ties += usize::from(score == to_beat);
             let is_wanted = rank < listed && score <= last_listed
-                || score - SHORTLIST_SIGMAS * sigma < to_beat
+                || score - shortlist_sigmas(self.baton.k) * sigma < to_beat
                 || score == to_beat && ties <= listed;
             if is_wanted && !self.progress.duplicates.contains(&vertex) {
                 let record = self.local_graph.record(vertex);
@@ -74,24 +74,20 @@ impl Walk<'_> {
         let best = &found[..count.min(found.len())];
         let sigma =
             best.iter().map(|&(at, score)| self.local_graph.sigma(at, score)).fold(0.0, f32::max);
-        let limit = self.progress.beam.score_at(self.baton.k) + SHORTLIST_SIGMAS * sigma;
+        let limit =
+            self.progress.beam.score_at(self.baton.k) + shortlist_sigmas(self.baton.k) * sigma;
         // The first vertices of a clump have far coarser codes than the rest, and so may score far
-        // worse than `limit`. So every vertex on a slab where one of the best is among clumps is
-        // kept here, and is later judged by its own error.
-        let has_clumps =
-            |&&(at, _): &&(WalkVertex, f32)| self.local_graph.local_slab(at).slab.has_clumps();
-        let mut clumped: Vec<usize> =
-            best.iter().filter(has_clumps).map(|f| f.0.slab_number()).collect();
-        clumped.sort_unstable();
-        clumped.dedup();
-        let may_be_result = |&(at, score): &(WalkVertex, f32)| {
-            score <= limit || clumped.contains(&at.slab_number())
-        };
+        // worse than `limit`. So do those that lie in a neighbouring cell. If one of the best is in
+        // a clump, every vertex is therefore kept here, and is later judged by its own error.
+        let is_in_clump = best
+            .iter()
+            .any(|&(at, _)| self.local_graph.local_slab(at).slab.anchor_number(at.index()) != 0);
+        let may_be_result = |&(_, score): &(WalkVertex, f32)| score <= limit || is_in_clump;
 
         let rest = found.split_off(best.len());
         found.extend(rest.into_iter().filter(may_be_result));
         let WalkProgress { beam, copies, .. } = &self.progress;
-        let pool = (beam.bound() < limit || !clumped.is_empty()).then(|| beam.pool());
+        let pool = (beam.bound() < limit || is_in_clump).then(|| beam.pool());
         let others =
             copies.all.iter().copied().chain(pool.into_iter().flatten()).filter(may_be_result);
         found.extend(others.filter(|&(at, _)| self.local_graph.state(at).is_live()));

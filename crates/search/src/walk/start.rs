@@ -155,8 +155,7 @@ impl Walk<'_> {
         if let Some(slab_number) = self.progress.to_scan.pop() {
             self.scan(slab_number);
         }
-        self.follow_edges();
-
+        self.score_unseen();
         self.note_samples(known);
     }
 

@@ -236,7 +236,7 @@ fn a_target_of_one_gives_full_replies() {
 
 #[test]
 fn a_recall_monitor_makes_up_for_searches_that_judge_themselves_too_kindly() {
-    const TOO_KIND: f32 = 0.04;
+    const TOO_KIND: f32 = 0.02;
     let (mut rig, mut recall_monitor) = (rig_of(&BUILT), RecallMonitor::default());
     let unwatched =
         answers(&mut rig, &QUERIES, |request| EngineRequest { strictness: TOO_KIND, ..request });

@@ -48,6 +48,7 @@ the run in which each was first seen.
 | Replicas were once more still moving 30 s after the last fault (1 in some 7,500) | A drain waited for the draining server to hold a lease, and there were five lesser waits. | [rebalancing.md](rebalancing.md#what-the-simulator-found) |
 | Over one search in 1,000 failed just after the grace, while a server lost packets | It was marked only once two links had each spiked twice, and overwrites waited for its lease for a second after that. | One long stall seconds another server's report: [slow-servers.md](slow-servers.md). |
 | A write was refused for want of a majority, with every server up (1 in 10,000) | Both followers stood against a slow leader at the same instant. That leader had the longest log, and voted for neither. | A candidate that learns of a rival in its term, and has the better claim, stands again after 0.3 s. |
+| A search was partial 2.15 s after a leader's disk stalled (1 in 10,000) | A disk was judged only by its log's syncs. The leader's writes were stuck in directory lookups, so its log had nothing to sync for 0.6 s. | An overdue lookup makes an idle log sync: [slow-servers.md](slow-servers.md#a-disk-that-stalls-while-the-log-is-idle). Test: `one_hung_directory_lookup_is_enough_…` |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The two rows about committed entries could have led there.
 

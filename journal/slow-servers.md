@@ -32,6 +32,22 @@ It gets no grants, and its heartbeats put off no election.
 - Because the signal belongs to the server, a stalled disk is known to all of its groups. Before, each found out at its
   own next write, however long after the grace that came.
 
+## A disk that stalls while the log is idle
+A write reaches the log only after its directory lookup, so a leader's stalled disk can keep its own log idle. In one simulated run
+that hid the stall for 0.6 s, and the old lease then outlasted the grace.
+
+| Option | |
+|---|---|
+| Sync an idle log every tick or two | Idle servers would write for ever. |
+| Report a lookup's wait as the disk's | Lookups also queue on a sound disk, and a leader would be deposed for being busy. |
+| **Sync an idle log when a lookup is overdue** | Built. A false alarm costs one empty batch a tick. |
+
+At each tick, a job in the quick lane that has taken 50 ms makes the log sync an empty batch (`node/src/member/disk_watch.rs`).
+From there the rule above applies. That lane has the lookups, the gets, and the measurement of free space at every tick.
+
+The simulator's stalls hold up that measurement too, so there the probe always begins within two ticks. A real file system may
+answer it from memory. Then a stall is timed from the first read or sync that meets it, and if that comes late, so does the delay to writes.
+
 ## A disk that is about to be full
 The log runs on in its reserve after a disk has filled. In one run that lasted 4.3 s, and *then* writes stalled for 1.5 s.
 A server that is short of room now reports an endless wait for its disk. Its leases lapse while it is still keeping up, so

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use trellis_cluster::Metadata;
 use trellis_cluster::balance::TargetPlacement;
 use trellis_store::BlobId;
-use trellis_types::{CollectionId, PartitionId};
+use trellis_types::{CollectionId, Moment, PartitionId};
 
 use crate::Lane;
 use crate::enrolment::{OpenError, Recovered};
@@ -19,11 +19,13 @@ pub struct Job {
 /// A job's result, for the node that gave it out.
 pub struct Done(pub(crate) Box<JobResult>);
 
-/// What a job has found or done. Each variant but `Recovered` is for one part of a `Member`.
+/// What a job has found or done. Each variant but the first two is for one part of a `Member`.
 #[expect(clippy::large_enum_variant, reason = "it travels in a box")]
 pub(crate) enum JobResult {
     /// The disk has been read, and the node can start from it.
     Recovered(Result<Option<Recovered>, OpenError>),
+    /// Wraps the result of a job in [`Lane::Quick`], with the moment at which it was given out.
+    Quick(Moment, Box<JobResult>),
     Appended(log_writer::Appended),
     MetadataSaved {
         metadata: Arc<Metadata>,

@@ -46,6 +46,9 @@ pub const QUORUM_SILENCE_TICKS: u32 = SILENCE_TICKS - 1;
 /// A replica that has lagged, or been slow, for this long gets no more grants. So a slow replica
 /// holds up writes little longer than a dead one.
 pub const LAG_TICKS: u32 = SILENCE_TICKS / 2;
+/// An idle log is synced at the first tick at which a read or a small write has waited this long.
+/// If the disk has stalled, that sync makes the server slow.
+pub const PROBE_DISK_AFTER: Duration = TICK.checked_div(2).unwrap();
 /// Voters stand for election one after another, this far apart, so that votes seldom split.
 pub const STAGGER_TICKS: u32 = 2;
 /// If a group's servers are up but have elected no leader in this long, they are taken to lack a
@@ -80,6 +83,10 @@ const _: () = {
     assert!(is_shorter(ticks(SILENCE_TICKS + 3 * STAGGER_TICKS), LONGEST_ELECTION));
     // Writes resume within the grace period, whether a server is dead or slow.
     assert!(is_shorter(ticks(LAG_TICKS).saturating_add(GRANT), GRACE));
+    // They also do so after a job meets a stalled disk while the log is idle. The probe waits for a
+    // tick, and so do the heartbeat that reports it and the peers' verdict.
+    let found_slow = PROBE_DISK_AFTER.saturating_add(ticks(3 + LAG_TICKS));
+    assert!(is_shorter(found_slow.saturating_add(GRANT), GRACE));
     assert!(!is_shorter(GRACE, LONGEST_ELECTION));
     // A server times out before its client does, so that the client gets the server's error.
     assert!(is_shorter(REQUEST_TIMEOUT, READ_TIMEOUT) && is_shorter(CHANGE_TIMEOUT, CALL_TIMEOUT));

@@ -339,6 +339,15 @@ impl Groups {
         self.is_disk_full = is_full;
     }
 
+    /// Makes an idle log sync an empty batch. Peers judge a disk only by how long its log waits, so
+    /// call this when there is another sign that the disk has stalled. A nearly full disk is left
+    /// alone, since it is already reported as slow.
+    pub fn probe_disk(&mut self) {
+        if !self.is_disk_full {
+            self.effects.log.probe();
+        }
+    }
+
     /// Allows packets and log records up to this format version.
     pub fn set_format(&mut self, format: FormatVersion) {
         self.effects.format = format;

@@ -74,6 +74,11 @@ impl LogBatcher {
         self.next_batch
     }
 
+    /// Forces the open batch to be written, unless another is already on its way to the disk.
+    pub fn probe(&mut self) {
+        self.awaited |= self.in_flight.is_empty();
+    }
+
     /// Whether the open batch has a reason to be written.
     pub fn is_batch_due(&self) -> bool {
         self.awaited || !self.records.is_empty()

@@ -15,6 +15,7 @@ use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use super::collections::Open;
+use super::disk_watch::DiskWatch;
 use super::liveness::LivenessTable;
 use super::messenger::Messenger;
 use super::unreadable::Unreadables;
@@ -42,6 +43,7 @@ pub struct MemberContext {
     /// The messages that this server has sent to itself, and has yet to handle.
     pub loopback: VecDeque<Message>,
     pub outputs: Vec<Output>,
+    pub disk_watch: DiskWatch,
     pub unreadables: Unreadables,
     /// Whether the member needs a refresh: something has changed that may affect the views or the
     /// heartbeat payload, or that lets a replica start.
@@ -65,6 +67,7 @@ impl MemberContext {
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
             loopback: VecDeque::new(),
             outputs: Vec::new(),
+            disk_watch: DiskWatch::default(),
             unreadables: Unreadables::new(me),
             is_stale: true,
             me,
@@ -99,7 +102,14 @@ impl MemberContext {
 
     /// Has the host do `work`. Its result comes back in a later turn, unless the member has ended.
     pub fn spawn(&mut self, lane: Lane, work: impl FnOnce() -> JobResult + Send + 'static) {
-        self.outputs.push(Output::Job(Job::new(lane, work)));
+        let job = if lane == Lane::Quick {
+            let began = self.now;
+            self.disk_watch.begin_job(began);
+            Job::new(lane, move || JobResult::Quick(began, Box::new(work())))
+        } else {
+            Job::new(lane, work)
+        };
+        self.outputs.push(Output::Job(job));
     }
 
     pub fn blobs(&self, owner: PartitionId) -> Blobs {

@@ -240,6 +240,10 @@ impl Member {
                 }
                 self.gossip.handle_saved(&mut self.cx, is_saved);
             }
+            JobResult::Quick(began, job_result) => {
+                cx.disk_watch.end_job(began);
+                self.handle_job_result(*job_result);
+            }
             JobResult::Partitions(done) => cx.partitions.handle_done(done, cx.now),
             JobResult::Transfer(owner, done) => {
                 if let Some(bad) = self.transfers.handle_done(cx, owner, done) {

@@ -12,7 +12,7 @@
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops` |
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership` |
-//! | the disk | `log_writer`, `resource_monitor`, `scrub`, `unreadable` |
+//! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `unreadable` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
 //! | what others see | `publish`, `long_vectors`, `status_poll`, `status` |
 
@@ -22,6 +22,7 @@ mod changes;
 pub mod collections;
 mod context;
 mod departure;
+mod disk_watch;
 mod dispatch;
 mod drops;
 mod gossip;
@@ -243,6 +244,9 @@ impl Member {
     fn tick(&mut self) {
         let cx = &mut self.cx;
         cx.is_stale |= cx.messenger.revise_relay_routes(cx.now);
+        if cx.disk_watch.has_overdue_job(cx.now) {
+            cx.groups.probe_disk();
+        }
         self.resource_monitor.measure_room(cx);
         self.metadata_voter.checkpoint_if_wanted(cx);
         self.replicas.checkpoint_next(cx);

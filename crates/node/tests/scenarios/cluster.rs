@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::{Metadata, Settings};
 use trellis_node::{
-    ApiView, Config, Input, Node, Operation, Output, Reply, Request, RequestId, Write,
+    ApiView, Config, Input, Lane, Node, Operation, Output, Reply, Request, RequestId, Write,
     WriteOutcome, WritePathReply,
 };
 use trellis_search::View;
@@ -31,6 +31,10 @@ pub struct Cluster {
     pub lost_text: Option<&'static str>,
     /// A server whose jobs never finish from now on, as if its disk hung.
     pub hung_disk: Option<&'static str>,
+    /// A server whose log syncs never finish from now on, while its other jobs do.
+    pub hung_log: Option<&'static str>,
+    /// How many log syncs the servers have finished.
+    pub syncs: u64,
 }
 
 pub struct Host {
@@ -82,6 +86,12 @@ impl Cluster {
                         self.give(&to, Input::Message(message));
                     }
                     Output::Job(_) if self.hung_disk == Some(&address) => {}
+                    Output::Job(job) if job.lane() == Lane::Log => {
+                        if self.hung_log != Some(&address) {
+                            self.syncs += 1;
+                            self.give(&address, Input::Done(job.run()));
+                        }
+                    }
                     Output::Job(job) => self.give(&address, Input::Done(job.run())),
                     Output::Link(ticket, _) => {
                         self.give(&address, Input::Linked(ticket, Some(Vec::new())))

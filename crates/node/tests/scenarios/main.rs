@@ -3,6 +3,7 @@
 mod checkpoints;
 mod cluster;
 mod golden;
+mod stalled_disks;
 mod unreadable;
 mod upgrades;
 mod witnesses;

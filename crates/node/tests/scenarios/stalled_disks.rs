@@ -1,0 +1,72 @@
+//! Disks that stall while their logs have nothing to sync.
+
+use std::time::Duration;
+
+use trellis_node::{Input, Operation, Request, RequestId, WriteOutcome};
+use trellis_types::CollectionId;
+
+use crate::cluster::{Cluster, upsert};
+
+const SERVERS: [&str; 3] = ["a", "b", "c"];
+const GRACE: Duration = Duration::from_secs(2);
+
+/// Three servers that have a few thousand vectors, and have come to rest.
+fn idle_cluster() -> (Cluster, CollectionId) {
+    let mut cluster = Cluster::of(&SERVERS);
+    let collection = cluster.create();
+    let writes = Operation::Write((0..5000).map(upsert).collect());
+    cluster.ask("a", Request::Operate(collection, writes, Duration::from_secs(50)));
+    cluster.run_for(30);
+    (cluster, collection)
+}
+
+/// Asserts that once the grace period is over, a write no longer waits for `victim`.
+fn assert_done_without(cluster: &mut Cluster, collection: CollectionId, victim: &str) {
+    cluster.run_for(GRACE.as_secs());
+    let gateway = SERVERS.into_iter().find(|&address| address != victim).unwrap();
+    let began = cluster.now;
+    assert_eq!(cluster.write(gateway, collection, upsert(1)), WriteOutcome::Saved, "{victim}");
+    let took = cluster.now - began;
+    assert!(took < Duration::from_millis(300), "{took:?}, with the disk of {victim} stalled");
+}
+
+#[test]
+fn a_server_whose_jobs_all_hang_is_done_without_although_its_log_is_idle() {
+    for (victim, steps) in SERVERS.into_iter().flat_map(|victim| [0, 3, 7].map(|n| (victim, n))) {
+        let (mut cluster, collection) = idle_cluster();
+        (0..steps).for_each(|_| cluster.step());
+        cluster.hung_disk = Some(victim);
+        assert_done_without(&mut cluster, collection, victim);
+    }
+}
+
+/// A file system may go on reporting its free space from memory while its disk is stalled.
+#[test]
+fn one_hung_directory_lookup_is_enough_to_reveal_a_stalled_disk() {
+    let (mut cluster, collection) = idle_cluster();
+    let partition = *cluster.metadata("a").partitions.first_key_value().unwrap().0;
+    let leader = cluster.hosts["a"].node.inspect().unwrap().0.leader(partition);
+    let leads = |address: &&str| cluster.metadata("a").server_at(address) == leader;
+    let victim = SERVERS.into_iter().find(leads).unwrap();
+    let tick = cluster.hosts[victim].node.inspect().unwrap().0.next_tick();
+    cluster.until("it has measured its free space", |cluster| cluster.now > tick);
+
+    // Only the lookup is given out before the next tick.
+    cluster.hung_disk = Some(victim);
+    let write = Request::Operate(collection, Operation::Write(vec![upsert(0)]), GRACE);
+    cluster.give(victim, Input::Request(RequestId(u64::MAX), write));
+    (0..3).for_each(|_| cluster.step());
+    cluster.hung_log = cluster.hung_disk.take();
+    assert_done_without(&mut cluster, collection, victim);
+}
+
+#[test]
+fn a_sound_disk_is_not_probed() {
+    let (mut cluster, collection) = idle_cluster();
+    let before = cluster.syncs;
+    for _ in 0..100 {
+        assert_eq!(cluster.stored("a", collection).len(), 10);
+        cluster.step();
+    }
+    assert_eq!(cluster.syncs, before);
+}

@@ -76,18 +76,17 @@ impl Walk<'_> {
             best.iter().map(|&(at, score)| self.local_graph.sigma(at, score)).fold(0.0, f32::max);
         let limit =
             self.progress.beam.score_at(self.baton.k) + shortlist_sigmas(self.baton.k) * sigma;
-        // The first vertices of a clump have far coarser codes than the rest, and so may score far
-        // worse than `limit`. So do those that lie in a neighbouring cell. If one of the best is in
-        // a clump, every vertex is therefore kept here, and is later judged by its own error.
-        let is_in_clump = best
-            .iter()
-            .any(|&(at, _)| self.local_graph.local_slab(at).slab.anchor_number(at.index()) != 0);
-        let may_be_result = |&(_, score): &(WalkVertex, f32)| score <= limit || is_in_clump;
+        // The first vertices of a clump have far coarser codes than the rest, and so do those that
+        // lie on another slab. Either sort may score far worse than `limit`. So if one of the best
+        // is among clumps, every vertex is kept here, and is later judged by its own error.
+        let has_clumps =
+            best.iter().any(|&(at, _)| self.local_graph.local_slab(at).slab.has_clumps());
+        let may_be_result = |&(_, score): &(WalkVertex, f32)| score <= limit || has_clumps;
 
         let rest = found.split_off(best.len());
         found.extend(rest.into_iter().filter(may_be_result));
         let WalkProgress { beam, copies, .. } = &self.progress;
-        let pool = (beam.bound() < limit || is_in_clump).then(|| beam.pool());
+        let pool = (beam.bound() < limit || has_clumps).then(|| beam.pool());
         let others =
             copies.all.iter().copied().chain(pool.into_iter().flatten()).filter(may_be_result);
         found.extend(others.filter(|&(at, _)| self.local_graph.state(at).is_live()));

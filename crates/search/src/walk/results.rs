@@ -42,7 +42,7 @@ impl Walk<'_> {
     /// Shortlists the vertices that could be among the results, given the errors of their codes.
     fn shortlist(&mut self, space: &Space) {
         let listed = self.baton.ranks_to_list();
-        let mut contenders = self.contenders(listed);
+        let mut contenders = self.contenders(listed, space);
         if !self.progress.copies.all.is_empty() {
             contenders.sort_by(|a, b| a.1.total_cmp(&b.1));
         }
@@ -68,14 +68,20 @@ impl Walk<'_> {
 
     /// The best `count` vertices on this server, and after them all others whose true scores may be
     /// as good.
-    fn contenders(&mut self, count: usize) -> Vec<(WalkVertex, f32)> {
+    fn contenders(&mut self, count: usize, space: &Space) -> Vec<(WalkVertex, f32)> {
         let mut found: Vec<_> =
             self.still_live().filter_map(|c| Some((c.here()?, c.score))).collect();
-        let best = &found[..count.min(found.len())];
+        let mut best = found[..count.min(found.len())].to_vec();
+        let listed = best.len();
+        // The score to beat comes from earlier holders' exact hits, and not from their part of the
+        // beam. Coarse codes may have scored so well by luck that nothing here got into the beam.
+        if best.is_empty() {
+            best.extend(self.progress.beam.pool().min_by(|a, b| a.1.total_cmp(&b.1)));
+        }
         let sigma =
             best.iter().map(|&(at, score)| self.local_graph.sigma(at, score)).fold(0.0, f32::max);
-        let limit =
-            self.progress.beam.score_at(self.baton.k) + shortlist_sigmas(self.baton.k) * sigma;
+        let kth = self.kth_with_hits(best.iter().map(|&(_, score)| score), space);
+        let limit = kth + shortlist_sigmas(self.baton.k) * sigma;
         // The first vertices of a clump have far coarser codes than the rest, and so do those that
         // lie on another slab. Either sort may score far worse than `limit`. So if one of the best
         // is among clumps, every vertex is kept here, and is later judged by its own error.
@@ -83,7 +89,7 @@ impl Walk<'_> {
             best.iter().any(|&(at, _)| self.local_graph.local_slab(at).slab.has_clumps());
         let may_be_result = |&(_, score): &(WalkVertex, f32)| score <= limit || has_clumps;
 
-        let rest = found.split_off(best.len());
+        let rest = found.split_off(listed);
         found.extend(rest.into_iter().filter(may_be_result));
         let WalkProgress { beam, copies, .. } = &self.progress;
         let pool = (beam.bound() < limit || has_clumps).then(|| beam.pool());
@@ -102,9 +108,14 @@ impl Walk<'_> {
             .iter()
             .zip(sigmas)
             .map(|(&(_, score), sigma)| score + COARSE_SIGMAS * (sigma - COARSE * finest).max(0.0));
+        self.kth_with_hits(cautious, space)
+    }
+
+    /// The k-th lowest of these scores and those of the hits so far.
+    fn kth_with_hits(&self, scores: impl Iterator<Item = f32>, space: &Space) -> f32 {
         let exact =
             self.baton.result_set.hits.iter().map(|found| space.to_score(found.hit.distance));
-        let mut scores: Vec<f32> = cautious.chain(exact).collect();
+        let mut scores: Vec<f32> = scores.chain(exact).collect();
         if scores.len() < self.baton.k {
             return f32::INFINITY;
         }

@@ -8,11 +8,14 @@ use trellis_import::{BuildOptions, build_in_process};
 use trellis_search::{Answer, EngineRequest, RecallMonitor};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::{BlockCache, Located, Reader, VectorIndex};
-use trellis_types::{Address, Metric, Moment, Schema, ServerId};
+use trellis_types::{Address, CellId, Metric, Moment, PartitionId, Schema, ServerId};
 use trellis_vector::Scoring;
 
 use crate::rig::{COLLECTION, Rig, request};
-use crate::{BASE, BUILT, QUERIES, ROWS, SCHEMA, build, ids, insert, recall, replicas, rig_of};
+use crate::{
+    BASE, BUILT, QUERIES, ROWS, SCHEMA, build, ids, insert, recall, replicas,
+    rig_between_generations, rig_of,
+};
 
 /// Puts all of the rig's records in a cache.
 fn cache_records(rig: &Rig) -> Arc<BlockCache> {
@@ -291,4 +294,28 @@ fn queries_near_the_mean_of_small_clusters_reach_the_target() {
     let found = answers(&mut rig_of(&build(&rows)), &central, |request| request);
     let recall = recall_among(Metric::L2, &rows, &central, &found);
     assert!(recall >= 0.95, "{recall}");
+}
+
+#[test]
+fn coarse_codes_that_score_well_by_luck_do_not_hide_the_next_servers_vectors() {
+    let mut rig = rig_between_generations(3, &[1, 2, 3]);
+    let near = |count: usize, length, seed| perturbed(&BASE[..DIM].repeat(count), length, seed);
+    let save = |cell: u32, first_id: u64, rows: &[f32]| {
+        for shared in replicas(&rig, PartitionId(1 + cell)) {
+            for (id, row) in (first_id..).zip(rows.chunks(DIM)) {
+                let (mut index, space) = (shared.write(), &rig.layout.space);
+                let place = index.records.append(id, 1, &space.store(row).unwrap());
+                index.graph.insert(CellId(cell), &space.point(row), place);
+            }
+        }
+    };
+    // Copies that arrive this far apart get no anchor of their own.
+    for (nth, copy) in (1..).zip(near(100, 0.01, 0).chunks(DIM)) {
+        save(0, 1000 * nth, &[copy, &BASE[nth as usize * 150 * DIM..][..150 * DIM]].concat());
+    }
+    save(1, 100, &near(40, 0.005, 200));
+    for query in near(30, 0.005, 300).chunks(DIM) {
+        let ids = ids(&rig.search(request(query, 10)).unwrap());
+        assert!(ids.iter().all(|id| (100..140).contains(id)), "{ids:?}");
+    }
 }

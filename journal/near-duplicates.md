@@ -23,6 +23,13 @@ The first 12 members keep their coarse codes, and that went wrong twice.
 - The 12 all err the same way, since they are nearly one point. If they err low they fill the shortlist and set a score to beat
   that no true result reaches. So a coarse code now counts for less in that score (`walk/results.rs`).
 
+Three more faults of the shortlist showed later, all with coarse codes.
+- **Across servers.** Lucky codes in the baton's beam kept the next holder's vertices out of it, so that holder read nothing. While `tight-blobs`
+  was leaving its first cell, a tenth of its searches were poor. A holder now measures its vertices against the earlier holders' exact hits.
+- **Across slabs.** A few members of a clump lay in a neighbouring cell, which had no anchor for them. They were judged by the error of the fine
+  codes, and 2.8% of searches for one result missed. Among clumps, every scored vertex is now judged by its own error.
+- **At k = 1** three standard deviations are too few, since the score to beat is an estimate too: up to 2.5% missed. It now takes five.
+
 ## Copies that crowd the beam
 With 50 copies of every photo, a beam of 50 holds one photo. All of its edges lead to the same places, so the walk ends at once, and
 to the stopping rule it looks well explored. The import's lists of candidates were crowded alike, which left the graph in pieces.

@@ -10,8 +10,8 @@ Two causes were not about effort at all: see [near-duplicates.md](near-duplicate
 
 ## How it is measured
 A *case* is a collection's history and several *kinds* of query. Each kind must reach a recall of 0.95 by itself, and at most 0.5% of
-its searches may be *poor*, which is to score under 0.5. There are four sets of cases that were fitted to, 174 more that are drawn at
-random, and one set that is held out. Every set but the first was held out once, and the figures of its first run are given below.
+its searches may be *poor*, which is to score under 0.5. There are four sets of cases that were fitted to, 202 more that are drawn at
+random, and one set that is held out. So are the stand-in's cases, since [the second fit](#the-second-fit). Every set but the first was held out once, and the figures of its first run are given below.
 
     scripts/fit-stopping WORK 0 --fixed             # all but the held-out set, in one process
     cd tests; python -m hard run --set unseen       # one set, on a real cluster
@@ -92,7 +92,46 @@ under 0.95, the worst 0.70. There were three remedies:
 
 ## Hand-offs
 The formula of [remote-scoring.md](remote-scoring.md) still ranks the partitions, with its constants fitted again. What they hold together
-comes from a second ensemble, which also sees how the walk went. The baton moves on while that is more than the walks have left of the allowance.
+comes from a second ensemble, which also sees how the walk went. The baton moves on while that is more than the hand-offs' part of the allowance.
+
+That part used to be whatever the walks had left, and a hand-off was skipped if it exceeded it only a little. The fit could not know that threshold, which ranged from 2% to 7%,
+so easy queries left too much behind and hard ones made too many hand-offs. It is now one number, which the fit uses too.
+
+## The second fit
+The first fit (12996a2) gave the stand-in a recall of 0.986 for 2.8 times the CPU, although its misses were counted at half. Harder data gave the same evidence. And when we drew cases
+of millions of rows, queries near their mean scored as little as 0.78.
+
+**More evidence.** c34a90d records 36 more candidate inputs. We fitted to half of the data sets and replayed the walks of the other half, 1,848 kinds in all, with each rule's threshold set so that
+the stand-in did the same work. These are the kinds whose walk would miss over 3.5%, with ensembles of four and three standard deviations added. One run each, and a count moves by about 8 from fit to fit.
+
+| Inputs | Network | Margins by size and kind | Kinds that miss |
+|---|---|---|---|
+| The 25 of the first fit | 16 units | | 83, and with 1.5 deviations 124 |
+| All 61 | two layers of 32 | yes | 26 |
+| ... without the stand-in among the fitted data | | yes | 44 |
+| All 61 | 32 units | yes | 22 |
+| 36 of them, chosen by a group lasso (kept) | 32 units | yes | 20 |
+| ... and the yield, which had helped the first fit | | yes | 31 |
+| ... without the number of dimensions | | yes | 43 |
+
+The first row could not be made as lax as the others with three deviations, so 83 flatters it. The new inputs say where edges have led: a walk whose edges never enter the nearest cells is inside one
+cluster, however settled it looks. Others give the size of the cells beside the query's neighbourhood. The margins make the model up to 3.5 times as careful for small collections and for queries unlike any row, where
+care is cheap or rare.
+
+**No stand-in.** The last row suggests that the model partly recognised the stand-in by its 96 dimensions. So that is no longer fitted to. In its place are twelve cases of the same general form, overlapping clusters on a
+curved surface, with every parameter drawn at random (`embedded` in `drawn.py`). Without those twelve the members disagreed about the stand-in, and it took 106 steps. With them, replays cost it about the same whether or not
+it was fitted to.
+
+**One result.** A search for one result used to ask the model about ten, and then to demand a twelfth of the misses. That is below what the model can tell, and with the new weights such searches took 961 steps at 1M. The model is
+now told how many results are wanted, and is fitted to such searches. They take about 300, where the first fit's took 575.
+
+**No state.** The first fit kept a scaling for each kind in a file, and needed a search of every case to update it once. The fit now replays its traces after each of ten rounds, which takes a minute in all.
+
+**Results in far cells.** In `large-14`, the results of a central query were in cells that the router ranked beyond the hundredth. The model knew that they were elsewhere, but each new holder had no near cell to start from, and
+stopped. Sending the baton to any partition that it had not seen gave 0.74 to 0.95, and up to 19 hand-offs on ten servers. Asking the router for more cells before such a hand-off gave 1.0.
+
+**What did not help.** On the stand-in at 10M, at equal recall, none of these changed the time of a search by more than its noise of 5%: scanning up to three times as readily or half as readily, and assessing more or less often.
+Walking with no scans at all took two to six times the work.
 
 ## The service's own measure
 A few live searches are repeated as a scan of the 1,024 nearest cells, which uses no edge (`recall_monitor.rs`). That gives the recall that is
@@ -142,4 +181,7 @@ collections get their final cells first. That is the likely cause, and it has no
 - Weighting each kind by its last score made the fit swing between two sets of failures. A weight that has proved too small is not tried again.
 - Poor searches are nearly all one thing: a small cluster inside a cell whose centroid says nothing of it. Going from 3 samples a cell to 12 cut
   them by a quarter, and 30 did no better, because half of those cells are on a server that the baton never visits.
-- The stand-in is among the cases, and like every large collection it counts for more in the fit: in proportion to its size to the power 0.7.
+- We put the misses after a load by upserts down to cells that were changing. Watching one such collection showed its worst recall between two generations. What mattered was a graph whose rows had all been
+  rewritten, which loses its long edges, so the fit now has such collections (`--way rewritten`). The other cause was [a fault of the shortlist](near-duplicates.md).
+- We expected a well-calibrated rule to give the stand-in 0.955. It cannot: its sparsest twentieth must reach 0.95 too, and at a mean of 0.964 that twentieth has 0.949.
+- Large collections count for more in the fit, in proportion to their size to the power 0.7.

@@ -123,7 +123,7 @@ curved surface, with every parameter drawn at random (`embedded` in `drawn.py`).
 it was fitted to.
 
 **One result.** A search for one result used to ask the model about ten, and then to demand a twelfth of the misses. That is below what the model can tell, and with the new weights such searches took 961 steps at 1M. The model is
-now told how many results are wanted, and is fitted to such searches. They take about 300, where the first fit's took 575.
+now told how many results are wanted, and is fitted to such searches. They take about 300 at 1M, where the first fit's took 575.
 
 **No state.** The first fit kept a scaling for each kind in a file, and needed a search of every case to update it once. The fit now replays its traces after each of ten rounds, which takes a minute in all.
 
@@ -138,38 +138,38 @@ A few live searches are repeated as a scan of the 1,024 nearest cells, which use
 reported. If it is too low, searches are made stricter. They are never made laxer, since easy queries say nothing about hard ones.
 
 ## Where it stands
-**Not every kind reaches the target yet.** These runs are of 4cd4d95 and 12996a2, which search alike. A *row* is one kind at k of 1, 10 or 100.
+**Every kind reaches the target, but a few are still too often poor.** A *row* is one kind at k of 1, 10 or 100.
 
 | | Rows | Under 0.95 | The worst | Otherwise too often poor |
 |---|---|---|---|---|
-| In one process, the five sets | 1,548 | 0 | 0.958 | 6 |
-| In one process, the drawn cases, without k = 1 | 2,152 | 3 | 0.917 | 9 |
-| On five real servers, imported | 1,044 | 1 | 0.901 | 11 |
-| On five real servers, grown by upserts | 1,044 | 11 | 0.901 | 25 |
+| In one process, every case, at d266856 | 5,997 | 0 | 0.955 | 9 |
+| On five real servers, imported, at 86a021a | 1,044 | 0 | | 3 |
+| On five real servers, grown by upserts, at 86a021a | 1,032 | 3 | 0.904 | 14 |
+| The first fit on five real servers, both ways | 2,088 | 12 | 0.901 | 36 |
 
-The real clusters ran 94 cases, all but the stand-in at 10M, on eight-core VMs: `python -m hard run CASE --memory 3GiB --deadline-ms 1000`. No reply was partial, and
-two were errors. At k = 1 every miss is poor, and 24 of the 36 rows in the last column are of that k. These are the kinds under 0.95:
+The first row is mostly of fitted data. Of its nine, three are of the held-out set, all in `filament-web`. The real clusters ran 94 cases, all but the stand-in at 10M, on eight-core VMs: `python -m hard run CASE --memory 3GiB --deadline-ms 1000`.
+Three replies were partial and seven were errors, all after upserts. Those runs found [the fault across servers](near-duplicates.md), which d266856 mends. We then ran again eleven of the thirteen cases that had a failing row, and none was under 0.95. These
+rows are left, the last two from the cases that were not run again:
 
-| Case | Loaded by | Kind | Recall at k = 1, 10, 100 |
-|---|---|---|---|
-| `tenant-tags` | upserts | all-tenants | 0.986, **0.901**, **0.938** |
-| `strange-queries` | import | central, which is nearly one query sent 500 times | **0.901** at 10 |
-| `flat-clusters-l2` | upserts | central | 0.986, **0.908**, **0.937** |
-| | | axis | **0.947** at 10 |
-| `tight-blobs` | upserts | between | **0.930** at 1 |
-| `molecules` | upserts | new-scaffold | **0.942** at 10, **0.937** at 100 |
-| `news-topics` | upserts | digest | **0.940** at 10 |
-| `nested-shells` (held out) | upserts | core | **0.942** at 100 |
-| `two-modalities` | upserts | caption | 0.968, **0.943** at 10 |
+| Case | Loaded by | Kind | k | Poor searches in 500, where 2 are allowed |
+|---|---|---|---|---|
+| `filament-web` (held out) | upserts | void | 1 | 11 |
+| `two-modalities` | upserts | caption | 1 | 7 |
+| `flat-clusters-l2` | upserts | central, axis | 1 | 6, 3 |
+| `molecules` | upserts | new-scaffold | 1 | 6 |
+| `clumps-in-standin` | import | by-100x0.001 | 100 | 4 |
+| `clumps-later` | import | by-1000x0.15 | 100 | 15 |
+| `fleet-metrics` | upserts | known-fault | 1 | 4 |
 
-All but one are searched straight after a load by upserts, while the cells are still being planned and vectors moved. The fit has never seen that state: its upserted
-collections get their final cells first. That is the likely cause, and it has not been shown. The next step is to fit to collections in the middle of their growth.
-
-- A saved vector plus noise was found at least 499 times in 500, in each of 72 rows.
-- In 16 cases, no kind fell short as 1% of a stream of easy ones, and the reported recall was within 0.01 for all 34 kinds (`--mixed --reported --stream-s 30`).
-- On 40 servers at 10M, ordinary queries make 2.0 hand-offs (p99 9), those in sparse regions 5.2 (10), and those between clusters 5.7 (15). The aim is 5 (12).
-- Steps have not been compared with those of the narrowest fixed beam since the ensemble was chosen.
-- **The stand-in pays 2.8 times the CPU**, for a recall of 0.986 where 0.95 would do: see [where-it-stands.md](where-it-stands.md#the-stopping-rule).
+- A saved vector plus noise was found at least 499 times in 500, in each of 71 rows.
+- With the first fit, in 16 cases, no kind fell short as 1% of a stream of easy ones, and the reported recall was within 0.01 for all 34 kinds (`--mixed --reported --stream-s 30`). That has not been run again.
+- On 40 servers at 10M, ordinary queries make 1.9 hand-offs (p99 8), those between clusters 3.7 (9), and those in sparse regions **5.2** (10). The aim is 5 (12). At k = 1 the last two make 8.5 to 8.7.
+- A search for one result is dear. At 10M on 40 servers an ordinary one takes 640 steps and scans 360,000 codes on average, since a hard one soon earns the scan of a whole server.
+- At 100M, which is twenty times the largest fitted case, the stand-in has a recall of 0.976 with even traffic and 0.973 with skewed, for about 145 steps, 13,000 codes scanned and 0.8 hand-offs. That is on 20 servers, over 1,000 searches each:
+  `trellis bench load --rows 100M --datatype f16 --seed 90211`, and `trellis bench run --rate 2000 --inserts 0 --deletes 0 --deadline-ms 1000 --seconds 10 --samples 1000`.
+- **72 of 198 kinds take over twice the steps of the narrowest fixed beam**, in the first two sets at k = 10. The median is 1.4 times, and a tenth take over 4.6. The margins for small collections buy their safety with such steps.
+  The stand-in's ordinary queries at 10M take 1.7 times.
+- **The stand-in still pays over twice the CPU of 48edeca**, for a recall of 0.977: see [where-it-stands.md](where-it-stands.md#the-stopping-rule).
 
 ## What failed, and wrong guesses
 - We expected a search to be able to judge itself from its scores alone. It cannot, for the reason above.

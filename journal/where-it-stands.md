@@ -4,25 +4,16 @@ The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There is a limit fo
 were measured at 48edeca or before, and their limits are still there behind it.
 
 ## The stopping rule
-A search of the stand-in at 10M took 337 µs of the servers' CPU at 48edeca, and takes 954 at 12996a2 ([the runs](../docs/benchmarks.md#the-cost-of-the-stopping-rule)).
-It makes 118 steps for 83 and 0.63 hand-offs for 0.44, and scans 14,000 codes where it used to scan about one cell. `perf record -a`, flat out, shows no single cause:
+A search of the stand-in at 10M took 337 µs of the servers' CPU at 48edeca, and 954 with the first fit of [the stopping rule](stopping.md). The second fit takes 16% less than the first
+([the runs](../docs/benchmarks.md#the-cost-of-the-stopping-rule)). It makes 93 steps for 48edeca's 83 and 0.6 hand-offs for 0.44, and scans 9,400 codes where that scanned about one cell.
 
-| | Share of 32 cores |
-|---|---|
-| Following edges: finding slabs, waiting for rows, preparing and scoring | about 22% |
-| Scanning codes | 8% |
-| Admitting scored vertices to the beam, and copying its pool | 8% |
-| Weighing the evidence, the prior and the model | 6% |
-| The router | 3% |
-| Idle | 11% |
+**Less effort is not the answer.** In one process, halving the rule's strictness gave a recall of 0.970 for three quarters of the time, but left the sparsest queries at 0.954 on 40 servers. They take three times the mean work, and they are what the promise is about.
 
-The rest is the kernel, the load generator, and functions of under 1% each. Reusing the pool's buffers, a vectorised filter and a cheaper exponential together made no gain
-that could be told from noise, and were not kept.
+**A walk pays for each page that it touches.** On a 32-core EPYC under a hypervisor, over 8 GiB of huge pages, a load that depends on the last takes 360 ns. Batches of 8 take 67 ns a load and batches of 64 take 33, a scan takes 4 ns a line,
+and 32 cores together do not run out of bandwidth. A search of about the present effort scored 1,100 codes through edges and 400 as samples, met 250 slabs, and made 19 batches of only 5 steps each, with six dependent loads in every batch.
+By our count that is 160 µs of waiting, and the scans are 50 more. The rest is spread thinly: no function of the walk or the rule has over 4% of the profile.
 
-The rule overpays here: recall is 0.986, because harder data gives the same evidence. With every kind's misses counted at their least, the same model took 87 steps and 9,700 codes
-for 0.978, but 54 of 1,550 kinds then fell under 0.95. A fixed beam of 40 gets 0.952 for 465 µs, and still scans 7,000 codes.
-
-**Next:** evidence that tells the stand-in from those harder cases, a scan of one bit a dimension, and fewer slabs looked up for each search.
+**Next:** interleave several searches on a thread, so that their batches are large; fewer loads for each slab, which now costs ten cache lines to score four codes; and routing once.
 
 ## The ssd profile: the disk's reads
 At the rated load of 11,072 a second a search makes 7.6 reads, or 84,000 a second in all, and `fio` gets 85,000 to 102,000 from the host's

@@ -90,6 +90,7 @@ pub struct Deletion {
 pub struct Since {
     /// Leave out what was logged before this time, in microseconds since 1970.
     #[serde(default)]
+    #[param(format = "uint64")]
     pub since_us: u64,
 }
 

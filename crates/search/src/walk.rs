@@ -203,7 +203,7 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// Searches until the stopping rule is satisfied, and returns its last assessment. Each step
+    /// Searches until the stopping rule is satisfied, and returns its last assessment. Each part
     /// consumes its own input, so a later slice can start again from the top and skip what is done.
     fn explore(
         &mut self,
@@ -274,7 +274,7 @@ impl<'a> Walk<'a> {
 
     /// Whether scanning all slots on this server that the walk has not scanned would take no longer
     /// than the search has taken so far, here and on earlier holders. In a large collection the
-    /// first replica already shows that it would.
+    /// first replica alone is too large, so the others are not locked.
     fn can_scan_the_rest(&self, replicas: &LockedReplicas) -> bool {
         let (trace, dim) = (&self.baton.result_set.trace, self.local_graph.point().len());
         let affordable =
@@ -284,9 +284,9 @@ impl<'a> Walk<'a> {
         replicas.partitions().map(slots).try_fold(budget, usize::checked_sub).is_some()
     }
 
-    /// Chooses the walk's next piece of work: to ask the router for more cells, to scan a slab, or
-    /// to widen the beam, whichever should find the most for its cost. Returns false if the walk
-    /// should stop instead.
+    /// Chooses the walk's work until its next assessment. It asks the router for more cells, or
+    /// else queues the scans that pay and spends what is left on widening the beam. Returns false
+    /// if the walk should stop instead.
     fn try_harder(&mut self, assessment: &Assessment) -> bool {
         let (effort, layout, work) = (self.baton.effort, self.local_graph.layout(), self.work());
         // A linking search only follows edges. The rule below would make it spend longer scanning
@@ -420,11 +420,11 @@ impl<'a> Walk<'a> {
     }
 
     /// Scores the far ends of `self.edges` that are on this server and unseen, and offers them to
-    /// the beam. Far ends on other servers become remote candidates.
+    /// the beam. Far ends on other servers become remote candidates. Their slabs must have been
+    /// looked up.
     fn score_unseen(&mut self) {
         let Self { local_graph, progress, edges, repeats, scores, .. } = self;
         self.slice_edges = self.slice_edges.saturating_sub(edges.len());
-        local_graph.look_up();
         local_graph.classify_edges(edges, &mut progress.remote_candidates, repeats);
         local_graph.score_each(edges, scores);
         progress.beam.offer(edges.drain(..).map(|(vertex, _)| vertex), scores);

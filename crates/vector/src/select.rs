@@ -13,7 +13,7 @@ pub struct Ranked(u64);
 impl Ranked {
     #[inline]
     pub fn new(score: f32, number: u32) -> Self {
-        // Adding zero turns -0 into 0, which would otherwise sort after it.
+        // Adding zero turns -0 into 0, so that the two tie as they do as floats.
         let bits = (score + 0.0).to_bits();
         let ordered = if bits & SIGN == 0 { bits | SIGN } else { !bits };
         Self(u64::from(ordered) << 32 | u64::from(number))

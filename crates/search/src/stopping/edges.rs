@@ -19,7 +19,8 @@ pub(crate) struct EdgeCounts {
 }
 
 impl EdgeCounts {
-    /// Counts a batch of edges, among whose slabs there are `slab_count` numbers in use.
+    /// Counts a batch of edges by the slab that each leads to. `slab_count` is how many slabs the
+    /// walk has numbered.
     pub fn add_targets(&mut self, edges: &[(WalkVertex, f32)], slab_count: usize) {
         self.by_slab.resize(slab_count, 0);
         self.all += edges.len();

@@ -155,6 +155,7 @@ impl Walk<'_> {
         if let Some(slab_number) = self.progress.to_scan.pop() {
             self.scan(slab_number);
         }
+        self.local_graph.look_up();
         self.score_unseen();
         self.note_samples(known);
     }

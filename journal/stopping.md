@@ -102,7 +102,8 @@ The first fit (12996a2) gave the stand-in a recall of 0.986 for 2.8 times the CP
 of millions of rows, queries near their mean scored as little as 0.78.
 
 **More evidence.** c34a90d records 36 more candidate inputs. We fitted to half of the data sets and replayed the walks of the other half, 1,848 kinds in all, with each rule's threshold set so that
-the stand-in did the same work. These are the kinds whose walk would miss over 3.5%, with ensembles of four and three standard deviations added. One run each, and a count moves by about 8 from fit to fit.
+the stand-in did the same work. These are the kinds whose walk would miss over 3.5%, with ensembles of four and three standard deviations added. One run each, and a count moves by about 8 from fit to fit. The script for this
+comparison was not kept.
 
 | Inputs | Network | Margins by size and kind | Kinds that miss |
 |---|---|---|---|
@@ -120,7 +121,7 @@ care is cheap or rare.
 
 **No stand-in.** The last row suggests that the model partly recognised the stand-in by its 96 dimensions. So that is no longer fitted to. In its place are twelve cases of the same general form, overlapping clusters on a
 curved surface, with every parameter drawn at random (`embedded` in `drawn.py`). Without those twelve the members disagreed about the stand-in, and it took 106 steps. With them, replays cost it about the same whether or not
-it was fitted to.
+it was fitted to. It is still not a blind test: the inputs were chosen at equal work on the stand-in, and we set the fit's aims while watching its recall and cost.
 
 **One result.** A search for one result used to ask the model about ten, and then to demand a twelfth of the misses. That is below what the model can tell, and with the new weights such searches took 961 steps at 1M. The model is
 now told how many results are wanted, and is fitted to such searches. They take about 300 at 1M, where the first fit's took 575.
@@ -131,7 +132,7 @@ now told how many results are wanted, and is fitted to such searches. They take 
 stopped. Sending the baton to any partition that it had not seen gave 0.74 to 0.95, and up to 19 hand-offs on ten servers. Asking the router for more cells before such a hand-off gave 1.0.
 
 **What did not help.** On the stand-in at 10M, at equal recall, none of these changed the time of a search by more than its noise of 5%: scanning up to three times as readily or half as readily, and assessing more or less often.
-Walking with no scans at all took two to six times the work.
+Walking with no scans by choice took over twice the work, though the model had not been fitted to such walks.
 
 ## The service's own measure
 A few live searches are repeated as a scan of the 1,024 nearest cells, which uses no edge (`recall_monitor.rs`). That gives the recall that is
@@ -147,7 +148,7 @@ reported. If it is too low, searches are made stricter. They are never made laxe
 | On five real servers, grown by upserts, at 86a021a | 1,032 | 3 | 0.904 | 14 |
 | The first fit on five real servers, both ways | 2,088 | 12 | 0.901 | 36 |
 
-The first row is mostly of fitted data. Of its nine, three are of the held-out set, all in `filament-web`. The real clusters ran 94 cases, all but the stand-in at 10M, on eight-core VMs: `python -m hard run CASE --memory 3GiB --deadline-ms 1000`.
+The first row is mostly of fitted data. Of its nine, three are of the held-out set, all in `filament-web`. The real clusters ran 94 cases, all but the stand-in at 10M, and `tokens-in-context` only by import. They ran on eight-core VMs: `python -m hard run CASE --memory 3GiB --deadline-ms 1000`.
 Three replies were partial and seven were errors, all after upserts. Those runs found [the fault across servers](near-duplicates.md), which d266856 mends. We then ran again eleven of the thirteen cases that had a failing row, and none was under 0.95. These
 rows are left, the last two from the cases that were not run again:
 

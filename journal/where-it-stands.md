@@ -7,11 +7,11 @@ were measured at 48edeca or before, and their limits are still there behind it.
 A search of the stand-in at 10M took 337 µs of the servers' CPU at 48edeca, and 954 with the first fit of [the stopping rule](stopping.md). The second fit takes 16% less than the first
 ([the runs](../docs/benchmarks.md#the-cost-of-the-stopping-rule)). It makes 93 steps for 48edeca's 83 and 0.6 hand-offs for 0.44, and scans 9,400 codes where that scanned about one cell.
 
-**Less effort is not the answer.** In one process, halving the rule's strictness gave a recall of 0.970 for three quarters of the time, but left the sparsest queries at 0.954 on 40 servers. They take three times the mean work, and they are what the promise is about.
+**Less effort is not the answer.** In one process and with an interim fit, halving the rule's strictness gave a recall of 0.970 for three quarters of the time, but left the sparsest queries at 0.954 on 40 servers. They take three times the mean work, and they are what the promise is about.
 
 **A walk pays for each page that it touches.** On a 32-core EPYC under a hypervisor, over 8 GiB of huge pages, a load that depends on the last takes 360 ns. Batches of 8 take 67 ns a load and batches of 64 take 33, a scan takes 4 ns a line,
 and 32 cores together do not run out of bandwidth. A search of about the present effort scored 1,100 codes through edges and 400 as samples, met 250 slabs, and made 19 batches of only 5 steps each, with six dependent loads in every batch.
-By our count that is 160 µs of waiting, and the scans are 50 more. The rest is spread thinly: no function of the walk or the rule has over 4% of the profile.
+By our count that is 160 µs of waiting, and the scans are 50 more. The rest is spread thinly over many functions.
 
 **Next:** interleave several searches on a thread, so that their batches are large; fewer loads for each slab, which now costs ten cache lines to score four codes; and routing once.
 

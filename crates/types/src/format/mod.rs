@@ -27,7 +27,11 @@ impl FormatVersion {
 
     // Name each later version here, after what it adds.
 
-    pub const NEWEST: Self = Self::OLDEST;
+    /// Adds what guards against old disks, stale blocks, forged log batches and other clusters, and
+    /// what makes a revival safe.
+    pub const SAFEGUARDS: Self = Self(4);
+
+    pub const NEWEST: Self = Self::SAFEGUARDS;
 
     /// The versions that this build can read and write.
     pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;

@@ -9,7 +9,7 @@ use trellis_types::{CollectionId, Moment, PartitionId};
 
 use crate::Lane;
 use crate::enrolment::{OpenError, Recovered};
-use crate::member::{collections, growth, log_writer, replicas, transfer};
+use crate::member::{collections, growth, log_writer, replicas, scrub, transfer};
 
 pub struct Job {
     lane: Lane,
@@ -37,8 +37,8 @@ pub(crate) enum JobResult {
     Replica(PartitionId, replicas::Done),
     FreeBytes(Option<u64>),
     BlobOwners(Vec<PartitionId>),
-    /// The blobs in which the scrub has found a bad block.
-    Scrubbed(Vec<BlobId>),
+    /// How far the scrub has got, and the blobs that it has found to be bad.
+    Scrubbed(scrub::ScrubPosition, Vec<BlobId>),
     TargetPlacement(TargetPlacement),
     Growth(growth::Done),
 }

@@ -22,7 +22,7 @@ mod records;
 mod small_file;
 mod tiers;
 
-pub use blob::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs};
+pub use blob::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Verification};
 pub use cache::BlockCache;
 pub use checkpoint::{CheckpointOptions, IndexCapture, IndexCheckpoint, Manifest};
 pub use directory_share::directory_share;

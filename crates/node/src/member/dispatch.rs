@@ -263,7 +263,9 @@ impl Member {
                 self.resource_monitor.handle_owners(cx, &self.replicas, &self.gossip, &mut owners);
                 owners.into_iter().for_each(|id| self.replicas.collect(cx, &self.transfers, id));
             }
-            JobResult::Scrubbed(bad) => self.scrub.handle_read(cx, &mut self.replicas, &bad),
+            JobResult::Scrubbed(position, bad) => {
+                self.scrub.handle_read(cx, &mut self.replicas, position, &bad)
+            }
             JobResult::TargetPlacement(target) => {
                 self.balancer.handle_target_placement(cx, &mut self.changes, target)
             }

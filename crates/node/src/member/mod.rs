@@ -40,7 +40,7 @@ mod relay_routes;
 pub mod replicas;
 mod report;
 mod resource_monitor;
-mod scrub;
+pub mod scrub;
 mod status;
 mod status_poll;
 pub mod transfer;

@@ -1,9 +1,11 @@
-//! Reads through every blob, slowly and continually. A bad block that no search happens to touch
-//! would otherwise be found only by a rebuild, when this copy is one of the last two.
+//! Reads through every blob, slowly and continually, and checks its blocks and its hash. A bad
+//! block that no search happens to touch would otherwise be found only by a rebuild, when this copy
+//! is one of the last two.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use trellis_store::{BlobId, Blobs};
+use trellis_store::{BlobId, Blobs, Disk, Error, Verification};
 
 use super::MemberContext;
 use super::replicas::Replicas;
@@ -16,9 +18,17 @@ const MAX_BLOBS_PER_ROUND: usize = 16;
 
 #[derive(Default)]
 pub struct Scrub {
-    /// The blob and the offset at which the last round ended.
-    position: Option<(BlobId, u64)>,
+    position: ScrubPosition,
     is_reading: bool,
+}
+
+/// Where the last round ended.
+#[derive(Default)]
+pub struct ScrubPosition {
+    /// The last blob that this pass has begun.
+    last: Option<BlobId>,
+    /// Its check, if that is unfinished.
+    unfinished: Option<Verification>,
 }
 
 impl Scrub {
@@ -27,36 +37,76 @@ impl Scrub {
             return;
         }
         let all = replicas.all().values().flat_map(|replica| replica.checkpoints.blobs()).collect();
-        let pieces = next_pieces(&all, self.position);
-        self.position = pieces.last().map(|&(blob, offset, len)| (blob, offset + len));
-
-        let disk = cx.disk.clone();
-        let if_bad = move |(id, offset, len): (BlobId, u64, u64)| {
-            let opened = Blobs::new(disk.clone(), id.owner).open(&id);
-            let read = opened.and_then(|blob| blob.read_range(offset, len as usize));
-            matches!(read, Err(trellis_store::Error::BadBlob { .. })).then_some(id)
-        };
-        cx.spawn(Lane::Transfer, || {
-            JobResult::Scrubbed(pieces.into_iter().filter_map(if_bad).collect())
+        let (disk, mut position) = (cx.disk.clone(), std::mem::take(&mut self.position));
+        cx.spawn(Lane::Transfer, move || {
+            let bad = position.read_round(&disk, &all);
+            JobResult::Scrubbed(position, bad)
         });
     }
 
-    pub fn handle_read(&mut self, cx: &mut MemberContext, replicas: &mut Replicas, bad: &[BlobId]) {
-        self.is_reading = false;
+    pub fn handle_read(
+        &mut self,
+        cx: &mut MemberContext,
+        replicas: &mut Replicas,
+        position: ScrubPosition,
+        bad: &[BlobId],
+    ) {
+        *self = Self { position, is_reading: false };
         bad.iter().for_each(|blob| replicas.handle_bad_blob(cx, blob));
     }
 }
 
-/// One round's blobs, offsets and lengths. There are none at the end of a pass.
-fn next_pieces(all: &BTreeSet<BlobId>, position: Option<(BlobId, u64)>) -> Vec<(BlobId, u64, u64)> {
-    let (mut pieces, mut budget_bytes) = (Vec::new(), BYTES_PER_ROUND);
-    for &blob in all.iter().filter(|&&blob| position.is_none_or(|(last, _)| blob >= last)) {
-        let offset = position.filter(|&(last, _)| last == blob).map_or(0, |(_, offset)| offset);
-        let len = (blob.len - offset).min(budget_bytes);
-        if len > 0 && pieces.len() < MAX_BLOBS_PER_ROUND {
-            pieces.push((blob, offset, len));
-            budget_bytes -= len;
+impl ScrubPosition {
+    /// Reads one round's share of these blobs, and returns those that are bad.
+    fn read_round(&mut self, disk: &Arc<dyn Disk>, all: &BTreeSet<BlobId>) -> Vec<BlobId> {
+        let (mut bad, mut budget_bytes) = (Vec::new(), BYTES_PER_ROUND);
+        for _ in 0..MAX_BLOBS_PER_ROUND {
+            let resumed = self.unfinished.take().filter(|check| all.contains(check.id()));
+            let next = || all.iter().find(|&&id| Some(id) > self.last);
+            let check = resumed.or_else(|| next().map(|&id| Verification::new(id)));
+            self.last = check.as_ref().map(|check| *check.id());
+            let Some(mut check) = check else { break };
+
+            let (id, bytes) = (*check.id(), check.unread_bytes().min(budget_bytes));
+            let blob = Blobs::new(disk.clone(), id.owner).open(&id);
+            match blob.and_then(|blob| check.advance(&blob, bytes)) {
+                Ok(false) => self.unfinished = Some(check),
+                Err(Error::BadBlob { .. }) => bad.push(id),
+                Ok(true) | Err(_) => {}
+            }
+            budget_bytes -= bytes;
+            if budget_bytes == 0 {
+                break;
+            }
         }
+        bad
     }
-    pieces
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_store::{MemoryDisk, PAGE_BYTES, Pages};
+    use trellis_types::PartitionId;
+
+    use super::*;
+
+    #[test]
+    fn a_block_that_passes_its_checksum_is_found_by_the_hash_in_every_pass() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let blobs = Blobs::new(disk.clone(), PartitionId(1));
+        let all =
+            BTreeSet::from([1, 2, 3].map(|byte| blobs.write(&vec![byte; 1_500_000]).unwrap()));
+        let victim = *all.iter().nth(1).unwrap();
+
+        // A CRC is unchanged by adding its own polynomial to the message.
+        let (file, mut page) = (disk.open(&victim.file_name()).unwrap(), Pages::zeroed(PAGE_BYTES));
+        file.read_at(&mut page, 100 * PAGE_BYTES as u64).unwrap();
+        page.iter_mut().zip([0x41, 0x06, 0x71, 0xdb, 0x01]).for_each(|(byte, bits)| *byte ^= bits);
+        file.write_at(&page, 100 * PAGE_BYTES as u64).unwrap();
+        blobs.open(&victim).unwrap().read_range(0, 1_500_000).unwrap();
+
+        let mut position = ScrubPosition::default();
+        let bad: Vec<_> = (0..10).flat_map(|_| position.read_round(&disk, &all)).collect();
+        assert_eq!(bad, [victim, victim]);
+    }
 }

@@ -184,7 +184,13 @@ impl Nemesis {
                 let mut names = disk.list().expect("a disk in memory can always be listed");
                 world.rng.shuffle(&mut names);
                 names.truncate(world.rng.between(1..=4));
-                names.iter().for_each(|name| disk.flip_bit(name, world.rng.seed()));
+                for name in &names {
+                    let position = world.rng.seed();
+                    match name.starts_with("blob-") && position >> 63 == 1 {
+                        true => disk.lose_write(name, position),
+                        false => disk.flip_bit(name, position),
+                    }
+                }
             }
         }
     }

@@ -14,9 +14,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trellis_types::PartitionId;
 use trellis_types::format::Unreadable;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-pub use self::read::Blob;
 pub(crate) use self::read::BlobStream;
+pub use self::read::{Blob, Verification};
 pub use self::write::BlobWriter;
 use crate::{Disk, Error, PAGE_BYTES, Result};
 
@@ -67,6 +68,17 @@ impl BlobId {
             return Err(Unreadable::new("blob", format!("{self} is in an unknown format")).into());
         }
         Ok(())
+    }
+
+    /// The salt that follows from a label and the first chunk, whose checksums are still zero.
+    fn salt_of(&self, label: u32, first_chunk: &[u8]) -> u32 {
+        xxh3_64_with_seed(first_chunk, u64::from(self.owner.0) << 32 | u64::from(label)) as u32
+    }
+
+    /// The hash of a blob of this length, all of whose blocks have been given to `hasher`.
+    fn finish_hash(&self, hasher: &mut Xxh3) -> u128 {
+        hasher.update(&self.len.to_le_bytes());
+        hasher.digest128()
     }
 
     /// A block's checksum. It is seeded with the blob's salt and the block's number, which catches
@@ -158,7 +170,9 @@ impl Blobs {
     }
 
     pub fn read(&self, id: &BlobId) -> Result<Vec<u8>> {
-        self.open(id)?.read_range(0, id.len as usize)
+        let blob = self.open(id)?;
+        blob.verify_if_salt_is_weak(0)?;
+        blob.read_range(0, id.len as usize)
     }
 
     /// Removes all of this partition's blobs except those in `keep`. Blobs that are open stay

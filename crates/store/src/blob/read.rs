@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use xxhash_rust::xxh3::Xxh3;
+
 use super::{BlobId, CHUNK_BYTES};
 use crate::{Disk, Error, File, Pages, Result};
 
@@ -47,9 +49,22 @@ impl Blob {
         BlobStream { blob: self.clone(), unread, chunk: Pages::default(), blocks: 0..0 }
     }
 
-    /// Reads the whole blob and checks every block.
+    /// Reads the whole blob, and checks every block and the hash.
     pub fn verify(&self) -> Result<()> {
-        self.visit(0..self.id.blocks(), |_, _| {})
+        Verification::new(self.id).advance(self, u64::MAX).map(drop)
+    }
+
+    /// Verifies the whole blob if its blocks cannot be trusted alone. Older builds took the salt
+    /// from `label` and the first chunk only, so a block of another blob that begins alike passes.
+    pub(crate) fn verify_if_salt_is_weak(&self, label: u32) -> Result<()> {
+        let (id, mut chunk) = (&self.id, Pages::default());
+        if id.blocks() <= CHUNK_BYTES.div_ceil(id.block_bytes()) as u64 {
+            return Ok(());
+        }
+        self.read_chunk(0..id.blocks(), &mut chunk)?;
+        chunk.chunks_mut(id.block_bytes()).for_each(|block| block[id.payload_bytes()..].fill(0));
+        // Under a weak salt, whatever passes as the first chunk is the first chunk.
+        if id.salt_of(label, &chunk) == id.salt { self.verify() } else { Ok(()) }
     }
 
     /// Calls `each` with the number and payload of each block. It stops with an error at a chunk
@@ -82,6 +97,44 @@ impl Blob {
             self.id.verify(block, bytes)?;
         }
         Ok(blocks.start..blocks.start + count as u64)
+    }
+}
+
+/// How far a check of a whole blob has got. It keeps no file open between its steps.
+pub struct Verification {
+    id: BlobId,
+    next_block: u64,
+    hasher: Box<Xxh3>,
+}
+
+impl Verification {
+    pub fn new(id: BlobId) -> Self {
+        Self { id, next_block: 0, hasher: Box::default() }
+    }
+
+    pub fn id(&self) -> &BlobId {
+        &self.id
+    }
+
+    /// The bytes of the file that have yet to be read.
+    pub fn unread_bytes(&self) -> u64 {
+        (self.id.blocks() - self.next_block) * self.id.block_bytes() as u64
+    }
+
+    /// Checks about `most_bytes` more of `blob`, and its hash if that is the end. Returns whether
+    /// it was.
+    pub fn advance(&mut self, blob: &Blob, most_bytes: u64) -> Result<bool> {
+        let blocks = most_bytes.min(self.unread_bytes()).div_ceil(self.id.block_bytes() as u64);
+        let (end, mut chunk) = (self.next_block + blocks, Pages::default());
+        while self.next_block < end {
+            self.next_block = blob.read_chunk(self.next_block..end, &mut chunk)?.end;
+            self.hasher.update(&chunk);
+        }
+        let has_ended = self.unread_bytes() == 0;
+        if has_ended && self.id.finish_hash(&mut self.hasher.clone()) != self.id.hash {
+            return Err(Error::bad_blob(&self.id, "it does not match its hash"));
+        }
+        Ok(has_ended)
     }
 }
 

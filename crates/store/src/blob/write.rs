@@ -45,7 +45,7 @@ impl BlobWriter {
             let filled = (self.id.len % payload_bytes as u64) as usize;
             if filled == 0 {
                 if self.chunk.len() >= CHUNK_BYTES {
-                    self.flush()?;
+                    self.flush(false)?;
                 }
                 self.chunk.resize(self.chunk.len() + block_bytes);
             }
@@ -65,9 +65,8 @@ impl BlobWriter {
 
     /// Makes the blob durable under its name.
     pub fn finish(mut self) -> Result<BlobId> {
-        self.flush()?;
-        self.hasher.update(&self.id.len.to_le_bytes());
-        self.id.hash = self.hasher.digest128();
+        self.flush(true)?;
+        self.id.hash = self.id.finish_hash(&mut self.hasher);
         if let Some(expected) = self.expected.filter(|expected| *expected != self.id) {
             return Err(Error::bad_blob(&expected, "the copy does not match its hash"));
         }
@@ -75,12 +74,16 @@ impl BlobWriter {
         Ok(self.id)
     }
 
-    fn flush(&mut self) -> Result<()> {
+    fn flush(&mut self, is_last: bool) -> Result<()> {
         if self.flushed_blocks == 0 && self.expected.is_none() {
-            // The salt is a hash of the first chunk. A hash of the whole blob would be better, but
-            // is not known until the end.
-            let label = u64::from(self.id.owner.0) << 32 | u64::from(self.id.salt);
-            self.id.salt = xxh3_64_with_seed(&self.chunk, label) as u32;
+            self.id.salt = self.id.salt_of(self.id.salt, &self.chunk);
+            // Blobs that differ must differ in their salts, or a lost write could leave a block of
+            // one in the other. Successive versions often begin alike, and the rest is not known
+            // yet, so a longer blob gets a salt of its own.
+            if !is_last {
+                let unique = self.draft.unique_number()?;
+                self.id.salt = xxh3_64_with_seed(&self.id.salt.to_le_bytes(), unique) as u32;
+            }
         }
         let offset = self.flushed_blocks * self.id.block_bytes() as u64;
         for block in self.chunk.chunks_mut(self.id.block_bytes()) {
@@ -92,5 +95,63 @@ impl BlobWriter {
         self.draft.file.write_at(&self.chunk, offset)?;
         self.chunk.resize(0);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_types::{Datatype, Metric, PartitionId, Schema};
+
+    use super::*;
+    use crate::{BLOCK_PAYLOAD_BYTES, Blobs, Manifest, MemoryDisk, PAGE_BYTES, VectorIndex};
+
+    const STALE_BLOCK: usize = 70;
+
+    /// Writes two versions of a blob that differ in one block, and loses the second's write of it.
+    fn with_stale_block(write: impl Fn(&Blobs, &[u8]) -> BlobId) -> (Blobs, BlobId) {
+        let disk = MemoryDisk::new();
+        let blobs = Blobs::new(Arc::new(disk.clone()), PartitionId(1));
+        let mut contents = vec![7; 100 * BLOCK_PAYLOAD_BYTES];
+        write(&blobs, &contents);
+        contents[STALE_BLOCK * BLOCK_PAYLOAD_BYTES] = 8;
+        let new = write(&blobs, &contents);
+        blobs.retain([new]).unwrap();
+        assert!(blobs.read(&new).unwrap() == contents);
+        disk.lose_write(&new.file_name(), STALE_BLOCK as u64);
+        assert_eq!(disk.files()[&new.file_name()][STALE_BLOCK * PAGE_BYTES], 7);
+        (blobs, new)
+    }
+
+    /// Writes a blob as builds before format version 4 did.
+    fn write_with_weak_salt(blobs: &Blobs, contents: &[u8]) -> BlobId {
+        let mut writer = blobs.writer().unwrap();
+        let (first, rest) = contents.split_at(CHUNK_BYTES / PAGE_BYTES * BLOCK_PAYLOAD_BYTES);
+        writer.write(first).unwrap();
+        writer.flush(true).unwrap();
+        writer.write(rest).unwrap();
+        writer.finish().unwrap()
+    }
+
+    fn read_stale_block(blobs: &Blobs, id: &BlobId) -> Result<Vec<u8>> {
+        blobs.open(id)?.read_range((STALE_BLOCK * BLOCK_PAYLOAD_BYTES) as u64, 1)
+    }
+
+    #[test]
+    fn a_block_of_an_earlier_blob_that_began_alike_fails_its_checksum() {
+        let (blobs, id) = with_stale_block(|blobs, contents| blobs.write(contents).unwrap());
+        assert!(matches!(read_stale_block(&blobs, &id), Err(Error::BadBlob { .. })));
+    }
+
+    #[test]
+    fn a_stale_block_that_an_older_build_left_is_found_before_the_blob_is_used() {
+        let (blobs, id) = with_stale_block(write_with_weak_salt);
+        assert_eq!(read_stale_block(&blobs, &id), Ok(vec![7]));
+
+        let schema = Schema { dim: 4, metric: Metric::L2, datatype: Datatype::F32 };
+        let manifest = Manifest { layers: vec![], segments: vec![], attachments: vec![id] };
+        let loaded = VectorIndex::load(&blobs, schema, &manifest).map(drop);
+        for result in [loaded, blobs.read(&id).map(drop), blobs.open(&id).unwrap().verify()] {
+            assert!(matches!(result, Err(Error::BadBlob { blob, .. }) if blob == id));
+        }
     }
 }

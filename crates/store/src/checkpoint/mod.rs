@@ -93,6 +93,11 @@ pub struct IndexCheckpoint {
 impl VectorIndex {
     /// Reads a checkpoint's graph into RAM and opens its segments. It blocks.
     pub fn load(blobs: &Blobs, schema: Schema, manifest: &Manifest) -> Result<Self> {
+        let unlabelled = manifest.layers.iter().chain(&manifest.attachments).map(|&id| (id, 0));
+        let segments = manifest.segments.iter().map(|entry| (entry.blob, entry.label()));
+        for (id, label) in unlabelled.chain(segments) {
+            blobs.open(&id)?.verify_if_salt_is_weak(label)?;
+        }
         let graph = layer::read(blobs, &manifest.layers, schema.dim)?;
         let records = Records::open(blobs, schema, &manifest.segments)?;
         if live_vertices(&graph).any(|(_, place)| !records.holds(place)) {

@@ -3,7 +3,7 @@
 //! At a power cut each unsynced sector independently keeps its old or its new contents, and only
 //! some prefix of the unsynced changes of names survives, as on a journalling file system.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use super::{Disk, File, PAGE_BYTES, Pages, TEMPORARY_PREFIX, write_file};
 use crate::{Error, Result};
 
 const SECTOR_BYTES: usize = 512;
+const FREED_BLOBS_KEPT: usize = 32;
 const ROOMY_BYTES: u64 = 1 << 40;
 
 /// How a [`MemoryDisk`] fails until told otherwise.
@@ -59,6 +60,8 @@ struct MemoryDirectory {
     temporaries: u64,
     /// How many copies separate this directory from the original. It serves as its files' identity.
     generation: u64,
+    /// The blobs that were removed last, whose space a file system would reuse.
+    freed: VecDeque<(String, Arc<MemoryFile>)>,
 }
 
 struct MemoryFile {
@@ -165,6 +168,7 @@ impl MemoryDisk {
     pub fn image(&self) -> Self {
         let copy = Self::new();
         copy.directory.lock().generation = self.directory.lock().generation;
+        copy.directory.lock().temporaries = self.directory.lock().temporaries;
         for (name, file) in &self.directory.lock().names {
             let bytes = file.contents.lock().bytes.clone();
             let contents = Contents { synced_len: bytes.len(), bytes, overwritten: Vec::new() };
@@ -180,6 +184,23 @@ impl MemoryDisk {
         if let Some(byte) = (bit as usize / 8).checked_rem(bytes.len()) {
             bytes[byte] ^= 1 << (bit % 8);
         }
+    }
+
+    /// Makes one page of a blob read as if its write had been lost. It then holds the same page of
+    /// the removed blob that began most alike, or zeroes. The position wraps around its size.
+    pub fn lose_write(&self, name: &str, page: u64) {
+        let directory = self.directory.lock();
+        let bytes = &mut directory.names[name].contents.lock().bytes;
+        let Some(page) = (page as usize).checked_rem(bytes.len() / PAGE_BYTES) else { return };
+        let range = page * PAGE_BYTES..(page + 1) * PAGE_BYTES;
+        let candidates = directory.freed.iter().filter_map(|(_, file)| {
+            let old = &file.contents.lock().bytes;
+            let alike = old.iter().zip(bytes.iter()).take_while(|(old, new)| old == new).count();
+            let old = old.get(range.clone()).filter(|&old| *old != bytes[range.clone()])?;
+            Some((alike, old.to_vec()))
+        });
+        let stale = candidates.max().map_or_else(|| vec![0; PAGE_BYTES], |(_, page)| page);
+        bytes[range].copy_from_slice(&stale);
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -233,7 +254,12 @@ impl Disk for MemoryDisk {
     }
 
     fn remove(&self, name: &str) -> Result<()> {
-        self.change_names(|directory| Ok(directory.names.remove(name))).map(drop)
+        self.change_names(|directory| {
+            let removed = directory.names.remove_entry(name);
+            directory.freed.extend(removed.filter(|(name, _)| name.starts_with("blob-")));
+            directory.freed.drain(..directory.freed.len().saturating_sub(FREED_BLOBS_KEPT));
+            Ok(())
+        })
     }
 
     fn link_from(&self, _directory: &Path, name: &str) -> Result<()> {

@@ -17,6 +17,7 @@ use std::sync::Arc;
 pub use memory::{Faults, MemoryDisk};
 pub use pages::{PAGE_BYTES, Pages};
 pub use real::RealDisk;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;
 
@@ -94,6 +95,11 @@ impl TemporaryFile {
     pub fn new(disk: &Arc<dyn Disk>) -> Result<Self> {
         let (name, file) = disk.create_temporary()?;
         Ok(Self { disk: disk.clone(), name, file })
+    }
+
+    /// A number that no other temporary file has had, in this process or in an earlier one.
+    pub(crate) fn unique_number(&self) -> Result<u64> {
+        Ok(xxh3_64_with_seed(self.name.as_bytes(), self.disk.identity(&self.name)?))
     }
 
     /// A crash at any point leaves under `name` either what was there, or the whole of this file.

@@ -21,6 +21,13 @@ pub struct SegmentEntry {
     pub blob: BlobId,
 }
 
+impl SegmentEntry {
+    /// What was mixed into the blob's salt.
+    pub(crate) fn label(&self) -> u32 {
+        self.number.into()
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct SegmentLayout {
     pub record_bytes: usize,

@@ -6,6 +6,7 @@
 
 mod collection;
 mod error;
+mod import;
 pub mod limits;
 mod point;
 mod search;

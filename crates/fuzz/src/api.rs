@@ -57,12 +57,12 @@ fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
     };
     let (vector, time_left_us) = (pack_vector(&vector()), 50_000);
     let tagged = proto::TaggedSearch { tag: 1, vector, k: 3, time_left_us, ..Default::default() };
-    let rows = Some(proto::RowBatch { ids: vec![1], vectors: tagged.vector.clone() });
+    let rows = Some(proto::RowBatch::new(vec![1], tagged.vector.clone()));
     let batch = proto::SearchBatch { collection: collection(), searches: vec![tagged] };
     let routes = proto::RoutesRequest { collection: collection(), map_version: Some(1) };
     let start = proto::ImportStart { collection: "d".into(), settings, rows: 2 };
     let step = proto::ImportStep { step: Some(proto::import_step::Step::Start(start)) };
-    let command = proto::BuildMessage { import: 1, header: vec![0; 4].into(), body: "rows".into() };
+    let command = proto::BuildMessage::new(1, vec![0; 4].into(), "rows".into());
     [
         ("Trellis/CreateCollection", create.encode_to_vec()),
         ("Trellis/Upsert", upsert.encode_to_vec()),

@@ -52,7 +52,7 @@ pub(crate) enum Product {
     /// For the leader with this epoch, unless it has been deposed since it began the job.
     ForLeader(u64, LeaderEvent),
     Record(WantedVersion, Result<OwnedRecord>),
-    Audited(Asker, CheckResponse),
+    Audited(Asker, trellis_store::Result<CheckResponse>),
     /// A read has failed, and nothing is left to do but to report that.
     Damaged(Error),
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use trellis_consensus::Groups;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
 use trellis_store::{Located, Record, SharedIndex};
-use trellis_types::format::Unreadable;
+use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::{Address, Moment, PartitionId};
 
 use crate::check::{self, CheckRequest, CheckResponse, CheckResult};
@@ -162,11 +162,15 @@ impl Replica {
             _ if self.auditing => return,
             CheckRequest::Inventory { with_census, .. } => {
                 let rest = self.state.beside_index();
-                let listed = with_census.then_some(self.state.directory.summary().count);
-                return self.audit(cx, asker, move |graph| check::inventory(graph, &rest, listed));
+                let directory = with_census.then_some(self.state.directory.summary());
+                let compares = with_census && cx.format >= FormatVersion::SAFEGUARDS;
+                let records = compares.then(|| self.state.index.read().records.clone());
+                let inventory = move |graph: &_| check::inventory(graph, &rest, directory, records);
+                return self.audit(cx, asker, inventory);
             }
             CheckRequest::Tally { targets } => {
-                let tally = move |graph: &_| CheckResult::Tallied(check::tally(graph, &targets));
+                let tally =
+                    move |graph: &_| Ok(CheckResult::Tallied(check::tally(graph, &targets)));
                 return self.audit(cx, asker, tally);
             }
         };
@@ -178,12 +182,14 @@ impl Replica {
         &mut self,
         cx: &mut WriteContext,
         asker: Asker,
-        audit: impl FnOnce(&Graph) -> CheckResult + Send + 'static,
+        audit: impl FnOnce(&Graph) -> trellis_store::Result<CheckResult> + Send + 'static,
     ) {
         self.auditing = true;
         let entries = self.state.protocol.totals.entries;
         let graph = self.state.index.read().graph.clone();
-        let run = move || Product::Audited(asker, CheckResponse { entries, answer: audit(&graph) });
+        let run = move || {
+            Product::Audited(asker, audit(&graph).map(|answer| CheckResponse { entries, answer }))
+        };
         cx.spawn(self.state.partition, Lane::Slow, run);
     }
 
@@ -204,7 +210,11 @@ impl Replica {
             }
             Product::Audited(asker, response) => {
                 self.auditing = false;
-                self.answer(cx, &asker, response);
+                // The check asks again, and is answered once the damage has been repaired.
+                match response {
+                    Ok(response) => self.answer(cx, &asker, response),
+                    Err(error) => cx.output(Output::Damaged { partition, error }),
+                }
             }
             Product::Damaged(error) => cx.output(Output::Damaged { partition, error }),
         }

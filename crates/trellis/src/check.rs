@@ -33,7 +33,7 @@ fn describe(report: &CheckReport) -> String {
         (report.dangling, "dangling edges"),
         (report.unreachable, "unreachable vectors"),
         (report.diverged_replicas, "diverged replicas"),
-        (report.unlisted, "ids missing from, or left over in, the directory"),
+        (report.unlisted, "ids that the directory lacks, has wrong, or has left over"),
     ];
     lines.map(|(count, what)| format!("{:>15}  {what}", HumanCount(count).to_string())).join("\n")
 }

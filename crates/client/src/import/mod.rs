@@ -180,10 +180,7 @@ async fn read(
             return Err(Error::invalid(format!("the source's rows are not all of length {dim}")));
         }
         let rows = BATCH_BYTES / (4 * dim + 8);
-        let batch = |(ids, vectors): (&[u64], _)| RowBatch {
-            ids: ids.to_vec(),
-            vectors: pack_vector(vectors),
-        };
+        let batch = |(ids, vectors): (&[u64], _)| RowBatch::new(ids.to_vec(), pack_vector(vectors));
         Ok(ids.chunks(rows).zip(vectors.chunks(rows * dim)).map(batch).collect())
     };
     let joined = tokio::task::spawn_blocking(batches).await;

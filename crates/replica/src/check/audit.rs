@@ -6,10 +6,13 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{Graph, Slab, SlabId, SlotState as Slot};
+use trellis_store::{Located, Record, RecordHandle, Records};
 use trellis_types::Address;
+use trellis_types::format::Since;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::CheckResult;
+use crate::state::{DirectoryEntry, DirectorySummary};
 
 /// What a leader reports about its vertices. A slab is identified by the address of its first slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +24,10 @@ pub(crate) struct Census {
     pub slabs: Vec<(Address, Occupancy)>,
     /// The slabs that the partition's edges point into.
     pub targets: Vec<Address>,
+    /// The checksum of the partition's directory, exclusive-ored with that of the entries that its
+    /// live records call for. Over all partitions these cancel.
+    #[serde(with = "Since::<4>")]
+    pub imbalance: Option<u64>,
 }
 
 /// A bit for each slot of a slab, set if the slot stores a vertex or a tombstone.
@@ -49,11 +56,43 @@ pub(crate) struct EdgeTally {
     pub dangling: u64,
 }
 
-/// `rest` is the encoded state apart from the graph. `listed` is the number of ids in the
-/// directory, and is set only if a census is wanted.
-pub(crate) fn inventory(graph: &Graph, rest: &[u8], listed: Option<u64>) -> CheckResult {
+/// `rest` is the encoded state apart from the graph. `directory` is set only if a census is wanted,
+/// and `records` only if that may compare them with the directory.
+pub(crate) fn inventory(
+    graph: &Graph,
+    rest: &[u8],
+    directory: Option<DirectorySummary>,
+    records: Option<Records>,
+) -> trellis_store::Result<CheckResult> {
     let digest = xxh3_64_with_seed(rest, graph.digest());
-    CheckResult::Inventoried { digest, census: listed.map(|listed| census(graph, listed)) }
+    let Some(directory) = directory else {
+        return Ok(CheckResult::Inventoried { digest, census: None });
+    };
+    let stored = records.map(|records| stored_checksum(graph, &records)).transpose()?;
+    let imbalance = stored.map(|stored| stored ^ directory.checksum());
+    let census = Some(Census { imbalance, ..census(graph, directory.count) });
+    Ok(CheckResult::Inventoried { digest, census })
+}
+
+/// The checksum that a directory of just this graph's live records would have. It reads them all.
+fn stored_checksum(graph: &Graph, records: &Records) -> trellis_store::Result<u64> {
+    let mut checksum = 0;
+    let mut add = |&address: &Address, Record { id, version, .. }: Record<'_>| {
+        checksum ^= DirectorySummary::checksum_of(id, DirectoryEntry { address, version });
+    };
+    for slab in graph.all_slabs() {
+        let mut on_disk = Vec::new();
+        for index in (0..slab.slots()).filter(|&index| slab.state(index).is_live()) {
+            let address = slab.id().address(index);
+            match records.locate(slab.place(index)) {
+                Some(Located::Memory(record)) => add(&address, record),
+                Some(Located::Disk(handle)) => on_disk.push((address, handle)),
+                None => {}
+            }
+        }
+        RecordHandle::read_all(on_disk, &mut add)?;
+    }
+    Ok(checksum)
 }
 
 fn census(graph: &Graph, listed: u64) -> Census {
@@ -65,6 +104,7 @@ fn census(graph: &Graph, listed: u64) -> Census {
         unreachable: graph.orphans().len() as u64,
         slabs: graph.all_slabs().map(|slab| occupancy(slab)).collect(),
         targets: targets.into_iter().map(|slab| slab.address(0)).collect(),
+        imbalance: None,
     }
 }
 

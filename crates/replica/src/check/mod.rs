@@ -2,7 +2,7 @@
 //!
 //! 1. **Drain.** Leaders are asked to finish all background work, until all say that they have.
 //! 2. **Inventory.** Every live replica sends a digest, and every leader a bit for each of its
-//!    slots.
+//!    slots, and a checksum that shows whether the directory agrees with the records.
 //! 3. **Tally.** Each leader is sent the bits of the slabs that it points into, and counts edges.
 //!
 //! Every response says how many entries the replica had applied. If a replica has applied more than
@@ -244,7 +244,10 @@ impl Check {
                 report.dangling += tally.dangling;
             }
         }
-        CheckSummary { unlisted: report.live.abs_diff(listed), ..report }
+        let imbalances = self.subjects.values().map(|subject| subject.census.as_ref()?.imbalance);
+        let imbalance = imbalances.reduce(|a, b| Some(a? ^ b?)).flatten();
+        let is_misdirected = imbalance.is_some_and(|imbalance| imbalance != 0);
+        CheckSummary { unlisted: report.live.abs_diff(listed).max(is_misdirected.into()), ..report }
     }
 
     fn ask(&self, cx: &mut WriteContext, to: ServerId, partition: PartitionId, what: CheckRequest) {

@@ -27,7 +27,8 @@ use self::applied_layout::AppliedLayout;
 pub(crate) use self::command::{ObservedNeighbour, PartitionCommand};
 pub use self::directory::IdPage;
 pub(crate) use self::directory::{
-    Directory, DirectoryDelta, DirectoryEntry, DirectoryLookup, DirectoryTable, TableWriter,
+    Directory, DirectoryDelta, DirectoryEntry, DirectoryLookup, DirectorySummary, DirectoryTable,
+    TableWriter,
 };
 use self::edges::Offer;
 use self::handover::Handover;

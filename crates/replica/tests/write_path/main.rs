@@ -13,6 +13,7 @@ use std::time::Duration;
 use trellis_graph::SlotState;
 use trellis_replica::{CheckSummary, Error, Refusal, Write, WriteOutcome, WritePathReply, Written};
 use trellis_store::SharedIndex;
+use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use crate::cluster::Cluster;
@@ -403,4 +404,29 @@ fn every_replica_hears_at_once_that_a_removal_has_settled() {
             assert!(index.settled() >= index.read().last_removal, "after overwriting {id}");
         }
     }
+}
+
+#[test]
+fn a_check_finds_ids_that_the_directory_has_at_each_others_addresses() {
+    let mut cluster = Cluster::new(1);
+    let partition = PartitionId(1);
+    for server in cluster.servers.values_mut() {
+        server.partitions.set_format(FormatVersion::NEWEST);
+    }
+    insert(&mut cluster, 0..200);
+    for server in cluster.placement[&partition].clone() {
+        cluster.servers.get_mut(&server).unwrap().checkpoint(partition);
+    }
+    insert(&mut cluster, 150..250);
+    assert_sound(&mut cluster, 250);
+
+    for index in cluster.searchable(partition) {
+        let graph = &mut index.write().graph;
+        let [a, b] = [0, 1].map(|n| graph.addresses(SlotState::Linked).nth(n).unwrap());
+        let [place_of_a, place_of_b] = [a, b].map(|address| graph.place(address).unwrap());
+        graph.set_place(a, place_of_b);
+        graph.set_place(b, place_of_a);
+    }
+    let report = cluster.check();
+    assert_eq!((report.live, report.unlisted), (250, 1));
 }

@@ -9,7 +9,7 @@ use trellis_api::proto::BuildMessage;
 use trellis_api::proto::import_client::ImportClient;
 use trellis_api::{Error, Result};
 use trellis_import::{Payload, Wanted};
-use trellis_types::format::{self, Format};
+use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{CollectionId, ServerId};
 
 use crate::Handle;
@@ -73,6 +73,7 @@ pub struct ImportConnection {
     pub server: ServerId,
     collection: CollectionId,
     stub: ImportClient<Channel>,
+    requires_checksums: bool,
 }
 
 impl ImportConnection {
@@ -95,16 +96,23 @@ impl ImportConnection {
             .connect_lazy();
         // Replies get no size limit, because one may hold all the codes of a huge cell.
         let stub = ImportClient::new(channel).max_decoding_message_size(usize::MAX);
-        Ok(Self { server, collection, stub })
+        Ok(Self { server, collection, stub, requires_checksums: requires_checksums(handle)? })
     }
 
     /// Sends a command, and returns the body of the reply. It never retries, because most commands
     /// are not idempotent.
     pub async fn call(&self, command: &ImportCommand, body: Bytes) -> Result<Bytes> {
         let header = format::encode(command).into();
-        let message = BuildMessage { import: self.collection.0, header, body };
-        Ok(self.stub.clone().build(message).await?.into_inner().body)
+        let message = BuildMessage::new(self.collection.0, header, body);
+        let reply = self.stub.clone().build(message).await?.into_inner();
+        reply.verify(self.requires_checksums)?;
+        Ok(reply.body)
     }
+}
+
+/// Whether every server's build gives its messages a checksum.
+pub fn requires_checksums(handle: &Handle) -> Result<bool> {
+    Ok(handle.metadata()?.format >= FormatVersion::SAFEGUARDS)
 }
 
 pub fn decode<T: Format>(bytes: &[u8]) -> Result<T> {

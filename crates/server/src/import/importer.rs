@@ -82,6 +82,7 @@ impl Importer {
                 Step::Finished(_) => return Ok(sample),
                 Step::Start(_) | Step::Alive(_) => return Err(out_of_turn()),
             };
+            batch.verify()?;
             let vectors = unpack_vector(&batch.vectors)?;
             if vectors.len() != batch.ids.len() * dim {
                 return Err(Error::invalid(format!("send {dim} floats for each id")));

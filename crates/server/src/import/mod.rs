@@ -52,12 +52,15 @@ impl Import for Imports {
 
     async fn send_rows(&self, request: Request<SendRowsRequest>) -> GrpcResult<Empty> {
         let SendRowsRequest { import, rows } = request.into_inner();
-        self.worker(CollectionId(import))?.route(rows.unwrap_or_default()).await?;
+        let rows = rows.unwrap_or_default();
+        rows.verify()?;
+        self.worker(CollectionId(import))?.route(rows).await?;
         Ok(Response::new(Empty {}))
     }
 
     async fn build(&self, request: Request<BuildMessage>) -> GrpcResult<BuildMessage> {
-        let BuildMessage { import, header, body } = request.into_inner();
+        request.get_ref().verify(commands::requires_checksums(&self.handle)?)?;
+        let BuildMessage { import, header, body, .. } = request.into_inner();
         let collection = CollectionId(import);
         let body = match commands::decode(&header)? {
             ImportCommand::Begin(spec) => {
@@ -67,7 +70,7 @@ impl Import for Imports {
             }
             ImportCommand::Work(task) => self.worker(collection)?.perform(task, body).await?,
         };
-        Ok(Response::new(BuildMessage { body: body.into(), ..Default::default() }))
+        Ok(Response::new(BuildMessage::new(import, Default::default(), body.into())))
     }
 }
 

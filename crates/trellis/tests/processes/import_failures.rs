@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use trellis_api::proto::import_client::ImportClient;
+use trellis_api::proto::{BuildMessage, RowBatch, SendRowsRequest};
 use trellis_client::{
     Client, Error, ErrorCode, ImportOptions, ImportSummary, RowSource, Rows, SourceError,
 };
@@ -99,6 +101,36 @@ fn one_row_on_one_server_is_a_collection_that_a_second_import_leaves_alone() {
     let error = import(cluster.url(0), rows(100), |_| ()).unwrap_err();
     assert_eq!(error.code, ErrorCode::AlreadyExists);
     assert_eq!(hit_ids(&cluster.http(0).search("c", &[0.0; DIM], 10)), [0]);
+}
+
+#[test]
+fn a_message_of_an_import_that_was_damaged_on_its_way_is_refused() {
+    let cluster = Cluster::up(1);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut stub = ImportClient::connect(cluster.url(0).to_owned()).await.unwrap();
+        let sound = || BuildMessage::new(9, "header".into(), "body".into());
+        for (message, is_damaged) in [
+            (sound(), false),
+            (BuildMessage { import: 8, ..sound() }, true),
+            (BuildMessage { header: "Header".into(), ..sound() }, true),
+            (BuildMessage { body: "Body".into(), ..sound() }, true),
+            (BuildMessage { checksum: None, ..sound() }, true),
+        ] {
+            let status = stub.build(message).await.unwrap_err();
+            assert_eq!(status.message().contains("damaged"), is_damaged, "{status}");
+        }
+        let sound = || RowBatch::new(vec![2], "four".into());
+        for (rows, is_damaged) in [
+            (sound(), false),
+            (RowBatch { checksum: None, ..sound() }, false),
+            (RowBatch { ids: vec![3], ..sound() }, true),
+            (RowBatch { vectors: "Four".into(), ..sound() }, true),
+        ] {
+            let request = SendRowsRequest { import: 9, rows: Some(rows) };
+            let status = stub.send_rows(request).await.unwrap_err();
+            assert_eq!(status.message().contains("damaged"), is_damaged, "{status}");
+        }
+    });
 }
 
 /// Kills a server as soon as the importer hears of `stage`, and starts it again afterwards.

@@ -64,6 +64,15 @@ impl Format for DirectorySummary {
 }
 
 impl DirectorySummary {
+    pub fn checksum(&self) -> u64 {
+        self.checksum
+    }
+
+    /// What an entry adds to a checksum, by exclusive or.
+    pub fn checksum_of(id: u64, dir_entry: DirectoryEntry) -> u64 {
+        xxh3_64(&encode_row(id, dir_entry))
+    }
+
     fn add(&mut self, row: &Row) {
         self.count += 1;
         self.checksum ^= xxh3_64(row);

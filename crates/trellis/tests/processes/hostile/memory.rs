@@ -157,7 +157,7 @@ async fn grpc_messages_are_counted_at_their_decoded_size() {
         assert_eq!(code(outcome.unwrap_err()), Some(ErrorCode::InvalidArgument));
     }
 
-    let rows = proto::RowBatch { ids: Vec::new(), vectors: vec![0; BODY_BYTES].into() };
+    let rows = proto::RowBatch::new(Vec::new(), vec![0; BODY_BYTES].into());
     let upload = |_| async {
         let url = format!("http://{}", target.address);
         let mut stub = proto::import_client::ImportClient::connect(url).await.unwrap();

@@ -2,7 +2,7 @@
 //! error unless a flag says to leave it out, so an import never drops data unnoticed.
 
 use anyhow::{Context, Result, bail, ensure};
-use parquet::basic::{LogicalType, Type};
+use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 const DEFAULT_VECTOR_NAME: &str = "vector";
@@ -10,7 +10,7 @@ const DEFAULT_ID_NAMES: [&str; 2] = ["id", "ids"];
 
 #[derive(clap::Args, Default)]
 pub struct ColumnChoice {
-    /// A Parquet file's column of vectors [default: `vector`, or its only list of floats]
+    /// A Parquet file's column of vectors [default: `vector`, or its only list of numbers]
     #[arg(long, value_name = "NAME")]
     vector_column: Option<String>,
     /// A Parquet file's column of ids [default: `id` or `ids`]
@@ -67,14 +67,21 @@ impl ColumnChoice {
     }
 
     fn find_vectors(&self, leaves: &[Leaf]) -> Result<usize> {
-        let lists: Vec<_> = leaves.iter().filter(|leaf| is_float_list(leaf.descriptor)).collect();
-        let wanted = self.vector_column.as_deref().unwrap_or(DEFAULT_VECTOR_NAME);
-        match (lists.iter().find(|leaf| leaf.name == wanted), &lists[..]) {
-            (Some(named), _) => Ok(named.index),
-            (None, [only]) if self.vector_column.is_none() => Ok(only.index),
+        // Lists that cannot be imported count too, since one of them may be what the user means.
+        let lists: Vec<_> = leaves.iter().filter(|leaf| is_number_list(leaf.descriptor)).collect();
+        let name = match (self.vector_column.as_deref(), &lists[..]) {
+            (Some(wanted), _) => wanted,
+            (None, _) if named(leaves, DEFAULT_VECTOR_NAME).is_ok() => DEFAULT_VECTOR_NAME,
             (None, []) => bail!("none of its columns is a list of floats"),
+            (None, [first, ..]) if lists.iter().all(|leaf| leaf.name == first.name) => first.name,
             (None, _) => bail!("give --vector-column as one of {}", names(lists)),
-        }
+        };
+        let leaf = named(leaves, name)?;
+        ensure!(
+            is_whole(leaves, leaf) && is_float_list(leaf.descriptor),
+            "`{name}` is not a plain list of floats; convert it, or give --vector-column"
+        );
+        Ok(leaf.index)
     }
 
     fn find_ids(&self, leaves: &[Leaf]) -> Result<Option<usize>> {
@@ -83,11 +90,17 @@ impl ColumnChoice {
             Some(wanted) => Some(named(leaves, wanted)?),
             None => DEFAULT_ID_NAMES.iter().find_map(|name| named(leaves, name).ok()),
         };
-        if let Some(Leaf { name, .. }) = found.filter(|leaf| !is_integer(leaf.descriptor)) {
+        let holds_ids = |leaf: &Leaf| is_whole(leaves, leaf) && is_integer(leaf.descriptor);
+        if let Some(Leaf { name, .. }) = found.filter(|leaf| !holds_ids(leaf)) {
             bail!("`{name}` does not hold integers; give --id-column or --row-ids");
         }
         Ok(found.map(|leaf| leaf.index))
     }
+}
+
+/// Whether a leaf is all that the file has under its name, and not one field of several.
+fn is_whole(leaves: &[Leaf], leaf: &Leaf) -> bool {
+    leaves.iter().all(|other| other.name != leaf.name || other.index == leaf.index)
 }
 
 fn named<'a>(leaves: &'a [Leaf<'a>], name: &str) -> Result<&'a Leaf<'a>> {
@@ -107,6 +120,23 @@ fn is_float_list(column: &ColumnDescriptor) -> bool {
     is_float && column.max_rep_level() == 1
 }
 
+/// Whether a column is a list of anything but strings, or a part of such a list.
+fn is_number_list(column: &ColumnDescriptor) -> bool {
+    column.max_rep_level() > 0 && column.physical_type() != Type::BYTE_ARRAY
+}
+
+/// Whether a column's stored integers are its values. Those of a date, a time or a decimal with a
+/// fraction are counts of some unit.
 fn is_integer(column: &ColumnDescriptor) -> bool {
-    matches!(column.physical_type(), Type::INT32 | Type::INT64) && column.max_rep_level() == 0
+    use ConvertedType::*;
+    let is_plain = match (column.logical_type_ref(), column.converted_type()) {
+        (_, DECIMAL) => column.type_scale() == 0,
+        (Some(logical), _) => matches!(logical, LogicalType::Integer { .. }),
+        (None, converted) => matches!(
+            converted,
+            NONE | INT_8 | INT_16 | INT_32 | INT_64 | UINT_8 | UINT_16 | UINT_32 | UINT_64
+        ),
+    };
+    let is_flat = column.max_rep_level() == 0;
+    matches!(column.physical_type(), Type::INT32 | Type::INT64) && is_flat && is_plain
 }

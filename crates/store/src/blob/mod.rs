@@ -109,6 +109,13 @@ fn prefix(owner: PartitionId) -> String {
     format!("blob-{owner}-")
 }
 
+/// The owner of the blob in the file of this name. Other programs' files may have similar names.
+fn owner_of(name: &str) -> Option<PartitionId> {
+    let (owner, hash) = name.strip_prefix("blob-")?.split_once('-')?;
+    let is_hash = hash.len() == 32 && u128::from_str_radix(hash, 16).is_ok();
+    owner.parse().ok().filter(|_| is_hash).map(PartitionId)
+}
+
 /// One partition's blobs on one disk. Every method blocks, so call them only from background jobs.
 #[derive(Clone)]
 pub struct Blobs {
@@ -123,11 +130,10 @@ impl Blobs {
 
     /// The partitions that have blobs on a disk, in order.
     pub fn owners(disk: &dyn Disk) -> Result<Vec<PartitionId>> {
-        let owner_of = |name: &String| name.strip_prefix("blob-")?.split_once('-')?.0.parse().ok();
-        let mut owners: Vec<_> = disk.list()?.iter().filter_map(owner_of).collect();
+        let mut owners: Vec<_> = disk.list()?.iter().filter_map(|name| owner_of(name)).collect();
         owners.sort_unstable();
         owners.dedup();
-        Ok(owners.into_iter().map(PartitionId).collect())
+        Ok(owners)
     }
 
     /// Durably stores a blob that fits in memory.
@@ -181,9 +187,8 @@ impl Blobs {
     /// It must not overlap with a job that writes or receives a blob for the same partition.
     pub fn retain(&self, keep: impl IntoIterator<Item = BlobId>) -> Result<()> {
         let keep: Vec<_> = keep.into_iter().map(|id| id.file_name()).collect();
-        let prefix = prefix(self.owner);
         for name in self.disk.list()? {
-            if name.starts_with(&prefix) && !keep.contains(&name) {
+            if owner_of(&name) == Some(self.owner) && !keep.contains(&name) {
                 self.disk.remove(&name)?;
             }
         }

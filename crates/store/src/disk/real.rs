@@ -6,18 +6,18 @@ use std::fmt::Display;
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::fs::OFlags;
+use rustix::fs::{Mode, OFlags};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::freeing::free_gradually;
-use super::{Disk, File, TEMPORARY_PREFIX};
+use super::{Disk, File, PAGE_BYTES, TEMPORARY_PREFIX};
 use crate::{Error, Result};
 
 /// After each write, a background thread sleeps for this many times as long as the write took. So
@@ -25,6 +25,9 @@ use crate::{Error, Result};
 /// checkpoints progress however busy the disk is.
 const REST_PER_WRITE: u32 = 12;
 const MAX_REST: Duration = Duration::from_millis(12);
+
+/// How many handles are open without their shared lock, because another program had locked the file.
+static UNLOCKED_HANDLES: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static IS_BACKGROUND: Cell<bool> = const { Cell::new(false) };
@@ -39,7 +42,7 @@ pub struct RealDisk {
 }
 
 impl RealDisk {
-    /// Creates the directory if need be, and locks it against other servers.
+    /// Creates the directory if need be, makes it private, and locks it against other servers.
     pub fn open(path: &Path) -> Result<Self> {
         let failed = &failure_of(path.display());
         if !path.is_dir() {
@@ -52,10 +55,12 @@ impl RealDisk {
             TryLockError::Error(error) => failed(error),
         })?;
         let disk = Self { path: path.to_owned(), directory, temporaries: AtomicU64::new(0) };
-        for name in disk.list()? {
-            if name.strip_prefix(TEMPORARY_PREFIX).is_some_and(|n| n.parse::<u64>().is_ok()) {
-                disk.remove(&name)?;
-            }
+        let names = disk.list()?;
+        if !disk.is_shared(&names) {
+            make_private(&disk.directory);
+        }
+        for name in names.iter().filter(|name| disk.is_temporary(name)) {
+            disk.remove(name)?;
         }
         // The last process may have died between a rename and its sync. What this one sees, and
         // will act on, must not be undone by a later power cut.
@@ -68,18 +73,49 @@ impl RealDisk {
         IS_BACKGROUND.set(true);
     }
 
+    /// Whether the directory is one that others need, such as `/tmp` or `/var/lib`.
+    fn is_shared(&self, names: &[String]) -> bool {
+        let is_sticky = |own: fs::Metadata| own.mode() & Mode::SVTX.bits() != 0;
+        self.directory.metadata().is_ok_and(is_sticky)
+            || names.iter().any(|name| name != "lost+found" && self.path.join(name).is_dir())
+    }
+
+    /// Whether a server left this file unfinished. A server writes only whole pages.
+    fn is_temporary(&self, name: &str) -> bool {
+        let is_paged =
+            |file: fs::Metadata| file.is_file() && file.len().is_multiple_of(PAGE_BYTES as u64);
+        name.strip_prefix(TEMPORARY_PREFIX).is_some_and(|n| n.parse::<u64>().is_ok())
+            && fs::symlink_metadata(self.path.join(name)).is_ok_and(is_paged)
+    }
+
     fn open_file(&self, name: &str, create: bool) -> Result<Arc<dyn File>> {
-        let path = self.path.join(name);
-        let file = fs::File::options().read(true).write(true).create_new(create).open(path);
-        let file = file.map_err(failure_of(name))?;
+        let mut options = fs::File::options();
+        options.read(true).write(true).create_new(create).mode(0o600);
+        let file = options.open(self.path.join(name)).map_err(failure_of(name))?;
+        // Older builds made files that everyone could read.
+        make_private(&file);
         // The shared lock stops the freeing thread from truncating the file while it is open here:
-        // see `Drop for RealFile`.
-        if let Err(TryLockError::WouldBlock) = file.try_lock_shared() {
-            return Err(Error::Missing(name.to_owned()));
-        }
+        // see `Drop for RealFile`. That thread locks only files that have been removed. Any other
+        // lock is another program's, and says nothing about the file.
+        let is_unlocked = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+        UNLOCKED_HANDLES.fetch_add(is_unlocked.into(), Ordering::SeqCst);
         // Some file systems refuse direct I/O. The file then works through the page cache.
         let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT | OFlags::NOATIME);
-        Ok(Arc::new(RealFile { name: name.to_owned(), file }))
+        let file = RealFile { name: name.to_owned(), file, is_unlocked };
+        if is_unlocked && file.is_removed() {
+            return Err(Error::Missing(name.to_owned()));
+        }
+        Ok(Arc::new(file))
+    }
+}
+
+/// Takes away all rights but the owner's. Only the owner can, and some file systems have no rights,
+/// so a failure is no reason to stop.
+fn make_private(file: &fs::File) {
+    if let Ok(mode) = file.metadata().map(|file| file.mode())
+        && mode & 0o077 != 0
+    {
+        let _ = file.set_permissions(fs::Permissions::from_mode(mode & !0o077));
     }
 }
 
@@ -94,10 +130,15 @@ fn failure_of(file: impl Display) -> impl Fn(io::Error) -> Error {
 
 impl Disk for RealDisk {
     fn create_temporary(&self) -> Result<(String, Arc<dyn File>)> {
-        let number = self.temporaries.fetch_add(1, Ordering::Relaxed);
-        let name = format!("{TEMPORARY_PREFIX}{number}");
-        let file = self.open_file(&name, true)?;
-        Ok((name, file))
+        loop {
+            let number = self.temporaries.fetch_add(1, Ordering::Relaxed);
+            let name = format!("{TEMPORARY_PREFIX}{number}");
+            match self.open_file(&name, true) {
+                // Somebody else's file has this name.
+                Err(Error::Io { .. }) if self.path.join(&name).symlink_metadata().is_ok() => {}
+                file => return Ok((name, file?)),
+            }
+        }
     }
 
     fn open(&self, name: &str) -> Result<Arc<dyn File>> {
@@ -155,14 +196,23 @@ impl Disk for RealDisk {
 struct RealFile {
     name: String,
     file: fs::File,
+    /// Whether it counts among [`UNLOCKED_HANDLES`].
+    is_unlocked: bool,
+}
+
+impl RealFile {
+    fn is_removed(&self) -> bool {
+        self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
+    }
 }
 
 impl Drop for RealFile {
     fn drop(&mut self) {
-        let is_removed = self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0);
-        // Every handle holds a shared lock, so getting the exclusive lock shows that this is the
+        UNLOCKED_HANDLES.fetch_sub(self.is_unlocked.into(), Ordering::SeqCst);
+        // If every handle holds a shared lock, getting the exclusive lock shows that this is the
         // last one.
-        if is_removed
+        if self.is_removed()
+            && UNLOCKED_HANDLES.load(Ordering::SeqCst) == 0
             && self.file.try_lock().is_ok()
             && let Ok(file) = self.file.try_clone()
         {
@@ -220,5 +270,38 @@ mod tests {
         // truncated.
         outsider.try_lock_shared().unwrap();
         file.read_at(&mut pages, 0).unwrap();
+    }
+
+    #[test]
+    fn a_file_that_another_program_has_locked_is_read_as_usual() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(directory.path()).unwrap());
+        crate::write_small_file(&disk, "name", b"contents").unwrap();
+        let outsider = fs::File::open(directory.path().join("name")).unwrap();
+        outsider.try_lock().unwrap();
+        assert_eq!(crate::read_small_file(&disk, "name"), Ok(Some(b"contents".to_vec())));
+    }
+
+    #[test]
+    fn files_are_private_whoever_made_them_and_one_that_is_never_opened_keeps_its_identity() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = |name: &str| directory.path().join(name);
+        let mode = |name: &str| fs::metadata(path(name)).unwrap().mode() & 0o777;
+        for (name, mode) in [("old", 0o644), ("identity", 0o644), ("", 0o755)] {
+            let _ = fs::write(path(name), b"");
+            fs::set_permissions(path(name), fs::Permissions::from_mode(mode)).unwrap();
+        }
+        let disk = RealDisk::open(directory.path()).unwrap();
+        disk.open("old").unwrap();
+        let (new, _) = disk.create_temporary().unwrap();
+        assert_eq!(["", "old", &new, "identity"].map(mode), [0o700, 0o600, 0o600, 0o644]);
+    }
+
+    #[test]
+    fn somebody_elses_file_is_not_taken_for_a_temporary_one() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("tmp-0"), b"notes").unwrap();
+        RealDisk::open(directory.path()).unwrap().create_temporary().unwrap();
+        assert_eq!(RealDisk::open(directory.path()).unwrap().list().unwrap(), ["tmp-0"]);
     }
 }

@@ -61,8 +61,11 @@ of them were not measurably cheaper.
 - Each batch says which records are obsolete, and files go only after that is durable. A missing
   first file is therefore told from one that was dropped.
 
-**What it cannot see:** damage to the very last batch, or the loss of the last file, looks like a log
-that ends earlier. That is an old disk, which only the server's peers can notice.
+- Clients' bytes must never pass for a batch: see [L7](bug-L7-forged-log-batch.md).
+- The name of another file says how far the log has got: see [L11](bug-L11-lost-log-tail.md).
+
+**What it cannot see:** after a crash, damage to the very last batch looks like a log that ends earlier.
+That is an old disk, which only the server's peers can notice.
 
 A full disk fails while the zeroes are written, before the batch is, so the log stays usable. A failed
 sync ends the log for good: the kernel reports a lost write once, and a retry would seem to succeed.

@@ -5,7 +5,7 @@ time and nothing else. [old-disks.md](old-disks.md) says how a lost memory is no
 
 | What happened | What the server does |
 |---|---|
-| An empty or old disk, or a damaged log | It begins a new incarnation, and each of its groups rebuilds it as a new member. Blobs that are still sound are not copied again. |
+| An empty or old disk, or a damaged log | It begins a new incarnation, and each of its groups rebuilds it as a new member. Blobs that are still sound are not copied again. A damaged log is set aside until that is done. |
 | A damaged log where a group has fewer than three replicas | It refuses to start. Nobody could rebuild it, and the files may be all there is. |
 | A bad block or a missing blob | It refetches the blob from a peer that has the same one. If none has, it starts the replica again from a peer's checkpoint. It never stops voting. |
 | A failed write or sync of the log | It gives up its leases, ends open writes as unknown, and reads its disk again as after a crash, each second until that works. A second sync could succeed without having written anything. |

@@ -26,6 +26,13 @@ pub struct Packet {
     pub(crate) envelopes: Vec<GroupEnvelope>,
 }
 
+impl Packet {
+    /// The groups that the sender leads, if this carries a heartbeat.
+    pub fn led_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.heartbeat.iter().flat_map(|beat| &beat.roles.leads).map(|&(group, _)| group)
+    }
+}
+
 /// The part of a heartbeat that every server gets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ServerHeartbeat {

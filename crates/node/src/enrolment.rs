@@ -11,9 +11,10 @@ use trellis_store::{Blobs, Disk, Error, Log, read_small_file, write_small_file};
 use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
+use crate::unread_log::UnreadLog;
 use crate::{Config, wire};
 
-/// The enrolment is saved twice, because a server that cannot tell whose log it has must discard
+/// The enrolment is saved twice, because a server that cannot tell whose log it has must give up
 /// the log.
 const FILES: [&str; 2] = ["enrolment-a", "enrolment-b"];
 
@@ -35,6 +36,9 @@ pub enum OpenError {
          restore its data directory from a backup"
     )]
     Irreplaceable(String),
+    /// The node deals with this itself.
+    #[error("{0}; trying again, and rebuilding this server if that lasts and its peers can")]
+    UnreadLog(Error, Box<UnreadLog>),
     #[error(transparent)]
     Incompatible(#[from] Incompatible),
 }
@@ -82,53 +86,65 @@ impl Enrolment {
         FILES.iter().try_for_each(|name| write_small_file(disk, name, &bytes))
     }
 
-    /// Enrols a disk for this server, first erasing any log and blobs that it holds.
+    /// Enrols a disk for this server, and sets aside any log that it holds, since nothing says
+    /// whose that is. The blobs stay until their partitions are served without them.
     pub fn begin(&self, disk: &Arc<dyn Disk>) -> Result<(), Error> {
-        // The log is erased first, so that a crash cannot leave one cluster's enrolment beside
+        // The log goes first, so that a crash cannot leave one cluster's enrolment beside
         // another's log.
-        Log::erase(&**disk)?;
-        for owner in Blobs::owners(&**disk)? {
-            Blobs::new(disk.clone(), owner).retain([])?;
-        }
+        Log::set_aside(&**disk)?;
         self.save(disk)
     }
 
-    /// Reads the first undamaged copy. The copies are written in the same order, so it is never the
-    /// older one.
+    /// Reads the first sound copy, and mends the other if need be. A version is used only once both
+    /// copies have it, so either will do. A copy that cannot be read is not a missing one.
     fn load(disk: &Arc<dyn Disk>) -> Result<Option<Self>, Error> {
-        for name in FILES {
-            match read_small_file(disk, name) {
-                Ok(Some(bytes)) => return Ok(Some(format::decode(&bytes)?)),
-                Ok(None) => {}
-                Err(Error::Damaged { .. }) => tracing::warn!("{name} is damaged"),
-                Err(error) => return Err(error),
+        let copies = FILES.map(|name| read_small_file(disk, name));
+        let Some(bytes) = copies.iter().flatten().flatten().next() else {
+            return copies.into_iter().try_fold(None, |none, copy| match copy {
+                Err(damage @ Error::Damaged { .. }) => {
+                    tracing::warn!("{damage}");
+                    Ok(none)
+                }
+                copy => copy.map(|_| none),
+            });
+        };
+        let enrolment = format::decode(bytes)?;
+        for (name, copy) in FILES.iter().zip(&copies) {
+            if let Err(error) = copy {
+                let is_mended = write_small_file(disk, name, bytes).is_ok();
+                tracing::warn!(is_mended, "{error}; using the other copy");
             }
         }
-        Ok(None)
+        Ok(Some(enrolment))
     }
 }
 
 /// Whether a disk without an enrolment still holds data, which founding a cluster would destroy.
 pub fn has_remains(disk: &dyn Disk) -> Result<bool, Error> {
     Ok(disk.list()?.iter().any(|name| FILES.contains(&name.as_str()))
+        || Log::exists(disk)?
         || !Blobs::owners(disk)?.is_empty())
 }
 
-/// Reads a disk's enrolment and log. Returns `None` if the disk has no enrolment.
+/// Reads a disk's enrolment and log. Returns `None` if the disk has no enrolment. A log that
+/// gives read errors counts as damaged only if the server `may_give_up_log`.
 pub fn recover(
     config: &Config,
     disk: &Arc<dyn Disk>,
+    may_give_up_log: bool,
     seed: u64,
     now: Moment,
 ) -> Result<Option<Recovered>, OpenError> {
     if let Some(format) = marked_formats(&**disk)?.into_iter().max() {
         check_format(config, format)?;
+        // Opening a file makes it private. Only the identity file must stay untouched.
+        let _ = disk.open(&format!("{FORMAT_PREFIX}{format}"));
     }
     let Some(enrolment) = Enrolment::load(disk)? else { return Ok(None) };
     check_format(config, enrolment.metadata.format)?;
     let open = || open_log(config, disk, enrolment.server, seed, now);
     let (log, groups) = match open() {
-        Err(damage @ Error::Damaged { .. }) => {
+        Err(damage @ (Error::Damaged { .. } | Error::ReadFailed { .. })) => {
             // A group of fewer than three has no majority without this server, so it could not
             // rebuild the replica.
             let Enrolment { server, metadata } = &enrolment;
@@ -136,10 +152,15 @@ pub fn recover(
             if placements.any(|servers| servers.contains(server) && servers.len() < REPLICAS) {
                 return Err(OpenError::Irreplaceable(damage.to_string()));
             }
+            if matches!(damage, Error::ReadFailed { .. }) && !may_give_up_log {
+                return Err(OpenError::UnreadLog(damage, UnreadLog::new(&enrolment, now).into()));
+            }
             // With no log the server has a new incarnation, and its groups rebuild it. The blobs
             // stay, since those that are sound need not be copied again.
-            tracing::error!("{damage}; this server's replicas will be rebuilt from its peers");
-            Log::erase(&**disk)?;
+            tracing::error!(
+                "{damage}; it is set aside until this server's replicas are rebuilt from its peers"
+            );
+            Log::set_aside(&**disk)?;
             open()?
         }
         opened => opened?,
@@ -189,13 +210,12 @@ fn open_log(
         BadLog::Damaged(reason) => Error::Damaged { file: "the log".into(), reason: reason.into() },
     };
     let directory = directory_identity(disk)?;
-    let (log, replay) = Log::open(disk.clone(), config.log_file_bytes)?;
     let mut recovery = Recovery::default();
-    for (position, record) in (replay.first_position..).zip(replay.records) {
-        if recovery.replay(&record).map_err(bad_log)? != position {
-            return Err(bad_log(BadLog::Damaged("a batch is misnumbered")));
-        }
-    }
+    let replay = |position, record: &[u8]| {
+        let is_in_place = recovery.replay(record).map_err(bad_log)? == position;
+        is_in_place.then_some(()).ok_or_else(|| bad_log(BadLog::Damaged("a batch is misnumbered")))
+    };
+    let log = Log::open_with(disk.clone(), config.log_file_bytes, Recovery::signature, replay)?;
     let (log_bytes, tail_bytes) = (config.log_bytes, config.tail_bytes);
     let consensus = trellis_consensus::Config { server, seed, directory, log_bytes, tail_bytes };
     Ok((log, Groups::new(consensus, recovery, now).map_err(bad_log)?))

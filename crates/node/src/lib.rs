@@ -13,6 +13,7 @@ mod member;
 mod node;
 mod request;
 mod status;
+mod unread_log;
 mod wire;
 
 pub use config::{Config, Growth};

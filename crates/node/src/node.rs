@@ -14,6 +14,7 @@ use crate::enrolment::{self, Enrolment, Incompatible, OpenError, Recovered};
 use crate::job::JobResult;
 use crate::joiner::Joiner;
 use crate::member::{Member, MemberEnding};
+use crate::unread_log::UnreadLog;
 use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply};
 
 /// The pause before a disk that has failed is tried again.
@@ -31,6 +32,8 @@ pub struct Node {
     may_found: bool,
     shutting_down: bool,
     failure: Option<Incompatible>,
+    /// Present while the log gives read errors.
+    unread_log: Option<UnreadLog>,
 }
 
 enum NodeState {
@@ -65,9 +68,16 @@ impl Node {
             may_found: false,
             shutting_down: false,
             failure: None,
+            unread_log: None,
         };
         let seed = node.next_seed();
-        let recovered = enrolment::recover(&node.config, &node.disk, seed, now)?;
+        let recovered = match enrolment::recover(&node.config, &node.disk, false, seed, now) {
+            Err(error @ OpenError::UnreadLog(..)) => {
+                node.rest(error, now);
+                return Ok(node);
+            }
+            recovered => recovered?,
+        };
         node.may_found = node.config.may_found() && !enrolment::has_remains(&*node.disk)?;
         node.start(recovered, now);
         Ok(node)
@@ -83,12 +93,12 @@ impl Node {
             (NodeState::Joining(joiner), Input::Message(bytes)) => joiner.handle_message(&bytes),
             (NodeState::Recovering, Input::Done(Done(job_result))) => match *job_result {
                 JobResult::Recovered(Ok(recovered)) => self.start(recovered, now),
-                JobResult::Recovered(Err(error)) => {
-                    tracing::error!("cannot use the data directory: {error}");
-                    self.state = NodeState::Resting { until: now + RETRY_DISK_AFTER };
-                }
+                JobResult::Recovered(Err(error)) => self.rest(error, now),
                 _ => {}
             },
+            (_, Input::Message(bytes)) => {
+                self.unread_log.iter_mut().for_each(|log| log.handle_message(&bytes, now));
+            }
             (_, Input::Request(id, _)) => {
                 self.outputs.push(Output::Reply(id, Reply::Failed(Error::not_a_member())));
             }
@@ -166,7 +176,17 @@ impl Node {
         Some(member.inspect())
     }
 
+    fn rest(&mut self, error: OpenError, now: Moment) {
+        tracing::error!("cannot use the data directory: {error}");
+        self.unread_log = match error {
+            OpenError::UnreadLog(_, fresh) => self.unread_log.take().or(Some(*fresh)),
+            _ => None,
+        };
+        self.state = NodeState::Resting { until: now + RETRY_DISK_AFTER };
+    }
+
     fn start(&mut self, recovered: Option<Recovered>, now: Moment) {
+        self.unread_log = None;
         self.may_found &= recovered.is_none();
         let config = self.config.clone();
         self.state = match recovered {
@@ -187,10 +207,11 @@ impl Node {
         let config = self.config.clone();
         let disk = self.disk.clone();
         let seed = self.next_seed();
+        let may_give_up_log = self.unread_log.as_ref().is_some_and(|log| log.may_give_up(now));
         self.state = NodeState::Recovering;
         self.outputs.push(Output::Job(Job::new(Lane::Log, move || {
             let begun = enrolment.map_or(Ok(()), |enrolment| enrolment.begin(&disk));
-            let recover = |()| enrolment::recover(&config, &disk, seed, now);
+            let recover = |()| enrolment::recover(&config, &disk, may_give_up_log, seed, now);
             JobResult::Recovered(begun.map_err(OpenError::from).and_then(recover))
         })));
     }

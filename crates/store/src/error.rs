@@ -18,6 +18,9 @@ pub enum Error {
     /// The log or a small file does not hold what was written to it.
     #[error("{file} is damaged: {reason}")]
     Damaged { file: String, reason: String },
+    /// A file that the log needs gave an error when it was read. That may pass, or be a bad sector.
+    #[error("{file} cannot be read: {reason}")]
+    ReadFailed { file: String, reason: String },
     /// A blob is missing, unreadable or not what its name says. A peer's copy can replace it.
     #[error("blob {blob} is damaged: {reason}")]
     BadBlob { blob: BlobId, reason: String },

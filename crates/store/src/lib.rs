@@ -31,7 +31,7 @@ pub use error::{Error, Result};
 pub use forwarding_pointers::{ForwardingPointer, ForwardingPointers};
 pub use gate::{Gate, NoGate};
 pub use index::{Provisional, SharedIndex, VectorIndex};
-pub use log::{Log, Replay};
+pub use log::{Log, Replay, Signature};
 pub use reader::{Reader, read_depth};
 pub use records::{
     Located, OwnedRecord, Record, RecordHandle, Records, SegmentEntry, SegmentWriter,

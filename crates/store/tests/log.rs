@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use trellis_store::{Disk, Error, Faults, Log, MemoryDisk, PAGE_BYTES, RealDisk, Replay, Result};
+use trellis_store::{
+    Disk, Error, Faults, Log, MemoryDisk, PAGE_BYTES, Pages, RealDisk, Replay, Result,
+};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const FILE_BYTES: usize = 4 * PAGE_BYTES;
 const NOTHING: &[&[u8]] = &[];
@@ -180,4 +183,129 @@ fn a_real_directory_keeps_the_log_and_admits_one_server_at_a_time() {
     assert!(matches!(open(), Err(Error::Locked(_))));
     drop(log);
     assert!(open().unwrap().1.records == records);
+}
+
+/// A batch of one record that is valid at this page of this file, as anyone can work out.
+fn forged(file: u64, page: usize, first: u64, record: &[u8]) -> Vec<u8> {
+    let words = [4 + record.len() as u64, first, 0].map(u64::to_le_bytes);
+    let checked = [words.as_flattened(), &(record.len() as u32).to_le_bytes(), record].concat();
+    let place = [file, (page * PAGE_BYTES) as u64].map(u64::to_le_bytes);
+    let checksum = xxh3_64_with_seed(&checked, xxh3_64(place.as_flattened()));
+    [&b"TRLSLOG1"[..], &checksum.to_le_bytes(), &checked].concat()
+}
+
+/// A record that, alone in a batch, puts `decoy` at the start of the batch's second page.
+fn carrying(decoy: &[u8]) -> Vec<u8> {
+    [&[7; PAGE_BYTES - 44][..], decoy, &[7; PAGE_BYTES]].concat()
+}
+
+fn overwrite(disk: &MemoryDisk, name: &str, page: usize, bytes: &[u8]) {
+    let mut pages = Pages::zeroed(bytes.len());
+    pages[..bytes.len()].copy_from_slice(bytes);
+    disk.open(name).unwrap().write_at(&pages, (page * PAGE_BYTES) as u64).unwrap();
+}
+
+#[test]
+fn a_record_cannot_forge_a_batch_for_the_next_use_of_its_file() {
+    for (first, restarts) in (0..12).flat_map(|first| [(first, false), (first, true)]) {
+        let disk = MemoryDisk::new();
+        let (mut log, _) = open(&disk).unwrap();
+        log.append(&[carrying(&forged(2, 1, first, b"forged"))]).unwrap();
+        if restarts {
+            log = open(&disk).unwrap().0;
+        }
+        // The last of these is the first batch of file 2.
+        for n in 1..7 {
+            log.release_before(n);
+            log.append(&[[n as u8]]).unwrap();
+        }
+        assert_eq!(open(&disk).unwrap().1.records, [&[6][..]], "{first}");
+    }
+}
+
+#[test]
+fn a_record_cannot_forge_a_batch_however_its_own_is_torn() {
+    for (first, changes_left, seed) in
+        (1..4).flat_map(|a| (0..5).flat_map(move |b| (0..40).map(move |c| (a, b, c))))
+    {
+        let disk = MemoryDisk::new();
+        let (mut log, _) = open(&disk).unwrap();
+        log.append(&[b"saved"]).unwrap();
+        disk.set_faults(Faults { changes_left: Some(changes_left), ..Faults::default() });
+        let _ = log.append(&[carrying(&forged(0, 2, first, b"forged"))]);
+        disk.cut_power(seed);
+        let (mut log, mut replay) = open(&disk).unwrap();
+        // This batch would end just where the decoy lies.
+        log.append(&[b"later"]).unwrap();
+        replay.records.push("later".into());
+        assert_eq!(open(&disk).unwrap().1, replay);
+        assert!(!replay.records.contains(&"forged".into()));
+    }
+}
+
+#[test]
+fn a_decoy_that_an_older_build_left_is_told_from_damage_by_its_signature() {
+    for (first, signer) in [(0, 0), (10, 1), (11, 1), (1 << 40, 1), (11, 9)] {
+        let disk = ten_batches();
+        overwrite(&disk, "log-000000000002", 3, &forged(2, 3, first, &[signer]));
+        let signature = |record: &[u8]| Some(record[0].into());
+        let open = || Log::open_with(Arc::new(disk.clone()), FILE_BYTES, signature, |_, _| Ok(()));
+        if signer == 9 {
+            assert!(matches!(open(), Err(Error::Damaged { .. })));
+        } else {
+            assert_eq!(open().unwrap().append(&[[1]]), Ok(11));
+            assert_eq!(open().unwrap().next_position(), 11);
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_lands_although_the_disk_says_that_it_is_full_is_not_damage() {
+    for false_fulls in 1..4 {
+        let disk = ten_batches();
+        let (mut log, _) = open(&disk).unwrap();
+        Log::lay_reserve(&(Arc::new(disk.clone()) as _), FILE_BYTES).unwrap();
+        disk.set_faults(Faults { false_fulls, ..Faults::default() });
+        let mut records = vec![vec![10]];
+        while log.append(&records).is_err() {
+            records.push(vec![11]);
+        }
+        assert_eq!(open(&disk).unwrap().1.records[10..], records);
+    }
+}
+
+#[test]
+fn a_newest_file_that_is_gone_or_blank_is_reported() {
+    let harms: [fn(&MemoryDisk, &str); 2] = [
+        |disk, name| disk.remove(name).unwrap(),
+        |disk, name| overwrite(disk, name, 0, &[0; FILE_BYTES]),
+    ];
+    for harm in harms {
+        let disk = ten_batches();
+        harm(&disk, "log-000000000002");
+        assert!(matches!(open(&disk), Err(Error::Damaged { .. })));
+    }
+}
+
+#[test]
+fn a_lost_write_is_reported_wherever_it_is_in_a_log_that_was_closed() {
+    for batch in 0..10 {
+        let disk = ten_batches();
+        open(&disk).unwrap().0.mark().unwrap();
+        overwrite(&disk, &disk.list().unwrap()[batch / 4], batch % 4, &[0]);
+        assert!(matches!(open(&disk), Err(Error::Damaged { .. })), "{batch}");
+    }
+}
+
+#[test]
+fn damage_or_a_read_error_among_obsolete_records_is_harmless() {
+    let disk = ten_batches();
+    let (mut log, _) = open(&disk).unwrap();
+    log.release_before(7);
+    log.append(NOTHING).unwrap();
+    disk.set_unreadable("log-000000000000", true);
+    overwrite(&disk, "log-000000000001", 1, &[0]);
+    assert_eq!(open(&disk).unwrap().1.records, [7, 8, 9].map(|n| vec![n; 100]));
+    disk.set_unreadable("log-000000000002", true);
+    assert!(matches!(open(&disk), Err(Error::ReadFailed { .. })));
 }

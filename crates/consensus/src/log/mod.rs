@@ -36,6 +36,17 @@ impl Format for RecordBatch {
     const NAME: &'static str = "log batch";
 }
 
+/// The first fields of a [`RecordBatch`], which can be decoded without the rest.
+#[derive(Serialize, Deserialize)]
+struct BatchOpening {
+    number: u64,
+    incarnation: Incarnation,
+}
+
+impl Format for BatchOpening {
+    const NAME: &'static str = RecordBatch::NAME;
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum LogRecord {
     /// The replica exists, and would restart from this checkpoint.

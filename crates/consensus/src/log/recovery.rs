@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use trellis_types::format::{self, Unreadable};
 
-use super::{HardState, LogBatcher, LogRecord, RecordBatch};
+use super::{BatchOpening, HardState, LogBatcher, LogRecord, RecordBatch};
 use crate::GroupId;
 use crate::membership::MemberId;
 use crate::output::Checkpoint;
@@ -56,6 +56,11 @@ pub(crate) struct RecoveredGroup {
 }
 
 impl Recovery {
+    /// The incarnation that wrote a record of the log. Clients are never told it.
+    pub fn signature(mut record: &[u8]) -> Option<u64> {
+        format::take::<BatchOpening>(&mut record).ok().map(|opening| opening.incarnation.0)
+    }
+
     /// Takes in the log's next record, which must be durable, and returns its batch number.
     pub fn replay(&mut self, record: &[u8]) -> Result<u64, BadLog> {
         let batch: RecordBatch = format::decode(record)?;

@@ -81,6 +81,18 @@ impl LogWriter {
         });
     }
 
+    /// Writes what waits, and records where the log ends, so that the next start can tell a lost
+    /// end from a torn one.
+    pub fn close(&mut self, cx: &mut MemberContext) {
+        let Some(mut log) = self.log.take() else { return };
+        let records = std::mem::take(&mut self.waiting);
+        cx.spawn(Lane::Log, move || {
+            let appended = if records.is_empty() { Ok(0) } else { log.append(&records) };
+            let next_position = log.mark().and(appended).map(|_| log.next_position());
+            JobResult::Appended(Appended { log, records, next_position })
+        });
+    }
+
     /// Handles the end of a sync. Any error but a full disk is returned, and the member must start
     /// again from the disk. After a failed sync the disk's contents are unknown, and a second sync
     /// could succeed without writing the data. Only reading the log again, as after a crash, can

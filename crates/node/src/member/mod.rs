@@ -180,6 +180,9 @@ impl Member {
         }
         self.lookups.fail_overdue(&mut self.cx, now);
         self.cx.config.gate.open();
+        if matches!(self.ending, Some(MemberEnding::Left)) {
+            self.log.close(&mut self.cx);
+        }
         self.log.poll(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
         self.cx.messenger.flush(outputs);

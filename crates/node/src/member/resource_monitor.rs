@@ -1,6 +1,7 @@
 //! Watches the free disk space and memory, and finds replicas and blobs that this server no longer
 //! has to keep.
 
+use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_store::{Blobs, Log};
 use trellis_types::PartitionId;
@@ -22,6 +23,7 @@ pub struct ResourceMonitor {
     is_short_of_memory: bool,
     is_measuring: bool,
     is_inspecting: bool,
+    has_removed_old_logs: bool,
 }
 
 impl ResourceMonitor {
@@ -65,7 +67,12 @@ impl ResourceMonitor {
         let disk = cx.disk.clone();
         let reserve_bytes = cx.config.log_file_bytes / 4;
         let wants_reserve = !replicas.all().is_empty() && !self.is_short_of_room;
+        let is_rebuilt = !self.has_removed_old_logs && is_rebuilt(cx, gossip);
+        self.has_removed_old_logs |= is_rebuilt;
         cx.spawn(Lane::Quick, move || {
+            if is_rebuilt && let Err(error) = Log::remove_set_aside(&*disk) {
+                tracing::warn!("cannot remove a log that was set aside: {error}");
+            }
             if wants_reserve && let Err(error) = Log::lay_reserve(&disk, reserve_bytes) {
                 tracing::warn!("cannot set room aside for the log: {error}");
             }
@@ -93,6 +100,19 @@ impl ResourceMonitor {
         self.is_inspecting = false;
         owners.retain(|id| !replicas.all().contains_key(id) && is_unneeded_here(cx, gossip, *id));
     }
+}
+
+/// Whether no group can still need a log that this server has set aside: each has a leader, and this
+/// server votes wherever it should.
+fn is_rebuilt(cx: &MemberContext, gossip: &Gossip) -> bool {
+    let votes = |group| match group {
+        METADATA_GROUP => cx.groups.status(group).is_some_and(|status| status.votes),
+        partition => cx.votes(cx.me, partition),
+    };
+    let is_whole = |group| {
+        cx.has_leader(group) && (votes(group) || !cx.metadata.voters(group).contains(&cx.me))
+    };
+    gossip.is_current(cx) && cx.metadata.groups().all(is_whole)
 }
 
 /// Whether this server may delete what it has of a partition. Its files may be the last copy, so

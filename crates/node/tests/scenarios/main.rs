@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod cluster;
+mod damaged_logs;
 mod golden;
 mod stalled_disks;
 mod unreadable;

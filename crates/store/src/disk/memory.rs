@@ -25,6 +25,8 @@ pub struct Faults {
     pub full: bool,
     /// Writing over old data takes room too, as on btrfs or ZFS.
     pub copy_on_write: bool,
+    /// A write over old data lands, but is reported as having found no room, this many times.
+    pub false_fulls: u32,
     pub fail_reads: bool,
     /// Syncs fail, and what they should have saved is lost.
     pub fail_syncs: bool,
@@ -60,6 +62,7 @@ struct MemoryDirectory {
     temporaries: u64,
     /// How many copies separate this directory from the original. It serves as its files' identity.
     generation: u64,
+    capacity_bytes: Option<u64>,
     /// The blobs that were removed last, whose space a file system would reuse.
     freed: VecDeque<(String, Arc<MemoryFile>)>,
 }
@@ -73,6 +76,7 @@ struct MemoryFile {
 struct Contents {
     bytes: Vec<u8>,
     synced_len: usize,
+    is_unreadable: bool,
     /// The offset of each unsynced write and the bytes that it replaced, oldest first.
     overwritten: Vec<(usize, Vec<u8>)>,
 }
@@ -171,7 +175,7 @@ impl MemoryDisk {
         copy.directory.lock().temporaries = self.directory.lock().temporaries;
         for (name, file) in &self.directory.lock().names {
             let bytes = file.contents.lock().bytes.clone();
-            let contents = Contents { synced_len: bytes.len(), bytes, overwritten: Vec::new() };
+            let contents = Contents { synced_len: bytes.len(), bytes, ..Contents::default() };
             copy.directory.lock().names.insert(name.clone(), copy.file(contents));
         }
         copy
@@ -201,6 +205,16 @@ impl MemoryDisk {
         });
         let stale = candidates.max().map_or_else(|| vec![0; PAGE_BYTES], |(_, page)| page);
         bytes[range].copy_from_slice(&stale);
+    }
+
+    /// Says whether reads of one file fail, as with a bad sector.
+    pub fn set_unreadable(&self, name: &str, is_unreadable: bool) {
+        self.directory.lock().names[name].contents.lock().is_unreadable = is_unreadable;
+    }
+
+    /// Sets the size from which the free room is reckoned. Writes beyond it are not refused.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.directory.lock().capacity_bytes = Some(bytes);
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -276,7 +290,9 @@ impl Disk for MemoryDisk {
     }
 
     fn free_bytes(&self) -> Result<u64> {
-        Ok(if self.faults().full { 0 } else { ROOMY_BYTES })
+        let capacity = self.directory.lock().capacity_bytes;
+        let free = capacity.map_or(ROOMY_BYTES, |bytes| bytes.saturating_sub(self.used_bytes()));
+        Ok(if self.faults().full { 0 } else { free })
     }
 
     fn identity(&self, name: &str) -> Result<u64> {
@@ -297,7 +313,7 @@ impl File for MemoryFile {
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
         assert_aligned(buffer, offset);
-        if self.faults.lock().fail_reads {
+        if self.faults.lock().fail_reads || self.contents.lock().is_unreadable {
             return Err(Error::io("file", "read failed"));
         }
         let contents = self.contents.lock();
@@ -321,6 +337,10 @@ impl File for MemoryFile {
         }
         contents.overwritten.push((range.start, contents.bytes[range.clone()].to_vec()));
         contents.bytes[range].copy_from_slice(buffer);
+        if faults.false_fulls > 0 && !grows {
+            self.faults.lock().false_fulls -= 1;
+            return Err(Error::Full);
+        }
         Ok(())
     }
 

@@ -1,10 +1,13 @@
 //! How one append looks on disk: a header and length-prefixed records, padded to whole pages.
 //!
 //! A batch never shares a page with an earlier one, so a torn write cannot harm what was synced.
+//!
+//! Records hold clients' bytes, so a page inside a batch can be made to look like the start of
+//! another, with a right checksum. Such a page is a *decoy*.
 
 use std::mem::offset_of;
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
@@ -43,12 +46,12 @@ impl BatchPosition {
     }
 }
 
-pub(super) struct LogBatch {
+pub(super) struct LogBatch<'a> {
     /// The position of the first record.
     pub first: u64,
     /// Records before this position were obsolete once the batch was durable.
     pub floor: u64,
-    pub records: Vec<Bytes>,
+    pub records: Vec<&'a [u8]>,
     pub padded_bytes: usize,
 }
 
@@ -82,20 +85,44 @@ pub(super) fn encode(
     pages[..size_of::<BatchHeader>()].copy_from_slice(header.as_bytes());
 }
 
-/// The batch at `position` of a file with these contents, if a whole one is there.
-pub(super) fn decode(file: &[u8], position: BatchPosition) -> Option<LogBatch> {
-    let bytes = file.get(position.offset..)?;
+/// The offsets of the decoys in the pages of one batch.
+pub(super) fn decoys(batch: &[u8]) -> impl Iterator<Item = usize> {
+    (PAGE_BYTES..batch.len()).step_by(PAGE_BYTES).filter(|&at| batch[at..].starts_with(&MAGIC))
+}
+
+/// Spoils the decoys at these offsets, or restores them. The byte that changes is not part of a
+/// record's length, which with the rest of the magic in it would be over a gigabyte.
+pub(super) fn toggle(batch: &mut [u8], decoys: &[usize]) {
+    decoys.iter().for_each(|&at| batch[at] ^= 0xff);
+}
+
+/// The position of the first record, if these bytes begin like a batch.
+pub(super) fn claimed_first(bytes: &[u8]) -> Option<u64> {
+    let (header, _) = BatchHeader::ref_from_prefix(bytes).ok()?;
+    (header.magic == MAGIC).then(|| header.first.get())
+}
+
+/// The batch that these bytes begin with, if its records' lengths add up. Its checksum may be wrong.
+pub(super) fn outline(bytes: &[u8]) -> Option<LogBatch<'_>> {
+    let first = claimed_first(bytes)?;
     let (header, rest) = BatchHeader::ref_from_prefix(bytes).ok()?;
     let mut body = rest.get(..header.body_bytes.get() as usize)?;
-    let end = size_of::<BatchHeader>() + body.len();
-    if header.magic != MAGIC || header.checksum != position.checksum(&bytes[CHECKED_FROM..end]) {
-        return None;
-    }
+    let padded_bytes = (size_of::<BatchHeader>() + body.len()).next_multiple_of(PAGE_BYTES);
     let mut records = Vec::new();
     while !body.is_empty() {
         let length = body.try_get_u32_le().ok()?;
-        records.push(Bytes::copy_from_slice(body.split_off(..length as usize)?));
+        records.push(body.split_off(..length as usize)?);
     }
-    let padded_bytes = end.next_multiple_of(PAGE_BYTES);
-    Some(LogBatch { first: header.first.get(), floor: header.floor.get(), records, padded_bytes })
+    Some(LogBatch { first, floor: header.floor.get(), records, padded_bytes })
+}
+
+/// The batch at `position` of a file with these contents, if a whole one is there.
+pub(super) fn decode(file: &[u8], position: BatchPosition) -> Option<LogBatch<'_>> {
+    let bytes = file.get(position.offset..)?;
+    let (header, rest) = BatchHeader::ref_from_prefix(bytes).ok()?;
+    let end = size_of::<BatchHeader>() + rest.get(..header.body_bytes.get() as usize)?.len();
+    if header.magic != MAGIC || header.checksum != position.checksum(&bytes[CHECKED_FROM..end]) {
+        return None;
+    }
+    outline(bytes)
 }

@@ -2,8 +2,12 @@
 //!
 //! A sync is cheap only if it changes no file system metadata. So files are zeroed ahead of the
 //! writes, and obsolete files are kept to be written over.
+//!
+//! Recovery must never meet a decoy (see `batch`) outside the batch that holds it. So a file that
+//! has held one is not reused, and a batch with one is written in two steps.
 
 mod batch;
+mod files;
 mod recovery;
 
 use std::collections::VecDeque;
@@ -12,10 +16,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::batch::BatchPosition;
+use self::files::file_name;
 use crate::disk::{TemporaryFile, whole_pages, write_file};
 use crate::{Disk, Error, File, Pages, Result};
 
-const FILE_PREFIX: &str = "log-";
 const RESERVE_FILE: &str = "log-reserve";
 /// How far a file grows at a time. The append that makes it grow waits for the zeroes.
 const GROWTH_BYTES: usize = 256 << 10;
@@ -23,8 +27,14 @@ const GROWTH_BYTES: usize = 256 << 10;
 /// for each that is removed instead of kept, a new one must later be filled with zeroes.
 const MAX_SPARE_FILES: usize = 8;
 
-fn file_name(number: u64) -> String {
-    format!("{FILE_PREFIX}{number:012}")
+/// Finds in a record a number that its neighbours share and that clients do not know.
+pub type Signature = fn(&[u8]) -> Option<u64>;
+
+struct LogFile {
+    number: u64,
+    /// The position that follows its last record.
+    end: u64,
+    is_reusable: bool,
 }
 
 pub struct Log {
@@ -32,15 +42,21 @@ pub struct Log {
     file_bytes: usize,
     /// The numbers of the files that hold only obsolete records, oldest first.
     spares: VecDeque<u64>,
-    /// The full files that are still needed, oldest first. Each has its number, and the position
-    /// that follows its last record.
-    sealed: VecDeque<(u64, u64)>,
+    /// The numbers of the obsolete files that must not be reused.
+    spent: Vec<u64>,
+    /// The full files that are still needed, oldest first.
+    sealed: VecDeque<LogFile>,
     file: Arc<dyn File>,
+    is_file_reusable: bool,
     /// Where the next batch goes.
     position: BatchPosition,
     allocated_bytes: usize,
     next_position: u64,
     floor: u64,
+    /// The position that the marker gives.
+    marked: Option<u64>,
+    /// Whether the marker is known to cover the first batch of the present file.
+    is_file_marked: bool,
     /// Set by a failure that leaves the end of the log unknown.
     broken: Option<Error>,
     buffer: Pages,
@@ -58,46 +74,81 @@ impl Log {
     /// A good value for `file_bytes` on a real disk.
     pub const FILE_BYTES: usize = 16 << 20;
 
-    /// Opens or creates the log, which starts a new file whenever one reaches `file_bytes`.
+    /// Like [`Self::open_with`], but gathers all the records in memory.
+    pub fn open(disk: Arc<dyn Disk>, file_bytes: usize) -> Result<(Self, Replay)> {
+        let mut records = Vec::new();
+        let log = Self::open_with(
+            disk,
+            file_bytes,
+            |_| None,
+            |_, record| {
+                records.push(Bytes::copy_from_slice(record));
+                Ok(())
+            },
+        )?;
+        let replay = Replay { first_position: log.floor, records };
+        Ok((log, replay))
+    }
+
+    /// Opens or creates the log, which starts a new file whenever one reaches `file_bytes`. It gives
+    /// `visit` each record with its position, and holds only one file in memory at a time.
     ///
     /// A torn last batch is dropped, since it was never reported as synced. Any other damage is
-    /// [`Error::Damaged`]. Damage to the very last batch looks like a tear: only peers can tell.
-    pub fn open(disk: Arc<dyn Disk>, file_bytes: usize) -> Result<(Self, Replay)> {
-        let recovery::RecoveredLog { mut files, end_offset, replay } = recovery::read(&*disk)?;
-        let (file_number, file) = match files.pop_back() {
-            Some((number, _)) => (number, disk.open(&file_name(number))?),
-            None => (0, TemporaryFile::new(&disk)?.publish(&file_name(0))?),
+    /// [`Error::Damaged`]. Damage to the very last batch looks like a tear, unless the log was
+    /// [marked](Self::mark) after it: only peers can tell.
+    pub fn open_with(
+        disk: Arc<dyn Disk>,
+        file_bytes: usize,
+        signature: Signature,
+        mut visit: impl FnMut(u64, &[u8]) -> Result<()>,
+    ) -> Result<Self> {
+        let recovery::RecoveredLog { mut files, end, floor, next_position } =
+            recovery::read(&*disk, signature, &mut visit)?;
+        let (file_number, is_file_reusable, file) = match files.pop_back() {
+            Some(last) => (last.number, last.is_reusable, disk.open(&file_name(last.number))?),
+            None => (0, true, TemporaryFile::new(&disk)?.publish(&file_name(0))?),
         };
         // The previous process may have died before it synced the last batch, and this process will
         // treat that batch as durable.
         file.sync()?;
+        let end_offset = match end {
+            Some(end) if end.file_number == file_number => end.offset,
+            Some(end) => disk.open(&file_name(end.file_number))?.sync().map(|()| 0)?,
+            None => 0,
+        };
+        // A decoy may lie just where a later batch would end, so such a file counts as full.
+        let offset = if is_file_reusable || end.is_none() { end_offset } else { file_bytes };
         let mut log = Self {
+            marked: files::reached(&disk.list()?),
+            is_file_marked: false,
             disk,
             file_bytes,
             spares: VecDeque::new(),
+            spent: Vec::new(),
             sealed: files,
-            position: BatchPosition { file_number, offset: end_offset },
+            position: BatchPosition { file_number, offset },
             allocated_bytes: whole_pages(&*file)?,
             file,
-            next_position: replay.first_position + replay.records.len() as u64,
-            floor: replay.first_position,
+            is_file_reusable,
+            next_position,
+            floor,
             broken: None,
             buffer: Pages::default(),
         };
         if end_offset > 0 {
             log.retire_obsolete_files();
         }
-        Ok((log, replay))
+        Ok(log)
     }
 
-    /// Removes the log from a disk, so that a server whose log is damaged can start afresh.
-    pub fn erase(disk: &dyn Disk) -> Result<()> {
-        // Files are removed oldest first, so that what a crash leaves behind cannot be mistaken for
-        // a complete, older log.
-        for name in disk.list()?.iter().filter(|name| name.starts_with(FILE_PREFIX)) {
-            disk.remove(name)?;
+    /// Records how far the log has got, so that losing its end will be noticed. An append does so
+    /// itself whenever it has begun a file.
+    pub fn mark(&mut self) -> Result<()> {
+        if self.marked != Some(self.next_position) {
+            files::mark(&self.disk, self.marked, self.next_position)?;
         }
-        disk.sync_names()
+        (self.marked, self.is_file_marked) = (Some(self.next_position), true);
+        Ok(())
     }
 
     /// Creates the reserve file, unless it exists. The log continues in that file when the disk is
@@ -117,8 +168,9 @@ impl Log {
 
     /// Appends all of the records or none, and returns [`Self::next_position`] once they are synced.
     ///
-    /// After [`Error::Full`] nothing was appended and the log still works. After any other error
-    /// the records may or may not be there, and every later call fails.
+    /// After [`Error::Full`] the log still works, and the next append takes the place of this one.
+    /// After any other error every later call fails. Either way, a crash may or may not leave the
+    /// records in the log.
     pub fn append(&mut self, records: &[impl AsRef<[u8]>]) -> Result<u64> {
         if let Some(error) = &self.broken {
             return Err(error.clone());
@@ -157,12 +209,31 @@ impl Log {
             self.file.write_at(&zeroes, self.allocated_bytes as u64)?;
             self.allocated_bytes += zeroes.len();
         }
+        self.write_outline()?;
         self.file.write_at(&self.buffer, self.position.offset as u64)?;
         self.file.sync()?;
         self.position.offset = end;
         self.next_position = next_position;
+        if !self.is_file_marked {
+            // The batch is safe, whatever happens to the marker. The next append tries again.
+            let _ = self.mark();
+        }
         self.retire_obsolete_files();
         Ok(())
+    }
+
+    /// If the batch in the buffer has decoys, saves it with those spoilt. However the real write is
+    /// then torn, recovery sees where the batch ends, and does not look inside it.
+    fn write_outline(&mut self) -> Result<()> {
+        let decoys = Vec::from_iter(batch::decoys(&self.buffer));
+        if decoys.is_empty() {
+            return Ok(());
+        }
+        self.is_file_reusable = false;
+        batch::toggle(&mut self.buffer, &decoys);
+        self.file.write_at(&self.buffer, self.position.offset as u64)?;
+        batch::toggle(&mut self.buffer, &decoys);
+        self.file.sync()
     }
 
     fn take_spare(&mut self) -> Option<String> {
@@ -184,7 +255,9 @@ impl Log {
         }?;
         self.allocated_bytes = whole_pages(&*file)?;
         self.file = file;
-        self.sealed.push_back((self.position.file_number, self.next_position));
+        let (number, end) = (self.position.file_number, self.next_position);
+        self.sealed.push_back(LogFile { number, end, is_reusable: self.is_file_reusable });
+        (self.is_file_reusable, self.is_file_marked) = (true, false);
         self.position = BatchPosition { file_number, offset: 0 };
         Ok(())
     }
@@ -193,9 +266,13 @@ impl Log {
     /// a durable batch that records the floor. At most one excess spare is removed, because the
     /// next batch is waiting. If that fails, the next call tries again.
     fn retire_obsolete_files(&mut self) {
-        while let Some((number, _)) = self.sealed.pop_front_if(|(_, end)| *end <= self.floor) {
-            self.spares.push_back(number);
+        while let Some(file) = self.sealed.pop_front_if(|file| file.end <= self.floor) {
+            match file.is_reusable {
+                true => self.spares.push_back(file.number),
+                false => self.spent.push(file.number),
+            }
         }
+        self.spent.retain(|&number| self.disk.remove(&file_name(number)).is_err());
         if self.spares.len() > MAX_SPARE_FILES
             && self.disk.remove(&file_name(self.spares[0])).is_ok()
         {

@@ -51,7 +51,8 @@ impl Replicas {
             Error::BadBlob { blob, .. } => self.handle_bad_blob(cx, blob),
             Error::Damaged { .. } => self.note_damage(cx, id, error),
             Error::Unreadable(error) => self.halt(cx, id, "a checkpoint", error),
-            Error::Full | Error::Locked(_) | Error::Missing(_) | Error::Io { .. } => {}
+            Error::Full | Error::Locked(_) | Error::Missing(_) => {}
+            Error::ReadFailed { .. } | Error::Io { .. } => {}
         }
     }
 

@@ -1,0 +1,122 @@
+//! A log that is damaged, cut short or unreadable is noticed, and nothing is erased on a suspicion.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use trellis_node::{Input, Node, WriteOutcome};
+use trellis_store::{Disk, MemoryDisk, PAGE_BYTES};
+use trellis_types::{CollectionId, Moment};
+
+use crate::cluster::{Cluster, config, upsert};
+
+const FIRST_FILE: &str = "log-000000000000";
+
+fn with_a_write(addresses: &[&str]) -> (Cluster, CollectionId) {
+    let mut cluster = Cluster::of(addresses);
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    (cluster, collection)
+}
+
+fn names(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
+}
+
+#[test]
+fn a_damaged_log_is_kept_until_the_server_has_been_rebuilt() {
+    let (mut cluster, collection) = with_a_write(&["a", "b", "c"]);
+    let [b, c] = ["b", "c"].map(|address| cluster.kill(address));
+    names(&c, "log-0").iter().for_each(|name| c.flip_bit(name, 200));
+    let damaged = c.files()[FIRST_FILE].clone();
+    cluster.start("c", config("c"), c.clone());
+    cluster.run_for(20);
+    assert!(c.files().values().any(|file| *file == damaged));
+
+    cluster.start("b", config("b"), b);
+    cluster.until("the old log is gone", |_| names(&c, "set-aside-").is_empty());
+    cluster.kill("a");
+    cluster.run_for(3);
+    assert_eq!(cluster.stored("c", collection), [1]);
+}
+
+#[test]
+fn a_joining_server_removes_nothing_that_is_not_its_own() {
+    let foreign = ["log-notes", "log-7", "log-202401011200", "blob-2-photo", "set-aside-1-x"];
+    let foreign = BTreeMap::from(foreign.map(|name| (name.to_owned(), vec![1; PAGE_BYTES])));
+    let disk = Arc::new(MemoryDisk::with_files(&foreign));
+    let mut cluster = Cluster::of(&["a", "b"]);
+    cluster.start("c", config("c"), disk.clone());
+    cluster.until_ready("c");
+    cluster.create();
+    cluster.run_for(5);
+    let files = disk.files();
+    assert!(foreign.iter().all(|(name, bytes)| files.get(name) == Some(bytes)));
+}
+
+#[test]
+fn a_server_that_has_lost_its_enrolment_keeps_its_log_while_it_cannot_be_rebuilt() {
+    let (mut cluster, _) = with_a_write(&["a", "b", "c"]);
+    let [_, c] = ["b", "c"].map(|address| cluster.kill(address));
+    names(&c, "enrolment-").iter().for_each(|name| c.remove(name).unwrap());
+    let log = c.files()[FIRST_FILE].clone();
+    cluster.start("c", config("c"), c.clone());
+    cluster.run_for(10);
+    assert!(cluster.hosts["c"].api_view.is_some());
+    assert!(c.files().values().any(|file| *file == log));
+}
+
+#[test]
+fn a_lone_server_that_was_shut_down_notices_that_its_last_batch_is_damaged() {
+    let (mut cluster, _) = with_a_write(&["a"]);
+    cluster.give("a", Input::Shutdown);
+    cluster.run_for(5);
+    let disk = cluster.kill("a");
+    let newest = names(&disk, "log-0").pop().unwrap();
+    let last = disk.files()[&newest].chunks(PAGE_BYTES).rposition(|page| page[0] == b'T').unwrap();
+    disk.flip_bit(&newest, (8 * last * PAGE_BYTES + 200) as u64);
+    let error = Node::open(config("a"), disk, 0, Moment::ZERO).err().expect("a refusal");
+    assert!(error.to_string().contains("restore its data directory"), "{error}");
+}
+
+#[test]
+fn a_copy_of_the_enrolment_that_cannot_be_read_is_replaced_by_the_other() {
+    let (mut cluster, collection) = with_a_write(&["a"]);
+    let disk = cluster.kill("a");
+    for name in ["enrolment-a", "enrolment-b"] {
+        disk.set_unreadable(name, true);
+    }
+    assert!(Node::open(config("a"), disk.clone(), 0, Moment::ZERO).is_err());
+    disk.set_unreadable("enrolment-b", false);
+    cluster.start("a", config("a"), disk.clone());
+    assert!(disk.files().contains_key("enrolment-a"));
+    cluster.until_ready("a");
+    assert_eq!(cluster.stored("a", collection), [1]);
+}
+
+#[test]
+fn a_server_whose_log_stays_unreadable_is_rebuilt() {
+    let (mut cluster, collection) = with_a_write(&["a", "b", "c"]);
+    let disk = cluster.kill("c");
+    disk.set_unreadable(FIRST_FILE, true);
+    cluster.start("c", config("c"), disk);
+    cluster.until_ready("c");
+    cluster.run_for(3);
+    cluster.kill("a");
+    cluster.run_for(3);
+    assert_eq!(cluster.stored("c", collection), [1]);
+}
+
+#[test]
+fn read_errors_in_most_servers_logs_are_waited_out() {
+    let (mut cluster, collection) = with_a_write(&["a", "b", "c"]);
+    let disks = ["b", "c"].map(|address| {
+        let disk = cluster.kill(address);
+        disk.set_unreadable(FIRST_FILE, true);
+        cluster.start(address, config(address), disk.clone());
+        disk
+    });
+    cluster.run_for(30);
+    disks.iter().for_each(|disk| disk.set_unreadable(FIRST_FILE, false));
+    cluster.until_ready("b");
+    assert_eq!(cluster.stored("b", collection), [1]);
+}

@@ -12,7 +12,8 @@ shown it, but only a copy between servers was compared with that.
 - A blob that is longer than 256 KiB gets a salt of its own, from the identity and the name of its temporary file. A shorter
   one's salt already covers all of it. So a stale block fails the very read that fetches it, and the usual repair follows.
 - A long blob that an older build wrote is recognised by its salt, which follows from its first 256 KiB. It is compared with its
-  hash, whole, whenever it is loaded, and so before anything is answered from it.
+  hash, whole, whenever it is loaded, and so before anything is answered from it. If it also has a block that fails its
+  checksum, the hash says nothing. It is then loaded, since it may be the only copy, and repaired when a read or the scrub meets that block.
 - The scrub, and the inspection before a repair, compare every blob with its hash.
 
 **Tests.** `a_block_of_an_earlier_blob_that_began_alike_fails_its_checksum`,

@@ -85,6 +85,7 @@ empty view, and said so; now it says that it is unavailable.
 ## Not done
 - A group that has lost two of its three disks for good stays down. No command forces the last replica to carry on.
 - Two servers are no safer than one: either's loss stops both.
-- If all three replicas of a partition are damaged in blobs that they do not share, none can be repaired.
+- A replica whose graph is damaged on disk cannot be loaded, and then cannot help a damaged peer
+  ([bug-L13-three-damaged-replicas.md](bug-L13-three-damaged-replicas.md)).
 - A full disk refuses deletes too, since they take room in the log. Deleting a collection still works.
 - An import does not check beforehand that its graph will fit in `--memory`.

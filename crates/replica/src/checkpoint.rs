@@ -132,6 +132,8 @@ pub(crate) struct Saver {
     saver_id: u64,
     saved: Totals,
     step: SaveStep,
+    /// Whether a salvage has changed what only a checkpoint that is taken afresh would save.
+    is_salvaged: bool,
 }
 
 enum SaveStep {
@@ -142,14 +144,20 @@ enum SaveStep {
 
 impl Saver {
     pub fn new(saver_id: u64, state: &PartitionState) -> Self {
-        Self { saver_id, saved: state.protocol.totals, step: SaveStep::Idle }
+        Self { saver_id, saved: state.protocol.totals, step: SaveStep::Idle, is_salvaged: false }
+    }
+
+    /// Makes a checkpoint due, and has it taken afresh. None may be under way.
+    pub fn save_afresh(&mut self) {
+        self.is_salvaged = true;
     }
 
     pub fn is_due(&self, state: &PartitionState) -> bool {
         let (now, then) = (state.protocol.totals, self.saved);
         let changes = (now.inserts + now.deletes - then.inserts - then.deletes) as f64;
         let live = state.index.read().graph.counts().live();
-        self.is_idle() && changes >= (CHANGED_SHARE * live as f64).max(MIN_CHANGES)
+        self.is_idle()
+            && (self.is_salvaged || changes >= (CHANGED_SHARE * live as f64).max(MIN_CHANGES))
     }
 
     /// The size of the entries that a restart would apply, plus that of the graph's journal. The
@@ -170,6 +178,7 @@ impl Saver {
             return None;
         }
         self.step = SaveStep::Writing;
+        let afresh = afresh || self.is_salvaged;
         // Each replica compacts at a slightly different threshold. Replicas that change at the same
         // rate would otherwise all rewrite their files at once.
         let seed = [self.saver_id, state.partition.0.into()].map(u64::to_le_bytes);
@@ -187,7 +196,7 @@ impl Saver {
         self.step = SaveStep::Idle;
         if let Some(checkpoint) = checkpoint.filter(|done| done.saver_id == self.saver_id) {
             state.directory.install(&checkpoint.captured, checkpoint.written);
-            self.saved = checkpoint.totals;
+            (self.saved, self.is_salvaged) = (checkpoint.totals, false);
             self.step =
                 SaveStep::Installing { index: Box::new(checkpoint.index), at: Moment::ZERO };
         }
@@ -207,7 +216,7 @@ impl Saver {
         }
     }
 
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         matches!(self.step, SaveStep::Idle)
     }
 }

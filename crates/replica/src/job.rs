@@ -5,7 +5,8 @@ use trellis_types::{PartitionId, ServerId};
 
 use crate::check::CheckResponse;
 use crate::leader::LeaderEvent;
-use crate::message::ItemTicket;
+use crate::message::{ItemTicket, ReplicaMessage};
+use crate::salvage::Survey;
 
 /// A piece of blocking work for one replica. It may be run on any thread, at any later time.
 pub struct ReplicaJob {
@@ -53,6 +54,10 @@ pub(crate) enum Product {
     ForLeader(u64, LeaderEvent),
     Record(WantedVersion, Result<OwnedRecord>),
     Audited(Asker, trellis_store::Result<CheckResponse>),
+    /// For the salvage with this number.
+    Surveyed(u64, Survey),
+    /// An answer to send.
+    Message(ServerId, ReplicaMessage),
     /// A read has failed, and nothing is left to do but to report that.
     Damaged(Error),
 }

@@ -34,6 +34,7 @@ mod message;
 mod partitions;
 mod replica;
 mod request;
+mod salvage;
 mod state;
 mod topology;
 

@@ -8,6 +8,7 @@ use trellis_types::{CellId, PartitionId, ServerId};
 
 use crate::Refusal;
 use crate::check::{CheckRequest, CheckResponse};
+use crate::salvage::{Found, Wanted};
 use crate::state::{DirectoryEntry, IdPage, OutboxAck, OutboxBatch};
 
 /// The messages for one server. A packet may be lost or late, but the host must not deliver it
@@ -36,6 +37,10 @@ pub(crate) enum ReplicaMessage {
     CheckRequest { partition: PartitionId, attempt: u64, request: CheckRequest },
     /// The answer to a `CheckRequest`.
     CheckResponse { partition: PartitionId, attempt: u64, response: CheckResponse },
+    /// From a damaged replica to another, since format 4: what its bad blocks held.
+    SalvageRequest { partition: PartitionId, number: u64, wanted: Wanted },
+    /// The answer to a `SalvageRequest`, from a replica that has applied `entries` entries.
+    SalvageResponse { partition: PartitionId, number: u64, entries: u64, found: Found },
 }
 
 impl ReplicaMessage {
@@ -46,6 +51,10 @@ impl ReplicaMessage {
             Self::Response { response: ItemResponse::Fetched(Some(vector)), .. } => vector.len(),
             Self::Response { response: ItemResponse::Listed(page), .. } => 8 * page.ids.len(),
             Self::Batch { batch, .. } => batch.messages.iter().map(|m| m.bytes()).sum(),
+            Self::SalvageResponse { found, .. } => match found {
+                Found::Records(records) => records.iter().map(|record| 24 + record.3.len()).sum(),
+                Found::Entries(entries) => 24 * entries.as_ref().map_or(0, Vec::len),
+            },
             _ => 0,
         }
     }

@@ -18,6 +18,7 @@ use crate::job::{Asker, Lane, Product, WantedVersion};
 use crate::leader::Leader;
 use crate::long_vectors::LongVectorTracker;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
+use crate::salvage::Salvage;
 use crate::state::{PartitionState, StateEvent};
 use crate::{GrowthProgress, Output, ReplicaFigures, WriteLayout};
 
@@ -29,6 +30,7 @@ pub(crate) struct Replica {
     pub state: PartitionState,
     pub leader: Option<Leader>,
     pub saver: Saver,
+    pub salvage: Option<Salvage>,
     pub long_vectors: Option<LongVectorTracker>,
     /// The writes that this replica has proposed and not seen applied, each with its log index.
     /// This outlives the leadership: if another entry is applied at a write's index, the write was
@@ -67,6 +69,7 @@ impl Replica {
             state,
             leader: None,
             saver,
+            salvage: None,
             in_doubt: BTreeMap::new(),
             last_removal: None,
             fetches: 0,
@@ -121,6 +124,7 @@ impl Replica {
     pub fn poll(&mut self, cx: &mut WriteContext, groups: &mut Groups) {
         self.note_turn(cx.now);
         self.saver.poll(cx, &self.state);
+        self.salvage.take_if(|salvage| salvage.poll(cx, &mut self.state, &mut self.saver));
         self.long_vectors.iter_mut().for_each(|long| long.poll(cx, &self.state));
         // A search at any replica may be waiting for a removal to settle. It cannot rely on asking
         // the leader, which may be slow or changing, so every replica is told at once.
@@ -216,6 +220,12 @@ impl Replica {
                     Err(error) => cx.output(Output::Damaged { partition, error }),
                 }
             }
+            Product::Surveyed(number, survey) => {
+                if let Some(salvage) = &mut self.salvage {
+                    salvage.handle_surveyed(number, survey);
+                }
+            }
+            Product::Message(to, message) => cx.send(to, message),
             Product::Damaged(error) => cx.output(Output::Damaged { partition, error }),
         }
     }

@@ -7,6 +7,7 @@ use super::Partitions;
 use crate::job::{Asker, WantedVersion};
 use crate::leader::LeaderEvent;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
+use crate::salvage;
 
 impl Partitions {
     pub(super) fn handle_loopback(&mut self) {
@@ -67,6 +68,17 @@ impl Partitions {
             ReplicaMessage::CheckResponse { partition, attempt, response } => {
                 if let Some(check) = self.checks.iter_mut().find(|check| check.attempt == attempt) {
                     check.handle_check_response(&mut self.cx, sender, partition, response);
+                }
+            }
+            ReplicaMessage::SalvageRequest { partition, number, wanted } => {
+                if let Some(replica) = self.replicas.get(&partition) {
+                    salvage::find(&mut self.cx, &replica.state, sender, number, wanted);
+                }
+            }
+            ReplicaMessage::SalvageResponse { partition, number, entries, found } => {
+                let replica = self.replicas.get_mut(&partition);
+                if let Some(salvage) = replica.and_then(|replica| replica.salvage.as_mut()) {
+                    salvage.handle_found(number, entries, found);
                 }
             }
         }

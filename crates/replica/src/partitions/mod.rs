@@ -19,6 +19,7 @@ use crate::context::WriteContext;
 use crate::gateway::Gateway;
 use crate::leader::{Leader, LeaderEvent};
 use crate::replica::Replica;
+use crate::salvage::Salvage;
 use crate::{
     Done, Error, GrowthProgress, LinkingTicket, Output, ReplicaCapture, ReplicaCheckpoint,
     ReplicaFigures, ReplicaPacket, Stored, Topology, WriteLayout,
@@ -144,6 +145,18 @@ impl Partitions {
     pub fn long_vectors(&self) -> impl Iterator<Item = (PartitionId, &Arc<LongVectors>)> {
         let replicas = self.replicas.iter();
         replicas.filter_map(|(&id, replica)| Some((id, replica.long_vectors.as_ref()?.list()?)))
+    }
+
+    /// Begins to replace what a damaged replica's bad blocks held, from these other replicas, unless
+    /// it has begun already. When that is done, a checkpoint is due.
+    pub fn salvage(&mut self, partition: PartitionId, peers: Vec<ServerId>) {
+        if let Some(replica) = self.replicas.get_mut(&partition)
+            && replica.salvage.is_none()
+            && self.cx.format >= FormatVersion::SAFEGUARDS
+        {
+            replica.salvage = Some(Salvage::begin(&mut self.cx, &replica.state, peers));
+            self.cx.resume_soon();
+        }
     }
 
     /// Whether enough has changed for a checkpoint to be worth its cost.

@@ -28,7 +28,7 @@ pub(crate) use self::command::{ObservedNeighbour, PartitionCommand};
 pub use self::directory::IdPage;
 pub(crate) use self::directory::{
     Directory, DirectoryDelta, DirectoryEntry, DirectoryLookup, DirectorySummary, DirectoryTable,
-    TableWriter,
+    LostRows, TableWriter,
 };
 use self::edges::Offer;
 use self::handover::Handover;

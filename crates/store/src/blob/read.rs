@@ -56,15 +56,25 @@ impl Blob {
 
     /// Verifies the whole blob if its blocks cannot be trusted alone. Older builds took the salt
     /// from `label` and the first chunk only, so a block of another blob that begins alike passes.
+    ///
+    /// A block that fails its checksum is no error here. It fails whatever reads it, and the rest
+    /// of the blob may be the only copy.
     pub(crate) fn verify_if_salt_is_weak(&self, label: u32) -> Result<()> {
         let (id, mut chunk) = (&self.id, Pages::default());
-        if id.blocks() <= CHUNK_BYTES.div_ceil(id.block_bytes()) as u64 {
+        let is_short = id.blocks() <= CHUNK_BYTES.div_ceil(id.block_bytes()) as u64;
+        if is_short || self.read_chunk(0..id.blocks(), &mut chunk).is_err() {
             return Ok(());
         }
-        self.read_chunk(0..id.blocks(), &mut chunk)?;
         chunk.chunks_mut(id.block_bytes()).for_each(|block| block[id.payload_bytes()..].fill(0));
         // Under a weak salt, whatever passes as the first chunk is the first chunk.
-        if id.salt_of(label, &chunk) == id.salt { self.verify() } else { Ok(()) }
+        if id.salt_of(label, &chunk) != id.salt {
+            return Ok(());
+        }
+        let mut verification = Verification::new(*id);
+        match verification.advance(self, u64::MAX) {
+            Err(error) if verification.unread_bytes() == 0 => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Calls `each` with the number and payload of each block. It stops with an error at a chunk

@@ -262,7 +262,7 @@ impl SharedIndex {
 }
 
 /// The address and place of each live vertex, in address order.
-fn live_vertices(graph: &Graph) -> impl Iterator<Item = (Address, u32)> {
+pub(crate) fn live_vertices(graph: &Graph) -> impl Iterator<Item = (Address, u32)> {
     graph.all_slabs().flat_map(|slab| {
         let live = (0..slab.slots()).filter(|&index| slab.state(index).is_live());
         live.map(|index| (slab.id().address(index), slab.place(index)))

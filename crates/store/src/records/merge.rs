@@ -79,6 +79,7 @@ impl Merge {
         let rows: Vec<u64> = kept.iter().map(|segment| segment.entry.rows.into()).collect();
         kept.drain(..how_many_to_merge(live_rows[usize::from(TAIL)], &rows));
         kept.retain(|segment| !is_wasteful(live_in(segment), segment.entry.rows.into(), patience));
+        kept.retain(|segment| !records.abandoned.contains(&segment.entry.blob));
         Self::keeping(records, kept, live())
     }
 
@@ -150,7 +151,12 @@ impl SegmentCursor<'_> {
         if !self.blocks.contains(&block) {
             self.blocks = block..block + CHUNK_BYTES / blob.id().block_bytes();
             let offset = (block * payload_bytes) as u64;
-            self.payloads = blob.read_range(offset, self.blocks.len() * payload_bytes)?;
+            // A bad block among those that are read ahead may hold nothing that is needed.
+            self.payloads =
+                blob.read_range(offset, self.blocks.len() * payload_bytes).or_else(|_| {
+                    self.blocks.end = block + 1;
+                    blob.read_range(offset, payload_bytes)
+                })?;
         }
         let start = (block - self.blocks.start) * payload_bytes
             + (row % layout.block_rows) as usize * layout.record_bytes;

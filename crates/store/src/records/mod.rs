@@ -6,6 +6,7 @@
 //! records are live: a record is live if a live vertex of the graph holds its place.
 
 mod merge;
+mod salvage;
 mod segment;
 mod tail;
 
@@ -14,10 +15,11 @@ use std::sync::Arc;
 use trellis_types::Schema;
 
 pub(crate) use self::merge::{Merge, MovedRecord};
+pub use self::salvage::LostRecord;
 pub(crate) use self::segment::Segment;
 pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};
 use self::tail::RecordTail;
-use crate::{Blobs, Result};
+use crate::{BlobId, Blobs, Result};
 
 /// A place has the row in this many low bits, and the segment's number above them.
 const ROW_BITS: u32 = 26;
@@ -96,12 +98,14 @@ pub struct Records {
     schema: Schema,
     segments: Vec<Arc<Segment>>,
     tail: RecordTail,
+    /// Segments that have bad blocks, none of which holds a live record any more.
+    abandoned: Vec<BlobId>,
 }
 
 impl Records {
     pub fn new(schema: Schema) -> Self {
         let tail = RecordTail::new(HEADER_BYTES + schema.vector_bytes());
-        Self { schema, segments: Vec::new(), tail }
+        Self { schema, segments: Vec::new(), tail, abandoned: Vec::new() }
     }
 
     pub(crate) fn open(blobs: &Blobs, schema: Schema, entries: &[SegmentEntry]) -> Result<Self> {

@@ -2,7 +2,8 @@
 //!
 //! First the blob is *refetched* from a peer that has the same one. If none has, the replica takes
 //! a peer's checkpoint instead, applies its own later entries to that, and saves the result. Either
-//! way it keeps its log and its vote, so damage to blobs never costs a group its majority.
+//! way it keeps its log and its vote, so damage to blobs never costs a group its majority. If the
+//! peers are damaged too, it *salvages* from them just what its bad blocks held.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -120,10 +121,7 @@ impl LocalReplica {
     fn ask_for_peer_checkpoint(&mut self, cx: &mut MemberContext) {
         let partition = self.id;
         let Some(status) = cx.groups.status(partition) else { return };
-        let is_sound = |&server: &ServerId| {
-            cx.liveness.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
-        };
-        let source = cx.servers_serving(partition).filter(|&server| server != cx.me).find(is_sound);
+        let source = sound_peer(cx, partition);
         self.damage.ask_at = cx.now + ASK_AGAIN_AFTER;
         if source.is_none() || self.backlog_bytes() > cx.config.log_bytes {
             self.forget_peer_checkpoint();
@@ -146,8 +144,18 @@ impl LocalReplica {
             damage.is_known = false;
             self.forget_peer_checkpoint();
             cx.is_stale = true;
+        } else if self.is_current() && sound_peer(cx, self.id).is_none() {
+            let peers = cx.servers_serving(self.id).filter(|&server| server != cx.me).collect();
+            cx.partitions.salvage(self.id, peers);
         }
     }
+}
+
+fn sound_peer(cx: &MemberContext, partition: PartitionId) -> Option<ServerId> {
+    let is_sound = |&server: &ServerId| {
+        cx.liveness.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
+    };
+    cx.servers_serving(partition).filter(|&server| server != cx.me).find(is_sound)
 }
 
 /// Finds the damaged blobs. This is the first step of refetching, and is followed by [`refetch`]

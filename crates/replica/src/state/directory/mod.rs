@@ -7,7 +7,9 @@
 
 mod page;
 mod range_scan;
+mod salvage;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -19,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::page::IdPage;
 use self::range_scan::RangeScan;
+pub(crate) use self::salvage::LostRows;
 
 const ROW_BYTES: usize = 24;
 const ROWS_PER_BLOCK: usize = BLOCK_PAYLOAD_BYTES / ROW_BYTES;
@@ -96,18 +99,35 @@ struct Fences {
 }
 
 /// Directory entries on disk, ascending by id.
+#[derive(Clone)]
 pub(crate) struct DirectoryTable {
     blob: Blob,
     fences: Fences,
+    /// Bad blocks that count as empty, because a peer's entries override them.
+    restored_blocks: BTreeSet<usize>,
+    /// Whether the next checkpoint must rewrite the table, to be rid of its bad blocks.
+    is_abandoned: bool,
 }
 
 impl DirectoryTable {
+    fn new(blob: Blob, fences: Fences) -> Self {
+        Self { blob, fences, restored_blocks: BTreeSet::new(), is_abandoned: false }
+    }
+
     fn block_of(&self, id: u64) -> Option<usize> {
         let after = self.fences.first_ids.partition_point(|&first| first <= id);
         after.checked_sub(1).filter(|_| id <= self.fences.last_id)
     }
 
     fn read(&self, first_block: usize, blocks: usize) -> Result<Vec<(u64, DirectoryEntry)>> {
+        let wanted = first_block..first_block + blocks;
+        if self.restored_blocks.range(wanted.clone()).next().is_some() {
+            let sound = wanted.filter(|block| !self.restored_blocks.contains(block));
+            return Ok(sound
+                .map(|block| self.read(block, 1))
+                .collect::<Result<Vec<_>>>()?
+                .concat());
+        }
         let offset = (first_block * BLOCK_PAYLOAD_BYTES) as u64;
         let bytes = self.blob.read_range(offset, blocks * BLOCK_PAYLOAD_BYTES)?;
         let rows = bytes.chunks(BLOCK_PAYLOAD_BYTES).flat_map(|block| block.as_chunks().0);
@@ -146,7 +166,7 @@ impl TableWriter {
     }
 
     pub fn finish(self, blobs: &Blobs) -> Result<DirectoryTable> {
-        Ok(DirectoryTable { blob: blobs.open(&self.writer.finish()?)?, fences: self.fences })
+        Ok(DirectoryTable::new(blobs.open(&self.writer.finish()?)?, self.fences))
     }
 }
 
@@ -189,11 +209,7 @@ impl Directory {
             let reason = "its patch is out of order".into();
             return Err(Error::Damaged { file: "a directory".into(), reason });
         }
-        Ok(Self {
-            patch,
-            summary,
-            ..Self::new(DirectoryTable { blob: blobs.open(table)?, fences })
-        })
+        Ok(Self { patch, summary, ..Self::new(DirectoryTable::new(blobs.open(table)?, fences)) })
     }
 
     /// The table's blob and the delta, for a checkpoint. The directory must not have changed since
@@ -248,7 +264,10 @@ impl Directory {
         let limit =
             |table: &DirectoryTable| patience * MAX_PATCH_SHARE * table.fences.summary.count as f64;
         let table = self.table.clone();
-        if table.as_ref().is_some_and(|table| patch.len() as f64 <= limit(table)) {
+        if table
+            .as_ref()
+            .is_some_and(|table| patch.len() as f64 <= limit(table) && !table.is_abandoned)
+        {
             return Ok(Self { table, patch, summary: self.summary, ..Self::default() });
         }
         let table = rewrite(blobs, table.as_deref(), &patch)?;

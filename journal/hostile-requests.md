@@ -72,6 +72,7 @@ The peak resident size of a server with `--memory 600MiB`, from `cargo test --te
 Time limits alone cannot help, since 1,100 sockets are opened in far less than any fair limit. A limit on their number that refuses
 newcomers is just what the attacker wants. So a newcomer is always taken, and another connection is closed for it
 (`server/src/connections/mod.rs` has the order). The API gets half of the descriptors and accepted peers a quarter.
+On a server with TLS, callers that have shown no key have [places of their own](bug-S1-callers-with-no-key.md).
 
 With 1,024 descriptors, one client kept 5,000 unfinished requests open and renewed them as fast as it could. Another, at the same
 address, made a new connection for each search. Before, its first search waited until the attack had ended. Now 575 of 576 succeeded,

@@ -74,7 +74,8 @@ async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     let endpoint = &handle.server.endpoint;
     tracing::info!(%endpoint, memory_mib, max_connections = permits, build, "listening");
 
-    let connections = Connections::new(permits, Budget::new(handle.memory.clone()));
+    let budget = Budget::new(handle.memory.clone());
+    let connections = Connections::new(permits, config.tls.is_some(), budget);
     tokio::spawn(connections.clone().keep_time());
     tokio::spawn(listener::accept_all(listener, handle.clone(), connections));
     let memory = handle.memory.clone();

@@ -59,10 +59,15 @@ pub async fn accept_all(listener: TcpListener, handle: Arc<Handle>, connections:
 }
 
 async fn hand_over(socket: TcpStream, handle: &Handle, permit: ConnectionPermit) -> io::Result<()> {
-    let accepted = permit.connection.unless_closed(handle.transport.accept(socket)).await;
+    let ConnectionPermit { connection, connections, .. } = &permit;
+    let reached = |stage| connections.note_stage(connection, stage);
+    let accepted = connection.unless_closed(handle.transport.accept(socket, reached)).await;
     let Some(Accepted { stream, trust, first_byte }) = accepted.unwrap_or(Ok(None))? else {
         return Ok(());
     };
+    if trust == Trust::Peer {
+        connections.recognize(connection);
+    }
     match first_byte {
         PEER_PREFIX | BATON_PREFIX if trust != Trust::Peer => {
             return Err(io::Error::other("it speaks as a server, without a server's certificate"));

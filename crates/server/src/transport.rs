@@ -8,13 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::ClientConnection;
+use rustls::server::Acceptor;
 use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 use tonic::transport::Endpoint;
 use trellis_security::Identity;
+
+use crate::connections::Stage;
 
 /// The first byte of every TLS connection.
 const TLS_HANDSHAKE: u8 = 0x16;
@@ -56,8 +59,12 @@ impl Transport {
     }
 
     /// Completes the TLS handshake, if any, and waits for the caller's first byte. Returns `None`
-    /// if the caller disconnects first.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<Option<Accepted>> {
+    /// if the caller disconnects first. `reached` is told how far it has got.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        reached: impl Fn(Stage),
+    ) -> io::Result<Option<Accepted>> {
         socket.set_nodelay(true)?;
         let mut first = [0];
         let Ok(1) = socket.peek(&mut first).await else { return Ok(None) };
@@ -67,14 +74,22 @@ impl Transport {
             }
             (None, [byte]) => (Either::Left(socket), Trust::Peer, byte),
             (Some(identity), [TLS_HANDSHAKE]) => {
-                let handshake = TlsAcceptor::from(identity.accepting.clone()).accept(socket);
+                let handshake = async {
+                    let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+                    reached(Stage::Handshaking);
+                    hello.into_stream(identity.accepting.clone()).await
+                };
                 let mut tls = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+                reached(Stage::Secured);
                 let Ok(&[byte, ..]) = tls.fill_buf().await else { return Ok(None) };
                 let is_peer = Identity::is_peer(tls.get_ref().1);
                 let trust = if is_peer { Trust::Peer } else { Trust::Anonymous };
                 (Either::Right(Box::new(tls.into())), trust, byte)
             }
-            (Some(_), [byte]) => (Either::Left(socket), Trust::Exposed, byte),
+            (Some(_), [byte]) => {
+                reached(Stage::Plain);
+                (Either::Left(socket), Trust::Exposed, byte)
+            }
         };
         Ok(Some(Accepted { stream, trust, first_byte }))
     }

@@ -8,21 +8,24 @@ use trellis_security::{Keys, Right};
 
 use crate::transport::Trust;
 
-/// Fails unless the caller may make this request. `connection` is the trust that the TLS handshake
+/// How far a request's caller is trusted. `connection` is the trust that the TLS handshake
 /// established, which an API key may raise.
-pub fn admit<B>(request: &Request<B>, connection: Trust, keys: Option<&Keys>) -> Result<()> {
-    let trust = match (connection, keys) {
-        (Trust::Peer, _) => return Ok(()),
+pub fn trust(headers: &HeaderMap, connection: Trust, keys: Option<&Keys>) -> Trust {
+    match (connection, keys) {
         (Trust::Anonymous, None) => Trust::Writer,
         (Trust::Anonymous, Some(keys)) => {
-            match bearer(request.headers()).and_then(|key| keys.right_of(key)) {
+            match bearer(headers).and_then(|key| keys.right_of(key)) {
                 Some(Right::ReadOnly) => Trust::Reader,
                 Some(Right::ReadWrite) => Trust::Writer,
                 None => Trust::Anonymous,
             }
         }
         _ => connection,
-    };
+    }
+}
+
+/// Fails unless a caller with this trust may make this request.
+pub fn admit<B>(request: &Request<B>, trust: Trust) -> Result<()> {
     let (code, message) = match (trust, needed(request.method(), request.uri().path())) {
         (trust, needed) if trust >= needed => return Ok(()),
         (Trust::Exposed, _) => (ErrorCode::Unauthenticated, "this server needs TLS; use https://"),

@@ -10,7 +10,7 @@ use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BY
 use trellis_api::{Error, Result};
 
 use super::access;
-use crate::connections::{Charge, Connection, Side, WorkGuard};
+use crate::connections::{CallGuard, Charge, Connection, Side, WorkGuard};
 use crate::searcher::Searcher;
 
 /// The memory that every call is charged apart from its body: for its headers, its task and its
@@ -88,6 +88,7 @@ struct CallState {
     /// The charges for the request's body at first, and later for the work on it and for its reply.
     data: Mutex<Vec<Charge>>,
     _work: Option<WorkGuard>,
+    _call: CallGuard,
 }
 
 impl Call {
@@ -97,7 +98,8 @@ impl Call {
         let mut base = Charge::new(connection.clone(), terms.side);
         base.resize_or_close(CALL_BYTES)?;
         let _work = (terms.shape != CallShape::SearchStream).then(|| connection.begin_work());
-        Ok(Self(Arc::new(CallState { searcher, base, data: Mutex::default(), _work })))
+        let _call = connection.begin_call();
+        Ok(Self(Arc::new(CallState { searcher, base, data: Mutex::default(), _work, _call })))
     }
 
     /// Charges the rest of the route's base memory, and the headers if they are large. The body is

@@ -15,17 +15,23 @@ mod service;
 mod stream;
 mod usage;
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
 use hyper::body::Incoming;
 use hyper::service::{Service as _, service_fn};
 use hyper::{Request, Response, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use tokio::sync::Notify;
 use tokio_util::either::Either;
 use tonic::server::NamedService;
 use trellis_api::Result;
@@ -37,16 +43,16 @@ use self::call::{Call, CallShape, Terms};
 pub use self::grpc::GrpcResult;
 use self::service::Service;
 use crate::Handle;
-use crate::connections::{Connection, ConnectionPermit, watched};
+use crate::connections::{
+    Connection, ConnectionPermit, Connections, HEAD_BYTES, MAX_CALLS, WINDOW_BYTES, Watched,
+};
 use crate::searcher::Searcher;
 use crate::transport::{self, Stream, Trust};
 
-const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 const PING_INTERVAL: Duration = Duration::from_secs(60);
-/// How much an HTTP/2 client may send on a connection before the server has handled any of it.
-const WINDOW_BYTES: u32 = 1 << 20;
-/// The read buffer of an HTTP/1 connection, and so the limit on a request's headers.
-const HEAD_BYTES: usize = 64 << 10;
+/// After this many requests with no key a connection is asked to end, and after twice as many it is
+/// closed.
+const KEYLESS_REQUESTS: u32 = 32;
 
 /// One connection to the API.
 pub struct ApiClient {
@@ -67,9 +73,13 @@ pub struct Api {
 struct ApiSession {
     api: Arc<Api>,
     connection: Arc<Connection>,
+    connections: Arc<Connections>,
     trust: Trust,
     is_tls: bool,
     searcher: Searcher,
+    /// How many requests have come before any key, and the signal that they have been too many.
+    keyless_requests: AtomicU32,
+    dismissed: Notify,
 }
 
 impl Api {
@@ -88,23 +98,40 @@ impl Api {
     pub async fn serve_connection(self: Arc<Self>, client: ApiClient, searcher: Searcher) {
         let ApiClient { stream, trust, permit } = client;
         let Ok(stream) = transport::adopt(stream) else { return };
-        let connection = permit.connection.clone();
+        let (connection, connections) = (permit.connection.clone(), permit.connections.clone());
         let is_tls = matches!(stream, Either::Right(_));
-        let socket = TokioIo::new(watched(stream, connection.clone(), WINDOW_BYTES as usize));
-        let session = Arc::new(ApiSession { api: self, connection, trust, is_tls, searcher });
-        let service = service_fn(move |request| session.clone().serve(request));
+        let socket = TokioIo::new(Watched::new(stream, &permit));
+        let session = Arc::new(ApiSession {
+            api: self,
+            connection,
+            connections,
+            trust,
+            is_tls,
+            searcher,
+            keyless_requests: AtomicU32::new(0),
+            dismissed: Notify::new(),
+        });
+        let service = service_fn(|request| session.clone().serve(request));
         let mut builder = auto::Builder::new(TokioExecutor::new());
         // Without vectored writes a reply would be copied to a buffer that nothing is charged for.
         builder.http1().header_read_timeout(None).max_buf_size(HEAD_BYTES).writev(true);
         builder
             .http2()
             .timer(TokioTimer::new())
-            .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+            .max_concurrent_streams(MAX_CALLS)
             .initial_connection_window_size(WINDOW_BYTES)
             .keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_INTERVAL);
-        let served = permit.connection.unless_closed(builder.serve_connection(socket, service));
-        if let Some(Err(error)) = served.await {
+        let serve = async {
+            let mut served = pin!(builder.serve_connection(socket, service));
+            tokio::select! {
+                biased;
+                outcome = &mut served => return outcome,
+                () = session.dismissed.notified() => served.as_mut().graceful_shutdown(),
+            }
+            served.await
+        };
+        if let Some(Err(error)) = permit.connection.unless_closed(serve).await {
             tracing::debug!(%error, "an API connection failed");
         }
     }
@@ -113,41 +140,83 @@ impl Api {
 impl ApiSession {
     /// Handles one request. A refusal is an ordinary response: an error means that the connection
     /// is being closed.
-    async fn serve(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<ReplyBody>> {
+    ///
+    /// The request is authorized and charged at once, and not in the future that this returns.
+    /// HTTP/2 can hand over a thousand requests before any of their futures runs.
+    fn serve(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> BoxFuture<'static, Result<Response<ReplyBody>>> {
         self.connection.note_request(request.version() == Version::HTTP_2);
+        let trust = access::trust(request.headers(), self.trust, self.api.keys.as_ref());
+        if trust >= Trust::Reader {
+            self.connections.recognize(&self.connection);
+        }
+        let waits = self.connection.is_stranger() && self.note_keyless_request();
         let is_importing = || self.api.handle.is_importing();
         let terms = Terms::of(request.method(), request.uri().path(), is_importing);
-        let call = Call::begin(&self.connection, self.searcher.clone(), terms)?;
-        let is_grpc = http::is_grpc(request.headers());
-        let (response, shape) = match self.admit(request, &call, terms).await {
-            Ok(request) => {
-                let Ok(response) = self.api.routes.call(request).await;
-                (response, terms.shape)
-            }
-            Err(refusal) => (http::refuse(is_grpc, refusal), CallShape::Unary),
+        let call = match Call::begin(&self.connection, self.searcher.clone(), terms) {
+            Ok(call) => call,
+            Err(error) => return ready(Err(error)).boxed(),
         };
-        Ok(response.map(|body| ReplyBody::new(body, call, shape)))
+        let is_grpc = http::is_grpc(request.headers());
+        let admitted = self.admit(request, trust, &call, terms);
+        Box::pin(async move {
+            let (response, shape) = match async { self.answer(admitted?, &call, terms).await }.await
+            {
+                Ok(response) => (response, terms.shape),
+                Err(refusal) => (http::refuse(is_grpc, refusal), CallShape::Unary),
+            };
+            if waits {
+                self.connections.take_turn().await;
+            }
+            Ok(response.map(|body| ReplyBody::new(body, call, shape)))
+        })
     }
 
-    /// Authorizes a request from its headers, and only then receives its body.
-    async fn admit(
+    /// Counts a stranger's request, and returns whether its reply has to wait for a turn. The first
+    /// does not, so that a flood delays no check of health.
+    fn note_keyless_request(&self) -> bool {
+        match self.keyless_requests.fetch_add(1, Relaxed) / KEYLESS_REQUESTS {
+            0 => {}
+            1 => self.dismissed.notify_one(),
+            _ => self.connection.close("it made too many requests with no key"),
+        }
+        self.connections.note_keyless(&self.connection)
+    }
+
+    /// Authorizes a request from its headers.
+    fn admit(
         &self,
         request: Request<Incoming>,
+        trust: Trust,
         call: &Call,
         terms: Terms,
     ) -> Result<Request<Body>> {
         let Api { keys, hosts, .. } = &*self.api;
-        access::admit(&request, self.trust, keys.as_ref())?;
+        access::admit(&request, trust)?;
         // The checks on browsers are needed only without API keys. With keys, a foreign page is
         // refused for not having one.
         if keys.is_none() {
             hosts.admit(&request, self.is_tls)?;
         }
         call.admit(terms, request.headers())?;
+        // No route that is open to all takes a body.
+        Ok(request.map(|body| if trust >= Trust::Reader { Body::new(body) } else { Body::empty() }))
+    }
+
+    /// Receives the body of a request that has been admitted, and runs its handler.
+    async fn answer(
+        &self,
+        request: Request<Body>,
+        call: &Call,
+        terms: Terms,
+    ) -> Result<Response<Body>> {
         let (mut head, body) = request.into_parts();
-        let body = bodies::receive(&head, Body::new(body), call, terms).await?;
+        let body = bodies::receive(&head, body, call, terms).await?;
         head.extensions.insert(call.clone());
-        Ok(Request::from_parts(head, body))
+        let Ok(response) = self.api.routes.call(Request::from_parts(head, body)).await;
+        Ok(response)
     }
 }
 

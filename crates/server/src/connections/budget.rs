@@ -109,13 +109,19 @@ impl Budget {
 pub struct Charge {
     pub connection: Arc<Connection>,
     side: Side,
+    may_use_allowance: bool,
     from_allowance: usize,
     from_pool: usize,
 }
 
 impl Charge {
     pub fn new(connection: Arc<Connection>, side: Side) -> Self {
-        Self { connection, side, from_allowance: 0, from_pool: 0 }
+        Self { connection, side, may_use_allowance: true, from_allowance: 0, from_pool: 0 }
+    }
+
+    /// A charge that lasts as long as the connection, and so leaves the allowance to its requests.
+    pub fn lasting(connection: Arc<Connection>, side: Side) -> Self {
+        Self { connection, side, may_use_allowance: false, from_allowance: 0, from_pool: 0 }
     }
 
     /// An empty charge on the same connection and pool.
@@ -156,6 +162,10 @@ impl Charge {
     }
 
     fn resize_within(&mut self, bytes: usize, ceiling: Option<Ceiling>) -> Result<()> {
+        // The pools are for clients. What a stranger holds is bounded by how little is read from it.
+        if self.connection.is_stranger() {
+            return Ok(());
+        }
         let Connection { budget, allowance_used, pools_used, .. } = &*self.connection;
         let bytes = bytes.min(budget.largest_charge(self.side).max(self.bytes()));
         let Some(more) = bytes.checked_sub(self.bytes()) else {
@@ -163,7 +173,12 @@ impl Charge {
             return Ok(());
         };
         let within_allowance = |used: usize| Some(used + more).filter(|&n| n <= ALLOWANCE_BYTES);
-        if allowance_used.fetch_update(Relaxed, Relaxed, within_allowance).is_ok() {
+        if more == 0 {
+            return Ok(());
+        }
+        if self.may_use_allowance
+            && allowance_used.fetch_update(Relaxed, Relaxed, within_allowance).is_ok()
+        {
             self.from_allowance += more;
             return Ok(());
         }

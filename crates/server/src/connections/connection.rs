@@ -16,22 +16,28 @@ use crate::clock::now;
 use crate::refusals;
 
 pub struct Connection {
+    pub(super) number: u64,
     pub(super) client: SocketAddr,
     pub(super) budget: Arc<Budget>,
     pub(super) allowance_used: AtomicUsize,
     /// The bytes that this connection holds of each pool, indexed by [`Side`](super::Side).
     pub(super) pools_used: [AtomicUsize; 2],
     state: Mutex<ConnectionState>,
+    /// Whether it has yet to show a key, on a server that asks for one.
+    pub(super) is_stranger: AtomicBool,
+    /// Whether it has reached [`Stage::Keyless`](super::Stage::Keyless).
+    pub(super) is_keyless: AtomicBool,
+    calls: AtomicUsize,
     is_closing: AtomicBool,
     closing: Notify,
 }
 
 #[derive(Default)]
 struct ConnectionState {
-    /// When the server began to wait for a request's headers. For a new connection the wait starts
-    /// at once.
+    /// When the connection was opened, until its first request has arrived.
+    first_due_since: Option<Moment>,
+    /// When the headers began of a request that is still arriving.
     head_due_since: Option<Moment>,
-    /// HTTP/2 has traffic between requests, so its bytes do not show that a request has begun.
     is_http2: bool,
     /// How many [`WorkGuard`]s exist. `idle_since` is when the last one was dropped.
     work: usize,
@@ -66,22 +72,36 @@ pub(super) enum Activity {
 }
 
 impl Connection {
-    pub(super) fn new(client: SocketAddr, budget: Arc<Budget>) -> Self {
-        let (head_due_since, idle_since) = (Some(now()), now());
-        let state =
-            Mutex::new(ConnectionState { head_due_since, idle_since, ..Default::default() });
-        let (allowance_used, pools_used, is_closing, closing) = Default::default();
-        Self { client, budget, allowance_used, pools_used, state, is_closing, closing }
+    pub(super) fn new(number: u64, client: SocketAddr, budget: Arc<Budget>) -> Self {
+        let (first_due_since, idle_since) = (Some(now()), now());
+        let state = ConnectionState { first_due_since, idle_since, ..Default::default() };
+        Self {
+            number,
+            client,
+            budget,
+            allowance_used: AtomicUsize::default(),
+            pools_used: Default::default(),
+            state: Mutex::new(state),
+            is_stranger: AtomicBool::default(),
+            is_keyless: AtomicBool::default(),
+            calls: AtomicUsize::default(),
+            is_closing: AtomicBool::default(),
+            closing: Notify::new(),
+        }
     }
 
     /// Records bytes read from the client. Returns whether the client has yet to read a reply.
     pub fn note_read(&self, bytes: usize) -> bool {
         let mut state = self.state.lock();
         state.moved_bytes += bytes as u64;
-        if !state.is_http2 && state.work == 0 {
-            state.head_due_since.get_or_insert_with(now);
-        }
         state.transfers.iter().any(|transfer| transfer.direction == Direction::Reply)
+    }
+
+    /// Records whether a read has ended some request's headers, and left one's unfinished.
+    pub fn note_head(&self, has_ended: bool, is_unfinished: bool) {
+        let mut state = self.state.lock();
+        let since = state.head_due_since.filter(|_| !has_ended);
+        state.head_due_since = is_unfinished.then(|| since.unwrap_or_else(now));
     }
 
     pub fn note_written(&self, bytes: usize) {
@@ -91,7 +111,24 @@ impl Connection {
     /// Records that all of a request's headers have arrived.
     pub fn note_request(&self, is_http2: bool) {
         let mut state = self.state.lock();
-        (state.head_due_since, state.is_http2) = (None, is_http2);
+        (state.first_due_since, state.is_http2) = (None, is_http2);
+    }
+
+    pub fn is_stranger(&self) -> bool {
+        self.is_stranger.load(Relaxed)
+    }
+
+    pub(super) fn is_keyless(&self) -> bool {
+        self.is_keyless.load(Relaxed)
+    }
+
+    pub fn begin_call(self: &Arc<Self>) -> CallGuard {
+        self.calls.fetch_add(1, Relaxed);
+        CallGuard(self.clone())
+    }
+
+    pub(super) fn calls(&self) -> usize {
+        self.calls.load(Relaxed)
     }
 
     pub fn begin_work(self: &Arc<Self>) -> WorkGuard {
@@ -117,7 +154,13 @@ impl Connection {
             let moved = transfer.bytes.min(state.moved_bytes - transfer.moved_before);
             (now - transfer.began).saturating_sub(Duration::from_millis(1000 * moved / bytes_per_s))
         });
-        match lags.chain(state.head_due_since.map(|since| now - since)).max() {
+        let head_due_since = match state.head_due_since {
+            since if state.is_http2 => since,
+            // HTTP/1 reads no more of a request while the one before it is being answered.
+            since => since.filter(|_| state.work == 0).map(|since| since.max(state.idle_since)),
+        };
+        let head_due_since = state.first_due_since.or(head_due_since);
+        match lags.chain(head_due_since.map(|since| now - since)).max() {
             Some(lag) => (Activity::Transferring, lag),
             None if state.work == 0 => (Activity::Idle, now - state.idle_since),
             None => (Activity::Working, now - state.idle_since),
@@ -153,6 +196,15 @@ impl Connection {
             () = self.closing.notified() => None,
             served = serve => Some(served),
         }
+    }
+}
+
+/// Counts a call on a connection, until this is dropped.
+pub struct CallGuard(Arc<Connection>);
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        self.0.calls.fetch_sub(1, Relaxed);
     }
 }
 

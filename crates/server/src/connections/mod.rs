@@ -4,9 +4,14 @@
 //! another server. A new connection is never refused: if all permits are taken, a slow or idle
 //! connection is evicted instead. So no number of slow or idle sockets keeps a working client out,
 //! and they never take the descriptors that files and peers need. See journal/hostile-requests.md.
+//!
+//! On a server with TLS, a connection begins among the [`strangers`], and gets a client's place
+//! only when it has shown a key or a server's certificate.
 
 mod budget;
 mod connection;
+mod framing;
+mod strangers;
 mod watched;
 
 use std::cmp::Reverse;
@@ -23,8 +28,11 @@ use trellis_types::Moment;
 
 pub use self::budget::{Budget, Charge, Side};
 use self::connection::Activity;
-pub use self::connection::{ClientTransfer, Connection, Direction, WorkGuard};
-pub use self::watched::watched;
+pub use self::connection::{CallGuard, ClientTransfer, Connection, Direction, WorkGuard};
+pub use self::framing::HEAD_BYTES;
+pub use self::strangers::Stage;
+use self::strangers::{Pace, Stranger, Strangers};
+pub use self::watched::{MAX_CALLS, WINDOW_BYTES, Watched};
 use crate::clock::now;
 
 const DEFAULT_MAX_CONNECTIONS: u32 = 10_000;
@@ -46,10 +54,21 @@ const CLOSING_PERMITS: usize = 16;
 /// A server has at most one permit for this much of its memory budget. A connection's buffers and
 /// allowance come to about a quarter of this at most.
 const MEMORY_PER_PERMIT: u64 = 512 << 10;
+/// Strangers have a place of their own for this many permits, within the two limits. Half of
+/// those places may go to strangers that are known to have no key.
+const PERMITS_PER_STRANGER: usize = 4;
+const MIN_STRANGER_PLACES: usize = 16;
+const MAX_STRANGER_PLACES: usize = 512;
+/// Strangers may briefly borrow places that no client uses, up to this many times their own, so
+/// that a client can open many connections at once.
+const STRANGER_LOAN: usize = 4;
 
 /// All connections that have a permit.
 pub struct Connections {
     permits: usize,
+    /// Zero on a server that has no TLS, where nobody is a stranger.
+    stranger_places: usize,
+    pace: Pace,
     descriptors: Arc<Semaphore>,
     budget: Arc<Budget>,
     table: Mutex<ConnectionTable>,
@@ -59,14 +78,14 @@ pub struct Connections {
 struct ConnectionTable {
     by_address: FxHashMap<IpAddr, BTreeMap<u64, Arc<Connection>>>,
     count: usize,
+    strangers: Strangers,
     next_number: u64,
 }
 
 /// The right to keep one socket open. Drop it with the socket.
 pub struct ConnectionPermit {
     pub connection: Arc<Connection>,
-    connections: Arc<Connections>,
-    number: u64,
+    pub connections: Arc<Connections>,
     _descriptor: OwnedSemaphorePermit,
 }
 
@@ -77,31 +96,79 @@ pub fn permits(max_connections: Option<u32>, memory_bytes: u64) -> usize {
 }
 
 impl Connections {
-    pub fn new(permits: usize, budget: Budget) -> Arc<Self> {
-        let descriptors = Arc::new(Semaphore::new(permits + CLOSING_PERMITS));
-        Arc::new(Self { permits, descriptors, budget: Arc::new(budget), table: Mutex::default() })
+    pub fn new(permits: usize, has_tls: bool, budget: Budget) -> Arc<Self> {
+        let places =
+            (permits / PERMITS_PER_STRANGER).clamp(MIN_STRANGER_PLACES, MAX_STRANGER_PLACES);
+        let stranger_places = if has_tls { places } else { 0 };
+        let descriptors = Arc::new(Semaphore::new(permits + stranger_places + CLOSING_PERMITS));
+        let (budget, pace, table) = (Arc::new(budget), Pace::default(), Mutex::default());
+        Arc::new(Self { permits, stranger_places, pace, descriptors, budget, table })
     }
 
     /// Admits a connection that has just been accepted, and closes another if there are too many.
     pub async fn permit(self: &Arc<Self>, client: SocketAddr) -> ConnectionPermit {
         let descriptor =
             self.descriptors.clone().acquire_owned().await.expect("it is never closed");
-        let connection = Arc::new(Connection::new(client, self.budget.clone()));
         let mut table = self.table.lock();
-        if table.count >= self.permits {
-            table.evict(now());
-        }
         table.next_number += 1;
-        table.count += 1;
-        let number = table.next_number;
-        table.by_address.entry(client.ip()).or_default().insert(number, connection.clone());
-        ConnectionPermit { connection, connections: self.clone(), number, _descriptor: descriptor }
+        let connection = Arc::new(Connection::new(table.next_number, client, self.budget.clone()));
+        if self.stranger_places == 0 {
+            table.seat(connection.clone(), self.permits);
+        } else {
+            let unused = self.stranger_places + self.permits - table.count;
+            if table.strangers.0.len() >= unused.min(STRANGER_LOAN * self.stranger_places) {
+                table.strangers.evict();
+            }
+            connection.is_stranger.store(true, Relaxed);
+            let stranger =
+                Stranger { connection: connection.clone(), stage: Stage::Connected, since: now() };
+            table.strangers.0.insert(connection.number, stranger);
+        }
+        ConnectionPermit { connection, connections: self.clone(), _descriptor: descriptor }
+    }
+
+    /// Records how far a stranger has got.
+    pub fn note_stage(&self, connection: &Connection, stage: Stage) {
+        if let Some(stranger) = self.table.lock().strangers.0.get_mut(&connection.number) {
+            stranger.stage = stage;
+        }
+    }
+
+    /// Records that a stranger has passed up its chance to show a key, and from now on takes turns.
+    /// Returns whether that was known.
+    pub fn note_keyless(&self, connection: &Connection) -> bool {
+        let was_known = connection.is_keyless.swap(true, Relaxed);
+        if !was_known {
+            self.note_stage(connection, Stage::Keyless);
+            self.table.lock().strangers.limit(Stage::Keyless, self.stranger_places / 2);
+        }
+        was_known
+    }
+
+    /// Waits for a stranger's turn.
+    pub async fn take_turn(&self) {
+        let wait = self.pace.book();
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+    }
+
+    /// Makes a client of a stranger that has shown a key or a server's certificate.
+    pub fn recognize(&self, connection: &Connection) {
+        if connection.is_stranger() {
+            connection.is_stranger.store(false, Relaxed);
+            let mut table = self.table.lock();
+            if let Some(stranger) = table.strangers.0.remove(&connection.number) {
+                table.seat(stranger.connection, self.permits);
+            }
+        }
     }
 
     /// Evicts a connection when `accept` fails, as it does if the process runs out of descriptors
     /// despite the permits.
     pub fn free_a_descriptor(&self) {
-        self.table.lock().evict(now());
+        let mut table = self.table.lock();
+        if table.strangers.0.is_empty() { table.evict(now()) } else { table.strangers.evict() }
     }
 
     /// Runs for ever. It periodically recomputes the pools' limits, and closes the connections that
@@ -116,7 +183,10 @@ impl Connections {
 
     fn sweep(&self, now: Moment) {
         let shortages = self.budget.take_shortages();
-        for connection in self.table.lock().by_address.values().flat_map(BTreeMap::values) {
+        let mut table = self.table.lock();
+        table.strangers.end_loans(self.stranger_places, now);
+        let strangers = table.strangers.0.values().map(|stranger| &stranger.connection);
+        for connection in table.by_address.values().flat_map(BTreeMap::values).chain(strangers) {
             match connection.activity(now, SLOWEST_BYTES_PER_S) {
                 (Activity::Transferring, lag) if lag > TRANSFER_TIMEOUT => {
                     connection.close("it was too slow to send a request, or to read a reply");
@@ -138,6 +208,16 @@ impl Connections {
 }
 
 impl ConnectionTable {
+    /// Gives a connection a client's place, and takes it from another if there is none.
+    fn seat(&mut self, connection: Arc<Connection>, permits: usize) {
+        if self.count >= permits {
+            self.evict(now());
+        }
+        self.count += 1;
+        let crowd = self.by_address.entry(connection.client.ip()).or_default();
+        crowd.insert(connection.number, connection);
+    }
+
     /// Evicts a connection from the IP address that has the most, so that a flooding client
     /// displaces only its own. It prefers a connection in the middle of a transfer, then an idle
     /// one, and last one with a request in progress. Within each class it takes the one that has
@@ -174,7 +254,9 @@ impl ConnectionTable {
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        self.connections.table.lock().remove(self.connection.client.ip(), self.number);
+        let (mut table, number) = (self.connections.table.lock(), self.connection.number);
+        table.strangers.0.remove(&number);
+        table.remove(self.connection.client.ip(), number);
     }
 }
 

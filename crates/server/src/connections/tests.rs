@@ -11,7 +11,7 @@ const MIB: usize = 1 << 20;
 
 /// Each pool has about 160 MiB.
 fn connections(permits: usize) -> Arc<Connections> {
-    Connections::new(permits, Budget::new(Arc::new(Memory::new(1 << 30))))
+    Connections::new(permits, false, Budget::new(Arc::new(Memory::new(1 << 30))))
 }
 
 fn connect(connections: &Arc<Connections>, host: u8) -> ConnectionPermit {
@@ -51,7 +51,7 @@ fn a_request_that_trickles_in_is_cut_off_but_an_idle_connection_is_kept() {
     let connections = connections(10);
     let (silent, idle) = (connect(&connections, 1), keep_alive(&connections, 1));
     let slow_second_request = keep_alive(&connections, 1);
-    (0..3).for_each(|_| _ = slow_second_request.connection.note_read(20));
+    (0..3).for_each(|_| slow_second_request.connection.note_head(false, true));
     assert!(!is_closed_after(&connections, &silent, 20));
     assert!(is_closed_after(&connections, &silent, 31));
     assert!(slow_second_request.connection.is_closing());
@@ -126,4 +126,73 @@ fn a_stalled_upload_is_closed_early_only_if_its_memory_is_wanted() {
     assert!(charge(&other, Side::Writes, 128 * MIB).is_none());
     assert!(is_closed_after(&connections, &stalled, 2));
     assert!(!other.connection.is_closing());
+}
+
+fn secured(permits: usize) -> Arc<Connections> {
+    Connections::new(permits, true, Budget::new(Arc::new(Memory::new(1 << 30))))
+}
+
+fn stranger(connections: &Arc<Connections>, address: u32, stage: Stage) -> ConnectionPermit {
+    let permit = block_on(connections.permit((address.to_be_bytes(), 1).into()));
+    match stage {
+        Stage::Keyless => _ = connections.note_keyless(&permit.connection),
+        _ => connections.note_stage(&permit.connection, stage),
+    }
+    permit
+}
+
+/// Opens 2,000 connections that stall at `stage`, and returns those that are left open.
+fn strangers(
+    connections: &Arc<Connections>,
+    address: impl Fn(u32) -> u32,
+    stage: Stage,
+) -> Vec<ConnectionPermit> {
+    let mut open = Vec::<ConnectionPermit>::new();
+    for number in 0..2000 {
+        open.push(stranger(connections, address(number), stage));
+        open.retain(|permit| !permit.connection.is_closing());
+    }
+    open
+}
+
+#[test]
+fn strangers_have_a_few_places_of_their_own_and_displace_no_client() {
+    let connections = secured(400);
+    let client = |_| {
+        let permit = stranger(&connections, 1, Stage::Secured);
+        connections.recognize(&permit.connection);
+        permit
+    };
+    let clients: Vec<_> = (0..400).map(client).collect();
+    for (stage, places) in [(Stage::Connected, 100), (Stage::Secured, 100), (Stage::Keyless, 50)] {
+        assert_eq!(strangers(&connections, |number| number << 16, stage).len(), places);
+    }
+    assert!(clients.iter().all(|permit| !permit.connection.is_closing()));
+}
+
+#[test]
+fn strangers_borrow_unused_places_only_briefly() {
+    let connections = secured(400);
+    let open = strangers(&connections, |_| 1, Stage::Secured);
+    assert_eq!(open.len(), 400);
+    connections.sweep(now() + Duration::from_secs(6));
+    assert_eq!(open.iter().filter(|permit| !permit.connection.is_closing()).count(), 100);
+}
+
+#[test]
+fn a_flood_spares_newcomers_at_another_stage_or_in_another_range_of_addresses() {
+    let connections = secured(400);
+    let newcomers = [(); 8].map(|()| stranger(&connections, 0x0a00_0001, Stage::Handshaking));
+    for stage in [Stage::Connected, Stage::Secured, Stage::Plain, Stage::Keyless] {
+        strangers(&connections, |_| 0x0a00_0001, stage);
+    }
+    strangers(&connections, |number| 0x0a09_0000 + 31 * number, Stage::Handshaking);
+    assert!(newcomers.iter().all(|permit| !permit.connection.is_closing()));
+}
+
+#[test]
+fn a_stranger_takes_nothing_from_the_pools() {
+    let connections = secured(400);
+    let permit = stranger(&connections, 1, Stage::Keyless);
+    assert_eq!(charge(&permit, Side::Writes, MIB).unwrap().bytes(), 0);
 }

@@ -305,14 +305,16 @@ pub fn refuse(is_grpc: bool, error: Error) -> Response {
 
 async fn no_such_route(uri: Uri, headers: HeaderMap) -> Response {
     if is_grpc(&headers) {
-        return tonic::Status::unimplemented(format!("there is no call {uri}")).into_http();
+        return tonic::Status::unimplemented(format!("there is no call {:.200}", uri.path()))
+            .into_http();
     }
-    let message = format!("there is no route {}; /openapi.json lists them", uri.path());
+    let message = format!("there is no route {:.200}; /openapi.json lists them", uri.path());
     Failed::from(Error::new(ErrorCode::NotFound, message)).into_response()
 }
 
 async fn no_such_method(method: Method, uri: Uri) -> Failed {
+    let (path, method) = (uri.path(), method.as_str());
     let message =
-        format!("{} does not take {method}; use a method in the Allow header", uri.path());
+        format!("{path:.200} does not take {method:.20}; use a method in the Allow header");
     Error::new(ErrorCode::MethodNotAllowed, message).into()
 }

@@ -19,10 +19,7 @@ const BODY_BYTES: usize = 30 << 20;
 impl Target {
     #[track_caller]
     fn has_kept_its_budget(&self) {
-        let status =
-            std::fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
-        let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
-        let peak_mib = peak.parse::<u64>().unwrap() >> 10;
+        let peak_mib = self.peak_mib();
         println!("the server took at most {peak_mib} MiB");
         assert!(peak_mib <= MEMORY_MIB, "the server took {peak_mib} MiB");
         self.serves_a_newcomer();
@@ -100,7 +97,9 @@ fn a_server_with_little_memory_takes_an_import_one_batch_at_a_time() {
     assert_eq!(target.http().describe("rows").ok()["count"], 30_000);
 }
 
-fn http2_frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+
+pub fn http2_frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     let length = (payload.len() as u32).to_be_bytes();
     [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
@@ -108,7 +107,7 @@ fn http2_frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
 /// Opens an HTTP/2 connection that lets the server send nothing, and posts `body` on many streams.
 fn http2_posts(target: &Target, path: &str, body: &[u8], streams: u32) -> TcpStream {
     let no_window = http2_frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]);
-    let mut socket = target.send(&[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &no_window[..]].concat());
+    let mut socket = target.send(&[PREFACE, &no_window].concat());
     // In HPACK: POST, http, and a literal path.
     let headers = [&[0x83, 0x86, 4, path.len() as u8], path.as_bytes()].concat();
     for stream in (1..2 * streams).step_by(2) {

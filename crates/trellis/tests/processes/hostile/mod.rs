@@ -5,6 +5,7 @@ mod browsers;
 mod memory;
 mod signals;
 mod sockets;
+mod strangers;
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -56,6 +57,12 @@ impl Target {
 
     fn log(&self) -> String {
         fs::read_to_string(self.dir.path().join("log")).unwrap()
+    }
+
+    fn peak_mib(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
+        let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+        peak.parse::<u64>().unwrap() >> 10
     }
 
     /// A client with no connection yet.

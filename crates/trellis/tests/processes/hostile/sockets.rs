@@ -60,3 +60,13 @@ fn stalled_tls_handshakes_keep_no_newcomer_out() {
     assert!(is_answered(&target.send(b"")));
     assert!(!target.log().contains("Too many open files"));
 }
+
+#[test]
+fn headers_may_reach_their_limit_and_not_pass_it() {
+    let target = Target::start(&[]);
+    let status = |bytes: usize| {
+        let head = |filling: &str| format!("GET /healthz HTTP/1.1\r\nX: {filling}\r\n\r\n");
+        status_of(&target.send(head(&"x".repeat(bytes - head("").len())).as_bytes()))
+    };
+    assert_eq!([64 << 10, (64 << 10) + 1, 100_000].map(status), [200, 431, 431]);
+}

@@ -1,0 +1,117 @@
+//! Callers with no key, and sometimes no TLS, at a server that asks for both.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use trellis_security::crypto;
+
+use super::memory::{PREFACE, http2_frame};
+use super::{Target, status_of};
+use crate::harness::{eventually, scratch_dir, succeed, trellis};
+
+const MEMORY_MIB: u64 = 128;
+/// More than the 256 connections that a server with that memory admits.
+const SOCKETS: usize = 300;
+
+type Tls = StreamOwned<ClientConnection, TcpStream>;
+
+struct Secured {
+    target: Target,
+    tls: std::sync::Arc<ClientConfig>,
+    key: String,
+}
+
+impl Secured {
+    fn start() -> Self {
+        let dir = scratch_dir();
+        let (certs, keys) = (dir.path().display(), dir.path().join("keys"));
+        succeed(trellis(["certs", "127.0.0.1", "--dir"]).arg(dir.path()));
+        let key = succeed(trellis(["key", "read-write", "--file"]).arg(&keys)).trim().to_owned();
+        let target = Target::listening(&[
+            &format!("--tls={certs}/127.0.0.1"),
+            &format!("--keys={}", keys.display()),
+            &format!("--memory={MEMORY_MIB}MiB"),
+        ]);
+        let secured = Self { target, tls: trusting(&dir.path().join("ca.pem")).into(), key };
+        eventually("it is ready", || secured.lists(&mut secured.connect()));
+        secured
+    }
+
+    fn connect(&self) -> Tls {
+        let session = ClientConnection::new(self.tls.clone(), "127.0.0.1".try_into().unwrap());
+        StreamOwned::new(session.unwrap(), self.target.send(b""))
+    }
+
+    /// Whether a call with the key is answered on this connection.
+    fn lists(&self, tls: &mut Tls) -> bool {
+        let request =
+            format!("HEAD /v1/collections HTTP/1.1\r\nAuthorization: Bearer {}", self.key);
+        let (mut reply, mut byte) = (Vec::new(), [0]);
+        tls.write_all(format!("{request}\r\n\r\n").as_bytes()).ok();
+        while !reply.ends_with(b"\r\n\r\n") && tls.read_exact(&mut byte).is_ok() {
+            reply.extend(byte);
+        }
+        reply.starts_with(b"HTTP/1.1 200")
+    }
+
+    /// Sends a thousand requests of HTTP/2 on each of many connections, and reads no reply.
+    fn burst(&self, more_headers: &[u8], uses_tls: bool) -> Vec<TcpStream> {
+        // In HPACK: GET, http, and the path `/`.
+        let headers = [&[0x82, 0x86, 0x84], more_headers].concat();
+        let requests = (0..1000).flat_map(|number| http2_frame(1, 5, 2 * number + 1, &headers));
+        let no_window = http2_frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]);
+        let burst = [PREFACE, &no_window, &Vec::from_iter(requests)].concat();
+        let send = |_| {
+            let mut tls = self.connect();
+            if uses_tls { tls.write_all(&burst) } else { tls.sock.write_all(&burst) }.ok();
+            tls.sock
+        };
+        (0..SOCKETS).map(send).collect()
+    }
+}
+
+fn trusting(authority: &Path) -> ClientConfig {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(authority).unwrap()).unwrap();
+    let config =
+        ClientConfig::builder_with_provider(crypto()).with_safe_default_protocol_versions();
+    config.unwrap().with_root_certificates(roots).with_no_client_auth()
+}
+
+#[test]
+fn bursts_of_requests_with_no_key_take_little_memory_and_displace_no_client() {
+    let server = Secured::start();
+    let (mut client, before_mib) = (server.connect(), server.target.peak_mib());
+    assert!(server.lists(&mut client));
+    // Each further byte is a header from HPACK's static table, and a hundred bytes in memory.
+    for (more_headers, uses_tls) in [(&[][..], false), (&[], true), (&[0x90; 40], false)] {
+        let _open = server.burst(more_headers, uses_tls);
+        assert!(server.lists(&mut server.connect()) && server.lists(&mut client));
+    }
+    let taken_mib = server.target.peak_mib() - before_mib;
+    assert!(taken_mib < MEMORY_MIB / 4, "they took {taken_mib} MiB");
+}
+
+#[test]
+fn idle_sockets_with_no_key_displace_no_client() {
+    let server = Secured::start();
+    let mut client = server.connect();
+    assert!(server.lists(&mut client));
+    let check_health = |_| {
+        let socket = server.target.send(b"HEAD /healthz HTTP/1.1\r\n\r\n");
+        assert_eq!(status_of(&socket), 200);
+        socket
+    };
+    let _idle: Vec<_> = (0..SOCKETS).map(check_health).collect();
+    assert!(server.lists(&mut client));
+}
+
+#[test]
+fn no_body_is_asked_of_a_caller_with_no_key() {
+    let request = b"POST /healthz HTTP/1.1\r\nContent-Length: 9999\r\nExpect: 100-continue\r\n\r\n";
+    assert_eq!(status_of(&Secured::start().target.send(request)), 405);
+}

@@ -61,6 +61,12 @@ func (n *Node) start(bootstrapServer bool) error {
 	}
 	defer log.Close()
 	fmt.Fprintln(log, "--- started by the audit")
+	if bootstrapServer {
+		// A build from before this command refuses it, and founds a cluster without it.
+		prepare := exec.Command(string(n.cluster.Binary), "init", "--data", n.Disk.data())
+		prepare.Stdout, prepare.Stderr = log, log
+		_ = prepare.Run()
+	}
 
 	p := &process{Cmd: exec.Command(string(n.cluster.Binary), n.arguments(bootstrapServer)...), exited: make(chan struct{})}
 	p.Stdout, p.Stderr = log, log

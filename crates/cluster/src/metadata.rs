@@ -31,6 +31,14 @@ impl fmt::Display for ClusterId {
     }
 }
 
+impl std::str::FromStr for ClusterId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
 /// The `host:port` at which others reach a server.
 pub type Endpoint = Arc<str>;
 

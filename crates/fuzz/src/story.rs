@@ -78,6 +78,7 @@ pub fn go_on(cluster: &mut Cluster) {
 
 fn first_boot() -> Vec<MemoryDisk> {
     let disks = Vec::from_iter((0..SERVERS).map(|_| MemoryDisk::new()));
+    trellis_node::init(&(Arc::new(disks[0].clone()) as _)).expect("a new disk");
     let mut leave = ignore;
     let mut cluster = Cluster::start(&disks, &mut leave);
     cluster.run_for(5 * SECOND);

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::thread::{available_parallelism, sleep};
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use rustix::process::Signal;
 use serde::Deserialize;
-use trellis_store::read_depth;
+use trellis_store::{Disk, RealDisk, read_depth};
 
 use crate::cluster_file::ClusterFile;
 use crate::process::{self, ProcessState};
@@ -252,6 +253,9 @@ impl LocalCluster {
             let scheme = if self.credentials().is_some() { "https" } else { "http" };
             let url = format!("{scheme}://127.0.0.1:{port}");
             self.file.servers.push(LocalServer { id: 0, pid: 0, url, data_dir });
+            if index == 0 {
+                init(&self.servers()[0].data_dir)?;
+            }
             self.launch(index)?;
             self.wait_for(index, |health| health.server.is_some())?;
         }
@@ -279,8 +283,6 @@ impl LocalCluster {
         command.args(["--threads", &self.file.threads.to_string()]);
         let depth = read_depth(self.file.threads * self.servers().len());
         command.args(["--read-depth", &depth.to_string()]);
-        // The bootstrap server is given `--join` too, or it would start a second cluster if it
-        // restarted with an empty disk.
         for peer in self.servers().iter().filter(|peer| peer.url != server.url) {
             command.args(["--join", peer.address()]);
         }
@@ -376,6 +378,15 @@ impl Drop for LocalCluster {
             self.kill_all().ok();
         }
     }
+}
+
+/// Marks an empty data directory, so that the server that starts from it founds a new cluster.
+pub fn init(data_dir: &Path) -> Result<()> {
+    let mark = || {
+        let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(data_dir)?);
+        trellis_node::init(&disk)
+    };
+    mark().with_context(|| format!("cannot prepare {} for a new cluster", data_dir.display()))
 }
 
 /// Polls `done`, and returns whether it became true within `timeout`.

@@ -9,6 +9,6 @@ mod credentials;
 mod ports;
 mod process;
 
-pub use cluster::{ClusterOptions, LocalCluster};
+pub use cluster::{ClusterOptions, LocalCluster, init};
 pub use cluster_file::LocalServer;
 pub use credentials::Credentials;

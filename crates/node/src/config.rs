@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::{Build, Endpoint, ServerMetadata};
+use trellis_cluster::{Build, ClusterId, Endpoint, ServerMetadata};
 use trellis_store::{Gate, Log, NoGate};
 use trellis_types::ServerId;
 
@@ -12,9 +12,10 @@ use trellis_types::ServerId;
 pub struct Config {
     /// What the cluster is told about this server.
     pub server: ServerMetadata,
-    /// The servers of the cluster to join. If the list is empty or starts with this server, the
-    /// server may found a new cluster, unless an existing cluster already lists it as a member.
+    /// The servers of the cluster to join.
     pub join: Vec<Endpoint>,
+    /// The only cluster that a server with an empty disk may join.
+    pub cluster: Option<ClusterId>,
     /// This server's data directory, if blobs may be hard-linked between it and its peers'.
     pub shared_dir: Option<PathBuf>,
     /// A server that is silent for this long has its replicas rebuilt elsewhere.
@@ -71,6 +72,7 @@ impl Config {
                 build: Build::current(env!("CARGO_PKG_VERSION")),
             },
             join: Vec::new(),
+            cluster: None,
             shared_dir: None,
             rebuild_after: Duration::from_secs(300),
             finalize_after: Duration::from_secs(600),
@@ -86,7 +88,8 @@ impl Config {
         }
     }
 
+    /// Whether these settings could be a new cluster's. Some make sense only for one that exists.
     pub(crate) fn may_found(&self) -> bool {
-        self.join.first().is_none_or(|first| *first == self.server.endpoint)
+        !self.revive && self.cluster.is_none()
     }
 }

@@ -1,86 +1,100 @@
 //! A server whose disk names no cluster: a new one, or one that has lost its disk.
 //!
-//! The server cannot tell which it is. So it listens before it founds a cluster: if it already
-//! belongs to one, that cluster is still sending heartbeats to its address, and takes it back under
-//! its old id. If it has a list of servers to join, it also waits to hear that most of them have no
-//! cluster either.
+//! The server cannot tell which it is, so it founds a cluster only if its disk has the
+//! [mark](crate::founding) for that. Otherwise it waits to be taken in, for however long.
+//!
+//! It asks the servers of its `join` list. If they are silent it also asks its *callers*, the
+//! servers that send heartbeats to its address, since their cluster may take it back under its old
+//! id. But an address may have passed from one cluster to another. So a caller's cluster must also
+//! have a server of the list, and if two clusters answer, the server joins neither.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{ClusterId, Endpoint, Metadata};
 use trellis_types::Moment;
-use trellis_types::format::{self, FormatVersion, Unreadable};
+use trellis_types::format::{self, Unreadable};
 use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, ticks};
 
-use crate::enrolment::Enrolment;
-use crate::wire::Envelope;
-use crate::{Config, Output};
+use crate::enrolment::{Enrolment, Incompatible};
+use crate::wire::{Envelope, Header, cookie_of};
+use crate::{Config, Failure, Output};
 
 const JOIN_REQUEST_EVERY: Duration = Duration::from_millis(50);
 /// How long a server listens before it founds a cluster. This covers two heartbeats at the slowest
 /// rate.
 const LISTEN_BEFORE_FOUNDING: Duration = ticks(2 * DISTANT_HEARTBEAT_TICKS + 2);
+/// How long the servers of the list have to answer, before the server goes by the others' word.
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
-const MAX_CONTACTS: usize = 16;
+const MAX_CALLERS: usize = 16;
+const MAX_OFFERS: usize = 16;
 
 pub struct Joiner {
     config: Arc<Config>,
-    /// Where to send join requests.
-    contacts: Vec<Endpoint>,
-    /// The other `join` servers that are known to have no cluster either.
+    /// The other servers of the `join` list.
+    listed: BTreeSet<Endpoint>,
+    /// Those of them that are known to have no cluster either.
     joining_peers: BTreeSet<Endpoint>,
+    callers: Vec<(ClusterId, Endpoint)>,
+    ask_callers_at: Moment,
+    /// How many answers callers may yet send. An answer does not say who sent it, so it is known to
+    /// be from the list only once these are accounted for.
+    callers_owe: usize,
+    /// The last callers' cluster that was found to have no server of the list.
+    declined: Option<ClusterId>,
+    /// The clusters that have answered of late, each by the cookie that it has for this server.
+    offers: BTreeMap<u64, Offer>,
     join_request_at: Moment,
     found_at: Moment,
     complain_at: Moment,
-    cookie: Option<u64>,
-    welcome: Option<Enrolment>,
-    /// The format of a cluster that has refused this server, because its build cannot read that
-    /// format.
-    pub incompatible: Option<FormatVersion>,
+    /// Why the server must stop.
+    pub failure: Option<Failure>,
     /// The error from the last message that could not be decoded, which may have been the awaited
     /// `Welcome`.
     unreadable: Option<Unreadable>,
 }
 
+struct Offer {
+    since: Moment,
+    heard_at: Moment,
+    /// The cluster's metadata, once that lists this server.
+    welcome: Option<Arc<Metadata>>,
+}
+
 impl Joiner {
     pub fn new(config: Arc<Config>, may_found: bool, now: Moment) -> Self {
         let others = config.join.iter().filter(|&contact| *contact != config.server.endpoint);
+        let listed: BTreeSet<_> = others.cloned().collect();
+        let trusts_callers = listed.is_empty() || config.cluster.is_some();
         Self {
-            contacts: others.cloned().collect(),
+            listed,
             joining_peers: BTreeSet::new(),
+            callers: Vec::new(),
+            ask_callers_at: if trusts_callers { now } else { now + ANSWER_WITHIN },
+            callers_owe: 0,
+            declined: None,
+            offers: BTreeMap::new(),
             join_request_at: now,
             found_at: if may_found { now + LISTEN_BEFORE_FOUNDING } else { Moment::NEVER },
-            complain_at: now + COMPLAIN_EVERY,
-            cookie: None,
-            welcome: None,
-            incompatible: None,
+            complain_at: now + ANSWER_WITHIN,
+            failure: None,
             unreadable: None,
             config,
         }
     }
 
-    pub fn handle_message(&mut self, mut bytes: &[u8]) {
+    pub fn handle_message(&mut self, mut bytes: &[u8], now: Moment) {
         match format::take(&mut bytes) {
-            Ok(Envelope::Messages(header)) => {
-                self.found_at = Moment::NEVER;
-                if !self.contacts.contains(&header.endpoint) {
-                    self.contacts.insert(0, header.endpoint);
-                    self.contacts.truncate(MAX_CONTACTS + self.config.join.len());
-                }
+            Ok(Envelope::Messages(header)) => self.hear_caller(header),
+            Ok(Envelope::Welcome(metadata)) => self.hear_welcome(metadata, now),
+            Ok(Envelope::Cookie(cookie)) => self.hear_offer(cookie, None, now),
+            Ok(Envelope::Incompatible(format)) => {
+                let failure = Incompatible::new("the cluster is", &self.config, format);
+                self.failure = Some(failure.into());
             }
-            Ok(Envelope::Welcome(metadata)) => {
-                let server = metadata.server_at(&self.config.server.endpoint);
-                self.welcome = server.map(|server| Enrolment { server, metadata });
-            }
-            Ok(Envelope::Incompatible(format)) => self.incompatible = Some(format),
-            Ok(Envelope::Cookie(cookie)) if self.cookie.replace(cookie).is_none() => {
-                self.join_request_at = Moment::ZERO
-            }
-            Ok(Envelope::JoinRequest { server, .. })
-                if self.config.join.contains(&server.endpoint) =>
-            {
+            Ok(Envelope::JoinRequest { server, .. }) if self.listed.contains(&server.endpoint) => {
                 self.joining_peers.insert(server.endpoint);
             }
             Ok(_) => {}
@@ -93,40 +107,157 @@ impl Joiner {
         }
     }
 
+    fn hear_caller(&mut self, Header { cluster, endpoint, .. }: Header) {
+        if self.found_at != Moment::NEVER && self.listed.is_empty() {
+            // Either the mark or the address is a mistake, and only the operator knows which.
+            self.failure = Some(Failure::AddressTaken { cluster, caller: endpoint });
+            return;
+        }
+        self.found_at = Moment::NEVER;
+        let is_unwanted = self.declined == Some(cluster)
+            || self.config.cluster.is_some_and(|wanted| wanted != cluster);
+        let caller = (cluster, endpoint);
+        if !is_unwanted && !self.listed.contains(&caller.1) && !self.callers.contains(&caller) {
+            self.callers.insert(0, caller);
+            self.callers.truncate(MAX_CALLERS);
+        }
+    }
+
+    fn hear_welcome(&mut self, metadata: Arc<Metadata>, now: Moment) {
+        let is_named = self.listed.is_empty()
+            || self.config.cluster.is_some()
+            || self.listed_members(&metadata) > 0;
+        // The list may name a server otherwise than its cluster does, so an answer from the list
+        // counts whatever its metadata says.
+        if !is_named && self.callers_owe > 0 {
+            self.callers_owe -= 1;
+            self.declined = Some(metadata.cluster);
+            self.callers.retain(|(cluster, _)| *cluster != metadata.cluster);
+        } else if metadata.server_at(&self.config.server.endpoint).is_some() {
+            let cookie = cookie_of(metadata.cluster, &self.config.server.endpoint);
+            self.hear_offer(cookie, Some(metadata), now);
+        }
+    }
+
+    fn hear_offer(&mut self, cookie: u64, welcome: Option<Arc<Metadata>>, now: Moment) {
+        self.found_at = Moment::NEVER;
+        let endpoint = &self.config.server.endpoint;
+        if self.config.cluster.is_some_and(|wanted| cookie_of(wanted, endpoint) != cookie) {
+            return;
+        }
+        if !self.offers.contains_key(&cookie) {
+            if self.offers.len() == MAX_OFFERS {
+                return;
+            }
+            self.join_request_at = Moment::ZERO;
+        }
+        let new = Offer { since: now, heard_at: now, welcome: None };
+        let offer = self.offers.entry(cookie).or_insert(new);
+        offer.heard_at = now;
+        offer.welcome = welcome.or(offer.welcome.take());
+    }
+
+    /// How many of the list's other servers a cluster has.
+    fn listed_members(&self, metadata: &Metadata) -> usize {
+        self.listed.iter().filter(|endpoint| metadata.server_at(endpoint).is_some()).count()
+    }
+
+    /// The offer of the cluster to join, once there is no doubt which that is.
+    fn chosen(&self, now: Moment) -> Option<(u64, &Offer)> {
+        let offers = || self.offers.iter().map(|(&cookie, offer)| (cookie, offer));
+        let has_most = |metadata: &Metadata| 2 * self.listed_members(metadata) > self.listed.len();
+        let nobody_else_can_answer =
+            self.config.cluster.is_some() || self.listed.len() <= self.joining_peers.len() + 1;
+        let is_due = |offer: &Offer| nobody_else_can_answer || now >= offer.since + ANSWER_WITHIN;
+        only(offers().filter(|(_, offer)| offer.welcome.as_deref().is_some_and(has_most)))
+            .or_else(|| only(offers()).filter(|(_, offer)| is_due(offer)))
+    }
+
     /// Asks to join, and returns the server's enrolment once it has one.
     pub fn poll(&mut self, seed: u64, now: Moment, outputs: &mut Vec<Output>) -> Option<Enrolment> {
-        if let Some(enrolment) = self.welcome.take() {
-            tracing::info!(cluster = %enrolment.metadata.cluster, id = %enrolment.server, "joined");
-            return Some(enrolment);
+        self.offers.retain(|_, offer| now < offer.heard_at + 2 * ANSWER_WITHIN);
+        let chosen = self.chosen(now);
+        if let Some(metadata) = chosen.and_then(|(_, offer)| offer.welcome.clone()) {
+            let server = metadata.server_at(&self.config.server.endpoint)?;
+            // An offer is taken once, so that its metadata is fresh if it has to be taken again.
+            self.offers.values_mut().for_each(|offer| offer.welcome = None);
+            tracing::info!(cluster = %metadata.cluster, id = %server, "joined");
+            return Some(Enrolment { server, metadata });
         }
-        let most_have_no_cluster = 2 * (self.joining_peers.len() + 1) > self.config.join.len();
+        let cookie = chosen.map(|(cookie, _)| cookie);
+        let most_have_no_cluster = 2 * (self.joining_peers.len() + 1) > self.listed.len() + 1;
         if now >= self.found_at && most_have_no_cluster {
             let (metadata, server) = Metadata::found(ClusterId(seed), self.config.server.clone());
             let cluster = metadata.cluster;
-            tracing::info!(%cluster, "no cluster claims this server; founding one");
+            tracing::info!(%cluster, "founding a cluster, as `trellis init` asked");
             return Some(Enrolment { server, metadata: Arc::new(metadata) });
         }
         if now >= self.join_request_at {
             self.join_request_at = now + JOIN_REQUEST_EVERY;
-            let (server, cookie) = (self.config.server.clone(), self.cookie);
-            let request = Envelope::JoinRequest { server, cookie };
-            outputs.extend(self.contacts.iter().map(|contact| request.send_to(contact.clone())));
+            let server = &self.config.server;
+            let request = |cookie| Envelope::JoinRequest { server: server.clone(), cookie };
+            outputs.extend(self.listed.iter().map(|to| request(cookie).send_to(to.clone())));
+            if now >= self.ask_callers_at && (self.offers.is_empty() || self.listed.is_empty()) {
+                // Callers get no cookie, so they can only take the server back, never add it.
+                self.callers_owe += self.callers.len();
+                let callers = self.callers.iter().map(|(_, endpoint)| endpoint.clone());
+                outputs.extend(callers.map(|to| request(None).send_to(to)));
+            }
         }
         if now >= self.complain_at {
             self.complain_at = now + COMPLAIN_EVERY;
-            if let Some(error) = self.unreadable.take() {
-                tracing::error!("this server could not read a message: {error}");
-            }
-            tracing::warn!(
-                asking = ?self.contacts,
-                "no cluster has taken this server in yet; check --join, and that others can reach {}",
-                self.config.server.endpoint,
-            );
+            self.complain();
         }
         None
+    }
+
+    fn complain(&mut self) {
+        if let Some(error) = self.unreadable.take() {
+            tracing::error!("this server could not read a message: {error}");
+        }
+        let (asking, endpoint) = (&self.listed, &self.config.server.endpoint);
+        if self.offers.len() > 1 {
+            tracing::error!(
+                ?asking,
+                "servers of different clusters answer, so this server joins none; correct --join, \
+                 or give --cluster the id that `trellis status` shows"
+            );
+        } else if self.found_at != Moment::NEVER {
+            tracing::warn!(
+                ?asking,
+                "this server founds a cluster once most of --join have started"
+            );
+        } else if let Some(cluster) = self.config.cluster {
+            tracing::warn!(
+                ?asking,
+                "cluster {cluster} has not taken this server in yet; check --join and --cluster, \
+                 and that others can reach {endpoint}"
+            );
+        } else if let Some(cluster) = self.declined {
+            tracing::warn!(
+                ?asking,
+                "no server of --join has taken this one in yet; cluster {cluster} expects a server \
+                 at {endpoint}, and to join that one instead, give --cluster {cluster}"
+            );
+        } else if self.offers.is_empty() {
+            tracing::warn!(
+                ?asking,
+                "no cluster has taken this server in yet; check --join, and that others can reach \
+                 {endpoint}. If this is the first server of a new cluster, stop it, run `trellis \
+                 init --data DIR` once on its data directory, and start it again. Never do that \
+                 for a server that has lost its disk"
+            );
+        } else {
+            tracing::warn!(?asking, "a cluster has answered, and has yet to admit this server");
+        }
     }
 
     pub fn next_timeout(&self) -> Moment {
         self.join_request_at
     }
+}
+
+/// The item of an iterator that has exactly one.
+fn only<T>(mut items: impl Iterator<Item = T>) -> Option<T> {
+    items.next().filter(|_| items.next().is_none())
 }

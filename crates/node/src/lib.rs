@@ -6,6 +6,7 @@
 
 mod config;
 mod enrolment;
+mod founding;
 mod io;
 mod job;
 mod joiner;
@@ -18,9 +19,10 @@ mod wire;
 
 pub use config::{Config, Growth};
 pub use enrolment::{Incompatible, OpenError};
+pub use founding::{InitError, init};
 pub use io::{ApiView, Channel, Input, Output};
 pub use job::{Done, Job};
-pub use node::Node;
+pub use node::{Failure, Node};
 pub use request::{Reply, Request, rejected};
 pub use status::{PartitionStatus, ServerStatus, Status};
 pub use trellis_replica::{

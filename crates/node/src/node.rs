@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::{ClusterId, Endpoint};
 use trellis_consensus::Groups;
 use trellis_store::Disk;
 use trellis_types::Moment;
-use trellis_types::format::FormatVersion;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::enrolment::{self, Enrolment, Incompatible, OpenError, Recovered};
@@ -15,10 +15,24 @@ use crate::job::JobResult;
 use crate::joiner::Joiner;
 use crate::member::{Member, MemberEnding};
 use crate::unread_log::UnreadLog;
-use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply};
+use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply, founding};
 
 /// The pause before a disk that has failed is tried again.
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(1);
+
+/// Why a node has stopped by itself.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Incompatible(#[from] Incompatible),
+    #[error(
+        "this server was to found a cluster, but {caller} of cluster {cluster} expects one of its \
+         own at this address; use another address, or to join that cluster, remove the file `{}` \
+         from the data directory",
+        founding::MARK
+    )]
+    AddressTaken { cluster: ClusterId, caller: Endpoint },
+}
 
 pub struct Node {
     config: Arc<Config>,
@@ -27,11 +41,11 @@ pub struct Node {
     state: NodeState,
     outputs: Vec<Output>,
     running_jobs: usize,
-    /// Whether the server may found a cluster. It never may once its disk has been seen to hold
-    /// data.
+    /// Whether the server may found a cluster. Its disk must be marked for that, and must never
+    /// have been seen to hold data.
     may_found: bool,
     shutting_down: bool,
-    failure: Option<Incompatible>,
+    failure: Option<Failure>,
     /// Present while the log gives read errors.
     unread_log: Option<UnreadLog>,
 }
@@ -71,14 +85,16 @@ impl Node {
             unread_log: None,
         };
         let seed = node.next_seed();
-        let recovered = match enrolment::recover(&node.config, &node.disk, false, seed, now) {
+        let recovered = match read_disk(&node.config, &node.disk, false, seed, now) {
             Err(error @ OpenError::UnreadLog(..)) => {
                 node.rest(error, now);
                 return Ok(node);
             }
             recovered => recovered?,
         };
-        node.may_found = node.config.may_found() && !enrolment::has_remains(&*node.disk)?;
+        node.may_found = node.config.may_found()
+            && founding::is_marked(&*node.disk)?
+            && !enrolment::has_remains(&*node.disk)?;
         node.start(recovered, now);
         Ok(node)
     }
@@ -90,7 +106,9 @@ impl Node {
         self.shutting_down |= matches!(input, Input::Shutdown);
         match (&mut self.state, input) {
             (NodeState::Member(member), input) => member.handle(input, now),
-            (NodeState::Joining(joiner), Input::Message(bytes)) => joiner.handle_message(&bytes),
+            (NodeState::Joining(joiner), Input::Message(bytes)) => {
+                joiner.handle_message(&bytes, now)
+            }
             (NodeState::Recovering, Input::Done(Done(job_result))) => match *job_result {
                 JobResult::Recovered(Ok(recovered)) => self.start(recovered, now),
                 JobResult::Recovered(Err(error)) => self.rest(error, now),
@@ -114,8 +132,8 @@ impl Node {
         let is_idle = self.running_jobs == 0;
         match &mut self.state {
             NodeState::Joining(joiner) => {
-                if let Some(format) = joiner.incompatible {
-                    self.state = self.fail(format);
+                if let Some(failure) = joiner.failure.take() {
+                    self.state = self.fail(failure);
                 } else if let Some(enrolment) = joiner.poll(self.seed, now, &mut self.outputs) {
                     self.recover(Some(enrolment), now);
                 }
@@ -125,12 +143,10 @@ impl Node {
                     self.outputs.extend([Output::ApiView(None), Output::View(Arc::default())]);
                     self.state = match ending {
                         MemberEnding::Left => NodeState::Stopping,
-                        MemberEnding::Incompatible(format) => self.fail(format),
+                        MemberEnding::Incompatible(format) => self
+                            .fail(Incompatible::new("the cluster is", &self.config, format).into()),
                         MemberEnding::LogFailed => {
                             NodeState::Resting { until: now + RETRY_DISK_AFTER }
-                        }
-                        MemberEnding::Claimed => {
-                            NodeState::Joining(Joiner::new(self.config.clone(), false, now))
                         }
                     };
                 }
@@ -158,12 +174,11 @@ impl Node {
     }
 
     /// Why the node has given [`Output::Stopped`], if it was neither asked to nor removed.
-    pub fn failure(&self) -> Option<&Incompatible> {
+    pub fn failure(&self) -> Option<&Failure> {
         self.failure.as_ref()
     }
 
-    fn fail(&mut self, format: FormatVersion) -> NodeState {
-        let failure = Incompatible::new("the cluster is", &self.config, format);
+    fn fail(&mut self, failure: Failure) -> NodeState {
         tracing::error!("stopping: {failure}");
         self.failure = Some(failure);
         NodeState::Stopping
@@ -211,7 +226,7 @@ impl Node {
         self.state = NodeState::Recovering;
         self.outputs.push(Output::Job(Job::new(Lane::Log, move || {
             let begun = enrolment.map_or(Ok(()), |enrolment| enrolment.begin(&disk));
-            let recover = |()| enrolment::recover(&config, &disk, may_give_up_log, seed, now);
+            let recover = |()| read_disk(&config, &disk, may_give_up_log, seed, now);
             JobResult::Recovered(begun.map_err(OpenError::from).and_then(recover))
         })));
     }
@@ -220,4 +235,18 @@ impl Node {
         self.seed = xxh3_64(&self.seed.to_le_bytes());
         self.seed
     }
+}
+
+fn read_disk(
+    config: &Config,
+    disk: &Arc<dyn Disk>,
+    may_give_up_log: bool,
+    seed: u64,
+    now: Moment,
+) -> Result<Option<Recovered>, OpenError> {
+    let recovered = enrolment::recover(config, disk, may_give_up_log, seed, now)?;
+    if recovered.is_some() {
+        founding::use_up(&**disk)?;
+    }
+    Ok(recovered)
 }

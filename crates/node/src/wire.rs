@@ -17,6 +17,7 @@ use trellis_replica::{GrowthProgress, ReplicaFigures};
 use trellis_store::BlobId;
 use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{CollectionId, LayoutVersion, PartitionId, ServerId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Channel, Output};
 
@@ -48,6 +49,12 @@ impl Envelope {
     pub fn send_to(&self, to: Endpoint) -> Output {
         Output::Send { to, channel: Channel::Control, message: encode(self) }
     }
+}
+
+/// The [`Envelope::Cookie`] that a cluster has for an endpoint. A joiner tells clusters apart by it,
+/// so it must never change.
+pub fn cookie_of(cluster: ClusterId, endpoint: &Endpoint) -> u64 {
+    xxh3_64_with_seed(endpoint.as_bytes(), cluster.0)
 }
 
 /// The start of every envelope of messages. It must never gain a field, because an outdated build

@@ -34,9 +34,12 @@ pub struct Config {
     /// The host:port that others use to reach it, if that is not --listen
     #[arg(long, env = "TRELLIS_ADVERTISE", value_name = "ADDR")]
     pub advertise: Option<String>,
-    /// Servers of the cluster to join; with none, a new server founds a cluster
+    /// Servers of the cluster to join; for a new cluster's first server, see `trellis init`
     #[arg(long, env = "TRELLIS_JOIN", value_name = "ADDR", value_delimiter = ',')]
     pub join: Vec<String>,
+    /// The id of the only cluster that this server may join, as `trellis status` shows it
+    #[arg(long, env = "TRELLIS_CLUSTER", value_name = "ID")]
+    pub cluster: Option<String>,
     /// This server's directory from `trellis certs`; with it, every connection needs TLS
     #[arg(long, env = "TRELLIS_TLS", value_name = "DIR")]
     pub tls: Option<PathBuf>,
@@ -151,6 +154,7 @@ impl Config {
         let data_dir = self.data_dir()?;
         let shared_dir = self.share_files.then(|| std::path::absolute(data_dir));
         let join = self.peers().map(self::endpoint);
+        let cluster = self.cluster.as_deref().map(str::parse).transpose();
         let reserve =
             self.reserve_disk.map_or_else(|| default_reserve_bytes(data_dir), |size| Ok(size.0));
         let growth = Growth::default();
@@ -166,6 +170,7 @@ impl Config {
                 build: Build::current(build),
             },
             join: join.collect::<Result<_>>()?,
+            cluster: cluster.context("--cluster must be an id of 16 hexadecimal digits")?,
             shared_dir: shared_dir.transpose().context("cannot resolve the data directory")?,
             rebuild_after: self.rebuild_after_s.map_or(defaults.rebuild_after, Duration::from_secs),
             finalize_after: self

@@ -6,6 +6,7 @@ mod demo;
 mod drain;
 mod export;
 mod import;
+mod init;
 mod output;
 mod secrets;
 mod serve;
@@ -30,6 +31,8 @@ static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
 enum Command {
     /// Start a local cluster, load it, search and write, kill a server, and clean up
     Demo(demo::Args),
+    /// Prepare the first server of a new cluster; run it once, never from a start-up script
+    Init(init::Args),
     /// Run one server
     Serve(Box<serve::Args>),
     /// Make certificates for a new cluster's servers, or for more servers later
@@ -60,6 +63,7 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Demo(args) => block_on(demo::run(args)),
+        Command::Init(args) => init::run(args),
         Command::Serve(args) => serve::run(*args),
         Command::Certs(args) => secrets::certs(args),
         Command::Key(args) => secrets::key(args),

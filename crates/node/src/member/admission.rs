@@ -3,13 +3,12 @@
 
 use std::time::Duration;
 
-use trellis_cluster::{Metadata, MetadataCommand, ServerMetadata};
+use trellis_cluster::{MetadataCommand, ServerMetadata};
 use trellis_types::Moment;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::MemberContext;
 use super::changes::MetadataChanges;
-use crate::wire::{Envelope, Header};
+use crate::wire::{Envelope, Header, cookie_of};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
@@ -21,7 +20,7 @@ pub fn handle_join_request(
     server: ServerMetadata,
     cookie: Option<u64>,
 ) {
-    let right_cookie = xxh3_64_with_seed(server.endpoint.as_bytes(), cx.metadata.cluster.0);
+    let right_cookie = cookie_of(cx.metadata.cluster, &server.endpoint);
     let answer = match cx.metadata.server_at(&server.endpoint) {
         _ if !server.build.reads(cx.metadata.format) => Envelope::Incompatible(cx.metadata.format),
         // The server with this id has moved to another endpoint, and the metadata is about to say
@@ -45,11 +44,7 @@ pub struct Strangers {
 impl Strangers {
     /// Another cluster has sent a heartbeat to this address.
     pub fn handle_messages(&mut self, cx: &mut MemberContext, header: &Header) {
-        if is_unused(&cx.metadata) {
-            let join_request =
-                Envelope::JoinRequest { server: cx.config.server.clone(), cookie: None };
-            cx.outputs.push(join_request.send_to(header.endpoint.clone()));
-        } else if cx.now >= self.complain_at {
+        if cx.now >= self.complain_at {
             self.complain_at = cx.now + COMPLAIN_EVERY;
             tracing::error!(
                 "{} of cluster {} expects one of its own here, but this data directory belongs to \
@@ -60,16 +55,4 @@ impl Strangers {
             );
         }
     }
-}
-
-/// Whether this server should leave its cluster for the one whose metadata is `other`. A bootstrap
-/// server that loses its disk while its peers cannot be heard founds a second cluster by mistake.
-/// It returns to the first as long as the second has no other servers and no collections.
-pub fn is_claimed_by(cx: &MemberContext, other: &Metadata) -> bool {
-    let is_listed = other.server_at(&cx.config.server.endpoint).is_some();
-    is_listed && other.cluster != cx.metadata.cluster && is_unused(&cx.metadata)
-}
-
-fn is_unused(cluster: &Metadata) -> bool {
-    cluster.servers.len() == 1 && cluster.collections.is_empty()
 }

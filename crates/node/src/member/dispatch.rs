@@ -61,11 +61,6 @@ impl Member {
             Ok(Envelope::JoinRequest { server, cookie }) => {
                 admission::handle_join_request(&mut self.cx, &mut self.changes, server, cookie)
             }
-            Ok(Envelope::Welcome(other)) if admission::is_claimed_by(&self.cx, &other) => {
-                let cluster = other.cluster;
-                tracing::warn!(%cluster, "a cluster claims this server; going back to it");
-                self.ending = Some(MemberEnding::Claimed);
-            }
             Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, true),
             Ok(Envelope::Relay(to, channel)) => self.cx.messenger.relay(to, channel, bytes),
             Ok(Envelope::Relayed) => match format::take(&mut bytes) {

@@ -70,8 +70,6 @@ pub enum MemberEnding {
     /// The server was asked to shut down, or its cluster has removed it.
     Left,
     LogFailed,
-    /// The server founded a cluster by mistake, and has now heard from the one that it belongs to.
-    Claimed,
     /// The cluster is in this format, which the server's build cannot read.
     Incompatible(FormatVersion),
 }

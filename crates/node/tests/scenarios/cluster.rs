@@ -21,6 +21,7 @@ const STEP: Duration = Duration::from_millis(10);
 pub struct Cluster {
     /// The servers, by the address at which each can really be reached.
     pub hosts: BTreeMap<String, Host>,
+    pub has_begun: bool,
     pub now: Moment,
     pub counter: u64,
     pub replies: BTreeMap<RequestId, Reply>,
@@ -54,7 +55,11 @@ impl Cluster {
         cluster
     }
 
+    /// If the first server that a test ever starts has an empty disk, it founds the cluster.
     pub fn start(&mut self, address: &str, config: Config, disk: Arc<MemoryDisk>) {
+        if !std::mem::replace(&mut self.has_begun, true) && disk.files().is_empty() {
+            trellis_node::init(&(disk.clone() as _)).unwrap();
+        }
         self.counter += 1;
         let node = Node::open(config, disk.clone(), self.counter, self.now).unwrap();
         self.hosts

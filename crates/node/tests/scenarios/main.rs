@@ -4,6 +4,7 @@ mod checkpoints;
 mod cluster;
 mod damaged_logs;
 mod golden;
+mod identity;
 mod salvage;
 mod stalled_disks;
 mod unreadable;

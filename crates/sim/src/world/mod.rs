@@ -81,8 +81,10 @@ impl World {
 
     pub fn of(scenario: Scenario, mut rng: SeededRng) -> Self {
         let machine = |_| Machine::new(scenario.disk_delay, Clock::boot(Time::ZERO, &mut rng));
+        let machines: Vec<_> = (0..scenario.servers).map(machine).collect();
+        trellis_node::init(&(Arc::new(machines[0].disk.clone()) as _)).expect("a new disk");
         Self {
-            machines: (0..scenario.servers).map(machine).collect(),
+            machines,
             network: SimNetwork::new(scenario.network_delay),
             workload: Workload::new(&scenario, &mut rng),
             owner: Owner::new(Workload::new(&scenario, &mut rng)),

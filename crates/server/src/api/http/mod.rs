@@ -272,7 +272,8 @@ async fn readyz(State(service): ServiceState) -> HttpResult<Health> {
     match service.health() {
         health @ Health { ready: true, .. } => Ok(Json(health)),
         Health { server: None, .. } => Err(Error::unavailable(
-            "this server has not joined a cluster yet; wait, or check --join",
+            "this server has not joined a cluster yet; wait, or check --join. The first server of \
+             a new cluster needs `trellis init --data DIR` once, before it starts",
         ))?,
         _ => {
             Err(Error::unavailable("this server's replicas are not current; use another for now"))?

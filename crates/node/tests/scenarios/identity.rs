@@ -1,0 +1,155 @@
+//! A cluster is never mistaken for another: not by an emptied server, nor by a new one.
+
+use std::sync::Arc;
+
+use trellis_cluster::ClusterId;
+use trellis_node::{Config, InitError};
+use trellis_store::{Disk, MemoryDisk};
+
+use crate::cluster::{Cluster, config};
+
+fn joining(endpoint: &str, join: &[&str]) -> Config {
+    Config { join: join.iter().map(|&other| other.into()).collect(), ..config(endpoint) }
+}
+
+fn marked_disk() -> Arc<MemoryDisk> {
+    let disk = Arc::new(MemoryDisk::default());
+    trellis_node::init(&(disk.clone() as _)).unwrap();
+    disk
+}
+
+impl Cluster {
+    /// Starts a second cluster, of one server.
+    fn found_another(&mut self, address: &str) -> ClusterId {
+        self.start(address, joining(address, &[]), marked_disk());
+        self.until_ready(address);
+        self.metadata(address).cluster
+    }
+
+    fn cluster_of(&self, address: &str) -> Option<ClusterId> {
+        Some(self.hosts[address].api_view.as_ref()?.metadata.cluster)
+    }
+}
+
+#[test]
+fn emptied_servers_found_no_second_cluster_however_long_their_peers_stay_away() {
+    let list = &["a", "b", "c"][..];
+    for (emptied, join) in [(1, &[][..]), (1, &["a"]), (2, list), (3, list)] {
+        for revive in [false, true] {
+            let addresses = ["a", "b", "c", "d"];
+            let mut cluster = Cluster::of(&addresses);
+            let id = cluster.cluster_of("a");
+            let disks = addresses.map(|address| cluster.kill(address));
+            let config = |address| Config { revive, ..joining(address, join) };
+            for address in &addresses[..emptied] {
+                cluster.start(address, config(address), Arc::default());
+            }
+            cluster.run_for(50);
+            assert!(cluster.hosts.values().all(|host| host.api_view.is_none()), "{join:?}");
+
+            for (address, disk) in addresses.into_iter().zip(disks).skip(emptied) {
+                cluster.start(address, config(address), disk);
+            }
+            cluster.until("all are back", |all| addresses.iter().all(|a| all.cluster_of(a) == id));
+        }
+    }
+}
+
+#[test]
+fn the_mark_for_a_new_cluster_is_used_up_and_is_refused_to_a_disk_with_data() {
+    let mut cluster = Cluster::of(&["a"]);
+    let disk = cluster.kill("a");
+    assert!(!disk.list().unwrap().contains(&"new-cluster".into()));
+    assert!(matches!(trellis_node::init(&(disk as _)), Err(InitError::InUse)));
+}
+
+#[test]
+fn a_marked_disk_founds_nothing_under_revive() {
+    let mut cluster = Cluster::default();
+    cluster.start("a", Config { revive: true, ..config("a") }, marked_disk());
+    cluster.run_for(10);
+    assert_eq!(cluster.cluster_of("a"), None);
+}
+
+#[test]
+fn a_server_that_is_to_found_a_cluster_stops_if_another_expects_a_member_at_its_address() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    cluster.kill("c");
+    cluster.start("c", joining("c", &[]), marked_disk());
+    cluster.until("it stops", |cluster| cluster.hosts["c"].node.failure().is_some());
+    assert_eq!(cluster.cluster_of("c"), None);
+}
+
+#[test]
+fn a_new_cluster_at_a_dead_servers_address_is_not_absorbed() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let id = cluster.found_another("x");
+    cluster.kill("c");
+    let disk = cluster.kill("x");
+    cluster.start("c", joining("c", &[]), disk);
+    cluster.run_for(10);
+    assert_eq!(cluster.cluster_of("c"), Some(id));
+}
+
+#[test]
+fn a_new_server_at_a_dead_servers_address_waits_for_the_cluster_that_it_was_told_to_join() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let id = cluster.found_another("x");
+    cluster.kill("c");
+    cluster.cuts = vec![("c", "x")];
+    cluster.start("c", joining("c", &["x"]), Arc::default());
+    cluster.run_for(30);
+    assert_eq!(cluster.cluster_of("c"), None);
+    cluster.cuts.clear();
+    cluster.until_ready("c");
+    assert_eq!(cluster.cluster_of("c"), Some(id));
+}
+
+#[test]
+fn an_emptied_server_whose_join_list_is_dead_is_taken_back_by_the_rest_of_their_cluster() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e"]);
+    cluster.kill("a");
+    cluster.kill("e");
+    cluster.start("e", joining("e", &["a"]), Arc::default());
+    cluster.until("it is back", |cluster| cluster.cluster_of("e").is_some());
+    assert_eq!(cluster.cluster_of("e"), cluster.cluster_of("b"));
+}
+
+#[test]
+fn a_join_list_that_leads_to_two_clusters_is_followed_only_once_the_cluster_is_named() {
+    let mut cluster = Cluster::of(&["a", "b"]);
+    cluster.found_another("x");
+    let list = ["x", "a", "b"];
+    // The stranger is the first to answer.
+    cluster.cuts = vec![("d", "a"), ("d", "b")];
+    cluster.start("d", joining("d", &list), Arc::default());
+    cluster.run_for(1);
+    cluster.cuts.clear();
+    cluster.run_for(10);
+    assert_eq!(cluster.cluster_of("d"), None);
+
+    let (disk, wanted) = (cluster.kill("d"), cluster.cluster_of("a"));
+    cluster.cuts = vec![("d", "a"), ("d", "b")];
+    cluster.start("d", Config { cluster: wanted, ..joining("d", &list) }, disk);
+    cluster.run_for(10);
+    cluster.cuts.clear();
+    cluster.until_ready("d");
+    assert_eq!(cluster.cluster_of("d"), wanted);
+    assert_eq!(cluster.metadata("x").servers.len(), 1);
+}
+
+#[test]
+fn an_emptied_server_returns_to_its_cluster_though_a_stranger_has_an_address_of_its_list() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    cluster.found_another("x");
+    let (_, _, stranger) = (cluster.kill("b"), cluster.kill("c"), cluster.kill("x"));
+    cluster.start("b", joining("b", &[]), stranger);
+    cluster.run_for(5);
+    cluster.cuts = vec![("c", "a")];
+    cluster.start("c", joining("c", &["a", "b", "c"]), Arc::default());
+    cluster.run_for(1);
+    cluster.cuts.clear();
+    cluster.until("it has a cluster", |cluster| cluster.cluster_of("c").is_some());
+    assert_eq!(cluster.cluster_of("c"), cluster.cluster_of("a"));
+    assert_eq!(cluster.metadata("b").servers.len(), 1);
+}

@@ -23,12 +23,9 @@ the metadata anything, and a stale copy costs a detour at worst. That was not tr
 A server is known by its address. One with an empty directory sends join requests to its `--join` addresses, and at any server that
 it hears a heartbeat from. Any member that lists the address hands back the old id, which needs no majority.
 
-The bootstrap server is the hard case, because it is started with no `--join` both times. It listens for 1.2 s, two of the
-slowest heartbeats, before it founds anything. If its peers were all down or cut off just then, it does found a second
-cluster, and gives that up when they return, provided that it still has one server and no collection. After that it
-can only log an error. Two things close this gap. One is to restart the bootstrap server with `--join` naming another server, as
-`trellis cluster start` does. The other is to give every server the same `--join` list: the first on it founds a
-cluster only when most of the list have asked to join, and so are known to have none.
+The bootstrap server is the hard case, because it is started with the same settings both times. At first it guessed from its
+peers' silence, and could found a second cluster. Now only [`trellis init`](bug-L4-second-cluster.md) lets it found one. And since
+an address may pass from one cluster to another, a server [checks whose answer it takes](bug-L5-another-cluster.md).
 
 At first one join request was enough to be admitted. A server with a wrong `--advertise` would then have become a member that
 is down for ever, and a metadata voter too. Now a newcomer must return a number that is sent to the address it gave.

@@ -28,6 +28,9 @@ pub use proto::{
 pub use search::{SearchRequest, pack_vector, unpack_vector};
 pub use trellis_types::{Datatype, Metric};
 
+/// The header, or gRPC metadata key, by which a call names the only cluster that may take it.
+pub const CLUSTER_HEADER: &str = "trellis-cluster";
+
 impl CheckReport {
     /// Whether the audit found no damage.
     pub fn is_clean(&self) -> bool {

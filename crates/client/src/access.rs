@@ -3,6 +3,7 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tonic::metadata::AsciiMetadataValue;
@@ -10,7 +11,7 @@ use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
-use trellis_api::{Error, Result};
+use trellis_api::{CLUSTER_HEADER, Error, Result};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often to send an HTTP/2 ping. A host that loses power closes no connection, so only
@@ -36,6 +37,9 @@ pub struct Access {
         arg(long, env = "TRELLIS_API_KEY", value_name = "KEY", hide_env_values = true)
     )]
     pub api_key: Option<String>,
+    /// The id of the only cluster to use, as `trellis status` shows it [default: the one at --url]
+    #[cfg_attr(feature = "clap", arg(long, env = "TRELLIS_CLUSTER", value_name = "ID"))]
+    pub cluster: Option<String>,
 }
 
 impl<S: AsRef<str> + ?Sized> From<&S> for Access {
@@ -58,13 +62,13 @@ impl fmt::Debug for Access {
     }
 }
 
-pub type GrpcChannel = InterceptedService<tonic::transport::Channel, ShowKey>;
+pub type GrpcChannel = InterceptedService<tonic::transport::Channel, Headers>;
 
 /// Makes the connections of one client.
 #[derive(Clone)]
 pub struct Dialer {
     ca: Option<Certificate>,
-    key: ShowKey,
+    headers: Headers,
 }
 
 impl Dialer {
@@ -80,10 +84,22 @@ impl Dialer {
             }
             Err(_) => Err(Error::invalid("the API key must be printable ASCII")),
         };
-        Ok(Self {
-            ca: access.ca.as_ref().map(read).transpose()?,
-            key: ShowKey(access.api_key.as_ref().map(header).transpose()?),
-        })
+        let key = access.api_key.as_ref().map(header).transpose()?;
+        let ca = access.ca.as_ref().map(read).transpose()?;
+        let dialer = Self { ca, headers: Headers { key, cluster: Arc::default() } };
+        dialer.keep_to(access.cluster.as_deref().unwrap_or_default())?;
+        Ok(dialer)
+    }
+
+    /// Names this cluster in every call from now on, on all connections, unless one is named
+    /// already. The id is empty if it came from a server too old to give one.
+    pub fn keep_to(&self, cluster: &str) -> Result<()> {
+        if !cluster.is_empty() {
+            let id =
+                cluster.parse().map_err(|_| Error::invalid("the cluster's id is malformed"))?;
+            self.headers.cluster.get_or_init(|| id);
+        }
+        Ok(())
     }
 
     /// A connection that is made when it is first used, and again after it breaks.
@@ -97,32 +113,40 @@ impl Dialer {
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(ping_timeout)
             .keep_alive_while_idle(true);
-        let (endpoint, key) = match (endpoint.uri().scheme_str(), &self.ca) {
-            (Some("http"), _) => (endpoint, ShowKey(None)),
+        let (endpoint, headers) = match (endpoint.uri().scheme_str(), &self.ca) {
+            (Some("http"), _) => (endpoint, Headers { key: None, ..self.headers.clone() }),
             (Some("https"), Some(ca)) => {
                 // A URL writes an IPv6 address in brackets, but a certificate does not.
                 let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
                 let tls = ClientTlsConfig::new().ca_certificate(ca.clone()).domain_name(host);
                 let unusable = |_| Error::invalid(format!("`{url}` or the --ca file is malformed"));
                 let endpoint = endpoint.tls_config(tls.timeout(CONNECT_TIMEOUT));
-                (endpoint.map_err(unusable)?, self.key.clone())
+                (endpoint.map_err(unusable)?, self.headers.clone())
             }
             (Some("https"), None) => {
                 return Err(Error::invalid(format!("`{url}` needs the cluster's ca.pem as --ca")));
             }
             _ => return Err(bad_url()),
         };
-        Ok(GrpcChannel::new(endpoint.connect_lazy(), key))
+        Ok(GrpcChannel::new(endpoint.connect_lazy(), headers))
     }
 }
 
+/// What every call carries.
 #[derive(Clone)]
-pub struct ShowKey(Option<AsciiMetadataValue>);
+pub struct Headers {
+    key: Option<AsciiMetadataValue>,
+    /// The cluster's id. A dead server's address may pass to another cluster, which then refuses.
+    cluster: Arc<OnceLock<AsciiMetadataValue>>,
+}
 
-impl Interceptor for ShowKey {
+impl Interceptor for Headers {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        if let Some(header) = &self.0 {
+        if let Some(header) = &self.key {
             request.metadata_mut().insert("authorization", header.clone());
+        }
+        if let Some(cluster) = self.cluster.get() {
+            request.metadata_mut().insert(CLUSTER_HEADER, cluster.clone());
         }
         Ok(request)
     }

@@ -21,6 +21,8 @@ use crate::layouts::{Advice, Layouts};
 use crate::server::Server;
 
 const DISCOVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the other URLs have to say that they lead to another cluster than the first.
+const COMPARE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Routes {
     /// The server that the client first connected to. It is always reached by the URL that the user
@@ -43,10 +45,17 @@ impl Routes {
     pub async fn discover(access: Access, pinned: bool) -> Result<Arc<Self>> {
         let dialer = Dialer::new(&access)?;
         let mut failures = Vec::new();
-        for url in access.url.split(',').map(str::trim) {
+        let urls: Vec<_> = access.url.split(',').map(str::trim).collect();
+        for (index, &url) in urls.iter().enumerate() {
             let server = Server::new(&dialer, &health::new_detector(), 0, url, 1)?;
             match server.routes(DISCOVER_TIMEOUT, Default::default()).await {
-                Ok(reply) => return Self::start(dialer, url, pinned, &reply),
+                Ok(reply) => {
+                    if access.cluster.is_none() {
+                        compare(&dialer, url, &reply.cluster, &urls[index + 1..]).await?;
+                    }
+                    dialer.keep_to(&reply.cluster)?;
+                    return Self::start(dialer, url, pinned, &reply);
+                }
                 Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),
                 Err(failure) => failures.push(format!("{url} ({})", Error::from(failure))),
             }
@@ -163,7 +172,14 @@ impl Routes {
         let mut tried = Vec::new();
         while let Some(server) = self.any_server(&tried).filter(|_| tried.len() < MAX_TRIES) {
             tried.push(server.id);
-            match server.routes(timeout, request.clone()).await {
+            let answer = server.routes(timeout, request.clone()).await;
+            if let Ok(reply) = &answer
+                && Arc::ptr_eq(&server, &self.seed)
+            {
+                // The seed may have been upgraded since it gave no id.
+                self.dialer.keep_to(&reply.cluster)?;
+            }
+            match answer {
                 Ok(reply) if 2 * up(&reply) > reply.servers.len() => {
                     best = Ok(reply);
                     break;
@@ -196,6 +212,26 @@ impl Routes {
             self.servers.store(Arc::new(servers));
         }
     }
+}
+
+/// Fails if any of `others` leads to another cluster than `first` does, because nothing says which
+/// of the two is meant.
+async fn compare(dialer: &Dialer, first: &str, cluster: &str, others: &[&str]) -> Result<()> {
+    let differs = async |url: &str| {
+        let server = Server::new(dialer, &health::new_detector(), 0, url, 1).ok()?;
+        let other = server.routes(COMPARE_TIMEOUT, Default::default()).await.ok()?.cluster;
+        (!other.is_empty() && !cluster.is_empty() && other != cluster).then(|| {
+            Error::invalid(format!(
+                "{first} belongs to cluster {cluster}, and {url} to cluster {other}; correct the \
+                 URLs, or name the cluster with --cluster"
+            ))
+        })
+    };
+    let mut asked = Vec::new();
+    for url in others {
+        asked.push(differs(url));
+    }
+    futures::future::join_all(asked).await.into_iter().flatten().next().map_or(Ok(()), Err)
 }
 
 async fn keep_current(routes: Weak<Routes>, refresh_now: Arc<Notify>) {

@@ -86,6 +86,7 @@ pub struct LocalCluster {
 struct HealthReply {
     server: Option<u32>,
     ready: bool,
+    cluster: Option<String>,
 }
 
 impl LocalCluster {
@@ -104,6 +105,7 @@ impl LocalCluster {
         let host_bytes = host.totalram * u64::from(host.mem_unit);
         let mut file = ClusterFile {
             servers: Vec::new(),
+            cluster: None,
             memory_bytes: options.memory.map_or(host_bytes / 2 / count as u64, |size| size.0),
             threads: options
                 .threads
@@ -286,6 +288,11 @@ impl LocalCluster {
         for peer in self.servers().iter().filter(|peer| peer.url != server.url) {
             command.args(["--join", peer.address()]);
         }
+        // This is not a flag, which an older build would refuse.
+        match &self.file.cluster {
+            Some(cluster) => command.env("TRELLIS_CLUSTER", cluster),
+            None => command.env_remove("TRELLIS_CLUSTER"),
+        };
         if self.file.share_files {
             command.arg("--share-files");
         }
@@ -357,6 +364,10 @@ impl LocalCluster {
             serde_json::from_slice(&body.unwrap_or_default()).unwrap_or_default();
         if let Some(id) = health.server.filter(|&id| id != server.id) {
             server.id = id;
+            self.file.save(&self.dir)?;
+        }
+        if self.file.cluster.is_none() && health.cluster.is_some() {
+            self.file.cluster.clone_from(&health.cluster);
             self.file.save(&self.dir)?;
         }
         Ok(health)

@@ -14,6 +14,9 @@ use crate::Credentials;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterFile {
     pub servers: Vec<LocalServer>,
+    /// The cluster's id, once a server has given it. Its servers may join no other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<String>,
     /// The memory budget of each server.
     pub memory_bytes: u64,
     /// The search threads of each server.

@@ -61,6 +61,9 @@ fn versions(status: &ClusterStatus) -> String {
         builds.entry((oldest_format, newest_format, build)).or_default().push(id.to_string());
     }
     let mut lines = vec![format!("The cluster is in format {format}.")];
+    if !status.cluster.is_empty() {
+        lines[0] += &format!(" Its id is {}.", status.cluster);
+    }
     for ((oldest, newest, build), ids) in &builds {
         let ids = if builds.len() == 1 { "all".to_owned() } else { ids.join(", ") };
         lines.push(format!("Build {build} reads formats {oldest} to {newest}. Servers: {ids}."));

@@ -71,8 +71,9 @@ class Client:
         api_key: str | None = None,
         ca: str | os.PathLike[str] | None = None,
         timeout: float = 30.0,
+        cluster: str | None = None,
     ) -> None:
-        self._inner = AsyncClient(url, api_key=api_key, ca=ca, timeout=timeout)
+        self._inner = AsyncClient(url, api_key=api_key, ca=ca, timeout=timeout, cluster=cluster)
         self._thread = LoopThread()
         try:
             self._thread.run(self._inner.__aenter__())

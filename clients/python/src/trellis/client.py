@@ -34,7 +34,8 @@ class AsyncClient:
     `url` names any of its servers, or several. The others are learnt from the first that answers.
     `url`, `api_key` and `ca` default to `$TRELLIS_URL`, `$TRELLIS_API_KEY` and `$TRELLIS_CA`, and
     the key is sent only over `https`. `timeout` is the seconds that a call other than a search may
-    go on without getting anywhere.
+    go on without getting anywhere. Only one cluster ever takes its calls: the one whose id is
+    `cluster` or `$TRELLIS_CLUSTER`, or else the one that it first finds at `url`.
     """
 
     def __init__(
@@ -44,6 +45,7 @@ class AsyncClient:
         api_key: str | None = None,
         ca: str | os.PathLike[str] | None = None,
         timeout: float = 30.0,
+        cluster: str | None = None,
     ) -> None:
         url = url or os.environ.get("TRELLIS_URL") or "http://127.0.0.1:7700"
         self._seeds = [u.strip("/ ") for u in (url.split(",") if isinstance(url, str) else url)]
@@ -51,11 +53,12 @@ class AsyncClient:
             raise ValueError(f"{url} must begin with http:// or https://")
         self._api_key = api_key or os.environ.get("TRELLIS_API_KEY")
         self._ca = os.fspath(ca) if ca else os.environ.get("TRELLIS_CA")
+        self._cluster = cluster or os.environ.get("TRELLIS_CLUSTER")
         self._connected: Servers | None = None
         self.timeout = timeout
 
     async def __aenter__(self) -> "AsyncClient":
-        self._connected = Servers(self._seeds, self._api_key, self._ca)
+        self._connected = Servers(self._seeds, self._api_key, self._ca, self._cluster)
         try:
             await self._connected.discover(self.timeout)
         except BaseException:

@@ -20,6 +20,7 @@ MAX_TRIES = 3
 PATIENCE_SHARE = 0.4
 MAX_PATIENCE_S = 2.0
 CONNECT_TIMEOUT_S = 2.0
+COMPARE_TIMEOUT_S = 1.0
 PROBE_INTERVAL_S = 0.5
 PROBES_PER_DISCOVERY = 120
 
@@ -41,8 +42,12 @@ async def send_once(
 
 
 class Servers:
-    def __init__(self, seeds: list[str], api_key: str | None, ca: str | None) -> None:
+    def __init__(
+        self, seeds: list[str], api_key: str | None, ca: str | None, cluster: str | None
+    ) -> None:
         self._seeds = seeds
+        # A dead server's address may pass to another cluster, which this header makes refuse.
+        self._cluster = {"Trellis-Cluster": cluster} if cluster else {}
         self._members: list[str] = []
         self._suspects: set[str] = set()
         self._key = {"Authorization": f"Bearer {api_key}"} if api_key else {}
@@ -110,11 +115,31 @@ class Servers:
     async def discover(self, timeout_s: float) -> None:
         """Learns the cluster's servers. Behind a proxy they stay suspects, and the seeds serve."""
         cluster = await self.read("/v1/cluster", timeout_s, None)
+        if not self._cluster:
+            await self._learn_cluster(None if self._members else cluster.get("cluster"))
         members = [server["url"] for server in cluster["servers"]]
         self._suspects |= set(members) - set(self._members)
         self._suspects &= {*members, *self._seeds}
         self._members = members
         await self._probe()
+
+    async def _learn_cluster(self, of_a_seed: str | None) -> None:
+        """Only the seeds say which cluster is meant, and one that is not upgraded says nothing."""
+        ids = {of_a_seed} if of_a_seed else set()
+
+        async def ask(url: str) -> None:
+            with contextlib.suppress(TrellisError):
+                health = await self._call(url, "GET", "/healthz", None, COMPARE_TIMEOUT_S)
+                if health.get("cluster"):
+                    ids.add(health["cluster"])
+
+        if len(self._seeds) > 1 or not ids:
+            await asyncio.gather(*map(ask, self._seeds))
+        if len(ids) > 1:
+            why = f"the URLs lead to different clusters, {' and '.join(sorted(ids))}"
+            raise TrellisError("invalid_argument", f"{why}; correct them, or pass cluster=")
+        if ids:
+            self._cluster = {"Trellis-Cluster": ids.pop()}
 
     def _choose(self) -> list[str]:
         members = random.sample(self._members, len(self._members))
@@ -147,7 +172,7 @@ class Servers:
                 method,
                 url + path,
                 data=data,
-                headers=self._key if url.startswith("https://") else None,
+                headers=self._cluster | (self._key if url.startswith("https://") else {}),
                 timeout=aiohttp.ClientTimeout(total=timeout_s, sock_connect=CONNECT_TIMEOUT_S),
                 allow_redirects=False,
             ) as response:

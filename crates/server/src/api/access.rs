@@ -3,9 +3,11 @@
 
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Method, Request};
-use trellis_api::{Error, ErrorCode, Result};
+use trellis_api::{CLUSTER_HEADER, Error, ErrorCode, Result};
+use trellis_cluster::ClusterId;
 use trellis_security::{Keys, Right};
 
+use crate::Handle;
 use crate::transport::Trust;
 
 /// How far a request's caller is trusted. `connection` is the trust that the TLS handshake
@@ -39,6 +41,23 @@ pub fn admit<B>(request: &Request<B>, trust: Trust) -> Result<()> {
     Err(Error::new(code, message))
 }
 
+/// Fails if the call is meant for another cluster, one of whose servers once had this address. The
+/// error is `unavailable`, since nothing is wrong with the call, and another server may take it.
+pub fn check_cluster(headers: &HeaderMap, handle: &Handle) -> Result<()> {
+    let Some(named) = headers.get(CLUSTER_HEADER) else { return Ok(()) };
+    let malformed = || Error::invalid(format!("`{CLUSTER_HEADER}` must be a cluster's id"));
+    let wanted: ClusterId =
+        named.to_str().ok().and_then(|id| id.parse().ok()).ok_or_else(malformed)?;
+    let own = handle.metadata()?.cluster;
+    if wanted == own {
+        return Ok(());
+    }
+    let endpoint = &handle.server.endpoint;
+    Err(Error::unavailable(format!(
+        "the call is for cluster {wanted}, but {endpoint} belongs to cluster {own}; use another server"
+    )))
+}
+
 fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
     let (scheme, key) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(key.trim().as_bytes())
@@ -55,7 +74,7 @@ fn needed(method: &Method, path: &str) -> Trust {
     let is_get = matches!(*method, Method::GET | Method::HEAD);
     match path.split('/').skip(1).collect::<Vec<_>>()[..] {
         // Load balancers and init systems call these without credentials. They reveal only a
-        // server's id and readiness.
+        // server's id and readiness, and its cluster's id.
         ["healthz" | "readyz"] => Trust::Exposed,
         // These static files are the same in every cluster, so they need no key.
         ["" | "openapi.json"] | ["page", _] => Trust::Anonymous,

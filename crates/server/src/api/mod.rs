@@ -214,6 +214,8 @@ impl ApiSession {
     ) -> Result<Response<Body>> {
         let (mut head, body) = request.into_parts();
         let body = bodies::receive(&head, body, call, terms).await?;
+        // This waits for the body, so that the client gets the refusal and not a broken connection.
+        access::check_cluster(&head.headers, &self.api.handle)?;
         head.extensions.insert(call.clone());
         let Ok(response) = self.api.routes.call(Request::from_parts(head, body)).await;
         Ok(response)

@@ -17,7 +17,12 @@ use super::service::Service;
 
 impl Service {
     pub fn health(&self) -> Health {
-        Health { server: self.handle.id().ok().map(|id| id.0), ready: self.handle.is_ready() }
+        let cluster = self.handle.metadata().ok().map(|metadata| metadata.cluster.to_string());
+        Health {
+            server: self.handle.id().ok().map(|id| id.0),
+            ready: self.handle.is_ready(),
+            cluster,
+        }
     }
 
     /// The load that this server last reported to its peers.
@@ -93,7 +98,8 @@ impl Service {
         let partitions = partitions.collect();
         let settings = Some(shown_settings(&metadata));
         let format = metadata.format.0.into();
-        Ok(ClusterStatus { servers, partitions, settings, format, warnings })
+        let cluster = metadata.cluster.to_string();
+        Ok(ClusterStatus { servers, partitions, settings, format, warnings, cluster })
     }
 
     pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings> {
@@ -126,7 +132,8 @@ impl Service {
             threads: server.threads,
         });
         let (answered_by, servers) = (api_view.server.0, servers.collect());
-        let mut routes = Routes { answered_by, servers, ..Default::default() };
+        let cluster = self.handle.metadata()?.cluster.to_string();
+        let mut routes = Routes { answered_by, servers, cluster, ..Default::default() };
         if request.collection.is_empty() {
             return Ok(routes);
         }

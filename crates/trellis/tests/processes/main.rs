@@ -11,6 +11,7 @@ mod guide;
 mod harness;
 mod hostile;
 mod http;
+mod identity;
 mod import;
 mod import_failures;
 mod life_cycle;

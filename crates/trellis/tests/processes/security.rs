@@ -21,7 +21,12 @@ const PEER_PREFIXES: [u8; 2] = [0xF7, 0xF8];
 
 fn access(cluster: &Cluster, api_key: Option<&str>) -> Access {
     let ca = Some(cluster.credentials().unwrap().ca.clone());
-    Access { url: cluster.url(0).to_owned(), ca, api_key: api_key.map(str::to_owned) }
+    Access {
+        url: cluster.url(0).to_owned(),
+        ca,
+        api_key: api_key.map(str::to_owned),
+        cluster: None,
+    }
 }
 
 fn own_key(cluster: &Cluster) -> &str {

@@ -1,0 +1,82 @@
+//! One cluster is never mistaken for another: by a server, a client, or the local commands.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Child, Stdio};
+
+use serde_json::json;
+use trellis_client::{Access, Client, Outcome, Point};
+
+use crate::harness::{Cluster, Http, eventually, fail, scratch_dir, succeed, trellis};
+
+/// A server that is no part of a local cluster. It ends when it is dropped.
+struct Lone(Child);
+
+impl Lone {
+    fn start(data_dir: &Path, address: &str) -> Self {
+        let log = File::options().create(true).append(true).open(data_dir.with_extension("log"));
+        let mut command = trellis(["serve", "--exit-with-stdin", "--threads", "1"]);
+        command.args(["--memory", "256MiB", "--listen", address, "--data"]).arg(data_dir);
+        let lone = Self(command.stdin(Stdio::piped()).stderr(log.unwrap()).spawn().unwrap());
+        eventually("it listens", || std::net::TcpStream::connect(address).is_ok());
+        lone
+    }
+}
+
+impl Drop for Lone {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+#[test]
+fn a_server_waits_for_a_cluster_unless_init_has_prepared_its_directory() {
+    let mut cluster = Cluster::up(1);
+    let (server, http) = (cluster.servers()[0].clone(), cluster.http(0));
+    cluster.kill(0).unwrap();
+    fail(trellis(["init", "--data"]).arg(&server.data_dir), "already holds");
+
+    fs::remove_dir_all(&server.data_dir).unwrap();
+    let emptied = Lone::start(&server.data_dir, server.address());
+    let log = || fs::read_to_string(server.log_path()).unwrap();
+    eventually("it says what to run", || log().contains("`trellis init --data DIR`"));
+    assert_eq!(http.get("/readyz").status, 503);
+    drop(emptied);
+
+    succeed(trellis(["init", "--data"]).arg(&server.data_dir));
+    let _founder = Lone::start(&server.data_dir, server.address());
+    eventually("it is ready", || Http::new(&server.url).get("/readyz").status == 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_call_or_command_reaches_another_cluster_at_a_dead_servers_address() {
+    let (mut ours, mut theirs) = (Cluster::up(3), Cluster::up(1));
+    for cluster in [&ours, &theirs] {
+        cluster.http(0).create("c", json!({"dim": 1})).ok();
+    }
+    let id = ours.http(0).get("/healthz").ok()["cluster"].as_str().unwrap().to_owned();
+    let pinned = Client::pinned(ours.url(2)).await.unwrap();
+    ours.kill(2).unwrap();
+    theirs.stop(0).unwrap();
+    let _stranger = Lone::start(&theirs.servers()[0].data_dir, ours.servers()[2].address());
+    eventually("the stranger is ready", || ours.http(2).get("/readyz").status == 200);
+
+    let point = || vec![Point { id: 1, vector: vec![1.0] }];
+    let written = pinned.upsert("c", point()).await;
+    assert!(!written.is_ok_and(|results| results[0].outcome == Outcome::Saved));
+    let refusal = pinned.get("c", vec![1]).await.unwrap_err();
+    assert!(refusal.message.contains(&format!("is for cluster {id}")), "{refusal}");
+
+    let both = format!("{},{}", ours.url(2), ours.url(0));
+    let refusal = Client::connect(&both).await.err().unwrap();
+    assert!(refusal.message.contains("--cluster"), "{refusal}");
+    let named = Client::connect(Access { cluster: Some(id), ..Access::from(&both) }).await.unwrap();
+    assert_eq!(named.cluster().await.unwrap().servers.len(), 3);
+
+    // With no majority, only the stranger could answer an export.
+    ours.kill(1).unwrap();
+    let mut export = ours.command("export", "c");
+    let file = scratch_dir();
+    fail(export.args(["--patience-s", "0"]).arg(file.path().join("c")), "nothing was exported");
+}

@@ -97,9 +97,10 @@ fn the_cluster_lists_its_servers_as_cluster_json_does_and_three_replicas_of_a_pa
 fn a_server_reports_its_health_its_metrics_and_its_routes() {
     let cluster = Cluster::up(1);
     let http = cluster.http(0);
+    let id = http.get("/v1/cluster").ok()["cluster"].clone();
     assert_eq!(
         http.get("/healthz").ok(),
-        json!({"server": cluster.servers()[0].id, "ready": true})
+        json!({"server": cluster.servers()[0].id, "ready": true, "cluster": id})
     );
     http.get("/readyz").ok();
 

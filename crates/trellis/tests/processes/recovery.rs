@@ -60,6 +60,12 @@ pub struct Manual(Child);
 
 impl Manual {
     pub fn start(cluster: &Cluster, server: usize, flags: &[&str]) -> Self {
+        let manual = Self::launch(cluster, server, flags);
+        eventually("it is ready", || cluster.http(server).get("/readyz").status == 200);
+        manual
+    }
+
+    fn launch(cluster: &Cluster, server: usize, flags: &[&str]) -> Self {
         let server = &cluster.servers()[server];
         let mut command =
             trellis(["serve", "--exit-with-stdin", "--threads", "1", "--listen", server.address()]);
@@ -67,7 +73,6 @@ impl Manual {
         let log = fs::File::options().append(true).open(server.log_path()).unwrap();
         let manual = Self(command.stderr(log).spawn().unwrap());
         eventually("it listens", || std::net::TcpStream::connect(server.address()).is_ok());
-        eventually("it is ready", || Http::new(&server.url).get("/readyz").status == 200);
         manual
     }
 }
@@ -136,12 +141,15 @@ fn a_bootstrap_server_with_an_empty_disk_and_no_join_flag_is_taken_back() {
 }
 
 #[test]
-fn a_bootstrap_server_that_founded_a_second_cluster_goes_back_when_its_own_returns() {
+fn an_emptied_bootstrap_server_with_no_join_list_waits_until_its_own_cluster_returns() {
     let mut cluster = Cluster::up(3);
     let data = Data::import_and_change(&cluster);
     cluster.kill_all().unwrap();
     wipe(&mut cluster, 0);
-    let _bootstrap_server = Manual::start(&cluster, 0, &[]);
+    let _bootstrap_server = Manual::launch(&cluster, 0, &[]);
+    let log = || fs::read_to_string(cluster.servers()[0].log_path()).unwrap();
+    eventually("it has waited", || log().contains("no cluster has taken this server in"));
+    assert_eq!(cluster.http(0).describe("c").status, 503);
     cluster.launch(1).unwrap();
     cluster.launch(2).unwrap();
     eventually("it has the collection again", || cluster.http(0).describe("c").status == 200);

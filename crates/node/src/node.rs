@@ -51,7 +51,7 @@ pub struct Node {
 }
 
 enum NodeState {
-    Joining(Joiner),
+    Joining(Box<Joiner>),
     Member(Box<Member>),
     /// The member has failed. The disk will be read again at `until`, or after that once the last
     /// job has ended.
@@ -208,7 +208,7 @@ impl Node {
             Some(recovered) => {
                 NodeState::Member(Box::new(Member::new(config, self.disk.clone(), recovered, now)))
             }
-            None => NodeState::Joining(Joiner::new(config, self.may_found, now)),
+            None => NodeState::Joining(Box::new(Joiner::new(config, self.may_found, now))),
         };
     }
 

@@ -3,12 +3,13 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use prost::Message;
 use trellis_api::{pack_vector, proto};
 use trellis_server::Config;
+use trellis_store::RealDisk;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -116,6 +117,8 @@ static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
     let free = TcpListener::bind("127.0.0.1:0").and_then(|listener| listener.local_addr());
     let address = free.expect("a free port");
     let data = tempfile::tempdir().expect("a directory");
+    let disk = RealDisk::open(data.path()).expect("a directory");
+    trellis_node::init(&(Arc::new(disk) as _)).expect("a new directory");
     let config = Config {
         data: Some(data.path().into()),
         listen: Some(address.to_string()),

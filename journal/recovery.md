@@ -17,7 +17,7 @@ time and nothing else. [old-disks.md](old-disks.md) says how a lost memory is no
 ## Copying
 The receiver asks for each chunk of 1 MiB, so it alone sets the pace, 64 MiB/s by default. A blob's name is its hash,
 so it can turn to another source in the middle of a blob, which gets it past a source's own bad block. Chunks travel on
-a connection apart from heartbeats. A source keeps its old blobs while a peer is asking for them, or a busy leader
+a connection apart from heartbeats. A source keeps the checkpoint that a peer is copying, or a busy leader
 could checkpoint faster than any copy ends.
 
 Five servers with 1M stand-in vectors and 385 MiB each, release build, `--threads 2 --memory 256MiB`, after 90 s of

@@ -157,6 +157,7 @@ impl Config {
         let cluster = self.cluster.as_deref().map(str::parse).transpose();
         let reserve =
             self.reserve_disk.map_or_else(|| default_reserve_bytes(data_dir), |size| Ok(size.0));
+        ensure!(self.rebuild_rate != Some(ByteSize(0)), "with --rebuild-rate 0, no copy would end");
         let growth = Growth::default();
         let reassignments_per_s = self.reassign_rate.unwrap_or(growth.reassignments_per_s);
         let reassignments_per_s = reassignments_per_s.saturating_mul(threads as u32);

@@ -106,7 +106,7 @@ impl Member {
             Message::Replica(what) if is_new => cx.partitions.handle_packet(from, what, cx.now),
             Message::Replica(_) => {}
             Message::Metadata(what) => self.handle_metadata_message(from, what),
-            Message::Transfer(what) => self.transfers.handle(cx, from, what),
+            Message::Transfer(what) => self.transfers.handle(cx, &self.replicas, from, what),
             Message::PeerCheckpoint(what) => self.replicas.handle_message(cx, from, what),
             Message::Growth(what) => self.grower.handle_message(cx, &mut self.routers, from, what),
             Message::LongVectors(id, what) => self.long_vectors.handle_message(cx, from, id, what),

@@ -1,6 +1,7 @@
 //! Copying blobs from peers, one chunk at a time.
 //!
-//! The receiver asks for every chunk, so it alone sets the pace, and a source keeps no state. A
+//! The receiver asks for every chunk, so it alone sets the pace. A source only *pins* the
+//! checkpoint that each receiver is copying, so that its next one does not remove those blobs. A
 //! blob's name is its hash, so any peer that has it will do, even for the rest of a copy that
 //! another began.
 
@@ -13,6 +14,7 @@ use trellis_store::{BLOCK_PAYLOAD_BYTES, BlobId, BlobWriter, Error};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::MemberContext;
+use super::replicas::Replicas;
 use crate::job::JobResult;
 use crate::wire::{Message, TransferMessage};
 use crate::{Channel, Lane};
@@ -24,8 +26,11 @@ const TRIES_PER_SOURCE: usize = 2;
 /// The most chunks that a source reads at once. Further requests are ignored, and their senders
 /// repeat them.
 const MAX_CHUNKS_BEING_READ: usize = 16;
-/// How long after sending a chunk a source keeps that partition's old blobs for the receiver.
-const KEEP_FOR_RECEIVER: Duration = Duration::from_secs(3);
+/// How long after a receiver's last request a source keeps its pin.
+const KEEP_FOR_RECEIVER: Duration = Duration::from_secs(10);
+/// How often a receiver that is waiting for its own rate limit renews its pin. Older builds keep
+/// one for 3 s.
+const RENEW_PIN_AFTER: Duration = Duration::from_secs(1);
 /// How many times slower a move is copied than a rebuild. A move can wait, so it leaves more of the
 /// disk and the network to searches.
 const MOVE_SLOWNESS: u32 = 4;
@@ -49,6 +54,12 @@ pub enum TransferFailure {
     Disk(#[from] Error),
 }
 
+pub struct FailedFetch {
+    pub why: TransferFailure,
+    /// The blobs that it had finished.
+    pub copied: Vec<BlobId>,
+}
+
 /// The results of this module's jobs.
 pub enum Done {
     /// The fetch has found which blobs are missing, and can begin.
@@ -68,7 +79,15 @@ pub struct Transfers {
     /// When the rate limit on repairs and moves allows the next chunk.
     next_repair_at: Moment,
     chunks_being_read: usize,
-    wanted_until: BTreeMap<PartitionId, Moment>,
+    /// By the owner of the blobs, and the receiver.
+    pins: BTreeMap<(PartitionId, ServerId), Pin>,
+}
+
+/// The blobs that a source keeps for one receiver.
+#[derive(Default)]
+struct Pin {
+    blobs: BTreeSet<BlobId>,
+    until: Moment,
 }
 
 pub struct Fetch {
@@ -79,9 +98,11 @@ pub struct Fetch {
     may_link: bool,
     /// The blobs that are still to be copied. The last is the one being copied.
     missing: Vec<BlobId>,
+    copied: Vec<BlobId>,
+    renew_pin_at: Moment,
     writer: Option<Box<BlobWriter>>,
     step: FetchStep,
-    then: Box<dyn FnOnce(Result<(), TransferFailure>) -> JobResult + Send>,
+    then: Box<dyn FnOnce(Result<(), FailedFetch>) -> JobResult + Send>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,7 +123,7 @@ pub fn fetch(
     wanted: Vec<BlobId>,
     mut sources: Vec<ServerId>,
     purpose: TransferPurpose,
-    then: impl FnOnce(Result<(), TransferFailure>) -> JobResult + Send + 'static,
+    then: impl FnOnce(Result<(), FailedFetch>) -> JobResult + Send + 'static,
 ) {
     let mut seen = BTreeSet::from([cx.me]);
     sources.retain(|&source| seen.insert(source));
@@ -119,16 +140,39 @@ pub fn fetch(
         };
         let missing = wanted.into_iter().filter(is_missing).collect();
         let (step, then) = (FetchStep::ToAsk, Box::new(then));
-        let fetch =
-            Fetch { purpose, sources, failures: 0, may_link, missing, writer: None, step, then };
+        let fetch = Fetch {
+            purpose,
+            sources,
+            failures: 0,
+            may_link,
+            missing,
+            copied: Vec::new(),
+            renew_pin_at: Moment::ZERO,
+            writer: None,
+            step,
+            then,
+        };
         JobResult::Transfer(owner, Done::Inspected(fetch))
     });
 }
 
 impl Transfers {
-    /// Whether a peer is in the middle of copying this owner's blobs.
-    pub fn is_wanted(&self, owner: PartitionId, now: Moment) -> bool {
-        self.wanted_until.get(&owner).is_some_and(|&until| now < until)
+    /// Those of this owner's blobs that peers are in the middle of copying.
+    pub fn pinned(&self, owner: PartitionId) -> BTreeSet<BlobId> {
+        let pins = self.pins.range((owner, ServerId(0))..=(owner, ServerId(u32::MAX)));
+        pins.flat_map(|(_, pin)| &pin.blobs).copied().collect()
+    }
+
+    /// Renews a receiver's pin. A copy begins with the one blob that its checkpoint shares with no
+    /// other, so a blob outside the pin means that the receiver has begun again.
+    fn pin(&mut self, replicas: &Replicas, receiver: ServerId, blob: BlobId, now: Moment) {
+        let pin = self.pins.entry((blob.owner, receiver)).or_default();
+        pin.until = now + KEEP_FOR_RECEIVER;
+        if !pin.blobs.contains(&blob) {
+            let replica = replicas.all().get(&blob.owner);
+            let kept = replica.into_iter().flat_map(|replica| replica.checkpoints.kept_blobs());
+            pin.blobs = kept.chain([blob]).collect();
+        }
     }
 
     /// Handles the result of a job. If a blob that a peer asked for could not be read, returns that
@@ -143,10 +187,6 @@ impl Transfers {
             Done::Read(to, blob, answer) => {
                 self.chunks_being_read -= 1;
                 let bad = answer.is_err().then_some(blob);
-                self.wanted_until.retain(|_, until| cx.now < *until);
-                if answer.is_ok() {
-                    self.wanted_until.insert(of, cx.now + KEEP_FOR_RECEIVER);
-                }
                 let answer = answer.unwrap_or(TransferMessage::Lacking { blob });
                 cx.messenger.send(to, Channel::Bulk, &Message::Transfer(answer));
                 return bad;
@@ -164,7 +204,16 @@ impl Transfers {
         None
     }
 
-    pub fn handle(&mut self, cx: &mut MemberContext, from: ServerId, message: TransferMessage) {
+    pub fn handle(
+        &mut self,
+        cx: &mut MemberContext,
+        replicas: &Replicas,
+        from: ServerId,
+        message: TransferMessage,
+    ) {
+        if let TransferMessage::Want { blob, .. } = message {
+            self.pin(replicas, from, blob, cx.now);
+        }
         match message {
             TransferMessage::Want { .. } if self.chunks_being_read >= MAX_CHUNKS_BEING_READ => {}
             TransferMessage::Want { blob, offset, may_link } => {
@@ -192,6 +241,7 @@ impl Transfers {
 
     /// Asks for the chunks that are due, and returns the fetches that have ended.
     pub fn poll(&mut self, cx: &mut MemberContext) -> Vec<JobResult> {
+        self.pins.retain(|_, pin| cx.now < pin.until);
         let mut ended = Vec::new();
         for (&owner, fetch) in &mut self.fetches {
             if matches!(fetch.step, FetchStep::Asked { until } if cx.now >= until) {
@@ -204,7 +254,15 @@ impl Transfers {
                 Some(blob) if fetch.failures >= TRIES_PER_SOURCE * fetch.sources.len() => {
                     ended.push((owner, Err(TransferFailure::NoSource(blob))));
                 }
-                Some(_) if is_paced && cx.now < self.next_repair_at => {}
+                Some(blob) if is_paced && cx.now < self.next_repair_at => {
+                    if cx.now >= fetch.renew_pin_at {
+                        // The answer to this is an empty chunk, which is ignored.
+                        let want =
+                            TransferMessage::Want { blob, offset: blob.len, may_link: false };
+                        cx.send(fetch.sources[0], Message::Transfer(want));
+                        fetch.renew_pin_at = cx.now + RENEW_PIN_AFTER;
+                    }
+                }
                 Some(blob) => {
                     let (offset, may_link) = (fetch.offset(), fetch.may_link);
                     if is_paced {
@@ -217,6 +275,7 @@ impl Transfers {
                     let want = TransferMessage::Want { blob, offset, may_link };
                     cx.send(fetch.sources[0], Message::Transfer(want));
                     fetch.step = FetchStep::Asked { until: cx.now + ANSWER_TIMEOUT };
+                    fetch.renew_pin_at = cx.now + RENEW_PIN_AFTER;
                 }
             }
         }
@@ -227,7 +286,7 @@ impl Transfers {
     pub fn next_timeout(&self) -> Moment {
         let timeout = |fetch: &Fetch| match fetch.step {
             FetchStep::OnDisk => Moment::NEVER,
-            FetchStep::ToAsk => self.next_repair_at,
+            FetchStep::ToAsk => self.next_repair_at.min(fetch.renew_pin_at),
             FetchStep::Asked { until } => until,
         };
         self.fetches.values().map(timeout).min().unwrap_or(Moment::NEVER)
@@ -247,7 +306,9 @@ impl Transfers {
     }
 
     fn finish(&mut self, owner: PartitionId, result: Result<(), TransferFailure>) {
-        self.finished.extend(self.fetches.remove(&owner).map(|fetch| (fetch.then)(result)));
+        if let Some(Fetch { then, copied, .. }) = self.fetches.remove(&owner) {
+            self.finished.push(then(result.map_err(|why| FailedFetch { why, copied })));
+        }
     }
 }
 
@@ -279,7 +340,7 @@ impl Fetch {
 
     fn advance(&mut self, writer: Option<Box<BlobWriter>>) {
         if writer.is_none() {
-            self.missing.pop();
+            self.copied.extend(self.missing.pop());
         }
         self.writer = writer;
         self.failures = 0;

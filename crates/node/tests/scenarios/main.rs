@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod cluster;
+mod copies;
 mod damaged_logs;
 mod golden;
 mod identity;

@@ -181,6 +181,10 @@ impl Blobs {
         blob.read_range(0, id.len as usize)
     }
 
+    pub fn remove(&self, id: &BlobId) -> Result<()> {
+        self.disk.remove(&id.file_name())
+    }
+
     /// Removes all of this partition's blobs except those in `keep`. Blobs that are open stay
     /// readable.
     ///

@@ -27,6 +27,8 @@ pub struct Faults {
     pub copy_on_write: bool,
     /// A write over old data lands, but is reported as having found no room, this many times.
     pub false_fulls: u32,
+    /// No file can grow beyond this.
+    pub max_file_bytes: Option<usize>,
     pub fail_reads: bool,
     /// Syncs fail, and what they should have saved is lost.
     pub fail_syncs: bool,
@@ -329,7 +331,8 @@ impl File for MemoryFile {
         let contents = &mut *self.contents.lock();
         let range = offset as usize..offset as usize + buffer.len();
         let (faults, grows) = (*self.faults.lock(), range.end > contents.bytes.len());
-        if faults.full && (grows || faults.copy_on_write) {
+        let is_too_long = grows && faults.max_file_bytes.is_some_and(|most| range.end > most);
+        if is_too_long || faults.full && (grows || faults.copy_on_write) {
             return Err(Error::Full);
         }
         if grows {

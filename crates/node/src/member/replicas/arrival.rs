@@ -13,6 +13,7 @@ use trellis_types::{PartitionId, ServerId};
 use super::checkpoints::blobs_of;
 use super::repair::Damage;
 use super::{Done, FileTask, LocalReplica, Replicas, layout_of};
+use crate::Lane;
 use crate::job::JobResult;
 use crate::member::MemberContext;
 use crate::member::transfer::{self, TransferPurpose};
@@ -53,6 +54,9 @@ impl Replicas {
         from: ServerId,
         arrival: Arrival,
     ) {
+        if self.remove_abandoned(cx, id, &arrival) {
+            return;
+        }
         let placement = cx.metadata.placement(id);
         let is_move = cx.servers_serving(id).count() >= REPLICAS && placement.len() > REPLICAS;
         let purpose = match arrival {
@@ -84,6 +88,34 @@ impl Replicas {
         }
         let then = move |fetched| JobResult::Replica(id, Done::Fetched(arrival, fetched));
         transfer::fetch(cx, id, wanted, sources, purpose, then);
+    }
+
+    /// Starts to remove what failed arrivals have left, and returns whether there is any. The blobs
+    /// that `next` has too are kept, unless the disk is too full for it to begin.
+    fn remove_abandoned(
+        &mut self,
+        cx: &mut MemberContext,
+        id: PartitionId,
+        next: &Arrival,
+    ) -> bool {
+        let is_free = !self.file_tasks.contains_key(&id);
+        let Some(abandoned) = self.abandoned.get_mut(&id).filter(|_| is_free) else { return false };
+        let own = self.all.get(&id).into_iter().flat_map(|own| own.checkpoints.kept_blobs());
+        let mut keep: Vec<_> = own.collect();
+        if !cx.liveness.is_own_disk_full() {
+            keep.extend(blobs_of(&next.checkpoint().1));
+        }
+        let useless: Vec<_> = abandoned.extract_if(.., |blob| !keep.contains(blob)).collect();
+        if useless.is_empty() {
+            return false;
+        }
+        self.begin(id, FileTask::Collect);
+        let blobs = cx.blobs(id);
+        cx.spawn(Lane::Transfer, move || {
+            let removed = useless.iter().try_for_each(|blob| blobs.remove(blob));
+            JobResult::Replica(id, Done::Collected(removed))
+        });
+        true
     }
 
     /// Switches to a peer's state, if it is still wanted. Raft's events must be drained first.

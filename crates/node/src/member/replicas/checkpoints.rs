@@ -1,5 +1,6 @@
 //! Takes the replicas' checkpoints, and removes the blobs that no checkpoint needs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,6 +31,8 @@ pub struct Checkpoints {
     is_awaited: bool,
     retry_at: Moment,
     has_garbage: bool,
+    /// What peers had pinned when garbage was last collected.
+    spared: BTreeSet<BlobId>,
 }
 
 impl Checkpoints {
@@ -45,6 +48,11 @@ impl Checkpoints {
     /// The blobs of the newest checkpoint.
     pub fn blobs(&self) -> Vec<BlobId> {
         self.newest().map(|(_, manifest)| blobs_of(manifest)).unwrap_or_default()
+    }
+
+    /// The blobs of every checkpoint that a restart might find in the log.
+    pub fn kept_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.kept.iter().flat_map(|(_, manifest)| blobs_of(manifest))
     }
 
     /// Adds a checkpoint that came from another server. One that was borrowed for a repair
@@ -132,18 +140,25 @@ impl Replicas {
     }
 
     pub fn collect_garbage(&mut self, cx: &mut MemberContext, transfers: &Transfers) {
-        for id in self.those(|replica| replica.checkpoints.has_garbage && replica.is_current()) {
+        let has_garbage = |LocalReplica { id, checkpoints, .. }: &LocalReplica| {
+            checkpoints.has_garbage || !checkpoints.spared.is_subset(&transfers.pinned(*id))
+        };
+        for id in self.those(|replica| has_garbage(replica) && replica.is_current()) {
             self.collect(cx, transfers, id);
         }
     }
 
     /// Removes the blobs that the owner's replica does not need, or all of them if it has none.
     pub fn collect(&mut self, cx: &mut MemberContext, transfers: &Transfers, owner: PartitionId) {
-        if !transfers.is_wanted(owner, cx.now) && self.begin(owner, FileTask::Collect) {
-            let (blobs, mut keep) = (cx.blobs(owner), Vec::new());
+        let pinned = transfers.pinned(owner);
+        // A replica that is gone writes no more blobs, so all of them can wait for a receiver.
+        let must_wait = !pinned.is_empty() && !self.all.contains_key(&owner);
+        if !must_wait && self.begin(owner, FileTask::Collect) {
+            let (blobs, mut keep) = (cx.blobs(owner), Vec::from_iter(pinned.iter().copied()));
+            self.abandoned.remove(&owner);
             if let Some(LocalReplica { checkpoints, .. }) = self.all.get_mut(&owner) {
-                checkpoints.has_garbage = false;
-                keep.extend(checkpoints.kept.iter().flat_map(|(_, manifest)| blobs_of(manifest)));
+                (checkpoints.has_garbage, checkpoints.spared) = (false, pinned);
+                keep.extend(checkpoints.kept_blobs());
                 keep.extend(blobs_for_late_initial_members(cx, owner).unwrap_or_default());
             }
             let remove = move || JobResult::Replica(owner, Done::Collected(blobs.retain(keep)));

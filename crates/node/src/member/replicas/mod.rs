@@ -18,7 +18,7 @@ use bytes::Bytes;
 use trellis_cluster::METADATA_GROUP;
 use trellis_consensus::{GroupEvent, Groups};
 use trellis_replica::{Stored, WriteLayout};
-use trellis_store::{Error, Manifest};
+use trellis_store::{BlobId, Error, Manifest};
 use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
 
@@ -26,7 +26,7 @@ use self::arrival::{Arrival, Arrived};
 use self::repair::DamagedBlob;
 pub use self::replica::LocalReplica;
 use self::replica::Presence;
-use super::transfer::TransferFailure;
+use super::transfer::{FailedFetch, TransferFailure};
 use super::{MemberContext, unreadable};
 use crate::Lane;
 use crate::job::JobResult;
@@ -44,6 +44,8 @@ pub struct Replicas {
     /// The partitions that this server has had a replica of. It must not create their Raft groups a
     /// second time.
     founded: BTreeSet<PartitionId>,
+    /// The blobs that failed arrivals have copied. The next attempt may need some of them.
+    abandoned: BTreeMap<PartitionId, Vec<BlobId>>,
     /// Replicas take turns to checkpoint, starting after this one.
     last_checkpointed: PartitionId,
 }
@@ -63,7 +65,7 @@ enum FileTask {
 
 /// The steps of file tasks, each of which is a job or a fetch.
 pub enum Done {
-    Fetched(Arrival, Result<(), TransferFailure>),
+    Fetched(Arrival, Result<(), FailedFetch>),
     /// The state is `None` if the collection was gone before it could be read.
     Read(Source, Option<Result<Box<Stored>, Error>>),
     Checkpointed(checkpoints::WrittenCheckpoint),
@@ -134,7 +136,8 @@ impl Replicas {
             Done::Fetched(arrival, Ok(())) => {
                 read_checkpoint(cx, id, arrival.checkpoint().1, Source::Peer(arrival))
             }
-            Done::Fetched(_, Err(failure)) => {
+            Done::Fetched(_, Err(FailedFetch { why: failure, copied })) => {
+                self.abandoned.entry(id).or_default().extend(copied);
                 if let TransferFailure::Disk(error @ Error::Unreadable(_)) = &failure {
                     self.handle_damage(cx, id, error);
                 }

@@ -14,6 +14,7 @@ second sync for every batch. In a cluster, witnesses notice it.
 
 **Tests.** `a_newest_file_that_is_gone_or_blank_is_reported` and `a_lost_write_is_reported_wherever_it_is_in_a_log_that_was_closed`
 in `store/tests/log.rs`, and `a_lone_server_that_was_shut_down_notices_that_its_last_batch_is_damaged`.
+The simulator's bit rot also undoes writes to the log's files.
 
 ## Cost
 One more sync of the directory for each 16 MiB of log, which was not timed. Older builds ignore the file, so it needs no format

@@ -9,7 +9,7 @@ time and nothing else. [old-disks.md](old-disks.md) says how a lost memory is no
 | A damaged log where a group has fewer than three replicas | It refuses to start. Nobody could rebuild it, and the files may be all there is. |
 | A bad block or a missing blob | It refetches the blob from a peer that has the same one. If none has, it starts the replica again from a peer's checkpoint. It never stops voting. |
 | A failed write or sync of the log | It gives up its leases, ends open writes as unknown, and reads its disk again as after a crash, each second until that works. A second sync could succeed without having written anything. |
-| Little free space | Writes are refused, and it passes its leaderships to servers with room. |
+| Little free space | Upserts are refused, it shortens its log ([H1](bug-H1-pinned-log.md)), and it passes its leaderships to servers with room. |
 | Replicas that leave under a tenth of `--memory`, and under 256 MiB | New vectors are refused. Deletes and searches go on. |
 | Silence for `--rebuild-after-s` | Its replicas are rebuilt elsewhere, one at a time for each receiver. If it returns, it deletes its own once all the others serve, and is given a share again. |
 | SIGTERM | It passes its leaderships on, finishes the writes that it has taken, and waits 0.8 s for clients to turn away. Then it gives its leases back. |
@@ -87,5 +87,5 @@ empty view, and said so; now it says that it is unavailable.
 - Two servers are no safer than one: either's loss stops both.
 - A replica whose graph is damaged on disk cannot be loaded, and then cannot help a damaged peer
   ([bug-L13-three-damaged-replicas.md](bug-L13-three-damaged-replicas.md)).
-- A full disk refuses deletes too, since they take room in the log. Deleting a collection still works.
+- A disk with under 1 MiB free refuses deletes too, since they take room in the log. Deleting a collection still works.
 - An import does not check beforehand that its graph will fit in `--memory`.

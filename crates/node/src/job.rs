@@ -27,6 +27,7 @@ pub(crate) enum JobResult {
     /// Wraps the result of a job in [`Lane::Quick`], with the moment at which it was given out.
     Quick(Moment, Box<JobResult>),
     Appended(log_writer::Appended),
+    LogRead(Option<trellis_consensus::Recovery>),
     MetadataSaved {
         metadata: Arc<Metadata>,
         is_saved: bool,

@@ -15,7 +15,7 @@ use trellis_consensus::Packet;
 use trellis_graph::LongVectors;
 use trellis_replica::{GrowthProgress, ReplicaFigures};
 use trellis_store::BlobId;
-use trellis_types::format::{self, Format, FormatVersion};
+use trellis_types::format::{self, Format, FormatVersion, Since};
 use trellis_types::{CollectionId, LayoutVersion, PartitionId, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -204,6 +204,9 @@ pub struct Condition {
     pub forked: Vec<PartitionId>,
     /// The server has restarted, and takes no part until these servers have vouched for its disk.
     pub awaited_witnesses: Vec<ServerId>,
+    /// The disk counts as full, but the log still has room for deletes.
+    #[serde(with = "Since::<4>")]
+    pub takes_deletes: bool,
 }
 
 /// A server's answer to a status poll.

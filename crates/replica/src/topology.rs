@@ -18,6 +18,8 @@ pub struct Topology {
     /// taken.
     pub leaving: BTreeSet<ServerId>,
     pub disk_full: BTreeSet<ServerId>,
+    /// Those with full disks that still have room for deletes.
+    pub takes_deletes: BTreeSet<ServerId>,
     pub memory_full: BTreeSet<ServerId>,
 }
 
@@ -161,10 +163,18 @@ impl TopologyCache {
 
     /// Whether `partition` looks able to commit a write.
     pub fn writable(&self, partition: PartitionId) -> Result<(), Refusal> {
+        self.accepts(partition, false)
+    }
+
+    /// Like [`Self::writable`], for a write that may be a delete, which needs little room.
+    pub fn accepts(&self, partition: PartitionId, is_delete: bool) -> Result<(), Refusal> {
         if !self.has_majority(partition) {
             return Err(Refusal::NoMajority(partition));
         }
-        let has_room = |server: &ServerId| !self.topology.disk_full.contains(server);
+        let has_room = |server: &ServerId| {
+            !self.topology.disk_full.contains(server)
+                || is_delete && self.topology.takes_deletes.contains(server)
+        };
         // Between two leaders `leader` is only a guess, which is no ground for a refusal.
         let leaders = [self.leader(partition), self.reported_leader(partition)];
         let leader_has_room = leaders.iter().any(|leader| leader.as_ref().is_none_or(has_room));

@@ -85,7 +85,13 @@ impl Group {
     pub fn restate(&self, effects: &mut Effects) -> u64 {
         let checkpoint = self.checkpoint().clone();
         effects.log.push(LogRecord::Base { group: self.id, member: self.me, checkpoint });
-        effects.log.push(self.state_record())
+        // Raft may have committed entries that it has yet to hand over for the log, and in a replica
+        // that has halted it never will.
+        let mut record = self.state_record();
+        if let LogRecord::State { state, .. } = &mut record {
+            state.commit = state.commit.min(self.node.raft.raft_log.unstable.offset - 1);
+        }
+        effects.log.push(record)
     }
 
     fn save_checkpoint(&mut self, effects: &mut Effects) -> u64 {
@@ -121,6 +127,8 @@ impl Group {
         }
         self.saved.checkpoint = Checkpoint { index, term, membership, manifest };
         self.saved.applied_bytes = applied_bytes;
+        // The entries may have been relogged.
+        let batch = batch.max(self.saved.needs_batch.unwrap_or(0));
         self.saved.needs_batch = (self.last_index() > index).then_some(batch);
         self.save_checkpoint(effects);
         true
@@ -150,8 +158,8 @@ impl Group {
 
     /// Offers a snapshot to each member that needs one. Asks the host for a checkpoint if the last
     /// is too old to offer, or if the log has grown too long.
-    pub fn tend_checkpoint(&mut self, effects: &mut Effects) {
-        let overdue = self.needs_batch().is_some_and(|batch| effects.log.is_overdue(batch));
+    pub fn tend_checkpoint(&mut self, is_disk_full: bool, effects: &mut Effects) {
+        let overdue = self.is_overdue(&effects.log, is_disk_full);
         let behind: Vec<_> = self.others().filter(|&id| self.needs_snapshot(id)).collect();
         // The tail must still reach back to the snapshot when the member has fetched it.
         let reachable = self.checkpoint().index + 1 >= self.node.raft.raft_log.first_index();

@@ -11,6 +11,7 @@ mod heartbeats;
 mod leader;
 mod ready;
 mod reconfigure;
+mod relog;
 mod settle;
 mod tail;
 mod vote_guard;

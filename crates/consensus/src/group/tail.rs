@@ -48,6 +48,16 @@ impl LogTail {
         self.get(index).map(|&(_, batch)| batch)
     }
 
+    /// The index and term of the entry before the first.
+    pub fn before(&self) -> (u64, u64) {
+        self.before
+    }
+
+    /// Those entries after `index` that the tail still has.
+    pub fn after(&self, index: u64) -> impl Iterator<Item = &LogEntry> {
+        self.entries.iter().skip(index.saturating_sub(self.before.0) as usize).map(|(e, _)| e)
+    }
+
     pub fn checksum_of(&self, index: u64, term: u64) -> Option<u32> {
         let (entry, _) = self.get(index).filter(|(entry, _)| entry.term == term)?;
         Some(checksum(&entry.data))

@@ -134,6 +134,10 @@ impl Groups {
     pub fn handle_synced(&mut self, batch: u64) {
         if let Some(before_batch) = self.effects.log.handle_synced(batch) {
             self.effects.emit(Output::Obsolete { before_batch });
+            if self.is_disk_full {
+                // The host frees the room with its next write, and there may be no other.
+                self.effects.log.await_witness();
+            }
         }
         if matches!(self.admission, Admission::New(first) if self.effects.log.is_synced(first)) {
             self.admit();
@@ -200,8 +204,16 @@ impl Groups {
             group.reconfigure(&incarnation_of);
             let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
             if its_turn || group.has_fresh_learner() {
-                group.tend_checkpoint(&mut self.effects);
+                group.tend_checkpoint(self.is_disk_full, &mut self.effects);
             }
+            if its_turn {
+                group.relog_if_due(self.is_disk_full, &mut self.effects);
+            }
+        }
+        // A full disk refuses the writes that would bring about the next restatement.
+        if self.is_disk_full && self.ticks.is_multiple_of(TICKS_PER_SECOND) {
+            let needed = self.groups.values().filter_map(Group::needs_batch).min();
+            self.effects.log.restate_if_it_frees(needed.unwrap_or(u64::MAX));
         }
     }
 

@@ -252,6 +252,25 @@ impl Groups {
         group.is_some_and(|group| group.checkpointed(mark, manifest, &mut self.effects))
     }
 
+    /// The groups that keep the log long, and whose old entries are only on the disk. The host should
+    /// read its log again, and give the result to [`Self::relog`].
+    pub fn wanted_from_disk(&self) -> Vec<GroupId> {
+        let is_wanted =
+            |group: &&Group| group.wants_read_back(&self.effects.log, self.is_disk_full);
+        self.groups.values().filter(is_wanted).map(Group::id).collect()
+    }
+
+    /// Writes those groups' entries again, so that the batches that hold them now can be dropped.
+    pub fn relog(&mut self, recovery: Recovery) {
+        for (id, fragments) in recovery.groups {
+            if recovery.incarnation == Some(self.incarnation)
+                && let (Some(group), Ok(disk)) = (self.groups.get_mut(&id), fragments.finish())
+            {
+                group.relog_from(disk, &mut self.effects);
+            }
+        }
+    }
+
     pub fn status(&self, group: GroupId) -> Option<GroupStatus> {
         self.groups.get(&group).map(Group::status)
     }
@@ -334,7 +353,7 @@ impl Groups {
 
     /// Says whether the disk is nearly full, and so will soon stop the log. The server then reports
     /// its disk as slow, so its groups stop granting it leases if they can. When the log does stop,
-    /// no write has to wait for those leases to lapse.
+    /// no write has to wait for those leases to lapse. It also keeps its log as short as it can.
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.is_disk_full = is_full;
     }

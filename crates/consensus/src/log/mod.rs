@@ -2,7 +2,7 @@
 //!
 //! A batch is written whole or not at all. Now and then a batch **restates** all durable state
 //! except the entries, by logging it again. Older batches are then needed only for entries that no
-//! checkpoint covers yet.
+//! checkpoint covers yet. Entries that no checkpoint can cover are logged again when they get old.
 
 mod recovery;
 mod writer;

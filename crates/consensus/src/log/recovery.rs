@@ -118,6 +118,11 @@ impl Recovery {
         Ok(())
     }
 
+    /// Forgets all other groups, to save memory when only these are wanted.
+    pub fn retain(&mut self, groups: &[GroupId]) {
+        self.groups.retain(|group, _| groups.contains(group));
+    }
+
     /// A batcher that carries on where the replayed log ends.
     pub(crate) fn resume_log(&self, log_bytes: u64) -> LogBatcher {
         LogBatcher::resume(self.first_batch, &self.batch_bytes, self.position, log_bytes)

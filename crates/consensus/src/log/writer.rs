@@ -41,16 +41,23 @@ pub(crate) struct LogBatcher {
     in_flight_bytes: u64,
     target_bytes: u64,
     bytes_since_restated: u64,
-    /// The batch numbers of the latest restatements. They are evenly spaced in bytes, so the oldest
-    /// marks where a log of the target size would begin.
+    /// The batch numbers of the latest restatements. They are evenly spaced in bytes, and reach back
+    /// twice as far as a log of the target size.
     restated_at: VecDeque<u64>,
+    /// The oldest batch that the last restatement kept.
+    kept_from: u64,
+    /// The open batch must restate, although little has been written since the last one did.
+    is_restatement_wanted: bool,
+    /// The open batch repeats old entries. Its bytes do not make other entries overdue, or groups
+    /// that are stuck could keep each other writing for ever.
+    repeats_entries: bool,
 }
 
 impl LogBatcher {
     /// Continues a log whose batches, from `first_batch` on, have these sizes.
     pub fn resume(first_batch: u64, batch_bytes: &[u32], position: u64, target_bytes: u64) -> Self {
         let mut log = Self { position, synced_position: position, target_bytes, ..Self::default() };
-        log.next_batch = first_batch;
+        (log.next_batch, log.kept_from) = (first_batch, first_batch);
         for &bytes in batch_bytes {
             if log.is_restatement_due() {
                 log.note_restatement();
@@ -65,6 +72,12 @@ impl LogBatcher {
     pub fn push(&mut self, record: LogRecord) -> u64 {
         self.records.push(record);
         self.next_batch
+    }
+
+    /// Like [`Self::push`], for entries that are in the log already.
+    pub fn push_again(&mut self, record: LogRecord) -> u64 {
+        self.repeats_entries = true;
+        self.push(record)
     }
 
     /// Forces the open batch to be written, and returns its number. Once it is synced, every peer's
@@ -108,7 +121,22 @@ impl LogBatcher {
     }
 
     pub fn is_restatement_due(&self) -> bool {
-        self.bytes_since_restated >= self.target_bytes / RESTATEMENTS_PER_LOG
+        self.is_restatement_wanted || self.bytes_since_restated >= self.step_bytes()
+    }
+
+    pub fn target_bytes(&self) -> u64 {
+        self.target_bytes
+    }
+
+    /// How much is written between two restatements.
+    pub fn step_bytes(&self) -> u64 {
+        self.target_bytes / RESTATEMENTS_PER_LOG
+    }
+
+    /// Asks for a restatement now, if dropping all before `needed` would shorten the log by a step.
+    pub fn restate_if_it_frees(&mut self, needed: u64) {
+        let is_freed = |&batch: &u64| self.kept_from < batch && batch <= needed;
+        self.is_restatement_wanted |= self.restated_at.iter().any(is_freed);
     }
 
     fn count_batch(&mut self, bytes: u64) {
@@ -118,14 +146,23 @@ impl LogBatcher {
     fn note_restatement(&mut self) {
         self.bytes_since_restated = 0;
         self.restated_at.push_back(self.next_batch);
-        if self.restated_at.len() as u64 > RESTATEMENTS_PER_LOG {
+        if self.restated_at.len() as u64 > 2 * RESTATEMENTS_PER_LOG {
             self.restated_at.pop_front();
         }
     }
 
     /// Whether keeping `batch` makes the log longer than it should be.
     pub fn is_overdue(&self, batch: u64) -> bool {
-        self.restated_at.len() as u64 == RESTATEMENTS_PER_LOG && batch < self.restated_at[0]
+        self.restatements_since(batch) >= RESTATEMENTS_PER_LOG
+    }
+
+    /// Whether keeping `batch` makes the log twice as long as it should be.
+    pub fn is_long_overdue(&self, batch: u64) -> bool {
+        self.restatements_since(batch) >= 2 * RESTATEMENTS_PER_LOG
+    }
+
+    pub fn restatements_since(&self, batch: u64) -> u64 {
+        self.restated_at.iter().filter(|&&restated| restated > batch).count() as u64
     }
 
     /// Closes the open batch, unless there is no reason to write it. If it restates everything,
@@ -140,9 +177,11 @@ impl LogBatcher {
             return None;
         }
         self.awaited = false;
-        if frees_before.is_some() {
+        if frees_before.is_some() && self.bytes_since_restated >= self.step_bytes() {
             self.note_restatement();
         }
+        self.kept_from = frees_before.unwrap_or(self.kept_from);
+        self.is_restatement_wanted = false;
         let number = self.next_batch;
         self.next_batch += 1;
         // `Witnessed` records do not advance the position. If they did, each would give the peers a
@@ -154,7 +193,7 @@ impl LogBatcher {
         let (position, records) = (self.position, std::mem::take(&mut self.records));
         let record = format::encode(&RecordBatch { number, incarnation, position, records });
         let bytes = record.len() as u64;
-        if frees_before.is_none() {
+        if !std::mem::take(&mut self.repeats_entries) && frees_before.is_none() {
             self.count_batch(bytes);
         }
         self.in_flight_bytes += bytes;

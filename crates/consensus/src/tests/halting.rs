@@ -60,3 +60,30 @@ fn a_change_of_membership_that_cannot_be_decoded_halts_the_replica() {
     cluster.wait_until("it halts", |c| c.counts.halts == 1);
     cluster.keep("it is silent", ms(3000), |c| !c.answers(2));
 }
+
+#[test]
+fn a_replica_that_halts_before_it_has_logged_committed_entries_leaves_a_sound_log() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let busy = trellis_types::PartitionId(1);
+    cluster.create(busy, &[0, 1, 2]);
+    cluster.run_for(ms(500));
+    cluster.cuts.insert((0, 2));
+    cluster.wiretap = Some(Vec::new());
+    for _ in 0..3 {
+        cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+        cluster.run_for(ms(20));
+    }
+    cluster.cuts.clear();
+    let (packets, now) = (cluster.wiretap.take().unwrap(), cluster.now);
+    cluster.act(2, |process| {
+        for (_, _, bytes) in packets.iter().filter(|packet| (packet.0, packet.1) == (0, 2)) {
+            let packet = postcard::from_bytes(bytes).unwrap();
+            process.groups.handle_packet(trellis_types::ServerId(0), packet, now);
+        }
+        process.groups.halt(GROUP);
+    });
+    (0..100).for_each(|_| _ = cluster.try_write(busy, ms(5000)).unwrap());
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.wait_until("it has caught up", |c| c.answers(2));
+}

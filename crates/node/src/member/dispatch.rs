@@ -224,6 +224,7 @@ impl Member {
                     self.ending = Some(MemberEnding::LogFailed);
                 }
             }
+            JobResult::LogRead(recovery) => self.log.handle_read(cx, recovery),
             JobResult::MetadataSaved { metadata, is_saved } => {
                 if is_saved {
                     cx.use_format(metadata.format);

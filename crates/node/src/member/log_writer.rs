@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use trellis_consensus::Recovery;
 use trellis_store::{Error, Log, PAGE_BYTES};
 use trellis_types::Moment;
 
@@ -13,6 +14,9 @@ use crate::Lane;
 use crate::job::JobResult;
 
 const RETRY_FULL_DISK_AFTER: Duration = Duration::from_millis(200);
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+/// The pause after the log has been read back, which may not have helped.
+const READ_BACK_PAUSE: Duration = Duration::from_secs(3);
 const SYNC_SPACING: Duration = Duration::from_millis(2);
 /// After a lull, this much spacing is waived, so that a lone write is not delayed at all.
 const SYNC_CREDIT_NANOS: u64 = 16_000_000;
@@ -31,6 +35,8 @@ pub struct LogWriter {
     retry_at: Option<Moment>,
     /// Until this time, a sync starts only if it would fill a page.
     paced_until: Moment,
+    give_back_at: Moment,
+    read_back_at: Moment,
 }
 
 /// What the job that appends to the log gives back.
@@ -69,16 +75,54 @@ impl LogWriter {
     }
 
     pub fn poll(&mut self, cx: &mut MemberContext) {
-        let is_due = cx.now >= self.next_timeout();
+        let is_short = cx.liveness.is_own_disk_full() && cx.now >= self.give_back_at;
+        let gives_back = is_short && self.log.as_ref().is_some_and(Log::has_spare_room);
+        let is_due = gives_back || cx.now >= self.next_timeout();
         let Some(mut log) = self.log.take_if(|_| is_due) else { return };
+        if gives_back {
+            self.give_back_at = cx.now + TIDY_EVERY;
+        }
         let earliest = Moment::from_nanos(cx.now.as_nanos().saturating_sub(SYNC_CREDIT_NANOS));
         self.paced_until = self.paced_until.clamp(earliest, cx.now) + SYNC_SPACING;
         let records = std::mem::take(&mut self.waiting);
         log.release_before(self.obsolete_before_batch);
         cx.spawn(Lane::Log, move || {
-            let next_position = log.append(&records);
+            if gives_back {
+                log.give_back_room();
+            }
+            let next_position =
+                if records.is_empty() { Ok(log.next_position()) } else { log.append(&records) };
             JobResult::Appended(Appended { log, records, next_position })
         });
+    }
+
+    /// Reads back the entries of any replica that cannot take a checkpoint, and keeps the log long.
+    pub fn read_back_if_wanted(&mut self, cx: &mut MemberContext) {
+        let groups = cx.groups.wanted_from_disk();
+        if groups.is_empty() || cx.now < self.read_back_at {
+            return;
+        }
+        self.read_back_at = Moment::NEVER;
+        let disk = cx.disk.clone();
+        cx.spawn(Lane::Slow, move || {
+            let (mut recovery, mut is_sound) = (Recovery::default(), true);
+            let read = Log::read(&*disk, Recovery::signature, |_, record| {
+                is_sound = is_sound && recovery.replay(record).is_ok();
+                recovery.retain(&groups);
+                Ok(())
+            });
+            if let Err(error) = &read {
+                tracing::warn!(
+                    "cannot read the log back to shorten it, and will try again: {error}"
+                );
+            }
+            JobResult::LogRead((read.is_ok() && is_sound).then_some(recovery))
+        });
+    }
+
+    pub fn handle_read(&mut self, cx: &mut MemberContext, recovery: Option<Recovery>) {
+        self.read_back_at = cx.now + READ_BACK_PAUSE;
+        recovery.into_iter().for_each(|recovery| cx.groups.relog(recovery));
     }
 
     /// Writes what waits, and records where the log ends, so that the next start can tell a lost

@@ -96,6 +96,9 @@ pub fn update_topology(cx: &mut MemberContext) {
         leaving: cx.liveness.leaving().collect(),
         memory_full: up().filter(|&server| !cx.has_memory(server)).collect(),
         disk_full: up().filter(|&server| !cx.has_room(server)).collect(),
+        takes_deletes: up()
+            .filter(|&s| cx.liveness.condition(s).is_some_and(|c| c.takes_deletes))
+            .collect(),
     });
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_types::PartitionId;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LEASE, LONGEST_ELECTION};
 
 use super::Member;
@@ -26,6 +27,9 @@ impl Member {
             non_voting: self.cx.groups.non_voting().collect(),
             forked: self.cx.groups.forked().collect(),
             awaited_witnesses: self.cx.groups.awaited_witnesses(),
+            takes_deletes: self.resource_monitor.has_room_only_for_deletes()
+                && !self.log.is_full()
+                && self.cx.format >= FormatVersion::SAFEGUARDS,
         }
     }
 

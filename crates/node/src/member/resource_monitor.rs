@@ -16,10 +16,14 @@ use crate::job::JobResult;
 /// with the replicas, so on a large server the headroom is a fixed amount.
 const HEADROOM_DIVISOR: u64 = 10;
 const MAX_HEADROOM_BYTES: u64 = 256 << 20;
+/// Deletes may use the reserved room, since they are how an operator makes more, but not the last
+/// of it.
+const MIN_FREE_BYTES_FOR_DELETES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct ResourceMonitor {
     is_short_of_room: bool,
+    has_room_for_deletes: bool,
     is_short_of_memory: bool,
     is_measuring: bool,
     is_inspecting: bool,
@@ -29,6 +33,10 @@ pub struct ResourceMonitor {
 impl ResourceMonitor {
     pub fn is_short_of_room(&self) -> bool {
         self.is_short_of_room
+    }
+
+    pub fn has_room_only_for_deletes(&self) -> bool {
+        self.is_short_of_room && self.has_room_for_deletes
     }
 
     pub fn is_short_of_memory(&self) -> bool {
@@ -48,6 +56,7 @@ impl ResourceMonitor {
         self.is_measuring = false;
         if let Some(free_bytes) = measured {
             self.is_short_of_room = free_bytes < cx.config.reserved_disk_bytes;
+            self.has_room_for_deletes = free_bytes >= MIN_FREE_BYTES_FOR_DELETES;
         }
     }
 

@@ -6,6 +6,7 @@ mod copies;
 mod damaged_logs;
 mod golden;
 mod identity;
+mod long_logs;
 mod salvage;
 mod stalled_disks;
 mod unreadable;

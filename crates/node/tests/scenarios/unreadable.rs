@@ -145,7 +145,7 @@ fn manifest_in_log(disk: &Arc<MemoryDisk>, group: PartitionId) -> Vec<u8> {
 }
 
 /// Writes the log again, with sound checksums and with `new` wherever it had `old`.
-fn replace_in_log(disk: &Arc<MemoryDisk>, old: &[u8], new: &[u8]) {
+pub fn replace_in_log(disk: &Arc<MemoryDisk>, old: &[u8], new: &[u8]) {
     let Replay { first_position, records } = open_log(disk).1;
     let mut edited = Vec::from_iter(records.iter().map(|record| record.to_vec()));
     for record in &mut edited {

@@ -131,7 +131,8 @@ impl Gateway {
         let (partition, home) = (item.directory_owner, item.home_partition());
         if !item.is_read() {
             let mut needed = home.into_iter().chain([partition]);
-            let writable = needed.try_for_each(|partition| cx.topology.writable(partition));
+            let writable =
+                needed.try_for_each(|partition| cx.topology.accepts(partition, home.is_none()));
             let has_memory = home.map_or(Ok(()), |home| cx.topology.has_memory(home));
             if let Err(why) = writable.and(has_memory) {
                 return self.refuse(cx, number, why);

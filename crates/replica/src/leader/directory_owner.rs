@@ -302,7 +302,8 @@ impl DirectoryOwner {
         }
         let cells = new.iter().map(|new| new.cell).chain(old.map(|old| old.address.cell));
         let mut needed = cells.map(|cell| state.owner(cell)).chain([state.partition]);
-        if let Err(why) = needed.try_for_each(|partition| has_room(turn, partition)) {
+        if let Err(why) = needed.try_for_each(|partition| has_room(turn, partition, new.is_none()))
+        {
             return turn.cx.respond(ticket, ItemResponse::Refused(why));
         }
         // An id keeps its queue until its intent is applied. So this bounds the intents that wait
@@ -337,7 +338,7 @@ impl DirectoryOwner {
             let Waiting { request, is_coalesced: true, .. } = waiting else { return true };
             let Action::Upsert(upsert) = &request.action else { return true };
             let partition = turn.state.owner(present_home(turn.state, upsert));
-            if let Err(why) = has_room(turn, partition) {
+            if let Err(why) = has_room(turn, partition, false) {
                 self.waiting_requests -= 1;
                 turn.cx.respond(request.ticket, ItemResponse::Refused(why));
                 return false;
@@ -370,7 +371,7 @@ impl DirectoryOwner {
         for (&id, queue) in self.queues.iter_mut().filter(|(_, q)| q.step != QueueStep::LookingUp) {
             let ahead = state.protocol.intents.get(&id).into_iter();
             let mut needed = ahead.flat_map(|intent| intent.needs());
-            let obstacle = needed.find_map(|partition| cx.topology.writable(partition).err());
+            let obstacle = needed.find_map(|partition| cx.topology.accepts(partition, true).err());
             queue.waiting.retain(|waiting| {
                 // A coalesced write begins when the surviving write does. From then on it cannot
                 // be refused as late, and it is stalled if the surviving write is.
@@ -397,8 +398,8 @@ fn present_home(state: &PartitionState, upsert: &Upsert) -> CellId {
 }
 
 /// Whether a write that needs `partition` may begin.
-fn has_room(turn: &LeaderTurn, partition: PartitionId) -> Result<(), Refusal> {
-    turn.cx.topology.writable(partition)?;
+fn has_room(turn: &LeaderTurn, partition: PartitionId, is_delete: bool) -> Result<(), Refusal> {
+    turn.cx.topology.accepts(partition, is_delete)?;
     let outbox = turn.state.protocol.mailboxes.outboxes.get(&partition);
     let owed = outbox.map_or(0, |outbox| outbox.urgent_count());
     if owed < MAX_OWED_WRITES { Ok(()) } else { Err(Refusal::Overloaded) }

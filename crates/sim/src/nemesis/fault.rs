@@ -40,7 +40,8 @@ pub enum Fault {
     /// The disk is rolled back to a copy from an earlier episode: either a copy of its files, or an
     /// image of the whole volume.
     OldDisk,
-    /// Bits flip in any of the files, whether or not the server is running.
+    /// Bits flip in any of the files, or a write to a blob or the log turns out to be lost, whether
+    /// or not the server is running.
     Rot,
     /// Every read fails, which a server cannot tell from bit rot.
     FailingReads,
@@ -186,9 +187,10 @@ impl Nemesis {
                 names.truncate(world.rng.between(1..=4));
                 for name in &names {
                     let position = world.rng.seed();
-                    match name.starts_with("blob-") && position >> 63 == 1 {
-                        true => disk.lose_write(name, position),
-                        false => disk.flip_bit(name, position),
+                    match position >> 63 == 1 {
+                        true if name.starts_with("blob-") => disk.lose_write(name, position),
+                        true if name.starts_with("log-") => disk.lose_overwrite(name, position),
+                        _ => disk.flip_bit(name, position),
                     }
                 }
             }

@@ -16,6 +16,7 @@ use crate::{Error, Result};
 
 const SECTOR_BYTES: usize = 512;
 const FREED_BLOBS_KEPT: usize = 32;
+const REMEMBERED_WRITES: usize = 8;
 const ROOMY_BYTES: u64 = 1 << 40;
 
 /// How a [`MemoryDisk`] fails until told otherwise.
@@ -79,6 +80,8 @@ struct Contents {
     bytes: Vec<u8>,
     synced_len: usize,
     is_unreadable: bool,
+    /// The same as `overwritten`, for the last few writes that were synced.
+    replaced: Vec<(usize, Vec<u8>)>,
     /// The offset of each unsynced write and the bytes that it replaced, oldest first.
     overwritten: Vec<(usize, Vec<u8>)>,
 }
@@ -207,6 +210,17 @@ impl MemoryDisk {
         });
         let stale = candidates.max().map_or_else(|| vec![0; PAGE_BYTES], |(_, page)| page);
         bytes[range].copy_from_slice(&stale);
+    }
+
+    /// Undoes one of the last writes over a file's old contents, as if it had been reported as
+    /// synced and never made. The choice wraps around their number.
+    pub fn lose_overwrite(&self, name: &str, choice: u64) {
+        let directory = self.directory.lock();
+        let Contents { bytes, replaced, .. } = &mut *directory.names[name].contents.lock();
+        if let Some(at) = (choice as usize).checked_rem(replaced.len()) {
+            let (offset, old) = replaced.remove(at);
+            bytes[offset..][..old.len()].copy_from_slice(&old);
+        }
     }
 
     /// Says whether reads of one file fail, as with a bad sector.
@@ -354,7 +368,9 @@ impl File for MemoryFile {
             contents.lose_unsynced(|| true);
             return Err(Error::io("file", "sync failed"));
         }
-        contents.overwritten.clear();
+        let Contents { overwritten, replaced, synced_len, .. } = &mut *contents;
+        replaced.extend(overwritten.drain(..).filter(|(offset, _)| offset < synced_len));
+        replaced.drain(..replaced.len().saturating_sub(REMEMBERED_WRITES));
         contents.synced_len = contents.bytes.len();
         Ok(())
     }

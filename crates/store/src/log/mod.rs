@@ -26,6 +26,8 @@ const GROWTH_BYTES: usize = 256 << 10;
 /// How many obsolete files are kept for reuse. A checkpoint can release several files at once, and
 /// for each that is removed instead of kept, a new one must later be filled with zeroes.
 const MAX_SPARE_FILES: usize = 8;
+/// The memory of a batch that is larger than this is not kept for the next.
+const MAX_KEPT_BUFFER_BYTES: usize = 8 << 20;
 
 /// Finds in a record a number that its neighbours share and that clients do not know.
 pub type Signature = fn(&[u8]) -> Option<u64>;
@@ -141,6 +143,28 @@ impl Log {
         Ok(log)
     }
 
+    /// Reads the records of a log that is open, as [`Self::open_with`] did. An append that overlaps
+    /// may make it fail, or end early.
+    pub fn read(
+        disk: &dyn Disk,
+        signature: Signature,
+        mut visit: impl FnMut(u64, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        recovery::read(disk, signature, &mut visit).map(drop)
+    }
+
+    /// Whether [`Self::give_back_room`] would remove anything.
+    pub fn has_spare_room(&self) -> bool {
+        self.spares.len() > 1
+    }
+
+    /// Removes all spare files but one, for a disk that is short of room.
+    pub fn give_back_room(&mut self) {
+        while self.has_spare_room() && self.disk.remove(&file_name(self.spares[0])).is_ok() {
+            self.spares.pop_front();
+        }
+    }
+
     /// Records how far the log has got, so that losing its end will be noticed. An append does so
     /// itself whenever it has begun a file.
     pub fn mark(&mut self) -> Result<()> {
@@ -180,6 +204,9 @@ impl Log {
             && let Some(room) = self.take_spare().or_else(|| self.reserve())
         {
             written = self.start_next_file(Some(room)).and_then(|()| self.write_batch(records));
+        }
+        if self.buffer.len() > MAX_KEPT_BUFFER_BYTES {
+            self.buffer = Pages::default();
         }
         match written {
             Ok(()) => Ok(self.next_position),

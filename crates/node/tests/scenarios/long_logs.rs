@@ -1,0 +1,147 @@
+//! The log stays short whatever one replica cannot do, and a full disk gets its room back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_cluster::Settings;
+use trellis_node::{
+    Config, Input, Operation, Refusal, Reply, Request, RequestId, Write, WriteOutcome,
+};
+use trellis_store::{Disk, MemoryDisk, PAGE_BYTES};
+use trellis_types::CollectionId;
+
+use crate::cluster::{Cluster, config, settings, upsert};
+use crate::unreadable::replace_in_log;
+
+/// Twice the log's target and the spare files, and half as much again for padding and delay.
+const MOST_LOG_BYTES: u64 = 1 << 20;
+
+fn short_log(address: &str) -> Config {
+    let (log_bytes, tail_bytes, log_file_bytes) = (128 << 10, 1 << 10, 8 * PAGE_BYTES);
+    Config { log_bytes, tail_bytes, log_file_bytes, growth: None, ..config(address) }
+}
+
+fn start(addresses: &[&str], config: impl Fn(&str) -> Config) -> Cluster {
+    let mut cluster = Cluster::default();
+    for address in addresses {
+        cluster.start(address, config(address), Arc::default());
+        cluster.until_ready(address);
+    }
+    cluster.run_for(3);
+    cluster
+}
+
+fn create(cluster: &mut Cluster, name: &str) -> (CollectionId, Vec<String>) {
+    let reply = cluster.ask("a", Request::Create(Settings { name: name.into(), ..settings() }));
+    let Reply::Changed { collection: Some(id), .. } = reply else { panic!("{reply:?}") };
+    cluster.run_for(5);
+    let metadata = cluster.metadata("a");
+    let placement = &metadata.partitions.values().last().unwrap().placement;
+    (id, placement.iter().map(|server| metadata.servers[server].endpoint.to_string()).collect())
+}
+
+fn log_bytes(disk: &MemoryDisk) -> u64 {
+    let names = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-0"));
+    names.map(|name| disk.open(&name).unwrap().size_bytes().unwrap()).sum()
+}
+
+/// Overwrites the same 50 ids, which writes about 16 KiB of entries each round.
+fn overwrite(cluster: &mut Cluster, at: &str, collection: CollectionId, rounds: usize) {
+    for _ in 0..rounds {
+        let writes = Operation::Write((0..50).map(upsert).collect());
+        cluster.ask(at, Request::Operate(collection, writes, Duration::from_secs(5)));
+        (0..30).for_each(|_| cluster.step());
+    }
+}
+
+#[test]
+fn a_group_that_has_lost_its_majority_does_not_keep_the_log_long() {
+    const ADDRESSES: [&str; 5] = ["a", "b", "c", "d", "e"];
+    let mut cluster = start(&ADDRESSES, short_log);
+    let (lost, lost_on) = create(&mut cluster, "lost");
+    let (kept, kept_on) = create(&mut cluster, "kept");
+    let survivor = &lost_on[0];
+    assert!(kept_on.contains(survivor) && lost_on[1..].iter().all(|s| !kept_on.contains(s)));
+    assert_eq!(cluster.write(survivor, lost, upsert(1)), WriteOutcome::Saved);
+    let disks = Vec::from_iter(lost_on[1..].iter().map(|address| cluster.kill(address)));
+    let write = Request::Operate(lost, Operation::Write(vec![upsert(2)]), Duration::from_secs(5));
+    cluster.give(survivor, Input::Request(RequestId(1 << 32), write));
+    overwrite(&mut cluster, survivor, kept, 150);
+
+    let disk = cluster.kill(survivor);
+    assert!(log_bytes(&disk) < MOST_LOG_BYTES, "{}", log_bytes(&disk));
+    cluster.start(survivor, short_log(survivor), disk);
+    // These two cannot hear each other, so the survivor must lead, and commit its last entry.
+    let [one, other] = [1, 2].map(|at| *ADDRESSES.iter().find(|&&s| s == lost_on[at]).unwrap());
+    cluster.cuts.extend([(one, other), (other, one)]);
+    cluster.start(&lost_on[1], short_log(&lost_on[1]), disks[0].clone());
+    cluster.start(&lost_on[2], short_log(&lost_on[2]), disks[1].clone());
+    cluster.until_ready(survivor);
+    cluster.run_for(3);
+    assert_eq!(cluster.stored(survivor, lost), [1, 2]);
+}
+
+#[test]
+fn a_replica_that_has_halted_does_not_keep_the_log_long_and_loses_no_entry() {
+    let mut cluster = start(&["a", "b", "c"], short_log);
+    let (halted, _) = create(&mut cluster, "halted");
+    let (busy, _) = create(&mut cluster, "busy");
+    for id in 0..10 {
+        assert_eq!(
+            cluster.write("a", halted, Write::Upsert { id, vector: vec![0.5 + id as f32; 64] }),
+            WriteOutcome::Saved
+        );
+    }
+    cluster.run_for(1);
+    let vector = [7.5f32.to_le_bytes(); 8].concat();
+    let [sound, garbled] = [[0x80, 2], [0xff, 0x7f]].map(|length| [&length, &vector[..]].concat());
+    let disk = cluster.kill("c");
+    replace_in_log(&disk, &sound, &garbled);
+    cluster.start("c", short_log("c"), disk);
+    cluster.run_for(5);
+    assert!(cluster.warnings("a").concat().contains("has stopped its replica"));
+    overwrite(&mut cluster, "a", busy, 150);
+
+    let disk = cluster.kill("c");
+    assert!(log_bytes(&disk) < MOST_LOG_BYTES, "{}", log_bytes(&disk));
+    replace_in_log(&disk, &garbled, &sound);
+    cluster.start("c", short_log("c"), disk.clone());
+    assert!(!disk.list().unwrap().concat().contains("set-aside"));
+    cluster.until_ready("c");
+    cluster.kill("a");
+    cluster.run_for(3);
+    assert_eq!(cluster.stored("c", halted), Vec::from_iter(0..10));
+}
+
+#[test]
+fn a_disk_that_its_log_has_filled_gets_room_back_with_no_help() {
+    let roomy = |address: &str| Config {
+        log_bytes: 4 << 20,
+        reserved_disk_bytes: 2 << 20,
+        ..short_log(address)
+    };
+    let mut cluster = start(&["a", "b", "c"], roomy);
+    let (collection, _) = create(&mut cluster, "c");
+    overwrite(&mut cluster, "a", collection, 50);
+    cluster
+        .hosts
+        .values()
+        .for_each(|host| host.disk.set_capacity(host.disk.used_bytes() + (3 << 19)));
+    cluster.run_for(10);
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+}
+
+#[test]
+fn disks_that_are_too_full_for_upserts_still_take_deletes() {
+    let mut cluster = start(&["a", "b", "c"], config);
+    let (collection, _) = create(&mut cluster, "c");
+    for id in [1, 2] {
+        assert_eq!(cluster.write("a", collection, upsert(id)), WriteOutcome::Saved);
+    }
+    cluster.hosts.values().for_each(|host| host.disk.set_capacity(16 << 20));
+    cluster.run_for(3);
+    let outcome = cluster.write("b", collection, upsert(3));
+    assert!(matches!(outcome, WriteOutcome::Refused(Refusal::DiskFull(_))), "{outcome:?}");
+    assert_eq!(cluster.write("b", collection, Write::Delete { id: 1 }), WriteOutcome::Saved);
+    assert_eq!(cluster.stored("c", collection), [2]);
+}

@@ -1,0 +1,31 @@
+# H1: one stuck group kept the whole log
+
+**How it showed.** Two servers of five died during a write. The survivor's log then grew with every write to its other
+partitions, until the disk was full. It stayed full after the two returned. A restart took 1,293 MiB with `--memory 256MiB`.
+
+**Cause.** All groups share one log, which is cut at the oldest entry that no checkpoint covers. An uncommitted entry can never
+be covered, and a replica that has halted takes no checkpoint. The log was cut only after so many bytes had been written, and a
+full disk refuses writes. A start gathered every record in memory before it looked at any.
+
+**Fix.**
+- Entries that are a whole log old, and that no checkpoint can cover, are written again (`consensus/src/group/relog.rs`). So are
+  entries that are two logs old for any reason, such as damage that stops checkpoints. Recovery has always let later entries
+  replace earlier ones, so older builds read such a log. Entries that are no longer in memory are read back from the disk.
+- A start holds one file at a time, and hands each record on (`Log::open_with`).
+- While its disk is short of room, a server asks for checkpoints of all but the newest sixteenth of a log, cuts the log as soon
+  as that helps, and removes all spare files but one.
+- A server whose disk counts as full tells its peers whether it still has 1 MiB free, and deletes are accepted while it has.
+- On the way: a replica that halted between receiving entries and logging them went on restating a commit index beyond its log,
+  which the next start took for damage.
+
+**Limits.** A replica that cannot take checkpoints and *still receives* writes needs its own entries. Once those exceed the log's
+target size (or 16 MiB, if that is more) they are not written again, and the log grows until the replica is repaired. A disk
+with no free byte, no spare file and no reserve left cannot record that its log is shorter: something else must be removed.
+
+**Tests.** `node/tests/scenarios/long_logs.rs`, and
+`a_replica_that_halts_before_it_has_logged_committed_entries_leaves_a_sound_log`. No test measures a start's memory.
+
+## Cost
+A stuck replica's entries are written once more for each log's worth of other writes. For a halted one the log may also be read
+once more in that time. A server that has been short of room must zero new log files, and has taken early checkpoints. None of
+this was timed. Deletes on a full disk need a new field in heartbeats, and so format 4.

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -30,8 +31,10 @@ const usage = `Usage: audit COMMAND -dir DIR [flags]
   remote    record and check against -urls, while something else harms those servers
   scenario  start servers on this host, and play the fixed scenario that -name gives
   check     check the record in DIR again
+  promises  make many runs at once, and give a verdict on each promise of PROMISE-LIST.md
 
-The exit status is 1 if a promise was breached, and 2 if the audit could not be made.
+The exit status is 1 if a promise was breached, and 2 if the audit could not be made, or did
+not bring about a fault or a load that it was meant to.
 
 `
 
@@ -59,6 +62,18 @@ type settings struct {
 	calm        time.Duration
 	timely      bool
 	examples    int
+
+	form           history.Form
+	otherKs        []int
+	data           string
+	dataRate       int
+	oddBatches     bool
+	requireWitness bool
+	once           bool
+	parts          string
+	rounds         int
+	beside         string
+	jobs           int
 }
 
 func (s *settings) historyFile() string { return filepath.Join(s.dir, "history.jsonl.gz") }
@@ -94,8 +109,28 @@ func (s *settings) flags() *flag.FlagSet {
 		s.cluster.ServeArgs = append(s.cluster.ServeArgs, arg)
 		return nil
 	})
+	f.BoolVar(&s.cluster.OwnNetwork, "own-network", false, "give each server a network namespace, for real packet loss; needs root, ip and nft")
+	f.BoolVar(&s.cluster.Racks, "racks", false, "have the servers join zone by zone")
+	f.StringVar((*string)(&s.cluster.OldBinary), "from", "", "an older build, on which the servers begin, for the fault upgrade")
+	f.BoolVar(&s.requireWitness, "require-witness", false, "turn on the cluster's setting of that name")
+	f.StringVar(&s.form.Metric, "metric", "", "l2, cosine or dot")
+	f.StringVar(&s.form.Datatype, "datatype", "", "f32 or f16")
+	f.BoolVar(&s.form.Dated, "dated", false, "make each vector's last coordinate a Unix time")
+	f.Func("k", "one more number of results to ask for, beside 10", func(arg string) error {
+		k, err := strconv.Atoi(arg)
+		s.otherKs = append(s.otherKs, k)
+		return err
+	})
+	f.StringVar(&s.data, "data", "", "also search these hard collections, or groups of them: numbers, dot, limits, large, costly")
+	f.IntVar(&s.dataRate, "data-rate", 40, "searches a second in those")
+	f.BoolVar(&s.oddBatches, "odd-batches", false, "also send batches with an invalid item, with an id twice, and of the largest size")
+	f.BoolVar(&s.once, "once", false, "deal each fault once, in the order given and for all of -hold, and then end")
+	f.StringVar(&s.parts, "parts", "safety,time", "promises: safety, time, or the names of parts")
+	f.IntVar(&s.rounds, "rounds", 1, "promises: how often to make the parts that judge safety, each time with the next seed")
+	f.IntVar(&s.jobs, "jobs", 16, "promises: how many of those to make at once")
+	f.StringVar(&s.beside, "beside", "", "the directories of runs that are to record at the same time as this one, with commas between")
 	var names []string
-	for _, kind := range faults.Kinds {
+	for _, kind := range append(faults.Kinds, faults.Drills...) {
 		names = append(names, kind.Name)
 	}
 	f.StringVar(&s.faults, "faults", "all", "all, none, or some of "+strings.Join(names, ","))
@@ -115,6 +150,7 @@ var commands = map[string]func(context.Context, *settings) error{
 	"remote":   remote,
 	"scenario": scenario,
 	"check":    func(context.Context, *settings) error { return nil },
+	"promises": promises,
 }
 
 func main() {
@@ -126,36 +162,45 @@ func main() {
 		os.Exit(2)
 	}
 	rand.Seed(s.seed)
+	if err := enterNamespaces(s); err != nil {
+		log.Print(err)
+		os.Exit(2)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 
-	passed := false
 	err := os.MkdirAll(s.dir, 0o755)
 	if err == nil {
 		err = commands[os.Args[1]](ctx, s)
 	}
-	if err == nil {
-		passed, err = judge(s)
+	if err == nil && os.Args[1] != "promises" {
+		err = judge(s)
 	}
-	if err != nil {
+	if errors.Is(err, errFailed) {
+		os.Exit(1)
+	} else if err != nil {
 		log.Print(err)
 		os.Exit(2)
 	}
-	if !passed {
-		os.Exit(1)
-	}
 }
+
+// errFailed means that the audit was made, and that the build did not pass.
+var errFailed = errors.New("a promise was broken")
 
 func local(ctx context.Context, s *settings) error {
 	kinds, err := faults.Select(s.faults, s.cluster)
 	if err != nil {
 		return err
 	}
-	s.cluster.Proxied = true
+	s.cluster.Proxied = !s.cluster.OwnNetwork
+	run := (*faults.Injector).Run
+	if s.once {
+		run = (*faults.Injector).RunOnce
+	}
 	return onCluster(s, func(r *recording, injector *faults.Injector) error {
 		ctx, cancel := context.WithTimeout(ctx, s.duration)
 		defer cancel()
-		r.under(func() error { return injector.Run(ctx, kinds) }, r.runBench, r.exportNowAndThen)
+		r.under(func() error { return run(injector, ctx, kinds) }, r.runBench, r.exportNowAndThen)
 		return nil
 	})
 }
@@ -168,14 +213,17 @@ func onCluster(s *settings, script func(*recording, *faults.Injector) error) err
 		return err
 	}
 	defer c.Close()
+	defer watchServers(c)()
 	r, err := begin(s, c.URLs())
 	if err != nil {
 		return err
 	}
-	r.readOnlyKey = c.ReadOnlyKey
-	if err := script(r, &faults.Injector{Cluster: c, Log: r.log, Seed: s.seed, Hold: s.hold, Calm: s.calm, Heat: r.loads[0].Heat}); err != nil {
+	r.readOnlyKey, r.nodes = c.ReadOnlyKey, c.Nodes
+	clients := faults.Clients{Heat: r.loads[0].Heat, Burst: r.loads[0].Burst, Export: r.exportThrough, Imitate: r.imitate}
+	if err := script(r, &faults.Injector{Cluster: c, Log: r.log, Seed: s.seed, Hold: s.hold, Calm: s.calm, Clients: clients}); err != nil {
 		return err
 	}
+	s.meet("recorded")
 	return r.finish()
 }
 
@@ -200,11 +248,11 @@ func remote(ctx context.Context, s *settings) error {
 }
 
 // judge checks the record as it is on disk, and prints the report.
-func judge(s *settings) (passed bool, err error) {
+func judge(s *settings) error {
 	log.Print("checking")
 	h, err := history.Read(s.historyFile())
 	if err != nil {
-		return false, err
+		return err
 	}
 	report := check.Check(h)
 	breaches, misses := report.Count()
@@ -213,8 +261,20 @@ func judge(s *settings) (passed bool, err error) {
 
 	file, err := os.Create(filepath.Join(s.dir, "report.txt"))
 	if err != nil {
-		return false, err
+		return err
 	}
 	report.Print(file, math.MaxInt)
-	return breaches == 0 && (misses == 0 || !s.timely), file.Close()
+	if err := file.Close(); err != nil {
+		return err
+	}
+	if err := writeOutcome(s.dir, h, report); err != nil {
+		return err
+	}
+	if breaches > 0 || misses > 0 && s.timely {
+		return errFailed
+	}
+	if unstaged := report.Unstaged(); len(unstaged) > 0 {
+		return fmt.Errorf("the run did not do what it was meant to: %s", strings.Join(unstaged, "; "))
+	}
+	return nil
 }

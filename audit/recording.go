@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"trellis/audit/api"
+	"trellis/audit/cluster"
+	"trellis/audit/datasets"
 	"trellis/audit/history"
 	"trellis/audit/lifecycle"
 	"trellis/audit/load"
@@ -24,6 +26,10 @@ type recording struct {
 	urls        []string
 	log         *history.Log
 	loads       []*load.Load // of the imported collection, and of the one created empty
+	sets        []*datasets.Set
+	nodes       []*cluster.Node // of a local cluster
+	stuck       bool            // the cluster has failed to recover, which is a breach already
+	exportsMu   sync.Mutex
 	exports     []export
 	transients  *lifecycle.Clients
 	readOnlyKey string // of a secured local cluster
@@ -33,6 +39,7 @@ type recording struct {
 func begin(s *settings, urls []string) (*recording, error) {
 	r := &recording{settings: s, urls: urls}
 	space := history.NewSpace(s.seed)
+	space.Form = s.form
 	collections := []history.Collection{{Name: r.name("imported"), Rows: s.rows}, {Name: r.name("empty")}}
 
 	log.Printf("importing %d vectors", s.rows)
@@ -41,31 +48,42 @@ func begin(s *settings, urls []string) (*recording, error) {
 		return nil, err
 	}
 	defer os.Remove(file)
-	if _, err := s.binary.Run(time.Hour, "import", "--url", urls[0], "--collection", collections[0].Name, file); err != nil {
+	if _, err := s.binary.Run(time.Hour, append([]string{"import", "--url", urls[0], "--collection", collections[0].Name, file}, s.form.Flags()...)...); err != nil {
 		return nil, err
 	}
-	if err := api.Call("PUT", urls[0]+"/v1/collections/"+collections[1].Name, time.Minute, map[string]int{"dim": history.Dim}, nil); err != nil {
+	if err := api.Call("PUT", urls[0]+"/v1/collections/"+collections[1].Name, time.Minute, s.form.Settings(history.Dim), nil); err != nil {
 		return nil, err
 	}
 	if err := r.loadBench(); err != nil {
 		return nil, err
 	}
+	if err := r.loadSets(); err != nil {
+		return nil, err
+	}
+	if s.requireWitness {
+		if err := api.Call("PUT", urls[0]+"/v1/cluster/settings", time.Minute, map[string]bool{"require_witness": true}, nil); err != nil {
+			return nil, err
+		}
+	}
 	if err := api.Await(time.Minute, func() error { return api.Healthy(urls) }); err != nil {
 		return nil, err
 	}
 
+	s.meet("loaded")
+
 	var err error
-	if r.log, err = history.Begin(s.historyFile(), history.Setup{Seed: s.seed, Servers: urls, Collections: collections}); err != nil {
+	if r.log, err = history.Begin(s.historyFile(), history.Setup{Seed: s.seed, Form: s.form, Servers: urls, Collections: collections}); err != nil {
 		return nil, err
 	}
 	for _, c := range collections {
 		l := load.New(load.Client{Log: r.log, Space: space, Servers: urls, Collection: c.Name}, c.Rows)
+		l.OtherKs = s.otherKs
 		if err := l.GetAll(); err != nil {
 			return nil, err
 		}
 		r.loads = append(r.loads, l)
 	}
-	r.transients = &lifecycle.Clients{Log: r.log, Space: space, Servers: urls, Binary: s.binary, Dir: s.dir, Prefix: r.name(history.TransientRole)}
+	r.transients = &lifecycle.Clients{Log: r.log, Space: history.NewSpace(s.seed), Servers: urls, Binary: s.binary, Dir: s.dir, Prefix: r.name(history.TransientRole)}
 	return r, nil
 }
 
@@ -80,7 +98,7 @@ func (r *recording) under(during func() error, others ...func(context.Context)) 
 		others = append(others, func(ctx context.Context) { r.loads[0].Intrude(ctx, r.readOnlyKey) })
 	}
 	var workers sync.WaitGroup
-	for _, work := range append(others, r.watchLayout, r.loads[1].KeepCounting,
+	for _, work := range append(others, r.watchLayout, r.watchHost, r.probe, r.pester, r.sendOddBatches, r.loads[1].KeepCounting,
 		func(ctx context.Context) { r.loads[0].Run(ctx, 0.8*r.rate) },
 		func(ctx context.Context) { r.loads[0].Chase(ctx, r.chases) },
 		func(ctx context.Context) { r.loads[0].DeleteAndList(ctx, r.listings) },
@@ -97,6 +115,7 @@ func (r *recording) under(during func() error, others ...func(context.Context)) 
 	if err := during(); err != nil {
 		log.Print(err)
 		r.log.Mishap(8, err.Error())
+		r.stuck = true
 	}
 	stop()
 	workers.Wait()
@@ -138,32 +157,61 @@ func (r *recording) watchLayout(ctx context.Context) {
 // finish audits each graph, reads everything back, and closes the history.
 func (r *recording) finish() error {
 	log.Print("reading back")
-	if err := api.Await(2*time.Minute, func() error { return api.Healthy(r.urls) }); err != nil {
+	if err := api.Await(r.patience()/5, func() error { return api.Healthy(r.urls) }); err != nil {
 		r.log.Mishap(8, "the cluster did not become whole: "+err.Error())
+		r.stuck = true
 	}
+	r.noteEstimates()
 	r.transients.Finish()
 	for _, l := range r.loads {
-		r.audit(l.Collection) // first, since it waits for writes that are still under way
+		r.auditAndMend(l) // first, since it waits for writes that are still under way
+		if r.stuck {
+			l.Patience = r.patience()
+		}
 		if err := l.ReadBack(); err != nil {
 			r.log.Mishap(1, "the read-back failed: "+err.Error())
 		}
 	}
 	if r.benchRows != "" {
-		r.audit(r.name("bench"))
+		r.log.Add(history.Entry{Audit: r.audit(r.name("bench"))})
 	}
 	r.readExports()
 	r.restoreBackups()
+	r.askCostly(hostileBurst)
+	r.noteUsage()
 	return r.log.Close()
 }
 
-func (r *recording) audit(collection string) {
+// patience is how long a command may take. A cluster that is stuck is not waited for again and again.
+func (r *recording) patience() time.Duration {
+	if r.stuck {
+		return 15 * time.Second
+	}
+	return 10 * time.Minute
+}
+
+// auditAndMend records what `trellis check` says. After a revival that may find damage, which the
+// guide mends by an export and an import. So those must work, and are checked as any others are.
+func (r *recording) auditAndMend(l *load.Load) {
+	audit := r.audit(l.Collection)
+	if strings.Contains(r.faults, "revive") {
+		err := r.export(l, strings.Join(r.urls, ","))
+		if err != nil {
+			r.log.Mishap(history.RevivalPromise, fmt.Sprintf("%s could not be exported after the revival: %v", l.Collection, err))
+		}
+		audit.Repaired = err == nil && audit.Error != "" && audit.Live > 0
+	}
+	r.log.Add(history.Entry{Audit: audit})
+}
+
+func (r *recording) audit(collection string) *history.Audit {
 	audit := history.Audit{Collection: collection}
-	out, err := r.binary.Run(10*time.Minute, "check", "--url", strings.Join(r.urls, ","), "--collection", collection, "--json")
+	out, err := r.binary.Run(r.patience(), "check", "--url", strings.Join(r.urls, ","), "--collection", collection, "--json")
 	if parseErr := json.Unmarshal(out, &audit); err == nil {
 		err = parseErr
 	}
 	if err != nil {
 		audit.Error = fmt.Sprint(err, " ", strings.Join(strings.Fields(string(out)), " "))
 	}
-	r.log.Add(history.Entry{Audit: &audit})
+	return &audit
 }

@@ -82,6 +82,12 @@ func inFlight(r *recording, in *faults.Injector, fault string) error {
 	fmt.Printf("Searches in flight at the %s (beam %d, deadline %v):\n", record, beam, deadline)
 	fmt.Printf("  coordinated by that server: %s\n  coordinated by the others:  %s\n", viaVictim, viaOthers)
 	fmt.Printf("  Target: %d on each server, none late, and 99%% of the others' full.\n", r.inFlight)
+	if viaVictim.all < r.inFlight {
+		r.log.Unstaged(13, fmt.Sprintf("the server had %d searches in flight, and not %d; more -memory admits more", viaVictim.all, r.inFlight))
+	}
+	if viaOthers.late > 0 || 100*viaOthers.full < 99*viaOthers.all {
+		r.log.Miss(13, fmt.Sprint("searches in flight through the other servers: ", viaOthers))
+	}
 	return err
 }
 
@@ -122,6 +128,11 @@ func zoneDown(r *recording, in *faults.Injector) error {
 		if job, jobErr = r.mainJob(r.urls[1], r.benchRate*6/10); jobErr == nil {
 			fmt.Println("  Target: recall 0.95 and p99 under 15 ms in every window.")
 			job.printWindows()
+			for _, w := range job.Windows {
+				if w.Recall.Mean < 0.95 || w.P99 >= 15 {
+					r.log.Miss(7, fmt.Sprintf("from %.0f s the main job had recall %.4f, and p99 %.1f ms", w.From, w.Recall.Mean, w.P99))
+				}
+			}
 		}
 	})
 	if err != nil {
@@ -135,6 +146,9 @@ func majorityDown(r *recording, in *faults.Injector) error {
 	time.Sleep(r.calm)
 	record, err := in.Inject(kind("kill-majority"), func() { time.Sleep(r.duration) })
 	fmt.Printf("The %s left partitions %v without a majority.\n", record, record.Lost)
+	if len(record.Lost) == 0 {
+		r.log.Unstaged(9, "no partition was known to have lost its majority")
+	}
 	time.Sleep(r.calm)
 	return err
 }
@@ -146,6 +160,9 @@ func overload(r *recording, _ *faults.Injector) error {
 		return err
 	}
 	fmt.Printf("  Full replies: %.0f%% of the rated load. Target: 80%%.\n", 100*job.Searches.FullRate/float64(r.benchRate))
+	if job.Searches.FullRate < 0.8*float64(r.benchRate) {
+		r.log.Miss(6, fmt.Sprintf("in overload only %.0f searches a second were full", job.Searches.FullRate))
+	}
 	for _, server := range job.Servers.Each {
 		fmt.Printf("  Server %d peaked at %d MiB of %d.\n", server.ID, server.Peak>>20, server.Budget>>20)
 	}
@@ -184,6 +201,9 @@ func (r *recording) mainJob(url string, rate int) (*mainJob, error) {
 	}
 	s := job.Searches
 	fmt.Printf("The main job at %d searches/s: %d sent, %d partial, %d errors, %.0f full a second.\n", rate, s.Sent, s.Partial, s.Errors, s.FullRate)
+	if meant := float64(rate) * r.duration.Truncate(time.Second).Seconds(); float64(s.Sent) < 0.95*meant {
+		r.log.Unstaged(7, fmt.Sprintf("the main job sent %d searches, and not %.0f", s.Sent, meant))
+	}
 	return job, nil
 }
 

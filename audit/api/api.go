@@ -106,13 +106,15 @@ func CallAs(key, method, url string, patience time.Duration, request, reply any)
 type Status struct {
 	Servers    []Server
 	Partitions []Partition
+	Format     int
 }
 
 // Server is one server of a Status.
 type Server struct {
-	ID   int
-	URL  string
-	Zone string
+	ID           int
+	URL          string
+	Zone         string
+	NewestFormat int `json:"newest_format"`
 }
 
 // Partition is one partition of a Status.

@@ -22,6 +22,7 @@ type Verdict struct {
 	Title    string
 	Breaches []string
 	Misses   []string
+	Unstaged []string // what the run was meant to bring about, and did not
 	Figures  []string
 }
 
@@ -75,6 +76,13 @@ var promises = []struct {
 	{history.CodePromise, "An error has the right code", checkCodes},
 	{history.ListPromise, "A listing has the ids that live, and none that is deleted", checkListings},
 	{history.ZonePromise, "No move weakens the spread over zones", checkZones},
+	{history.NothingWrittenPromise, "A batch with an invalid item writes nothing", recordedOnly},
+	{history.OutcomesPromise, "Each item has its own outcome, in time", checkWriteTimes},
+	{history.LimitsPromise, "Everything within the limits works", recordedOnly},
+	{history.RevivalPromise, "A revival brings partitions back, and loses only what their last replica lacked", describeForfeits},
+	{history.BudgetPromise, "A server stays up, and within its memory and a bounded disk", checkUsage},
+	{history.SignalPromise, "Only the listed signals stop a server", recordedOnly},
+	{history.TruthPromise, "The measured recall is true", recordedOnly},
 }
 
 // Report is a verdict for each promise.
@@ -97,14 +105,42 @@ func Check(h *history.History) (report Report) {
 	for _, promise := range promises {
 		verdict := Verdict{Promise: promise.number, Title: promise.title}
 		for _, mishap := range h.Mishaps {
-			if mishap.Promise == promise.number {
+			switch {
+			case mishap.Promise != promise.number:
+			case mishap.Gravity == history.Miss:
+				verdict.Misses = append(verdict.Misses, mishap.What)
+			case mishap.Gravity == history.Unstaged:
+				verdict.Unstaged = append(verdict.Unstaged, mishap.What)
+			default:
 				verdict.breach("at %.3f: %s", mishap.At.Seconds(), mishap.What)
 			}
 		}
 		promise.check(r, &verdict)
 		report = append(report, verdict)
 	}
+	r.checkProbes(report)
 	return report
+}
+
+// recordedOnly is for a promise whose every finding is a mishap.
+func recordedOnly(*run, *Verdict) {}
+
+// Of returns the verdict on a promise, or nil if the audit has none.
+func (r Report) Of(promise int) *Verdict {
+	for i := range r {
+		if r[i].Promise == promise {
+			return &r[i]
+		}
+	}
+	return nil
+}
+
+// Unstaged returns all that the run was meant to bring about, and did not.
+func (r Report) Unstaged() (all []string) {
+	for _, v := range r {
+		all = append(all, v.Unstaged...)
+	}
+	return all
 }
 
 // Count returns the numbers of breaches and of misses.
@@ -128,6 +164,9 @@ func (r Report) Print(out io.Writer, examples int) {
 		}
 		for _, miss := range v.Misses {
 			fmt.Fprintln(out, "      MISSED: "+miss)
+		}
+		for _, what := range v.Unstaged {
+			fmt.Fprintln(out, "      NOT STAGED: "+what)
 		}
 		for i := 0; i < len(v.Breaches) && i < examples; i++ {
 			fmt.Fprintln(out, "      BREACH: "+v.Breaches[i])

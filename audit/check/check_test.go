@@ -78,6 +78,20 @@ var honest = map[string]func(*story){
 		s.live[1] = s.upsert(1, Unknown)
 		s.seek(1, 1)
 	},
+	"a revival that loses what its last replica lacked": func(s *story) {
+		s.revive(func() {
+			s.upsert(2000, Saved)
+			s.upsert(1, Saved)
+			s.delete(2, Saved)
+			s.get(1, 2, 2000)
+		})
+		delete(s.live, 2000)
+		s.live[1], s.live[2] = 1, 2
+		s.seek(1, 1)
+		s.seek(2, 2)
+		s.export()
+	},
+	"exact answers in a hard collection": func(s *story) { s.probe(0) },
 	"a partial reply that names what it lacks": func(s *story) {
 		s.without(oddPartition, func() {
 			q := s.search(Own, 1, 1, 1).Query
@@ -96,6 +110,40 @@ var doctored = []struct {
 	{"a lost insert", 1, "showed id 1000", func(s *story) { delete(s.live, 1000) }},
 	{"a lost overwrite", 1, "showed id 1", func(s *story) { s.upsert(1, Saved); s.live[1] = 1 }},
 	{"a lost delete", 1, "showed id 1", func(s *story) { s.delete(1, Saved); s.live[1] = 1 }},
+	{"a revival that loses an earlier write", 1, "showed id 1000", func(s *story) {
+		s.revive(func() { s.upsert(1, Saved) })
+		delete(s.live, 1000)
+	}},
+	{"a revival that loses a later write", 1, "showed id 2", func(s *story) {
+		s.revive(func() { s.upsert(1, Saved) })
+		s.upsert(2, Saved)
+		s.live[2] = 2
+	}},
+	{"a revival that goes back too far", RevivalPromise, "cannot have had", func(s *story) {
+		s.upsert(1, Saved)
+		s.revive(func() { s.upsert(1, Saved) })
+		s.live[1] = 1
+	}},
+	{"too much memory", BudgetPromise, "257 MiB of memory", func(s *story) { s.Usages = []Usage{{Budget: 256 * mib, Memory: 257 * mib}} }},
+	{"a log that is never trimmed", BudgetPromise, "300 MiB of log", func(s *story) { s.Usages = []Usage{{Budget: 256 * mib, Log: 300 * mib}} }},
+	{"files that are never deleted", BudgetPromise, "900 MiB of files", func(s *story) { s.Usages = []Usage{{Budget: 256 * mib, Disk: 900 * mib}} }},
+	{"a panic", BudgetPromise, "panicked", func(s *story) { s.Usages = []Usage{{Panics: []string{"panicked"}}} }},
+	{"a write that is answered late", OutcomesPromise, "MISSED: writes", func(s *story) {
+		s.upsert(1, Saved)
+		s.now += 6 * time.Second
+		s.Ops[len(s.Ops)-1].Done = s.now
+	}},
+	{"an invalid batch that writes", NothingWrittenPromise, "seen", func(s *story) { s.Mishaps = []Mishap{{Promise: NothingWrittenPromise, What: "seen"}} }},
+	{"a largest batch that is refused", LimitsPromise, "seen", func(s *story) { s.Mishaps = []Mishap{{Promise: LimitsPromise, What: "seen"}} }},
+	{"a fatal SIGHUP", SignalPromise, "seen", func(s *story) { s.Mishaps = []Mishap{{Promise: SignalPromise, What: "seen"}} }},
+	{"a hard collection's own vector not found", 2, "whose vector it was for", func(s *story) { s.probe(1) }},
+	{"a hard collection's wrong distance", 5, "where it is at", func(s *story) { s.probe(0); s.Probes[0].Query.Hits[3].Distance *= 1.001 }},
+	{"a hard collection's poor recall", 6, "full replies have recall 0.8", func(s *story) { s.probe(2) }},
+	{"a hard collection's late replies", 7, "MISSED: data-small", func(s *story) { s.probe(0); s.Probes[0].Done += time.Minute }},
+	{"a measured recall that flatters", TruthPromise, "measured a recall of 0.990", func(s *story) {
+		s.probe(5)
+		s.Estimates = []Estimate{{Collection: "data-small", Recall: 0.99}}
+	}},
 	{"a damaged vector", 1, "nobody had sent", func(s *story) { s.get(1).Items[0].Found += 2 }},
 	{"a refused delete that happens", 1, "showed id 1", func(s *story) { s.delete(1, Refused); delete(s.live, 1) }},
 	{"no read-back", 1, "read back", func(s *story) { s.Audits = []Audit{} }},

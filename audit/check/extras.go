@@ -3,6 +3,7 @@ package check
 // The promises here are made by the documents, beyond the numbered ones of docs/guarantees.md.
 
 import (
+	"math"
 	"strings"
 	"time"
 
@@ -25,6 +26,9 @@ func checkExports(r *run, v *Verdict) {
 				reg := c.registers[item.ID]
 				if item.Found != 0 {
 					rows++
+				}
+				if reg.forfeited(op) {
+					continue
 				}
 				if w := reg.source(read{op: op, found: item.Found}); w == nil || !w.maybeHeld(op) || w.shownGone(op) {
 					v.breach("%s has id %d as it never was meanwhile (absent: %t):%s", op, item.ID, item.Found == 0, reg.around(op))
@@ -87,7 +91,7 @@ func checkCounts(r *run, v *Verdict) {
 			if current.add(op.Current); op.Current && op.Count < least[i] {
 				v.breach("%s called %d current, but %d vectors had been there for %v", op, op.Count, least[i], countAge)
 			}
-			if op.ReadBack && (!op.Current || op.Count != c.readBack()) {
+			if op.ReadBack && (!op.Current || math.Abs(float64(op.Count-c.readBack())) > float64(c.forfeits())) {
 				v.breach("%s gave %d (current: %t), but %d ids were read back", op, op.Count, op.Current, c.readBack())
 			}
 			for _, partition := range r.lostDuring(op, grace) {
@@ -149,8 +153,7 @@ func checkCodes(r *run, v *Verdict) {
 			continue
 		}
 		failed++
-		switch status, _, _ := strings.Cut(op.Error, " "); status {
-		case "400", "401", "403", "404", "405", "409", "413", "500":
+		if blamesRequest(op.Error) {
 			v.breach("%s: %s", op, op.Error)
 		}
 	}
@@ -160,4 +163,12 @@ func checkCodes(r *run, v *Verdict) {
 		}
 	}
 	v.figure("%d requests ended in an error", failed)
+}
+
+func blamesRequest(failure string) bool {
+	switch status, _, _ := strings.Cut(failure, " "); status {
+	case "400", "401", "403", "404", "405", "409", "413", "500":
+		return true
+	}
+	return false
 }

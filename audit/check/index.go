@@ -56,10 +56,12 @@ type read struct {
 
 // register is all that was done to one id.
 type register struct {
-	id     uint64
-	writes []*write // in the order sent, after the first state
-	reads  []read   // by gets
-	hits   []read   // by searches, where a write was under way
+	id       uint64
+	writes   []*write     // in the order sent, after the first state
+	forfeit  history.Time // if not zero, a write to it may have been lost at this time, with two disks
+	reads    []read       // by gets
+	unjudged []read       // by gets, from then on
+	hits     []read       // by searches, where a write was under way
 }
 
 // holding returns the upsert that stored a vector. No id is sent the same vector twice.
@@ -104,6 +106,7 @@ func (r *register) around(op *history.Op) string {
 // search is a search that got a reply, or an error.
 type search struct {
 	*history.Op
+	form    history.Form
 	asked   history.Vector
 	sources []*write // for each hit, the write whose vector is at that distance, or nil
 	target  *write   // what an own or noisy search looked for
@@ -123,6 +126,7 @@ type collection struct {
 
 func index(h *history.History, setup history.Collection) *collection {
 	space := history.NewSpace(h.Setup.Seed)
+	space.Form = h.Setup.Form
 	c := &collection{name: setup.Name, registers: map[uint64]*register{}, partitions: map[int]bool{}}
 	for id := uint64(0); id < uint64(setup.Rows); id++ {
 		c.register(id).writes[0].store(space, history.Key(id))
@@ -138,7 +142,7 @@ func index(h *history.History, setup history.Collection) *collection {
 		}
 	}
 	for _, r := range c.registers {
-		r.deduce()
+		r.deduceDespite(h.Faults)
 	}
 	parallel.OnEachCore(len(c.searches), func(i int) { c.trace(space, c.searches[i]) })
 	c.noteHits()
@@ -150,7 +154,7 @@ func index(h *history.History, setup history.Collection) *collection {
 func (c *collection) noteHits() {
 	for _, s := range c.searches {
 		for i, w := range s.sources {
-			if w == nil || w.surelyHeld(s.Op) || !w.maybeHeld(s.Op) {
+			if w == nil || w.surelyHeld(s.Op) || !w.maybeHeld(s.Op) || c.registers[w.id].forfeited(s.Op) {
 				continue
 			}
 			r := c.registers[w.id]
@@ -261,8 +265,8 @@ func (r *register) deduce() {
 
 // trace ties a search's target and hits to the writes that stored them.
 func (c *collection) trace(space *history.Space, s *search) {
-	s.asked = space.Asked(s.Query)
-	if r := c.registers[s.Query.Target]; r != nil && (s.Query.Aim == history.Own || s.Query.Aim == history.Noisy) {
+	s.form, s.asked = space.Form, space.Asked(s.Query)
+	if r := c.registers[s.Query.Target]; r != nil && s.form.FindsOwn() && (s.Query.Aim == history.Own || s.Query.Aim == history.Noisy) {
 		s.target = r.holding(s.Query.Vector)
 	}
 	s.sources = make([]*write, len(s.Query.Hits))
@@ -275,7 +279,25 @@ func (c *collection) trace(space *history.Space, s *search) {
 
 // fits reports whether a hit is at the distance of w's vector.
 func (s *search) fits(hit int, w *write) bool {
-	return w.vector != nil && alike(s.Query.Hits[hit].Distance, s.asked.Distance(w.vector))
+	return w.vector != nil && s.isAt(s.Query.Hits[hit].Distance, w.vector)
+}
+
+// distance is that of a vector from the query.
+func (s *search) distance(v *history.Vector) float32 {
+	if s.form.Euclidean() {
+		return s.asked.Distance(v)
+	}
+	exact, _ := s.form.Measure(s.asked[:], v[:])
+	return float32(exact)
+}
+
+// isAt reports whether a distance in a reply is that of a vector, but for rounding.
+func (s *search) isAt(distance float32, v *history.Vector) bool {
+	if s.form.Euclidean() {
+		return alike(distance, s.asked.Distance(v))
+	}
+	exact, rounding := s.form.Measure(s.asked[:], v[:])
+	return math.Abs(float64(distance)-exact) <= rounding
 }
 
 // alike reports whether two distances differ by no more than rounding.

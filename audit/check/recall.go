@@ -1,6 +1,8 @@
 package check
 
 import (
+	"fmt"
+
 	"trellis/audit/history"
 )
 
@@ -10,7 +12,7 @@ const recallTarget = 0.95
 // a full reply names no missing partition, is not short, and full replies alone keep their recall
 // in every window, whatever the fault.
 func checkComplete(r *run, v *Verdict) {
-	for _, c := range r.collections {
+	for _, c := range r.byK() {
 		recalls := windows{}
 		for _, s := range c.searches {
 			if !s.Full() {
@@ -42,7 +44,7 @@ func checkComplete(r *run, v *Verdict) {
 // checkRecall is promise 7. It scores every fresh search at default settings that went to an
 // unharmed server while each partition had a majority. An error or a late reply scores nothing.
 func checkRecall(r *run, v *Verdict) {
-	for _, c := range r.collections {
+	for _, c := range r.byK() {
 		recalls := windows{}
 		var degraded share
 		for _, s := range c.searches {
@@ -64,4 +66,28 @@ func checkRecall(r *run, v *Verdict) {
 		v.target(!(lowest < recallTarget), "%s: %.0f searches have recall %.4f, and %.4f in the worst window", c.name, all.n, all.value(), lowest)
 		v.target(degraded.atMost(0.001), "%s: partial, late or an error outside grace: %s", c.name, degraded)
 	}
+}
+
+// searchSet is the searches of one collection that asked for one number of results.
+type searchSet struct {
+	name     string
+	searches []*search
+}
+
+// byK parts the searches, since recall is promised for each kind of query by itself.
+func (r *run) byK() (sets []searchSet) {
+	byName := map[string][]*search{}
+	for _, c := range r.collections {
+		for _, s := range c.searches {
+			name := c.name
+			if s.Query.OtherK != 0 {
+				name = fmt.Sprintf("%s, k = %d", name, s.Query.OtherK)
+			}
+			byName[name] = append(byName[name], s)
+		}
+	}
+	for _, name := range sortedKeys(byName) {
+		sets = append(sets, searchSet{name, byName[name]})
+	}
+	return sets
 }

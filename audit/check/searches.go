@@ -55,8 +55,12 @@ func (s *search) holds(w *write) bool {
 
 // outranks reports whether a reply has K hits that are at least as near as the vector.
 func (s *search) outranks(w *write) bool {
-	hits := s.Query.Hits
-	return len(hits) == history.K && hits[history.K-1].Distance <= s.asked.Distance(w.vector)
+	hits, k := s.Query.Hits, s.Query.K()
+	if len(hits) != k {
+		return false
+	}
+	// The other metrics subtract, so that even a distance of zero comes out rounded.
+	return hits[k-1].Distance <= s.distance(w.vector) || !s.form.Euclidean() && s.isAt(hits[k-1].Distance, w.vector)
 }
 
 // checkReplies is promise 4. Over HTTP a request cannot have two replies, so what is left is that
@@ -84,6 +88,7 @@ func checkReplies(r *run, v *Verdict) {
 		}
 	}
 	v.target(late.some == 0, "late replies from unharmed servers: %s, the worst by %v", late, worst.Round(time.Millisecond))
+	r.describePauses(v)
 	if len(times) > 0 {
 		sort.Slice(times, func(i, j int) bool { return times[i] < times[j] })
 		v.figure("at default settings outside grace: p50 %v, p99 %v, late %s",
@@ -100,7 +105,7 @@ func checkHits(r *run, v *Verdict) {
 		if s.Error == "" {
 			replies++
 		}
-		if len(hits) > history.K {
+		if len(hits) > s.Query.K() {
 			v.breach("%s has %d hits", s.Op, len(hits))
 		}
 		if len(hits) > 1 && hits[1].Distance == 0 {

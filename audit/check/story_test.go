@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"trellis/audit/datasets"
 	"trellis/audit/history"
 )
 
@@ -171,6 +172,32 @@ func (s *story) fault(f history.Fault, during func()) {
 	during()
 	f.Lifted, f.Ended, f.Settled = s.now, s.now, s.now
 	s.Faults = append(s.Faults, f)
+}
+
+// revive has two disks lost, after some writes that the third replica missed.
+func (s *story) revive(missed func()) {
+	s.now += time.Second
+	span := &history.Span{From: s.now}
+	missed()
+	span.To = s.now
+	s.fault(history.Fault{Name: "revive", Severe: true, Forfeit: span}, func() {})
+}
+
+// probe asks a hard collection for its own rows, and answers exactly, but for the nearest skip rows.
+func (s *story) probe(skip int) {
+	sets, _ := datasets.Select("small")
+	set := sets[0].Make(s.Setup.Seed)
+	for index, asked := range set.Queries()[datasets.Own][:minSample] {
+		q := &history.Query{Deadline: set.Deadline}
+		for row := 0; row < set.Rows; row++ {
+			distance, _ := set.Measure(asked, set.Row(row))
+			q.Hits = append(q.Hits, history.Hit{ID: uint64(row), Distance: float32(distance)})
+		}
+		sort.Slice(q.Hits, func(i, j int) bool { return q.Hits[i].Distance < q.Hits[j].Distance })
+		q.Hits = q.Hits[skip : skip+history.K]
+		op := history.Op{Kind: history.Search, Collection: set.Collection(), Sent: s.now, Done: s.now, Query: q}
+		s.Probes = append(s.Probes, &history.Probe{Op: op, Sort: datasets.Own, Index: index})
+	}
 }
 
 // end reads everything back and audits, unless the story has done so itself.

@@ -23,7 +23,7 @@ type truth struct {
 func (s *search) fresh() bool { return s.Query.Aim == history.Fresh }
 
 // short reports whether a full reply has fewer hits than were asked for.
-func (s *search) short() bool { return s.Full() && len(s.Query.Hits) < history.K }
+func (s *search) short() bool { return s.Full() && len(s.Query.Hits) < s.Query.K() }
 
 func (c *collection) findTruths() {
 	byWindow := map[history.Time][]*search{}
@@ -53,25 +53,25 @@ func (c *collection) liveIn(from, to history.Time) (live []*write, vectors []his
 }
 
 func exactSearch(s *search, live []*write, vectors []history.Vector) *truth {
-	t := &truth{}
+	t, k := &truth{}, s.Query.K()
 	limit := float32(math.Inf(1))
 	for i := range vectors {
-		distance := s.asked.Distance(&vectors[i])
+		distance := s.distance(&vectors[i])
 		if distance >= limit || !live[i].surelyHeld(s.Op) {
 			continue
 		}
 		at := sort.Search(len(t.distances), func(j int) bool { return t.distances[j] > distance })
-		t.nearest, t.distances = insert(t.nearest, at, live[i]), insert(t.distances, at, distance)
-		if len(t.distances) == history.K {
-			limit = t.distances[history.K-1]
+		t.nearest, t.distances = insert(t.nearest, k, at, live[i]), insert(t.distances, k, at, distance)
+		if len(t.distances) == k {
+			limit = t.distances[k-1]
 		}
 	}
 	return t
 }
 
-// insert adds to a list that keeps only its first K.
-func insert[T any](list []T, at int, value T) []T {
-	if len(list) < history.K {
+// insert adds to a list that keeps only its first k.
+func insert[T any](list []T, k, at int, value T) []T {
+	if len(list) < k {
 		list = append(list, value)
 	}
 	copy(list[at+1:], list[at:])
@@ -87,7 +87,7 @@ func (s *search) recall() float64 {
 	}
 	limit, found := s.truth.distances[wanted-1], 0
 	for i, hit := range s.Query.Hits {
-		near := hit.Distance <= limit || alike(hit.Distance, limit)
+		near := hit.Distance <= limit || s.isAt(hit.Distance, s.truth.nearest[wanted-1].vector)
 		if source := s.sources[i]; near && source != nil && source.maybeHeld(s.Op) && found < wanted {
 			found++
 		}

@@ -58,8 +58,10 @@ func (r *register) source(got read) *write {
 
 // lastRead returns the id's read in the final sweep, or nil.
 func (r *register) lastRead() *read {
-	if n := len(r.reads); n > 0 && r.reads[n-1].op.ReadBack {
-		return &r.reads[n-1]
+	for _, reads := range [][]read{r.reads, r.unjudged} {
+		if n := len(reads); n > 0 && reads[n-1].op.ReadBack {
+			return &reads[n-1]
+		}
 	}
 	return nil
 }
@@ -111,7 +113,9 @@ func checkGraph(r *run, v *Verdict) {
 	audits := map[string]history.Audit{}
 	for _, audit := range r.Audits {
 		audits[audit.Collection] = audit
-		if audit.Error != "" || audit.Dangling+audit.Unreachable+audit.Diverged > 0 {
+		if audit.Repaired {
+			v.figure("after the revival `check` found damage, so the collection was exported and imported: %+v", audit)
+		} else if audit.Error != "" || audit.Dangling+audit.Unreachable+audit.Diverged > 0 {
 			v.breach("%+v", audit)
 		} else {
 			v.figure("%s: %d live, no dangling edge, unreachable vertex or diverged replica", audit.Collection, audit.Live)

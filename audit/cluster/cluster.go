@@ -21,18 +21,21 @@ const (
 
 // Options describe a cluster.
 type Options struct {
-	Binary    api.Binary
-	Dir       string
-	Servers   int
-	FirstPort int
-	Memory    string
-	Threads   int
-	Zones     int  // the servers are dealt into this many zones, if any
-	Proxied   bool // servers reach each other through a Network that can be cut
-	OwnDisks  bool // each server gets its own file system, which needs root
-	TLS       bool
-	Faketime  string // the path of libfaketime, which gives each server a date of its own
-	ServeArgs []string
+	Binary     api.Binary
+	Dir        string
+	Servers    int
+	FirstPort  int
+	Memory     string
+	Threads    int
+	Zones      int        // the servers are dealt into this many zones, if any
+	Proxied    bool       // servers reach each other through a Network that can be cut
+	OwnDisks   bool       // each server gets its own file system, which needs root
+	OwnNetwork bool       // each server gets its own network namespace, in place of a proxy, which needs root
+	Racks      bool       // the servers join zone by zone, and not a zone each in turn
+	OldBinary  api.Binary // if set, the build with which the servers begin
+	TLS        bool
+	Faketime   string // the path of libfaketime, which gives each server a date of its own
+	ServeArgs  []string
 }
 
 // Cluster is a set of local servers.
@@ -48,6 +51,9 @@ type Cluster struct {
 func Start(options Options) (*Cluster, error) {
 	if options.Servers < 3 || 2*options.Servers >= blockSize {
 		return nil, fmt.Errorf("a cluster has 3 to %d servers", blockSize/2-1)
+	}
+	if _, err := options.MemoryBytes(); err != nil {
+		return nil, err
 	}
 	c := &Cluster{Options: options}
 	c.Network = newNetwork(c)
@@ -67,13 +73,18 @@ func (c *Cluster) start() error {
 		return err
 	}
 	for i := 0; i < c.Servers; i++ {
-		node := &Node{Index: i, cluster: c, listen: address(port + 1 + 2*i)}
+		node := &Node{Index: i, Old: c.OldBinary != "", cluster: c, listen: address(port + 1 + 2*i)}
 		node.advertise = node.listen
 		if c.Proxied {
 			node.advertise = address(port + 2 + 2*i)
 		}
 		node.Disk = &Disk{root: filepath.Join(c.Dir, fmt.Sprint("server-", i))}
 		c.Nodes = append(c.Nodes, node)
+	}
+	if c.OwnNetwork {
+		if err := c.buildNetwork(); err != nil {
+			return err
+		}
 	}
 	for _, node := range c.Nodes {
 		if err := node.Disk.create(c.OwnDisks); err != nil {
@@ -117,6 +128,7 @@ func (c *Cluster) URLs() (urls []string) {
 // Placement is a partition and the nodes that hold it.
 type Placement struct {
 	Partition    int
+	Collection   string
 	Nodes        []*Node // the leader first
 	ReadReplicas []*Node
 	Transient    bool // its collection may be dropped at any time
@@ -138,7 +150,7 @@ func (c *Cluster) PlacementsVia(via *Node) (placements []Placement, err error) {
 		byURL[c.scheme()+node.advertise] = node
 	}
 	for _, p := range status.Partitions {
-		placement := Placement{Partition: p.ID, Transient: history.IsTransient(p.Collection)}
+		placement := Placement{Partition: p.ID, Collection: p.Collection, Transient: history.IsTransient(p.Collection)}
 		for _, id := range p.Replicas {
 			node := byURL[status.URL(id)]
 			if node == nil {
@@ -167,6 +179,9 @@ func (c *Cluster) PlacementsVia(via *Node) (placements []Placement, err error) {
 func (c *Cluster) Close() {
 	c.Network.Heal()
 	for _, node := range c.Nodes {
+		if err := node.Disk.Resume(); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+		}
 		node.Kill()
 	}
 	for _, node := range c.Nodes {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -22,6 +24,8 @@ const imageSize = "2G" // sparse
 type Disk struct {
 	root    string
 	mounted bool
+	hung    bool
+	busy    sync.Mutex // held while it is measured, which would keep it from being unmounted
 }
 
 func (d *Disk) data() string    { return filepath.Join(d.root, "data") }
@@ -57,6 +61,8 @@ func (d *Disk) unmount() error {
 	if !d.mounted {
 		return nil
 	}
+	d.busy.Lock()
+	defer d.busy.Unlock()
 	// The kernel may hold a killed process's files for a moment longer.
 	err := api.Await(10*time.Second, func() error { return run("umount", d.root) })
 	if d.mounted = err != nil; d.mounted {
@@ -76,7 +82,7 @@ func (d *Disk) destroy() error {
 	if err := d.unmount(); err != nil {
 		return err
 	}
-	return run("rm", "-rf", d.root, d.image(), d.backup())
+	return run("rm", "-rf", d.root, d.image(), d.backup(), d.root+"-clone")
 }
 
 // Wipe removes all the data.
@@ -243,4 +249,91 @@ func (d *Disk) Remount() error {
 		return err
 	}
 	return d.mount()
+}
+
+// Hang makes every write and sync wait, until Resume. A process that waits so cannot be killed.
+func (d *Disk) Hang() error {
+	d.hung = true
+	return run("fsfreeze", "--freeze", d.root)
+}
+
+// Resume undoes Hang, if the disk hangs.
+func (d *Disk) Resume() error {
+	if !d.hung {
+		return nil
+	}
+	d.hung = false
+	return run("fsfreeze", "--unfreeze", d.root)
+}
+
+// Lock takes a lock on each file whose name matches, as any process that can read them may. The
+// server must be down.
+func (d *Disk) Lock(pattern string) (locked []*os.File, err error) {
+	for _, path := range d.Files(pattern) {
+		file, err := os.Open(path)
+		if err != nil {
+			return locked, err
+		}
+		locked = append(locked, file)
+		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+			return locked, err
+		}
+	}
+	return locked, nil
+}
+
+// Files returns the paths of the files whose names match, in order.
+func (d *Disk) Files(pattern string) []string {
+	paths, _ := filepath.Glob(filepath.Join(d.data(), pattern)) // only a bad pattern is an error
+	return paths
+}
+
+// LoseWrites puts blocks of a blob that has since been deleted in the same places of a newer one, as
+// lost writes leave them when the file system reuses the space. The older blob is from the copy. It
+// takes the two that begin most alike, or else the largest of one size, and returns how many blocks it changed.
+func (d *Disk) LoseWrites(random *rand.Rand) (changed int, err error) {
+	const block = 4096
+	var name string
+	var before []byte
+	shared, older := -1, blobsOnlyIn(d.backup(), d.data())
+	for newName, now := range blobsOnlyIn(d.data(), d.backup()) {
+		for _, old := range older {
+			at := 0
+			for len(old) == len(now) && at+block <= len(now) && bytes.Equal(now[at:at+block], old[at:at+block]) {
+				at += block
+			}
+			if len(old) == len(now) && at+block <= len(now) && (at > shared || at == shared && len(old) > len(before)) {
+				name, before, shared = newName, old, at
+			}
+		}
+	}
+	if before == nil {
+		return 0, nil
+	}
+	file, err := os.OpenFile(filepath.Join(d.data(), name), os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) { // a running server removed it
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	for at := shared; at+block <= len(before); at += block * (1 + random.Intn(8)) {
+		if _, err := file.WriteAt(before[at:at+block], int64(at)); err != nil {
+			return changed, err
+		}
+		changed++
+	}
+	return changed, file.Sync()
+}
+
+// blobsOnlyIn reads the blobs that one directory has and another lacks.
+func blobsOnlyIn(dir, other string) map[string][]byte {
+	blobs := map[string][]byte{}
+	paths, _ := filepath.Glob(filepath.Join(dir, "blob-*")) // only a bad pattern is an error
+	for _, path := range paths {
+		if _, err := os.Stat(filepath.Join(other, filepath.Base(path))); err != nil {
+			blobs[filepath.Base(path)], _ = os.ReadFile(path) // empty, if a running server removed it
+		}
+	}
+	return blobs
 }

@@ -18,6 +18,8 @@ type Network struct {
 	mu      sync.Mutex
 	healed  *sync.Cond
 	links   map[link]time.Duration // the delay of each harmed link
+	losses  map[link]int           // with OwnNetwork, the percentage of packets that each drops
+	err     error
 }
 
 type link struct{ from, to *Node }
@@ -25,13 +27,19 @@ type link struct{ from, to *Node }
 const severed = time.Duration(-1)
 
 func newNetwork(c *Cluster) *Network {
-	n := &Network{cluster: c, links: map[link]time.Duration{}}
+	n := &Network{cluster: c, links: map[link]time.Duration{}, losses: map[link]int{}}
 	n.healed = sync.NewCond(&n.mu)
 	return n
 }
 
 // Cut stops what one group sends to another, in that direction only.
-func (n *Network) Cut(from, to []*Node) { n.Delay(from, to, severed) }
+func (n *Network) Cut(from, to []*Node) {
+	if n.cluster.OwnNetwork {
+		n.Lose(from, to, 100)
+	} else {
+		n.Delay(from, to, severed)
+	}
+}
 
 // Delay slows what one group sends to another.
 func (n *Network) Delay(from, to []*Node, delay time.Duration) {
@@ -44,12 +52,16 @@ func (n *Network) Delay(from, to []*Node, delay time.Duration) {
 	}
 }
 
-// Heal ends every cut and delay.
+// Heal ends every cut, delay and loss.
 func (n *Network) Heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.links = map[link]time.Duration{}
 	n.healed.Broadcast()
+	if len(n.losses) > 0 {
+		n.losses = map[link]int{}
+		n.filter(n.cluster.Nodes)
+	}
 }
 
 // cross returns when bytes have got over a link.

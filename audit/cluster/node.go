@@ -18,7 +18,11 @@ import (
 type Node struct {
 	Index     int
 	Disk      *Disk
-	Leaving   bool // it is being drained, and so may exit
+	Leaving   bool     // it is being drained, and so may exit
+	Old       bool     // it is started with OldBinary
+	Flags     []string // more arguments for its later starts
+	joinList  *[]*Node
+	peaks     peaks
 	cluster   *Cluster
 	listen    string
 	advertise string
@@ -35,7 +39,12 @@ type process struct {
 func (n *Node) URL() string { return n.cluster.scheme() + n.listen }
 
 // Zone is the number of the server's zone, in a cluster that has zones.
-func (n *Node) Zone() int { return n.Index % n.cluster.Zones }
+func (n *Node) Zone() int {
+	if n.cluster.Racks {
+		return n.Index * n.cluster.Zones / n.cluster.Servers
+	}
+	return n.Index % n.cluster.Zones
+}
 
 // ID asks another server by what number the cluster now knows this one.
 func (n *Node) ID(via string) (int, error) {
@@ -68,7 +77,12 @@ func (n *Node) start(bootstrapServer bool) error {
 		_ = prepare.Run()
 	}
 
-	p := &process{Cmd: exec.Command(string(n.cluster.Binary), n.arguments(bootstrapServer)...), exited: make(chan struct{})}
+	binary := n.cluster.Binary
+	if n.Old {
+		binary = n.cluster.OldBinary
+	}
+	args := append(n.withOwnJoinList(n.arguments(bootstrapServer)), n.Flags...)
+	p := &process{Cmd: n.command(string(binary), args...), exited: make(chan struct{})}
 	p.Stdout, p.Stderr = log, log
 	p.Env = append(os.Environ(), n.clockEnvironment()...)
 	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -106,6 +120,9 @@ func (n *Node) arguments(bootstrapServer bool) []string {
 	return append(args, c.ServeArgs...)
 }
 
+// Address is the host and port at which the server listens.
+func (n *Node) Address() string { return n.listen }
+
 // Signal sends the server a signal, if it is running.
 func (n *Node) Signal(signal syscall.Signal) {
 	if p := n.process.Load(); p != nil {
@@ -125,16 +142,19 @@ func (n *Node) Kill() {
 }
 
 // Terminate asks a running server to stop. It returns an error unless that ends it cleanly, in time.
-func (n *Node) Terminate() error {
+func (n *Node) Terminate() error { return n.StopBy(syscall.SIGTERM) }
+
+// StopBy is Terminate, with any signal.
+func (n *Node) StopBy(signal syscall.Signal) error {
 	const patience = 30 * time.Second
 	p := n.process.Load()
-	n.Signal(syscall.SIGTERM)
+	n.Signal(signal)
 	select {
 	case <-p.exited:
 	case <-time.After(patience):
 	}
 	if n.Kill(); !p.ProcessState.Success() {
-		return fmt.Errorf("server %d did not stop cleanly within %v of SIGTERM: %s", n.Index, patience, p.ProcessState)
+		return fmt.Errorf("server %d did not stop cleanly within %v of signal %d: %s", n.Index, patience, signal, p.ProcessState)
 	}
 	return nil
 }

@@ -180,7 +180,7 @@ func hotSpot(s *strike) {
 	ctx, cool := context.WithCancel(context.Background())
 	cooled := make(chan struct{})
 	go func() {
-		s.heat(ctx)
+		s.clients.Heat(ctx)
 		close(cooled)
 	}()
 	defer func() {

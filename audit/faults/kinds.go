@@ -9,7 +9,7 @@ import (
 	"trellis/audit/cluster"
 )
 
-// Kind is a way to harm a cluster. None loses more than one disk, so all the promises apply.
+// Kind is a way to harm a cluster.
 type Kind struct {
 	Name     string
 	possible func(cluster.Options) bool
@@ -24,12 +24,21 @@ func spareServer(o cluster.Options) bool { return o.Servers > 3 }
 func twoAreFew(o cluster.Options) bool   { return o.Servers > 4 }
 func threeAreFew(o cluster.Options) bool { return o.Servers > 6 }
 
+func proxied(o cluster.Options) bool      { return !o.OwnNetwork }
+func ownNetwork(o cluster.Options) bool   { return o.OwnNetwork }
+func ownBoth(o cluster.Options) bool      { return o.OwnNetwork && o.OwnDisks }
+func zoned(o cluster.Options) bool        { return o.Zones >= 3 }
+func zonedNetwork(o cluster.Options) bool { return zoned(o) && o.OwnNetwork }
+func secured(o cluster.Options) bool      { return o.TLS }
+func plain(o cluster.Options) bool        { return !o.TLS && !o.OwnNetwork && !o.OwnDisks }
+func oldBuild(o cluster.Options) bool     { return o.OldBinary != "" }
+
 // spareZone reports whether three zones are left whichever server is drained.
 func spareZone(o cluster.Options) bool {
 	return o.Zones > 3 && o.Servers > 3 || o.Zones == 3 && o.Servers >= 6
 }
 
-// Kinds lists every fault.
+// Kinds lists the faults that lose at most one disk, so that all the promises apply, and that can be repeated.
 var Kinds = []Kind{
 	{"kill", nothing, kill},
 	{"restart", nothing, restart},
@@ -44,7 +53,7 @@ var Kinds = []Kind{
 	{"mute", nothing, mute},
 	{"deafen", nothing, deafen},
 	{"cut-link", nothing, cutLink},
-	{"slow", nothing, slow},
+	{"slow", proxied, slow},
 	{"storm", nothing, storm},
 	{"empty-disk", nothing, emptyDisk},
 	{"old-disk", nothing, oldDisk},
@@ -77,6 +86,35 @@ var Kinds = []Kind{
 	{"restart-drained", spareServer, restartDrained},
 	{"no-metadata", threeAreFew, noMetadata},
 	{"zone-loss-in-drain", spareZone, zoneLossInDrain},
+	{"overlap", nothing, overlap},
+	{"pausing", nothing, pausing},
+	{"lossy-server", ownNetwork, lossyServer},
+	{"lossy-link", ownNetwork, lossyLink},
+	{"lossy-zone", zonedNetwork, lossyZone},
+	{"hung-disk", ownDisks, hungDisk},
+	{"dead-and-hung", ownDisks, deadAndHung},
+	{"hung-and-lossy", ownBoth, hungAndLossy},
+	{"rollback-alone", nothing, rolledBackAlone},
+	{"old-alone", nothing, oldAlone},
+	{"locked-files", nothing, lockedFiles},
+	{"empty-founder", nothing, emptyFounder},
+	{"kill-each-zone", zoned, killEachZone},
+	{"impostor", plain, impostor},
+	{"clone", plain, clone},
+	{"keyless-flood", secured, keylessFlood},
+	{"signals", nothing, signals},
+}
+
+// Drills are dealt only if they are named, since each needs a run that is set up for it.
+var Drills = []Kind{
+	{"long-majority-loss", twoAreFew, longMajorityLoss},
+	{"stale-blocks", nothing, staleBlocks},
+	{"forged-batch", nothing, forgedBatch},
+	{"revive", nothing, reviveCurrent},
+	{"revive-behind", nothing, reviveBehind},
+	{"revive-in-rebuild", twoAreFew, reviveInRebuild},
+	{"revive-founders", nothing, reviveFounders},
+	{"upgrade", oldBuild, upgrade},
 }
 
 // Select looks up names with commas between. "all" is every fault that the cluster allows, and
@@ -89,8 +127,13 @@ func Select(names string, options cluster.Options) (kinds []Kind, err error) {
 				kinds = append(kinds, kind)
 			}
 		}
+		for _, kind := range Drills {
+			if name == kind.Name && kind.possible(options) {
+				kinds = append(kinds, kind)
+			}
+		}
 		if len(kinds) == before && name != "none" {
-			return nil, fmt.Errorf("the fault %q does not exist, or needs -own-disks, -faketime, -zones or more servers", name)
+			return nil, fmt.Errorf("the fault %q does not exist, or needs -own-disks, -own-network, -faketime, -tls, -from, -zones or more servers", name)
 		}
 	}
 	return kinds, nil

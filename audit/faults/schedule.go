@@ -21,10 +21,31 @@ type Injector struct {
 	Cluster *cluster.Cluster
 	Log     *history.Log
 	Seed    int64
-	Hold    time.Duration         // the longest that a fault stays in force
-	Calm    time.Duration         // the pause between a recovery and the next fault
-	Heat    func(context.Context) // makes a hot spot, until the context is done
+	Hold    time.Duration // the longest that a fault stays in force
+	Calm    time.Duration // the pause between a recovery and the next fault
+	Clients Clients
 	count   int64
+}
+
+// Clients are the recorded calls that some faults need, beside the usual load.
+type Clients struct {
+	Heat    func(context.Context)  // makes a hot spot, until the context is done
+	Burst   func(ids int) int      // writes many ids at once, and returns how many were saved
+	Export  func(url string)       // exports each collection through one server
+	Imitate func(url string) error // gives another cluster collections of the same names, with other vectors
+}
+
+// RunOnce deals each fault once, in the order given, unless ctx is done or the cluster fails to recover.
+func (in *Injector) RunOnce(ctx context.Context, kinds []Kind) error {
+	for _, kind := range kinds {
+		if time.Sleep(in.Calm); ctx.Err() != nil {
+			in.Log.Unstaged(8, kind.Name+": the run ended first")
+		} else if _, err := in.Inject(kind, func() { time.Sleep(in.Hold) }); err != nil {
+			return err
+		}
+	}
+	time.Sleep(in.Calm)
+	return nil
 }
 
 // Run deals the faults in shuffled rounds, each once in a round, until ctx is done or the
@@ -55,7 +76,7 @@ func (in *Injector) Inject(kind Kind, hold func()) (history.Fault, error) {
 		log:     in.Log,
 		random:  rand.New(rand.NewSource(in.Seed<<20 + in.count)),
 		wait:    hold,
-		heat:    in.Heat,
+		clients: in.Clients,
 		record:  history.Fault{Name: kind.Name},
 	}
 	if s.awaitPlacements(func([]cluster.Placement) error { return nil }); s.err != nil {

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"context"
 	"fmt"
 	"math/rand"
 	"syscall"
@@ -21,7 +20,7 @@ type strike struct {
 	random     *rand.Rand
 	placements []cluster.Placement
 	wait       func()
-	heat       func(context.Context)
+	clients    Clients
 	record     history.Fault
 	err        error
 }
@@ -30,6 +29,16 @@ type strike struct {
 func (s *strike) try(err error) {
 	if s.err == nil {
 		s.err = err
+	}
+}
+
+// unstaged records that the fault did not come about as it was meant to.
+func (s *strike) unstaged(promise int, why string) { s.log.Unstaged(promise, s.record.Name+": "+why) }
+
+// awaitWhole waits until every replica serves, unless something has already gone wrong.
+func (s *strike) awaitWhole() {
+	if s.err == nil {
+		s.try(api.Await(recoveryLimit, func() error { return api.Healthy(s.URLs()) }))
 	}
 }
 
@@ -169,11 +178,13 @@ func (s *strike) awaitPlacements(wanted func([]cluster.Placement) error) {
 	}))
 }
 
-// repair heals the network, and wakes or starts every server.
+// repair heals the network and hung disks, and wakes or starts every server.
 func (s *strike) repair() {
 	s.Network.Heal()
+	s.try(s.Network.Err())
 	signal(syscall.SIGCONT, s.Nodes...)
 	for _, node := range s.Nodes {
+		s.try(node.Disk.Resume())
 		s.try(node.Start())
 	}
 }

@@ -21,6 +21,10 @@ type Entry struct {
 	Audit     *Audit     `json:",omitempty"`
 	Mishap    *Mishap    `json:",omitempty"`
 	Intrusion *Intrusion `json:",omitempty"`
+	Usage     *Usage     `json:",omitempty"`
+	Probe     *Probe     `json:",omitempty"`
+	Estimate  *Estimate  `json:",omitempty"`
+	Pause     *Pause     `json:",omitempty"`
 }
 
 // Log writes a history to a file as it happens, and owns the run's clock.
@@ -64,6 +68,16 @@ func (l *Log) Add(entry Entry) {
 // Mishap records a failure that counts against the given promise.
 func (l *Log) Mishap(promise int, what string) {
 	l.Add(Entry{Mishap: &Mishap{At: l.Now(), Promise: promise, What: what}})
+}
+
+// Miss records that a target of timeliness was not met.
+func (l *Log) Miss(promise int, what string) {
+	l.Add(Entry{Mishap: &Mishap{At: l.Now(), Promise: promise, What: what, Gravity: Miss}})
+}
+
+// Unstaged records that the run shows less about a promise than it was meant to.
+func (l *Log) Unstaged(promise int, what string) {
+	l.Add(Entry{Mishap: &Mishap{At: l.Now(), Promise: promise, What: what, Gravity: Unstaged}})
 }
 
 // Close finishes the file.
@@ -119,6 +133,14 @@ func (h *History) add(entry Entry) {
 		h.Audits = append(h.Audits, *entry.Audit)
 	case entry.Intrusion != nil:
 		h.Intrusions = append(h.Intrusions, *entry.Intrusion)
+	case entry.Usage != nil:
+		h.Usages = append(h.Usages, *entry.Usage)
+	case entry.Probe != nil:
+		h.Probes = append(h.Probes, entry.Probe)
+	case entry.Estimate != nil:
+		h.Estimates = append(h.Estimates, *entry.Estimate)
+	case entry.Pause != nil:
+		h.Pauses = append(h.Pauses, *entry.Pause)
 	case entry.Mishap != nil:
 		h.Mishaps = append(h.Mishaps, *entry.Mishap)
 	}

@@ -26,6 +26,10 @@ type History struct {
 	Audits     []Audit
 	Mishaps    []Mishap
 	Intrusions []Intrusion
+	Usages     []Usage
+	Probes     []*Probe
+	Estimates  []Estimate
+	Pauses     []Pause
 }
 
 // Two of the numbered promises of docs/guarantees.md.
@@ -44,9 +48,21 @@ const (
 	ZonePromise
 )
 
+// More of the promises in PROMISE-LIST.md.
+const (
+	NothingWrittenPromise = 27
+	OutcomesPromise       = 28
+	LimitsPromise         = 29
+	RevivalPromise        = 38
+	BudgetPromise         = 39
+	SignalPromise         = 41
+	TruthPromise          = 45
+)
+
 // Setup says what the run began with.
 type Setup struct {
 	Seed        int64
+	Form        Form
 	Started     time.Time // for finding a record's place in the servers' logs
 	Servers     []string
 	Collections []Collection
@@ -134,7 +150,7 @@ const (
 	Hot   Aim = "hot"   // the same, but only to make a hot spot: its hits are checked, and not its recall
 )
 
-// K is how many neighbours every search asks for.
+// K is how many neighbours a search asks for, unless it says otherwise.
 const K = 10
 
 // DefaultDeadline is the deadline of a search at default settings.
@@ -147,9 +163,18 @@ type Query struct {
 	Target   uint64 `json:",omitempty"`
 	Deadline time.Duration
 	Beam     int   `json:",omitempty"`
+	OtherK   int   `json:",omitempty"` // what it asked for in place of K
 	Hits     []Hit `json:",omitempty"`
 	Partial  bool  `json:",omitempty"`
 	Missing  []int `json:",omitempty"`
+}
+
+// K returns how many neighbours the search asked for.
+func (q *Query) K() int {
+	if q.OtherK != 0 {
+		return q.OtherK
+	}
+	return K
 }
 
 // Hit is one result of a search.
@@ -185,7 +210,12 @@ type Fault struct {
 	NoMetadata bool  `json:",omitempty"` // no collection could be created, so the metadata had no majority
 	ZoneLost   bool  `json:",omitempty"` // a whole zone was down in the middle of a drain
 	Down       []int `json:",omitempty"` // the partitions that stayed down while that zone was
+
+	Forfeit *Span `json:",omitempty"` // two disks were lost, and the third replica may lack the writes of this span
 }
+
+// Span is a stretch of time.
+type Span struct{ From, To Time }
 
 func (f Fault) String() string {
 	return fmt.Sprintf("%s of %v [%.3f, %.3f]", f.Name, f.Servers, f.Began.Seconds(), f.Ended.Seconds())
@@ -204,6 +234,7 @@ type Layout struct {
 type Audit struct {
 	Collection  string
 	Error       string `json:",omitempty"`
+	Repaired    bool   `json:",omitempty"` // it found damage after a revival, which an export and an import then mended
 	Live        int    `json:"live"`
 	Dangling    int    `json:"dangling"`
 	Unreachable int    `json:"unreachable"`
@@ -224,6 +255,42 @@ type Mishap struct {
 	At      Time
 	Promise int
 	What    string
+	Gravity Gravity `json:",omitempty"`
+}
+
+// Gravity is what kind of finding a mishap is.
+type Gravity string
+
+const (
+	Breach   Gravity = ""
+	Miss     Gravity = "miss"     // a target of timeliness was not met
+	Unstaged Gravity = "unstaged" // the audit did not bring about the fault or the load that it meant to
+)
+
+// Usage is the most that a server took of its machine during the run, in bytes, and its panics.
+type Usage struct {
+	Server            int
+	Memory, Log, Disk int64
+	Budget            int64    // its --memory
+	Data              int64    // of all the vectors that the clients ever had stored at once, or more
+	Panics            []string `json:",omitempty"`
+}
+
+// Pause is a time for which the recorder itself could not run, and so a sign of a busy host.
+type Pause struct{ At, For Time }
+
+// Probe is a search in a collection of package datasets, which nobody writes.
+type Probe struct {
+	Op
+	Sort  string // of the query
+	Index int    // among the queries of that sort
+}
+
+// Estimate is what a server gave as the measured_recall of such a collection, after the probes.
+type Estimate struct {
+	Collection string
+	Server     int
+	Recall     float64
 }
 
 // Intrusion is a request that lacked the right, and was answered.

@@ -40,6 +40,7 @@ type Print uint64
 
 // Space makes a run's vectors: overlapping clusters near a plane, and outliers off it.
 type Space struct {
+	Form
 	seed    uint64
 	centres [clusters][latentDim]float64
 	basis   [latentDim][Dim]float64
@@ -74,13 +75,31 @@ func (s *Space) InRegion(key Key, region int) bool {
 	return r.next()%clusters == uint64(region)%clusters
 }
 
-// Vector returns the vector that a key names.
-func (s *Space) Vector(key Key) (v Vector) {
+// Vector returns the vector that a key names. A collection stores it exactly.
+func (s *Space) Vector(key Key) Vector {
+	v := s.unrounded(key)
+	s.Round(v[:])
+	return v
+}
+
+func (s *Space) unrounded(key Key) Vector {
+	v := s.plain(key)
+	if r := s.streamOf(key.Origin()); s.Dated {
+		v[Dim-1] = 1.5e9 + 1e8*float32(r.next()%3)
+	}
+	return v
+}
+
+func (s *Space) plain(key Key) (v Vector) {
 	r := s.streamOf(key)
 	if key != key.Origin() {
-		v = s.Vector(key.Origin())
+		v = s.plain(key.Origin())
 		for j := range v {
-			v[j] += float32(nudge * r.bell())
+			step := nudge
+			if s.Datatype == "f16" { // or rounding would undo it
+				step *= math.Max(1, math.Abs(float64(v[j])))
+			}
+			v[j] += float32(step * r.bell())
 		}
 		return v
 	}
@@ -106,6 +125,9 @@ func (s *Space) Vector(key Key) (v Vector) {
 // Asked returns the vector that a search sent.
 func (s *Space) Asked(q *Query) Vector {
 	v := s.Vector(q.Vector)
+	if q.Aim == Fresh {
+		v = s.unrounded(q.Vector)
+	}
 	if q.Aim == Noisy {
 		r := stream(q.Vector)
 		for j := range v {

@@ -165,10 +165,16 @@ func (c *Client) Count() {
 	}
 }
 
-// Search asks for the K nearest.
+// Search asks for the nearest neighbours.
 func (c *Client) Search(query history.Query) *history.Op {
+	asked := c.Space.Asked(&query)
+	return c.record(c.SearchFor(asked[:], query))
+}
+
+// SearchFor asks for those of any vector, and records nothing.
+func (c *Client) SearchFor(vector []float32, query history.Query) (*history.Op, error) {
 	op := &history.Op{Kind: history.Search, Query: &query}
-	request := map[string]any{"vector": c.Space.Asked(&query), "k": history.K}
+	request := map[string]any{"vector": vector, "k": query.K()}
 	if query.Deadline != history.DefaultDeadline {
 		request["deadline_ms"] = query.Deadline.Milliseconds()
 	}
@@ -182,7 +188,7 @@ func (c *Client) Search(query history.Query) *history.Op {
 	}
 	err := c.call(op, request, &reply)
 	query.Hits, query.Partial, query.Missing = reply.Hits, reply.Partial, reply.Missing
-	return c.record(op, err)
+	return op, err
 }
 
 func itemsOf(ids []uint64) []history.Item {

@@ -26,12 +26,18 @@ type Load struct {
 	Client
 	pool *pool
 	rows int // the ids below this were imported
+
+	// OtherKs are asked for, in place of K, by half of the searches for fresh and for old vectors.
+	OtherKs []int
+
+	// Patience is how long a sweep keeps trying each get.
+	Patience time.Duration
 }
 
 // New prepares clients for a collection that begins with the given number of rows.
 func New(client Client, rows int) *Load {
 	// Two writes in three are upserts, so a pool half as large again keeps the count steady.
-	return &Load{client, newPool(client.Space, rows, 1000+rows*3/2), rows}
+	return &Load{Client: client, pool: newPool(client.Space, rows, 1000+rows*3/2), rows: rows, Patience: time.Minute}
 }
 
 // Run keeps the clients at their tasks until ctx is done.
@@ -80,8 +86,37 @@ func (l *Load) task() {
 
 // Ask searches for a vector that was never stored. A beam of zero is the default one.
 func (l *Load) Ask(beam int, deadline time.Duration) *history.Op {
-	return l.Search(history.Query{Aim: history.Fresh, Vector: l.pool.newKey(), Beam: beam, Deadline: deadline})
+	return l.Search(history.Query{Aim: history.Fresh, Vector: l.pool.newKey(), Beam: beam, OtherK: l.anyK(), Deadline: deadline})
 }
+
+func (l *Load) anyK() int {
+	if len(l.OtherKs) == 0 || rand.Intn(2) == 0 {
+		return 0
+	}
+	return l.OtherKs[rand.Intn(len(l.OtherKs))]
+}
+
+// Burst inserts so many new ids at once, and deletes a few old ones. It returns how many were saved.
+func (l *Load) Burst(ids int) (saved int) {
+	slots := l.pool.add(ids)
+	items := itemsOf(idsOf(slots))
+	for i := range items {
+		items[i].Vector = l.pool.newKey()
+	}
+	op := l.Upsert(items)
+	l.note(slots, op)
+	for _, item := range op.Items {
+		if item.Outcome == history.Saved {
+			saved++
+		}
+	}
+	slots = l.pool.pickRun(1 + ids/10)
+	l.note(slots, l.Delete(idsOf(slots)))
+	return saved
+}
+
+// IDs returns how many ids the clients have used or may use. No task may be running.
+func (l *Load) IDs() int { return len(l.pool.ids) }
 
 // write changes a few ids, and at once looks for what it wrote and for what it replaced.
 func (l *Load) write(kind history.Kind) {
@@ -176,7 +211,9 @@ func (l *Load) revisit() {
 		aim = history.Noisy
 	}
 	for _, s := range l.pool.pick(1) {
-		if s.stored {
+		if s.stored && aim == history.Own {
+			l.Search(history.Query{Aim: aim, Target: s.id, Vector: s.vector, OtherK: l.anyK(), Deadline: anyDeadline()})
+		} else if s.stored {
 			l.seek(aim, s.id, s.vector)
 		}
 	}

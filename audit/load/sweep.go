@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/binary"
 	"os"
-	"time"
 
 	"trellis/audit/api"
 	"trellis/audit/history"
@@ -60,7 +59,7 @@ func (l *Load) sweep(get func(ids []uint64) error) error {
 			batch = batch[:sweepBatch]
 		}
 		ids = ids[len(batch):]
-		if err := api.Await(time.Minute, func() error { return get(batch) }); err != nil {
+		if err := api.Await(l.Patience, func() error { return get(batch) }); err != nil {
 			return err
 		}
 	}

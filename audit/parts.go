@@ -1,0 +1,116 @@
+package main
+
+// This file says which runs make up the command `promises`, and which of their findings bear on which
+// promise of PROMISE-LIST.md.
+
+// part is one run, on a cluster of its own.
+type part struct {
+	name  string
+	timed bool // it judges time too, and so needs a host with cores to spare
+	args  string
+}
+
+const (
+	// An ordinary part deals faults for this long. A drill ends when its faults have.
+	ordinary = "local -rows 10000 -rate 60 -calm 1s -hold 6s -k 1 -k 100 -for 4m "
+	drill    = ordinary + "-for 8m -once "
+
+	// A revival may lose a vector that was being reassigned, which no record could tell from a bug.
+	revival = drill + "-calm 5s -serve --reassign-rate=0 "
+
+	timed = "local -timely -rows 10000 -rate 150 -calm 4s -once -for 3m "
+)
+
+// The longest come first, in case not all are made at once.
+var parts = []part{
+	{name: "overlaps", args: ordinary + "-own-network -own-disks -metric cosine -datatype f16 -chase 3 -exports 2 -memory 256MiB " +
+		"-faults overlap,overlap,overlap,storm,hung-and-lossy,dead-and-hung,lossy-link,split,power-cut-all,full-disk,failed-disk"},
+	{name: "disks", args: ordinary + "-grow 60 -chase 3 -list 2 " +
+		"-faults empty-witness,old-witness,damaged-witness,rollback-witness,old-disk-all-down,empty-in-turn,broken-rebuild,damage-live,kill-compacting,kill-leaders,overlap"},
+	{name: "changes", args: ordinary + "-servers 6 -zones 3 -metric dot -odd-batches -faults drain,replace,drain-in-storm,zone-loss-in-drain,rolling-restart,restart-drained"},
+	{name: "names", args: ordinary + "-for 3m -rate 40 -names 3 -list 3 -damage-exports 30 -exports 2 -faults split,isolate,kill-majority,freeze-majority,kill-all,mute,deafen,cut-link,slow,stutter"},
+	{name: "numbers", args: ordinary + "-for 150s -rate 20 -servers 4 -memory 1GiB -calm 8s -data numbers,limits -faults kill,freeze"},
+	{name: "dot", args: ordinary + "-for 1m -rate 20 -servers 3 -memory 1GiB -calm 8s -metric dot -datatype f16 -data dot -data-rate 12 -faults kill,freeze"},
+	{name: "long-outage", args: drill + "-memory 128MiB -serve --reassign-rate=0 -faults long-majority-loss"},
+	{name: "forged-batch", args: drill + "-servers 3 -rate 10 -memory 128MiB -serve --reassign-rate=0 -faults forged-batch"},
+	{name: "secured", args: drill + "-servers 3 -tls -memory 256MiB -datatype f16 -bench-rows 20k -bench-rate 100 -faults keyless-flood,signals,keyless-flood,kill,rolling-restart"},
+	{name: "zones", args: drill + "-servers 9 -zones 3 -racks -metric cosine -faults kill-each-zone,no-metadata"},
+	{name: "rollback-5", args: drill + "-metric cosine -faults rollback-alone,old-alone,rollback-alone"},
+	{name: "rollback-3", args: drill + "-servers 3 -faults rollback-alone,old-alone,rollback-alone,rollback-alone,overlap,overlap"},
+	{name: "upgrade", args: drill + "-servers 4 -serve --finalize-after-s=3 -faults upgrade,kill-all,rollback-alone,empty-disk -from"},
+	{name: "revive-behind", args: revival + "-faults revive-behind"},
+	{name: "revive-in-rebuild", args: revival + "-faults revive-in-rebuild"},
+	{name: "revive-metadata", args: revival + "-servers 4 -faults revive"},
+	{name: "revive-founders", args: revival + "-servers 3 -faults revive-founders"},
+	{name: "empty-founder", args: drill + "-servers 3 -faults empty-founder"},
+	{name: "locked-files", args: drill + "-servers 3 -faults locked-files"},
+	{name: "strangers", args: drill + "-servers 3 -faults impostor,clone,impostor,clone"},
+	{name: "stale-blocks", args: drill + "-servers 3 -rate 20 -memory 256MiB -serve --reassign-rate=0 -faults stale-blocks"},
+	{name: "witness", args: drill + "-servers 3 -require-witness -faults rollback-alone,old-alone,rollback-alone"},
+	{name: "dated", args: drill + "-servers 3 -dated -faults kill,kill-majority,freeze"},
+	{name: "clocks", args: drill + "-servers 3 -faults clock-jump,clock-back,clock-jump,clock-back -faketime"},
+
+	{name: "large", timed: true, args: "local -timely -rows 2000 -rate 10 -servers 3 -memory 1GiB -data large -data-rate 25 -for 45s -faults none"},
+	{name: "costly", timed: true, args: "local -timely -rows 2000 -rate 10 -servers 3 -memory 256MiB -data costly -for 20s -faults none"},
+	{name: "bad-network", timed: true, args: timed + "-hold 12s -servers 6 -zones 3 -own-network -own-disks -faults lossy-server,lossy-link,lossy-zone,hung-disk,cut-link"},
+	{name: "one-down", timed: true, args: timed + "-hold 9s -k 1 -k 100 -faults kill,freeze,slow,pausing,rolling-restart,kill-majority"},
+}
+
+// promise is one row of PROMISE-LIST.md.
+type promise struct {
+	number int
+	title  string
+	needs  string // the parts that must all have been made, or "" for any one
+	like   []int  // the checks whose findings in those parts count against it, beside its own
+	gap    string // what is not checked
+}
+
+// safety are the checks of which any breach means a lost write, a wrong answer or no recovery.
+var safety = []int{1, 3, 5, 8, 13}
+
+const notChecked = "-"
+
+var promiseList = []promise{
+	{1, "Saved means saved", "disks overlaps rollback-3 rollback-5 locked-files stale-blocks forged-batch empty-founder strangers", nil, "damage to an import in flight; a lone server"},
+	{2, "A saved insert can be found", "numbers dated", nil, ""},
+	{3, "A saved delete is never returned; each id is linearizable", "disks overlaps rollback-3 stale-blocks", nil, "a machine paused with its clock; a search that outlasts a forwarding pointer"},
+	{4, "One reply within the deadline", "large bad-network one-down", nil, "the client libraries' own deadline"},
+	{5, "Distinct ids, in order, at exact distances", "numbers overlaps changes", nil, ""},
+	{6, "Full replies keep the target recall", "numbers dot dated", nil, "overload; tight groups that come while a collection grows"},
+	{7, "Recall holds while every partition has a majority", "large costly bad-network one-down", nil, "60% of the rated load; more than 700,000 vectors"},
+	{8, "No majority, no writes; service resumes", "names overlaps long-outage", nil, "full memory; every address changing at once"},
+	{9, "Searches that need a lost partition are partial", "names zones", nil, "the dot product"},
+	{10, "Throughput rises with servers", notChecked, nil, "it needs a benchmark on separate machines"},
+	{11, "Few hand-offs", notChecked, nil, "it needs a benchmark"},
+	{12, "No hot spot", notChecked, nil, "it needs a benchmark"},
+	{13, "No dangling link", "disks overlaps", nil, "it trusts `trellis check`; 2,000 searches in flight are a scenario of their own"},
+	{14, "Collections are linearizable", "names", nil, ""},
+	{15, "An upgrade is a rolling restart", "upgrade", safety, "a server that meets what it cannot read"},
+	{16, "A backup is whole, or is refused", "names strangers", nil, "foreign Parquet files; an export onto a link"},
+	{21, "A current count is current", "disks", nil, "writes that are under 5 s old"},
+	{22, "A request without the right is denied", "secured", nil, "web pages' origins; certificates with other names"},
+	{23, "Planned changes go unnoticed", "changes", nil, ""},
+	{24, "An error has the right code", "empty-founder revive-founders", nil, ""},
+	{25, "A listing is current", "names", nil, ""},
+	{26, "No move weakens the spread over zones", "changes zones", nil, ""},
+	{27, "A refused write has written nothing", "changes", nil, "a refused write that appears counts under 8"},
+	{28, "Each item has its own outcome", "changes", nil, ""},
+	{29, "Everything within the limits works", "numbers changes dated", []int{2, 5, 6, 24}, "a batch of 32 MiB; writes under faults at a dim other than 32"},
+	{30, "A get returns the stored vector", "overlaps changes", []int{1}, ""},
+	{31, "A bad disk is rebuilt with no operator", "disks overlaps", []int{1, 8}, "a server that is silent for rebuild_after_s"},
+	{32, "/readyz tells the truth", "one-down", []int{23}, "only through a rolling restart; not the 503 after 3 s"},
+	{33, "Servers can be added and drained", "changes", []int{8}, "a drain below three servers; servers of unequal memory"},
+	{34, "An import is whole or absent", "names", []int{14, 16}, "Parquet columns"},
+	{35, "A collection that is created empty grows", "disks", safety, "that it spreads, and that rebalancing ends"},
+	{36, "A drop finishes by itself", "names", []int{14}, "force"},
+	{37, "With require_witness a rollback loses nothing", "witness", safety, "a disk from before the setting"},
+	{38, "--revive brings a partition back", "revive-behind revive-in-rebuild revive-metadata revive-founders", append([]int{2, 16, 24, 39}, safety...), "--without-witness; a real fork"},
+	{39, "A server stays up and within --memory", "secured long-outage overlaps", nil, "data that fills the memory; large imports; abandoned requests; slow connections"},
+	{40, "No clocks are compared", "clocks", safety, ""},
+	{41, "Only the listed signals stop a server", "secured", nil, "that each is logged"},
+	{42, "gRPC gives what HTTP gives", notChecked, nil, "only the main job and exports use gRPC"},
+	{43, "The Rust client", notChecked, nil, "only the main job and exports use it, and count under 3 and 16"},
+	{44, "The Python client", notChecked, nil, "no part uses it"},
+	{45, "Status and metrics tell the truth", "numbers", nil, "all but measured_recall"},
+	{46, "50,000 searches a second", notChecked, nil, "it needs a benchmark"},
+}

@@ -70,17 +70,17 @@ func (n *Node) start(bootstrapServer bool) error {
 	}
 	defer log.Close()
 	fmt.Fprintln(log, "--- started by the audit")
-	if bootstrapServer {
-		// A build from before this command refuses it, and founds a cluster without it.
-		prepare := exec.Command(string(n.cluster.Binary), "init", "--data", n.Disk.data())
-		prepare.Stdout, prepare.Stderr = log, log
-		_ = prepare.Run()
-	}
-
 	binary := n.cluster.Binary
 	if n.Old {
 		binary = n.cluster.OldBinary
 	}
+	if bootstrapServer {
+		// A build from before this command refuses it, and founds a cluster without it.
+		prepare := exec.Command(string(binary), "init", "--data", n.Disk.data())
+		prepare.Stdout, prepare.Stderr = log, log
+		_ = prepare.Run()
+	}
+
 	args := append(n.withOwnJoinList(n.arguments(bootstrapServer)), n.Flags...)
 	p := &process{Cmd: n.command(string(binary), args...), exited: make(chan struct{})}
 	p.Stdout, p.Stderr = log, log

@@ -136,6 +136,9 @@ func (r *recording) watchLayout(ctx context.Context) {
 				if !history.IsTransient(p.Collection) { // so that the sum of reassignments never falls
 					layout.ReadReplicas, layout.Reassignments = layout.ReadReplicas+len(p.ReadReplicas), layout.Reassignments+p.Reassignments
 				}
+				if strings.Contains(p.Collection, history.ProbeRole) {
+					layout.Probes = append(layout.Probes, p.ID)
+				}
 				for _, id := range p.Replicas {
 					layout.Replicas[p.ID] = append(layout.Replicas[p.ID], status.URL(id))
 				}

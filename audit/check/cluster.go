@@ -73,7 +73,7 @@ func checkZones(r *run, v *Verdict) {
 			for _, url := range urls {
 				zones, spanned[layout.Zones[url]] = append(zones, layout.Zones[url]), true
 			}
-			if place := fmt.Sprint(partition, urls); len(spanned) < 3 && !reported[place] {
+			if place := fmt.Sprint(partition, urls); len(spanned) < 3 && !reported[place] && !contains(layout.Probes, partition) {
 				reported[place] = true
 				v.breach("at %.3f partition %d was in the zones %v", layout.At.Seconds(), partition, zones)
 			}

@@ -143,7 +143,7 @@ func noMetadata(s *strike) {
 
 // canCreate reports whether a collection can be created through a server.
 func (s *strike) canCreate(via *cluster.Node) bool {
-	url := fmt.Sprintf("%s/v1/collections/audit-%sprobe-%d", via.URL(), history.TransientRole, s.random.Int63())
+	url := fmt.Sprintf("%s/v1/collections/audit-%s%d", via.URL(), history.ProbeRole, s.random.Int63())
 	err := api.Await(createPatience, func() error { return api.Call(http.MethodPut, url, createPatience, map[string]int{"dim": 1}, nil) })
 	if err == nil {
 		_ = api.Call(http.MethodDelete, url, createPatience, nil, nil) // one that is left behind does no harm

@@ -226,6 +226,7 @@ type Layout struct {
 	At            Time
 	Replicas      map[int][]string  // the servers' URLs, by partition
 	Zones         map[string]string `json:",omitempty"` // by URL, of the servers that have one
+	Probes        []int             `json:",omitempty"` // the partitions of collections that were created to see if that works, when a zone may be down
 	ReadReplicas  int               `json:",omitempty"`
 	Reassignments int               `json:",omitempty"` // vectors reassigned to new cells so far
 }

@@ -21,6 +21,9 @@ const (
 // TransientRole is part of the name of every collection that is created and dropped during a run.
 const TransientRole = "transient-"
 
+// ProbeRole is part of the name of a collection that is created only to see whether that can be done.
+const ProbeRole = TransientRole + "probe-"
+
 // IsTransient reports whether a collection is one of those.
 func IsTransient(name string) bool { return strings.Contains(name, TransientRole) }
 

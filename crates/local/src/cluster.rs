@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::net::TcpStream;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
@@ -94,13 +95,16 @@ impl LocalCluster {
     pub fn up(dir: &Path, options: ClusterOptions) -> Result<Self> {
         let count = options.servers;
         ensure!(count > 0, "a cluster needs at least one server");
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        // Without the lock, an `up` that failed could discard what another is making.
+        let lock = File::open(dir)?;
+        lock.lock().with_context(|| format!("cannot lock {}", dir.display()))?;
         ensure!(
             !ClusterFile::path(dir).exists(),
             "{} already holds a cluster; use `trellis cluster start`, or another directory",
             dir.display()
         );
         let ports = ports::consecutive(options.base_port, count)?;
-        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let host = rustix::system::sysinfo();
         let host_bytes = host.totalram * u64::from(host.mem_unit);
         let mut file = ClusterFile {
@@ -132,7 +136,8 @@ impl LocalCluster {
 
     /// Opens the detached cluster in `dir`, whether or not it is running.
     pub fn open(dir: &Path, binary: impl Into<PathBuf>) -> Result<Self> {
-        let (file, binary, dir) = (ClusterFile::load(dir)?, binary.into(), dir.canonicalize()?);
+        let (mut file, binary, dir) = (ClusterFile::load(dir)?, binary.into(), dir.canonicalize()?);
+        file.move_to(&dir);
         Ok(Self { dir, binary, detached: true, file, children: BTreeMap::new() })
     }
 
@@ -163,21 +168,40 @@ impl LocalCluster {
         self.servers().iter().map(|server| server.url.clone()).collect()
     }
 
-    /// Starts whichever servers are not running, and returns when all but the paused are ready.
+    /// Starts whichever servers are not running, and returns when all are ready but the paused and
+    /// the drained.
     pub fn start(&mut self) -> Result<()> {
+        for index in self.indexes() {
+            let server = &mut self.file.servers[index];
+            // A drained server whose directory has been emptied joins as a new one.
+            server.drained &=
+                fs::read_dir(&server.data_dir).is_ok_and(|mut files| files.next().is_some());
+            // All ports are checked first, so that a copy of a cluster never mixes with the original.
+            let is_stopped = !server.drained && self.state(index) == ProcessState::Gone;
+            let address = self.servers()[index].address();
+            ensure!(
+                !is_stopped || TcpStream::connect(address).is_err(),
+                "another program listens on {address}, which this cluster needs; stop it first"
+            );
+        }
         let mut started = vec![false; self.servers().len()];
         let mut waiting_for = 0;
         let all_ready = poll_until(START_TIMEOUT, || {
             // Every pass checks all servers again, to catch one that was killed a moment ago and
             // had not yet exited.
             for (index, started) in started.iter_mut().enumerate() {
-                if self.state(index) == ProcessState::Gone {
-                    ensure!(!*started, self.complaint(index, "exited"));
-                    *started = true;
+                if self.servers()[index].drained || self.state(index) != ProcessState::Gone {
+                    continue;
+                }
+                if !std::mem::replace(started, true) {
                     self.launch(index)?;
+                } else {
+                    ensure!(self.has_left(index), self.complaint(index, "exited"));
+                    self.file.servers[index].drained = true;
+                    self.file.save(&self.dir)?;
                 }
             }
-            while waiting_for < self.servers().len() && self.is_ready_or_paused(waiting_for)? {
+            while waiting_for < self.servers().len() && self.needs_no_wait(waiting_for)? {
                 waiting_for += 1;
             }
             Ok(waiting_for == self.servers().len())
@@ -254,7 +278,7 @@ impl LocalCluster {
             ensure!(!data_dir.exists(), "{} is in the way; remove it", data_dir.display());
             let scheme = if self.credentials().is_some() { "https" } else { "http" };
             let url = format!("{scheme}://127.0.0.1:{port}");
-            self.file.servers.push(LocalServer { id: 0, pid: 0, url, data_dir });
+            self.file.servers.push(LocalServer { id: 0, pid: 0, url, data_dir, drained: false });
             if index == 0 {
                 init(&self.servers()[0].data_dir)?;
             }
@@ -285,7 +309,7 @@ impl LocalCluster {
         command.args(["--threads", &self.file.threads.to_string()]);
         let depth = read_depth(self.file.threads * self.servers().len());
         command.args(["--read-depth", &depth.to_string()]);
-        for peer in self.servers().iter().filter(|peer| peer.url != server.url) {
+        for peer in self.servers().iter().filter(|peer| peer.url != server.url && !peer.drained) {
             command.args(["--join", peer.address()]);
         }
         // This is not a flag, which an older build would refuse.
@@ -340,8 +364,17 @@ impl LocalCluster {
         }
     }
 
-    fn is_ready_or_paused(&mut self, index: usize) -> Result<bool> {
-        Ok(self.state(index) == ProcessState::Paused || self.probe(index)?.ready)
+    fn needs_no_wait(&mut self, index: usize) -> Result<bool> {
+        Ok(self.servers()[index].drained
+            || self.state(index) == ProcessState::Paused
+            || self.probe(index)?.ready)
+    }
+
+    /// Whether a server that was just started has exited because its cluster has removed it.
+    fn has_left(&mut self, index: usize) -> bool {
+        let status = self.children.get_mut(&index).and_then(|child| child.try_wait().ok()?);
+        status.is_some_and(|status| status.success())
+            && self.complaint(index, "exited").contains("drained and removed")
     }
 
     fn wait_for(&mut self, index: usize, wanted: impl Fn(HealthReply) -> bool) -> Result<()> {
@@ -357,6 +390,10 @@ impl LocalCluster {
     /// not ready.
     fn probe(&mut self, index: usize) -> Result<HealthReply> {
         let server = &mut self.file.servers[index];
+        // A server opens its directory only once it has its port. Until then another may answer.
+        if !process::has_opened_data_dir(server).unwrap_or(true) {
+            return Ok(HealthReply::default());
+        }
         let request = ureq::get(format!("http://{}/healthz", server.address()));
         let request = request.config().proxy(None).timeout_global(Some(PROBE_TIMEOUT)).build();
         let body = request.call().and_then(|mut reply| reply.body_mut().read_to_vec());

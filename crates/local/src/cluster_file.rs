@@ -38,6 +38,9 @@ pub struct LocalServer {
     pub pid: u32,
     pub url: String,
     pub data_dir: PathBuf,
+    /// Whether the server has been found to be removed from the cluster, and so is not started.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drained: bool,
 }
 
 impl LocalServer {
@@ -62,6 +65,27 @@ impl ClusterFile {
             format!("there is no cluster in {}; make one with `trellis cluster up`", dir.display())
         })?;
         serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))
+    }
+
+    /// Points every path into `dir`, where the file now is. It names the directory in which it was
+    /// last written, and a copy must not run on the original's data.
+    pub fn move_to(&mut self, dir: &Path) {
+        let first = self.servers.first().and_then(|server| server.data_dir.parent());
+        let Some(old_dir) = first.map(Path::to_owned) else { return };
+        let moved = |path: &Path| path.strip_prefix(&old_dir).ok().map(|rest| dir.join(rest));
+        let data_dirs = self.servers.iter_mut().map(|server| &mut server.data_dir);
+        for path in
+            data_dirs.chain(self.credentials.as_mut().map(|credentials| &mut credentials.ca))
+        {
+            *path = moved(path).unwrap_or_else(|| path.clone());
+        }
+        for flag in &mut self.flags {
+            if let Some((name, value)) = flag.split_once('=')
+                && let Some(path) = moved(Path::new(value))
+            {
+                *flag = format!("{name}={}", path.display());
+            }
+        }
     }
 
     /// Replaces the file atomically, because other programs read it while servers start.

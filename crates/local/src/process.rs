@@ -1,7 +1,8 @@
 //! Looking at, and signalling, a server's process when all that is known is a recorded pid.
 //!
 //! The pid may be days old, and reused by another process since. So it is trusted only while the
-//! process's command line is `serve --data` with this server's data directory.
+//! process's command line is `serve --data` with this server's data directory, or with an earlier
+//! name of the directory that it has open.
 
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
@@ -29,7 +30,12 @@ pub fn state(server: &LocalServer) -> ProcessState {
     let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("").trim();
 
     let expected = [b"serve", &b"--data"[..], server.data_dir.as_os_str().as_bytes()];
-    if command.split(|&byte| byte == 0).skip(1).take(expected.len()).eq(expected) {
+    let words = || command.split(|&byte| byte == 0).skip(1);
+    let is_renamed = || {
+        words().take(2).eq(expected[..2].iter().copied())
+            && has_opened_data_dir(server) == Some(true)
+    };
+    if words().take(expected.len()).eq(expected) || is_renamed() {
         let is_paused = field("State:").starts_with('T');
         return if is_paused { ProcessState::Paused } else { ProcessState::Running };
     }
@@ -38,6 +44,18 @@ pub fn state(server: &LocalServer) -> ProcessState {
         ProcessState::Exiting
     } else {
         ProcessState::Gone
+    }
+}
+
+/// Whether the process holds the server's data directory, or `None` if this user may not know.
+pub fn has_opened_data_dir(server: &LocalServer) -> Option<bool> {
+    let Ok(data_dir) = server.data_dir.canonicalize() else { return Some(false) };
+    match fs::read_dir(format!("/proc/{}/fd", server.pid)) {
+        Ok(open) => {
+            let mut paths = open.flatten().filter_map(|entry| fs::read_link(entry.path()).ok());
+            Some(paths.any(|path| path == data_dir))
+        }
+        Err(error) => (error.kind() == std::io::ErrorKind::NotFound).then_some(false),
     }
 }
 
@@ -60,7 +78,13 @@ mod tests {
     #[test]
     fn a_pid_that_now_belongs_to_another_program_is_left_alone() {
         let pid = std::process::id();
-        let stale = LocalServer { id: 1, pid, url: String::new(), data_dir: "/data/1".into() };
+        let stale = LocalServer {
+            id: 1,
+            pid,
+            url: String::new(),
+            data_dir: "/data/1".into(),
+            drained: false,
+        };
         assert_eq!(state(&stale), ProcessState::Gone);
         signal(&stale, Signal::KILL).unwrap();
     }

@@ -26,6 +26,9 @@ pub struct Config {
     /// Whether a partition whose other voters have all lost their disks may continue from this
     /// server's replica alone.
     pub revive: bool,
+    /// Whether this disk is to take its server's place at a new address, even if it is a copy or is
+    /// out of date.
+    pub moved: bool,
     /// Servers that are gone for good. This one does not wait for them to vouch for its disk.
     pub without_witnesses: Vec<ServerId>,
     /// How fast this server may fetch blobs to rebuild its replicas.
@@ -77,6 +80,7 @@ impl Config {
             rebuild_after: Duration::from_secs(300),
             finalize_after: Duration::from_secs(600),
             revive: false,
+            moved: false,
             without_witnesses: Vec::new(),
             rebuild_bytes_per_s: 64 << 20,
             reserved_disk_bytes: 32 << 20,

@@ -11,6 +11,7 @@ mod io;
 mod job;
 mod joiner;
 mod member;
+mod mover;
 mod node;
 mod request;
 mod status;

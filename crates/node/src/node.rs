@@ -14,6 +14,7 @@ use crate::enrolment::{self, Enrolment, Incompatible, OpenError, Recovered};
 use crate::job::JobResult;
 use crate::joiner::Joiner;
 use crate::member::{Member, MemberEnding};
+use crate::mover::{Mover, former_address};
 use crate::unread_log::UnreadLog;
 use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply, founding};
 
@@ -32,6 +33,14 @@ pub enum Failure {
         founding::MARK
     )]
     AddressTaken { cluster: ClusterId, caller: Endpoint },
+    #[error(
+        "this data directory may be a copy, or an old one, of the server at {from}, and starting it \
+         at another address could make its cluster give up that server's replicas; if it is meant \
+         to replace that server for good, start it once with --moved"
+    )]
+    Copied { from: Endpoint },
+    #[error("this data directory is a copy of the server at {of}, which is still running")]
+    Duplicate { of: Endpoint },
 }
 
 pub struct Node {
@@ -52,6 +61,7 @@ pub struct Node {
 
 enum NodeState {
     Joining(Box<Joiner>),
+    Moving(Box<Mover>),
     Member(Box<Member>),
     /// The member has failed. The disk will be read again at `until`, or after that once the last
     /// job has ended.
@@ -109,6 +119,9 @@ impl Node {
             (NodeState::Joining(joiner), Input::Message(bytes)) => {
                 joiner.handle_message(&bytes, now)
             }
+            (NodeState::Moving(mover), Input::Message(bytes)) => {
+                mover.handle_message(&self.config, &bytes)
+            }
             (NodeState::Recovering, Input::Done(Done(job_result))) => match *job_result {
                 JobResult::Recovered(Ok(recovered)) => self.start(recovered, now),
                 JobResult::Recovered(Err(error)) => self.rest(error, now),
@@ -138,13 +151,28 @@ impl Node {
                     self.recover(Some(enrolment), now);
                 }
             }
+            NodeState::Moving(mover) => {
+                if let Some(failure) = mover.failure.take() {
+                    self.state = self.fail(failure);
+                } else if mover.poll(&self.config, now, &mut self.outputs)
+                    && let NodeState::Moving(mover) =
+                        std::mem::replace(&mut self.state, NodeState::Recovering)
+                {
+                    self.state = self.member(mover.recovered, now);
+                }
+            }
             NodeState::Member(member) => {
                 if let Some(ending) = member.poll(now, &mut self.outputs) {
+                    if matches!(ending, MemberEnding::OldCopy(_)) {
+                        // Neither the disk nor a peer may learn of the new incarnation.
+                        self.outputs.retain(|output| matches!(output, Output::Reply(..)));
+                    }
                     self.outputs.extend([Output::ApiView(None), Output::View(Arc::default())]);
                     self.state = match ending {
                         MemberEnding::Left => NodeState::Stopping,
                         MemberEnding::Incompatible(format) => self
                             .fail(Incompatible::new("the cluster is", &self.config, format).into()),
+                        MemberEnding::OldCopy(from) => self.fail(Failure::Copied { from }),
                         MemberEnding::LogFailed => {
                             NodeState::Resting { until: now + RETRY_DISK_AFTER }
                         }
@@ -166,6 +194,7 @@ impl Node {
     pub fn next_timeout(&self) -> Moment {
         match &self.state {
             NodeState::Joining(joiner) => joiner.next_timeout(),
+            NodeState::Moving(mover) => mover.next_timeout(),
             NodeState::Member(member) => member.next_timeout(),
             NodeState::Resting { until } if self.running_jobs == 0 => *until,
             NodeState::Stopping if self.running_jobs == 0 => Moment::ZERO,
@@ -205,11 +234,23 @@ impl Node {
         self.may_found &= recovered.is_none();
         let config = self.config.clone();
         self.state = match recovered {
-            Some(recovered) => {
-                NodeState::Member(Box::new(Member::new(config, self.disk.clone(), recovered, now)))
-            }
+            Some(recovered) => match former_address(&config, &recovered.enrolment) {
+                Some(from) => {
+                    NodeState::Moving(Box::new(Mover::new(&config, recovered, from, now)))
+                }
+                None => self.member(recovered, now),
+            },
             None => NodeState::Joining(Box::new(Joiner::new(config, self.may_found, now))),
         };
+    }
+
+    fn member(&self, recovered: Recovered, now: Moment) -> NodeState {
+        NodeState::Member(Box::new(Member::new(
+            self.config.clone(),
+            self.disk.clone(),
+            recovered,
+            now,
+        )))
     }
 
     /// Reads the disk again, after giving it a new enrolment if there is one.

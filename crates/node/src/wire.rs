@@ -19,7 +19,7 @@ use trellis_types::format::{self, Format, FormatVersion, Since};
 use trellis_types::{CollectionId, LayoutVersion, PartitionId, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Channel, Output};
+use crate::{Channel, Config, Output};
 
 #[derive(Serialize, Deserialize)]
 pub enum Envelope {
@@ -81,6 +81,26 @@ pub struct Header {
     pub requires_witness: bool,
     /// The servers that the sender has not heard from directly of late.
     pub unheard: Vec<ServerId>,
+}
+
+impl Header {
+    /// A header for any other process that has this server's id. With a `sequence` of 0 it asks
+    /// whether there is one, and with 1 it answers.
+    pub fn to_self(metadata: &Metadata, me: ServerId, config: &Config, sequence: u64) -> Self {
+        Self {
+            cluster: metadata.cluster,
+            from: me,
+            to: me,
+            endpoint: config.server.endpoint.clone(),
+            boot_id: 0,
+            to_boot_id: 0,
+            sequence,
+            metadata_version: metadata.version,
+            format: metadata.format,
+            requires_witness: metadata.settings.require_witness,
+            unheard: Vec::new(),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -99,6 +99,10 @@ pub struct Config {
     #[serde(skip)]
     #[arg(long)]
     pub revive: bool,
+    /// This data directory is a copy that replaces its server for good, at a new address
+    #[serde(skip)]
+    #[arg(long)]
+    pub moved: bool,
     /// Do not wait for this server, which is gone for good, to confirm that this one's disk is not
     /// old; if it is old, saved writes may be lost
     #[serde(skip)]
@@ -178,6 +182,7 @@ impl Config {
                 .finalize_after_s
                 .map_or(defaults.finalize_after, Duration::from_secs),
             revive: self.revive,
+            moved: self.moved,
             without_witnesses: self.without_witness.iter().copied().map(ServerId).collect(),
             rebuild_bytes_per_s: self
                 .rebuild_rate

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use trellis_local::{ClusterOptions, Credentials, LocalCluster};
 
 use crate::output::{print, table};
@@ -69,7 +69,8 @@ impl DirArgs {
 }
 
 fn list(cluster: &LocalCluster) -> Result<()> {
-    let rows = cluster.servers().iter().map(|server| {
+    let members = Vec::from_iter(cluster.servers().iter().filter(|server| !server.drained));
+    let rows = members.iter().map(|server| {
         let log = server.log_path().display().to_string();
         vec![server.id.to_string(), server.url.clone(), server.pid.to_string(), log]
     });
@@ -82,5 +83,6 @@ fn list(cluster: &LocalCluster) -> Result<()> {
     if let Some(Credentials { ca, api_key }) = cluster.credentials() {
         print(&format!("\nexport TRELLIS_CA={} TRELLIS_API_KEY={api_key}", ca.display()))?;
     }
-    print(&format!("\nReady. Try `trellis status --url {}`.", cluster.servers()[0].url))
+    let first = members.first().context("every server has been drained")?;
+    print(&format!("\nReady. Try `trellis status --url {}`.", first.url))
 }

@@ -44,18 +44,36 @@ pub async fn run(args: Args) -> Result<()> {
     let collection = insist(&args, || client.collection(&args.collection))
         .await
         .context("nothing was exported")?;
-    let dir = std::path::absolute(&args.file)?.parent().map(Path::to_owned).unwrap_or_default();
     let unwritable = || format!("cannot write {}", args.file.display());
+    let file = destination(&args.file).with_context(unwritable)?;
+    let dir = file.parent().map(Path::to_owned).unwrap_or_default();
     let draft = NamedTempFile::new_in(&dir).with_context(unwritable)?;
     let rows = tokio::select! {
         rows = copy(&client, &args, &collection, &draft) => rows.context("nothing was exported")?,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted; nothing was exported"),
     };
-    draft.persist(&args.file).with_context(unwritable)?;
+    draft.persist(&file).with_context(unwritable)?;
     std::fs::File::open(dir)?.sync_all()?;
     let rows = HumanCount(rows);
     let seconds = began.elapsed().as_secs_f64();
     print(&format!("Wrote {rows} vectors to {} in {seconds:.1} s.", args.file.display()))
+}
+
+/// The file that `path` leads to, which need not exist. Renaming onto `path` itself would replace a
+/// link, a pipe or a device, and leave what the user meant untouched.
+fn destination(path: &Path) -> Result<PathBuf> {
+    match std::fs::metadata(path) {
+        Ok(found) => ensure!(found.is_file(), "it is not a regular file; name one, and copy that"),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+        Err(error) => return Err(error.into()),
+    }
+    // A loop of links has failed above.
+    let mut path = std::path::absolute(path)?;
+    while let Ok(target) = std::fs::read_link(&path) {
+        path.pop();
+        path.push(target);
+    }
+    Ok(path)
 }
 
 async fn copy(

@@ -14,7 +14,7 @@ use trellis_server::Config;
 pub struct Args {
     #[command(flatten)]
     settings: Config,
-    /// A TOML file whose keys are the flags above but the last two, with `_` for `-`
+    /// A TOML file whose keys are the flags above but the last three, with `_` for `-`
     #[arg(long, env = "TRELLIS_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     /// Exit when standard input closes, so as never to outlive the program that started this one
@@ -105,7 +105,7 @@ mod tests {
 
     #[test]
     fn a_misspelt_key_is_refused_and_so_is_a_flag_that_is_meant_for_one_start() {
-        for file in ["memroy = '2GiB'", "revive = true", "without_witness = [1]"] {
+        for file in ["memroy = '2GiB'", "revive = true", "moved = true", "without_witness = [1]"] {
             assert!(toml::from_str::<Config>(file).is_err(), "{file}");
         }
     }

@@ -377,6 +377,13 @@ impl Groups {
         self.peers.payload = payload;
     }
 
+    /// Whether this server has restarted from its own log, in a directory not known to be a copy.
+    /// Ask before the first poll.
+    pub fn is_in_own_directory(&self) -> bool {
+        matches!(self.admission, Admission::Restarted(_))
+            && self.directory.is_none_or(|known| known == self.config.directory)
+    }
+
     /// This server's incarnation. A new one is durable, and may be named as an initial member, only
     /// once the server is admitted.
     pub fn incarnation(&self) -> Incarnation {

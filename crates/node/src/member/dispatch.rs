@@ -77,12 +77,12 @@ impl Member {
         if header.cluster != self.cx.metadata.cluster {
             return self.strangers.handle_messages(&mut self.cx, header);
         }
-        let Header { from, to, .. } = *header;
-        if to != self.cx.me || from == self.cx.me || self.stop_if_outdated(header.format) {
+        let from = header.from;
+        if !self.addresses.screen(&mut self.cx, header) || self.stop_if_outdated(header.format) {
             return;
         }
         let cx = &mut self.cx;
-        let is_new = cx.messenger.receive(header);
+        let is_new = cx.messenger.receive(header, cx.now);
         cx.messenger.relay_routes.hear(from, &header.unheard, is_direct, cx.now);
         self.gossip.hear_of_version(cx, from, header.metadata_version);
         self.witnesses.hear(cx, header);

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use trellis_cluster::{Endpoint, Metadata};
 use trellis_types::format;
@@ -17,6 +18,8 @@ const ENVELOPE_BYTES: usize = 1 << 20;
 /// How many of a peer's boots are remembered. A message would have to be delayed across that many
 /// restarts to be accepted twice.
 const REMEMBERED_BOOTS: usize = 16;
+/// How long after a peer was last heard no other process may take its place.
+const KEEP_TO_PEER_FOR: Duration = Duration::from_millis(1500);
 
 pub struct Messenger {
     me: ServerId,
@@ -33,6 +36,8 @@ pub struct Messenger {
 struct PeerChannel {
     /// The endpoint in the peer's last envelope, which may be newer than the one in the metadata.
     endpoint: Option<Endpoint>,
+    /// Until when that envelope's sender counts as running.
+    running_until: Moment,
     sent: u64,
     /// The peer's recent boots, each with the sequence numbers seen from it. The one heard last
     /// comes first.
@@ -96,8 +101,38 @@ impl Messenger {
         self.send_directly(to, channel, [&wire::encode(&Envelope::Relayed), messages].concat());
     }
 
+    /// Whether an envelope may be from a copy of a server that is still running.
+    pub fn is_from_rival(&self, header: &Header, now: Moment) -> bool {
+        let peer = self.peers.get(&header.from).filter(|peer| now < peer.running_until);
+        let Some(peer) = peer else { return false };
+        if peer.endpoint.as_ref() != Some(&header.endpoint) {
+            let listed = self.metadata.servers.get(&header.from);
+            return listed.is_none_or(|server| server.endpoint != header.endpoint);
+        }
+        // A server that has restarted soon hears of this boot. A copy that only claims the server's
+        // address never does.
+        let is_same_boot = peer.boot_ids.front().is_some_and(|&(boot, _)| boot == header.boot_id);
+        !is_same_boot && header.to_boot_id != self.boot_id
+    }
+
+    /// Learns where a server is from an envelope that it meant for another, and tells it where this
+    /// one is.
+    pub fn locate(&mut self, header: &Header, now: Moment) {
+        let peer = self.peers.entry(header.from).or_default();
+        if now >= peer.running_until {
+            peer.endpoint = Some(header.endpoint.clone());
+            self.greet(header.from);
+        }
+    }
+
+    /// Greets a server at an address where it may be. Any other member there answers too.
+    pub fn greet_at(&mut self, to: ServerId, address: Endpoint) {
+        let message = self.new_envelope(to).into();
+        self.closed.push(Output::Send { to: address, channel: Channel::Control, message });
+    }
+
     /// Notes an envelope, and says whether it is certain not to have been seen before.
-    pub fn receive(&mut self, header: &Header) -> bool {
+    pub fn receive(&mut self, header: &Header, now: Moment) -> bool {
         let peer = self.peers.entry(header.from).or_default();
         let known = peer.boot_ids.iter().position(|&(boot_id, _)| boot_id == header.boot_id);
         let earlier = known.and_then(|at| peer.boot_ids.remove(at));
@@ -106,6 +141,7 @@ impl Messenger {
         peer.boot_ids.push_front((boot_id, window));
         peer.boot_ids.truncate(REMEMBERED_BOOTS);
         peer.endpoint = Some(header.endpoint.clone());
+        peer.running_until = now + KEEP_TO_PEER_FOR;
         // An envelope that was addressed to an earlier boot of this server may have been handled by
         // that boot.
         let is_for_this_boot = header.to_boot_id == self.boot_id;
@@ -218,14 +254,16 @@ mod tests {
     #[test]
     fn an_envelope_is_new_once_even_out_of_order_and_across_the_receivers_restart() {
         let (mut receiver, mut sender) = (messenger(0, 10), messenger(1, 20));
-        receiver.receive(&header(&mut sender, 0));
-        sender.receive(&header(&mut receiver, 1));
+        receiver.receive(&header(&mut sender, 0), Moment::ZERO);
+        sender.receive(&header(&mut receiver, 1), Moment::ZERO);
 
         let first = header(&mut sender, 0);
         let second = header(&mut sender, 0);
-        assert!(receiver.receive(&second) && receiver.receive(&first));
-        assert!(!receiver.receive(&second) && !receiver.receive(&first));
-        assert!(!messenger(0, 11).receive(&second));
+        assert!(receiver.receive(&second, Moment::ZERO) && receiver.receive(&first, Moment::ZERO));
+        assert!(
+            !receiver.receive(&second, Moment::ZERO) && !receiver.receive(&first, Moment::ZERO)
+        );
+        assert!(!messenger(0, 11).receive(&second, Moment::ZERO));
     }
 
     #[test]

@@ -7,7 +7,7 @@
 //!
 //! | For | Read |
 //! |---|---|
-//! | talking to peers | `messenger`, `relay_routes`, `liveness` |
+//! | talking to peers | `messenger`, `addresses`, `relay_routes`, `liveness` |
 //! | coming and going | `admission`, `witnesses`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops` |
@@ -16,6 +16,7 @@
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
 //! | what others see | `publish`, `long_vectors`, `status_poll`, `status` |
 
+mod addresses;
 mod admission;
 mod balance;
 mod changes;
@@ -52,7 +53,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::planner::ClusterHealth;
-use trellis_cluster::{METADATA_GROUP, Metadata};
+use trellis_cluster::{Endpoint, METADATA_GROUP, Metadata};
 use trellis_consensus::{Groups, MAX_PROMPT_SERVERS};
 use trellis_store::Disk;
 use trellis_types::Moment;
@@ -65,11 +66,13 @@ use crate::{Config, Output};
 /// How often the planner runs and the disk is inspected.
 const ROUNDS_EVERY: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub enum MemberEnding {
     /// The server was asked to shut down, or its cluster has removed it.
     Left,
     LogFailed,
+    /// The server has come from this address with a disk that is old, so it is probably a copy.
+    OldCopy(Endpoint),
     /// The cluster is in this format, which the server's build cannot read.
     Incompatible(FormatVersion),
 }
@@ -77,6 +80,7 @@ pub enum MemberEnding {
 pub struct Member {
     cx: MemberContext,
 
+    addresses: addresses::Addresses,
     strangers: admission::Strangers,
     witnesses: witnesses::Witnesses,
     departure: departure::Departure,
@@ -107,8 +111,10 @@ pub struct Member {
 impl Member {
     pub fn new(config: Arc<Config>, disk: Arc<dyn Disk>, found: Recovered, now: Moment) -> Self {
         let Recovered { enrolment, log, groups, seed } = found;
+        let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         let mut member = Self {
+            addresses,
             strangers: Default::default(),
             witnesses: Default::default(),
             departure: Default::default(),
@@ -149,6 +155,9 @@ impl Member {
     /// dropped.
     pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Option<MemberEnding> {
         self.cx.now = now;
+        if let Some(from) = self.addresses.is_old_copy(&self.cx) {
+            self.ending = Some(MemberEnding::OldCopy(from));
+        }
         let is_tick = now >= self.cx.groups.next_tick();
         self.cx.groups.handle_tick(now);
         self.drain_groups();
@@ -184,7 +193,7 @@ impl Member {
         self.log.poll(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
         self.cx.messenger.flush(outputs);
-        self.ending
+        self.ending.clone()
     }
 
     pub fn inspect(&self) -> (&Groups, &impl ClusterHealth) {
@@ -258,7 +267,7 @@ impl Member {
         self.grower.tick(cx, &mut self.changes);
         let is_handing_over = leadership::give_up_unfit_leaderships(cx);
         if self.departure.is_over(cx, is_handing_over) {
-            self.ending = Some(MemberEnding::Left);
+            self.ending.get_or_insert(MemberEnding::Left);
         }
         if cx.now < self.rounds_at {
             return self.balancer.continue_moves(cx, &mut self.changes);
@@ -273,6 +282,7 @@ impl Member {
         self.log.read_back_if_wanted(cx);
         self.scrub.read_on(cx, &self.replicas);
         leadership::return_leaderships(cx);
+        self.addresses.seek_silent_peers(cx);
         self.changes.describe_self(cx);
         self.balancer.plan(cx, &mut self.changes);
         self.upgrade.finalize_when_due(cx, &mut self.changes);

@@ -1,12 +1,14 @@
-//! A cluster is never mistaken for another: not by an emptied server, nor by a new one.
+//! A cluster is never mistaken for another, nor a copy of a server for the server.
 
 use std::sync::Arc;
 
 use trellis_cluster::ClusterId;
-use trellis_node::{Config, InitError};
+use trellis_consensus::Incarnation;
+use trellis_node::{Config, InitError, WriteOutcome};
 use trellis_store::{Disk, MemoryDisk};
+use trellis_types::CollectionId;
 
-use crate::cluster::{Cluster, config};
+use crate::cluster::{Cluster, config, upsert};
 
 fn joining(endpoint: &str, join: &[&str]) -> Config {
     Config { join: join.iter().map(|&other| other.into()).collect(), ..config(endpoint) }
@@ -152,4 +154,116 @@ fn an_emptied_server_returns_to_its_cluster_though_a_stranger_has_an_address_of_
     cluster.until("it has a cluster", |cluster| cluster.cluster_of("c").is_some());
     assert_eq!(cluster.cluster_of("c"), cluster.cluster_of("a"));
     assert_eq!(cluster.metadata("b").servers.len(), 1);
+}
+
+const ADDRESSES: [&str; 3] = ["a", "b", "c"];
+
+impl Cluster {
+    fn incarnations(&self) -> [Incarnation; 3] {
+        ADDRESSES.map(|address| self.hosts[address].node.inspect().unwrap().0.incarnation())
+    }
+
+    fn save(&mut self, address: &str, collection: CollectionId, id: u64) {
+        assert_eq!(self.write(address, collection, upsert(id)), WriteOutcome::Saved);
+    }
+
+    /// Checks that the three servers have kept their disks and their addresses, and take writes.
+    fn assert_unharmed(&mut self, collection: CollectionId, incarnations: [Incarnation; 3]) {
+        assert_eq!(self.incarnations(), incarnations);
+        assert_eq!(self.warnings("a"), [""; 0]);
+        for address in ADDRESSES {
+            let listed = self.metadata(address).servers.values().map(|server| &*server.endpoint);
+            assert!(listed.eq(ADDRESSES));
+            self.save(address, collection, 9);
+        }
+    }
+}
+
+#[test]
+fn copies_that_are_started_beside_a_running_cluster_stop_and_harm_nothing() {
+    for copy in [MemoryDisk::copy, MemoryDisk::image] {
+        for moved in [false, true] {
+            let mut cluster = Cluster::of(&ADDRESSES);
+            let collection = cluster.create();
+            let copies = ADDRESSES.map(|address| copy(&cluster.hosts[address].disk));
+            cluster.save("a", collection, 1);
+            let (incarnations, others) = (cluster.incarnations(), ["x", "y", "z"]);
+            // One of them cannot reach its original directly.
+            cluster.cuts = vec![("x", "a")];
+            for (address, disk) in others.into_iter().zip(copies) {
+                cluster.start(address, Config { moved, ..joining(address, &others) }, disk.into());
+            }
+            cluster.run_for(20);
+            assert!(others.iter().all(|&copy| cluster.hosts[copy].node.failure().is_some()));
+            cluster.assert_unharmed(collection, incarnations);
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_its_original_cannot_stop_is_ignored() {
+    // The second claims its original's address, as it would with a copy of its settings.
+    for claimed in ["x", "b"] {
+        let mut cluster = Cluster::of(&ADDRESSES);
+        let collection = cluster.create();
+        cluster.run_for(5);
+        let incarnations = cluster.incarnations();
+        cluster.cuts = vec![("b", "x")];
+        cluster.start("x", config(claimed), cluster.hosts["b"].disk.image().into());
+        cluster.run_for(5);
+        (0..30).for_each(|id| cluster.save(ADDRESSES[id as usize % 3], collection, id));
+        cluster.run_for(10);
+        cluster.assert_unharmed(collection, incarnations);
+    }
+}
+
+#[test]
+fn an_old_copy_does_not_take_the_place_of_a_server_that_is_down() {
+    for copy in [MemoryDisk::copy, MemoryDisk::image] {
+        let mut cluster = Cluster::of(&ADDRESSES);
+        let collection = cluster.create();
+        let old = Arc::new(copy(&cluster.hosts["b"].disk));
+        cluster.save("a", collection, 1);
+        cluster.run_for(3);
+        let (incarnations, disk) = (cluster.incarnations(), cluster.kill("b"));
+        for _ in 0..2 {
+            cluster.start("x", config("x"), old.clone());
+            cluster.run_for(10);
+            let failure = cluster.hosts["x"].node.failure().expect("it stops").to_string();
+            assert!(failure.contains("--moved"), "{failure}");
+        }
+        cluster.start("b", config("b"), disk);
+        cluster.until_ready("b");
+        cluster.run_for(3);
+        cluster.assert_unharmed(collection, incarnations);
+
+        cluster.kill("b");
+        cluster.start("x", Config { moved: true, ..config("x") }, old);
+        cluster.until_ready("x");
+        assert_eq!(cluster.stored("x", collection), [1, 9]);
+    }
+}
+
+#[test]
+fn a_cluster_finds_itself_when_all_of_its_addresses_change() {
+    let old = ["a", "b", "c", "d", "e"];
+    let (new, swapped) = (["v", "w", "x", "y", "z"], ["b", "c", "d", "e", "a"]);
+    for (new, listed, moved) in
+        [(new, 3, false), (new, 1, false), (new, 3, true), (swapped, 0, false)]
+    {
+        let mut cluster = Cluster::of(&old);
+        let collection = cluster.create();
+        cluster.save("a", collection, 1);
+        let disks = old.map(|address| cluster.kill(address));
+        for (address, disk) in new.into_iter().zip(disks) {
+            let disk = if moved { Arc::new(disk.copy()) } else { disk };
+            cluster.start(address, Config { moved, ..joining(address, &new[..listed]) }, disk);
+        }
+        new.iter().for_each(|address| cluster.until_ready(address));
+        cluster.until("all are listed", |cluster| {
+            cluster.metadata(new[4]).servers.values().map(|server| &*server.endpoint).eq(new)
+        });
+        cluster.save(new[4], collection, 2);
+        assert_eq!(cluster.stored(new[0], collection), [1, 2]);
+    }
 }

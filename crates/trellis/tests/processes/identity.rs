@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use serde_json::json;
 use trellis_client::{Access, Client, Outcome, Point};
+use trellis_local::{ClusterOptions, LocalCluster};
 
-use crate::harness::{Cluster, Http, eventually, fail, scratch_dir, succeed, trellis};
+use crate::harness::{BINARY, Cluster, Http, eventually, fail, scratch_dir, succeed, trellis};
 
 /// A server that is no part of a local cluster. It ends when it is dropped.
 struct Lone(Child);
@@ -79,4 +80,59 @@ async fn no_call_or_command_reaches_another_cluster_at_a_dead_servers_address() 
     let mut export = ours.command("export", "c");
     let file = scratch_dir();
     fail(export.args(["--patience-s", "0"]).arg(file.path().join("c")), "nothing was exported");
+}
+
+#[test]
+fn a_copy_of_a_local_cluster_runs_on_its_own_data_and_never_passes_for_the_original() {
+    let mut original = Cluster::up(1);
+    let http = original.http(0);
+    http.create("c", json!({"dim": 1})).ok();
+    original.down().unwrap();
+    let scratch = scratch_dir();
+    let (copy, renamed) = (scratch.path().join("copy"), scratch.path().join("renamed"));
+    succeed(Command::new("cp").arg("-r").arg(original.dir()).arg(&copy));
+
+    succeed(trellis(["cluster", "start", "--dir"]).arg(&copy));
+    let deleted = http.send("DELETE", "/v1/collections/c", "").status;
+    let start = original.start();
+    fs::rename(&copy, &renamed).unwrap();
+    succeed(trellis(["cluster", "down", "--dir"]).arg(&renamed));
+    assert_eq!(deleted, 200);
+    assert!(start.unwrap_err().to_string().contains("another program listens"));
+
+    original.start().unwrap();
+    original.http(0).describe("c").ok();
+}
+
+#[test]
+fn cluster_up_waits_for_another_in_the_same_directory_and_leaves_its_files_alone() {
+    let dir = scratch_dir();
+    // This stands for an `up` that has yet to write its first file.
+    let lock = File::open(dir.path()).unwrap();
+    lock.lock().unwrap();
+    let options = ClusterOptions { threads: 1.try_into().ok(), ..ClusterOptions::new(BINARY, 1) };
+    std::thread::scope(|scope| {
+        let second = scope.spawn(|| LocalCluster::up(dir.path(), options).err());
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        fs::write(dir.path().join("cluster.json"), "the first's").unwrap();
+        lock.unlock().unwrap();
+        assert!(second.join().unwrap().unwrap().to_string().contains("already holds"));
+    });
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn an_export_writes_through_a_link_and_refuses_a_pipe() {
+    let cluster = Cluster::up(1);
+    cluster.http(0).create("c", json!({"dim": 1})).ok();
+    let [link, backup, pipe] = ["link", "backup", "pipe"].map(|name| cluster.path(name));
+    std::os::unix::fs::symlink("backup", &link).unwrap();
+    // The link leads nowhere at first, and then to an old backup.
+    for _ in 0..2 {
+        succeed(cluster.command("export", "c").arg(&link));
+        assert!(link.is_symlink() && fs::read(&backup).unwrap().starts_with(b"PAR1"));
+        fs::write(&backup, "old").unwrap();
+    }
+    succeed(Command::new("mkfifo").arg(&pipe));
+    fail(cluster.command("export", "c").arg(&pipe), "not a regular file");
 }

@@ -112,7 +112,15 @@ fn a_dead_server_can_be_drained_but_never_one_of_the_last_three() {
     fail(&mut drain(&cluster, 0, 2), "fewer than three servers");
 
     // A drained server that restarts with its old directory is refused.
-    let refusal = cluster.start().unwrap_err().to_string();
-    assert!(refusal.contains("drained and removed"), "{refusal}");
+    cluster.start().unwrap();
+    let log = || fs::read_to_string(cluster.servers()[3].log_path()).unwrap();
+    eventually("it says why", || log().contains("drained and removed"));
+    let address = cluster.servers()[3].address().to_owned();
+    eventually("it has stopped", || std::net::TcpStream::connect(&address).is_err());
+    assert_eq!(cluster.check("c")["live"], ROWS);
+
+    // The rest of the cluster can still be started without it.
+    cluster.down().unwrap();
+    cluster.start().unwrap();
     assert_eq!(cluster.check("c")["live"], ROWS);
 }

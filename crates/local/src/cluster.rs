@@ -24,6 +24,8 @@ use crate::{Credentials, LocalServer, ports};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the port of a server that has just died may take to close.
+const PORT_TIMEOUT: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LOG_TAIL_LINES: usize = 10;
@@ -179,8 +181,9 @@ impl LocalCluster {
             // All ports are checked first, so that a copy of a cluster never mixes with the original.
             let is_stopped = !server.drained && self.state(index) == ProcessState::Gone;
             let address = self.servers()[index].address();
+            let is_free = || Ok(TcpStream::connect(address).is_err());
             ensure!(
-                !is_stopped || TcpStream::connect(address).is_err(),
+                !is_stopped || poll_until(PORT_TIMEOUT, is_free)?,
                 "another program listens on {address}, which this cluster needs; stop it first"
             );
         }

@@ -33,7 +33,7 @@ pub struct Config {
     pub without_witnesses: Vec<ServerId>,
     /// How fast this server may fetch blobs to rebuild its replicas.
     pub rebuild_bytes_per_s: u64,
-    /// Writes are refused once less than this is free, so that the log has room to go on.
+    /// Upserts are refused once less than this is free, so that the log has room to go on.
     pub reserved_disk_bytes: u64,
     pub log_file_bytes: usize,
     /// About how large the log may grow. Checkpoints aim to leave no more than a quarter of this

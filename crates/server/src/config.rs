@@ -91,7 +91,7 @@ pub struct Config {
     #[serde(alias = "move_rate")]
     #[arg(long, alias = "move-rate", env = "TRELLIS_REASSIGN_RATE", value_name = "VECTORS")]
     pub reassign_rate: Option<u32>,
-    /// Refuse writes once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]
+    /// Refuse upserts once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]
     #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
     pub reserve_disk: Option<ByteSize>,
     /// Go on from this server's replica of any partition whose other replicas' disks have all been

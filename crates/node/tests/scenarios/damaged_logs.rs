@@ -66,6 +66,25 @@ fn a_server_that_has_lost_its_enrolment_keeps_its_log_while_it_cannot_be_rebuilt
 }
 
 #[test]
+fn a_sound_log_that_was_set_aside_can_be_put_back() {
+    let (mut cluster, collection) = with_a_write(&["a", "b", "c"]);
+    for (address, disk) in ["b", "c"].map(|address| (address, cluster.kill(address))) {
+        names(&disk, "enrolment-").iter().for_each(|name| disk.remove(name).unwrap());
+        cluster.start(address, config(address), disk);
+    }
+    cluster.run_for(10);
+    for (address, disk) in ["b", "c"].map(|address| (address, cluster.kill(address))) {
+        trellis_store::Log::erase(&*disk).unwrap();
+        for name in names(&disk, "set-aside-1-") {
+            disk.rename(&name, &name["set-aside-1-".len()..]).unwrap();
+        }
+        cluster.start(address, config(address), disk);
+    }
+    cluster.until_ready("b");
+    assert_eq!(cluster.stored("b", collection), [1]);
+}
+
+#[test]
 fn a_lone_server_that_was_shut_down_notices_that_its_last_batch_is_damaged() {
     let (mut cluster, _) = with_a_write(&["a"]);
     cluster.give("a", Input::Shutdown);

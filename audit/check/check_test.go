@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -90,6 +91,14 @@ var honest = map[string]func(*story){
 		s.seek(1, 1)
 		s.seek(2, 2)
 		s.export()
+	},
+	"an id that is overwritten with a duplicate of the last hit": func(s *story) {
+		delete(s.live, 1)
+		search := s.seek(1, 1)
+		last := &search.Query.Hits[K-1]
+		last.Distance = math.Nextafter32(last.Distance, 2*last.Distance)
+		s.live[1] = Key(last.ID)
+		s.step(Upsert, Item{ID: 1, Vector: s.live[1], Outcome: Saved}).Sent = search.Sent - time.Microsecond
 	},
 	"exact answers in a hard collection": func(s *story) { s.probe(0) },
 	"a partial reply that names what it lacks": func(s *story) {

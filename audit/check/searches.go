@@ -59,8 +59,8 @@ func (s *search) outranks(w *write) bool {
 	if len(hits) != k {
 		return false
 	}
-	// The other metrics subtract, so that even a distance of zero comes out rounded.
-	return hits[k-1].Distance <= s.distance(w.vector) || !s.form.Euclidean() && s.isAt(hits[k-1].Distance, w.vector)
+	// The server rounds in its own way, so even a duplicate of the vector may seem a little farther.
+	return hits[k-1].Distance <= s.distance(w.vector) || s.isAt(hits[k-1].Distance, w.vector)
 }
 
 // checkReplies is promise 4. Over HTTP a request cannot have two replies, so what is left is that

@@ -71,7 +71,7 @@ type settings struct {
 	requireWitness bool
 	once           bool
 	parts          string
-	rounds         int
+	repeatFor      time.Duration
 	beside         string
 	jobs           int
 }
@@ -126,8 +126,8 @@ func (s *settings) flags() *flag.FlagSet {
 	f.BoolVar(&s.oddBatches, "odd-batches", false, "also send batches with an invalid item, with an id twice, and of the largest size")
 	f.BoolVar(&s.once, "once", false, "deal each fault once, in the order given and for all of -hold, and then end")
 	f.StringVar(&s.parts, "parts", "safety,time", "promises: safety, time, or the names of parts")
-	f.IntVar(&s.rounds, "rounds", 1, "promises: how often to make the parts that judge safety, each time with the next seed")
-	f.IntVar(&s.jobs, "jobs", 16, "promises: how many of those to make at once")
+	f.DurationVar(&s.repeatFor, "repeat-for", 0, "promises: for this long, keep beginning the parts that judge safety again, with further seeds")
+	f.IntVar(&s.jobs, "jobs", 10, "promises: how many of those to make at once")
 	f.StringVar(&s.beside, "beside", "", "the directories of runs that are to record at the same time as this one, with commas between")
 	var names []string
 	for _, kind := range append(faults.Kinds, faults.Drills...) {

@@ -46,6 +46,7 @@ var parts = []part{
 	{name: "locked-files", args: drill + "-servers 3 -faults locked-files"},
 	{name: "strangers", args: drill + "-servers 3 -faults impostor,clone,impostor,clone"},
 	{name: "stale-blocks", args: drill + "-servers 3 -rate 20 -memory 256MiB -serve --reassign-rate=0 -faults stale-blocks"},
+	{name: "costly-burst", args: ordinary + "-for 10s -rate 10 -servers 3 -memory 256MiB -data costly -faults none"},
 	{name: "witness", args: drill + "-servers 3 -require-witness -faults rollback-alone,old-alone,rollback-alone"},
 	{name: "dated", args: drill + "-servers 3 -dated -faults kill,kill-majority,freeze"},
 	{name: "clocks", args: drill + "-servers 3 -faults clock-jump,clock-back,clock-jump,clock-back -faketime"},
@@ -71,7 +72,7 @@ var safety = []int{1, 3, 5, 8, 13}
 const notChecked = "-"
 
 var promiseList = []promise{
-	{1, "Saved means saved", "disks overlaps rollback-3 rollback-5 locked-files stale-blocks forged-batch empty-founder strangers", nil, "damage to an import in flight; a lone server"},
+	{1, "Saved means saved", "disks overlaps rollback-3 rollback-5 locked-files stale-blocks forged-batch empty-founder strangers", nil, "a copy from before its partitions moved; damage to an import in flight; a lone server"},
 	{2, "A saved insert can be found", "numbers dated", nil, ""},
 	{3, "A saved delete is never returned; each id is linearizable", "disks overlaps rollback-3 stale-blocks", nil, "a machine paused with its clock; a search that outlasts a forwarding pointer"},
 	{4, "One reply within the deadline", "large bad-network one-down", nil, "the client libraries' own deadline"},
@@ -105,7 +106,7 @@ var promiseList = []promise{
 	{36, "A drop finishes by itself", "names", []int{14}, "force"},
 	{37, "With require_witness a rollback loses nothing", "witness", safety, "a disk from before the setting"},
 	{38, "--revive brings a partition back", "revive-behind revive-in-rebuild revive-metadata revive-founders", append([]int{2, 16, 24, 39}, safety...), "--without-witness; a real fork"},
-	{39, "A server stays up and within --memory", "secured long-outage overlaps", nil, "data that fills the memory; large imports; abandoned requests; slow connections"},
+	{39, "A server stays up and within --memory", "secured long-outage costly-burst overlaps", nil, "data that fills the memory; large imports; abandoned requests; slow connections"},
 	{40, "No clocks are compared", "clocks", safety, ""},
 	{41, "Only the listed signals stop a server", "secured", nil, "that each is logged"},
 	{42, "gRPC gives what HTTP gives", notChecked, nil, "only the main job and exports use gRPC"},

@@ -153,14 +153,14 @@ func (r *recording) ask(set *datasets.Set, vector []float32, k int, deadline tim
 // what it does to the other clients and to the servers.
 func (r *recording) pester(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(2 * time.Second) {
-		r.askCostly(1)
+		r.askCostly(1, time.Second)
 	}
 }
 
-func (r *recording) askCostly(times int) {
+func (r *recording) askCostly(times int, deadline time.Duration) {
 	for _, set := range r.sets {
 		if set := set; set.Hostile {
-			parallel.AtMost(times, times, func(int) { r.ask(set, make([]float32, set.Dim), history.K, time.Second) })
+			parallel.AtMost(times, times, func(int) { r.ask(set, make([]float32, set.Dim), history.K, deadline) })
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"trellis/audit/check"
+	"trellis/audit/faults"
 	"trellis/audit/history"
 )
 
@@ -26,6 +27,7 @@ const partLimit = 15 * time.Minute
 // outcome is what one run leaves for the summary.
 type outcome struct {
 	Requests, Faults int
+	Stuck            bool // the cluster did not recover from some fault, and so met no more
 	Report           check.Report
 
 	part    part
@@ -34,7 +36,11 @@ type outcome struct {
 }
 
 func writeOutcome(dir string, h *history.History, report check.Report) error {
-	text, err := json.Marshal(outcome{Requests: len(h.Ops) + len(h.Calls) + len(h.Probes), Faults: len(h.Faults), Report: report})
+	stuck := false
+	for _, mishap := range h.Mishaps {
+		stuck = stuck || strings.HasPrefix(mishap.What, faults.NoRecovery)
+	}
+	text, err := json.Marshal(outcome{Stuck: stuck, Requests: len(h.Ops) + len(h.Calls) + len(h.Probes), Faults: len(h.Faults), Report: report})
 	if err != nil {
 		return err
 	}
@@ -51,10 +57,10 @@ func promises(ctx context.Context, s *settings) error {
 			s.cluster.Faketime = found[0]
 		}
 	}
-	if err := s.makeParts(ctx, safe, s.rounds, s.jobs); err != nil {
+	if err := s.makeParts(ctx, safe, s.repeatFor, s.jobs); err != nil {
 		return err
 	}
-	if err := s.makeParts(ctx, timed, 1, len(timed)); err != nil {
+	if err := s.makeParts(ctx, timed, 0, len(timed)); err != nil {
 		return err
 	}
 
@@ -83,12 +89,13 @@ func chooseParts(names string) (safe, timed []part, err error) {
 	return safe, timed, nil
 }
 
-// makeParts makes each part once in each round, so many at a time. It never replaces an earlier run.
-func (s *settings) makeParts(ctx context.Context, chosen []part, rounds, width int) error {
+// makeParts makes each part once, so many at a time, and then again with the next seed until repeatFor
+// has passed. It never replaces an earlier run.
+func (s *settings) makeParts(ctx context.Context, chosen []part, repeatFor time.Duration, width int) error {
 	var making sync.WaitGroup
 	defer making.Wait()
 	slots := make(chan struct{}, width)
-	for seed := s.seed; seed < s.seed+int64(rounds); seed++ {
+	for seed, end := s.seed, time.Now().Add(repeatFor); len(chosen) > 0; seed++ {
 		dirOf := func(p part, seed int64) string { return filepath.Join(s.dir, fmt.Sprint(p.name, ".", seed)) }
 		var timed []string
 		for _, p := range chosen {
@@ -99,6 +106,8 @@ func (s *settings) makeParts(ctx context.Context, chosen []part, rounds, width i
 		for _, p := range chosen {
 			if slots <- struct{}{}; ctx.Err() != nil {
 				return ctx.Err()
+			} else if seed > s.seed && time.Now().After(end) {
+				return nil
 			}
 			dir := dirOf(p, seed)
 			if err := os.Mkdir(dir, 0o755); err != nil {
@@ -198,7 +207,7 @@ func (p promise) findings(outcomes []outcome) (f findings) {
 			}
 		}
 		f.breaches, f.misses = addFirst(f.breaches, o.dir, breaches), addFirst(f.misses, o.dir, misses)
-		whole[o.part.name] = whole[o.part.name] || o.failure == "" && len(o.Report.Unstaged()) == 0
+		whole[o.part.name] = whole[o.part.name] || o.failure == "" && !o.Stuck && len(o.Report.Unstaged()) == 0
 	}
 	for _, name := range strings.Fields(p.needs) {
 		if !whole[name] {
@@ -234,10 +243,13 @@ func (p promise) verdict(f findings) string {
 
 // summarize prints each run, and the verdict on each promise. It returns nil only if all is well.
 func summarize(out io.Writer, outcomes []outcome) error {
-	requests, faults, flawed := 0, 0, 0
+	requests, dealt, flawed := 0, 0, 0
 	for _, o := range outcomes {
 		breaches, misses := o.Report.Count()
 		text := fmt.Sprintf("%7d requests, %3d faults, %d breaches", o.Requests, o.Faults, breaches)
+		if o.Stuck {
+			text += ", no recovery"
+		}
 		if o.part.timed {
 			text += fmt.Sprintf(", %d misses", misses)
 		}
@@ -246,7 +258,7 @@ func summarize(out io.Writer, outcomes []outcome) error {
 		} else if o.failure != "" {
 			text, flawed = o.failure, flawed+1
 		}
-		requests, faults = requests+o.Requests, faults+o.Faults
+		requests, dealt = requests+o.Requests, dealt+o.Faults
 		fmt.Fprintf(out, "%-22s %s\n", o.dir, text)
 	}
 	fmt.Fprintln(out)
@@ -270,7 +282,7 @@ func summarize(out io.Writer, outcomes []outcome) error {
 			fmt.Fprintln(out, "      not checked:", p.gap)
 		}
 	}
-	fmt.Fprintf(out, "\n%d runs, %d requests, %d faults.\n", len(outcomes), requests, faults)
+	fmt.Fprintf(out, "\n%d runs, %d requests, %d faults.\n", len(outcomes), requests, dealt)
 	for _, verdict := range []string{"BROKEN", "MISSED", "INCOMPLETE", "NOT CHECKED", "held"} {
 		fmt.Fprintf(out, "%s: %v\n", verdict, byVerdict[verdict])
 	}

@@ -16,6 +16,9 @@ import (
 // recoveryLimit is how long a cluster may take to be whole again before it counts as stuck.
 const recoveryLimit = 2 * time.Minute
 
+// NoRecovery begins the error for a cluster that is stuck.
+const NoRecovery = "no recovery"
+
 // Injector applies faults to a cluster and records them.
 type Injector struct {
 	Cluster *cluster.Cluster
@@ -96,7 +99,7 @@ func (in *Injector) Inject(kind Kind, hold func()) (history.Fault, error) {
 	s.record.Settled = in.Log.Now()
 	in.Log.Add(history.Entry{Fault: &s.record})
 	if s.err != nil {
-		return s.record, fmt.Errorf("no recovery from %s: %w", s.record, s.err)
+		return s.record, fmt.Errorf("%s from %s: %w", NoRecovery, s.record, s.err)
 	}
 	log.Printf("%s, whole again %.1f s later", s.record, (s.record.Settled - s.record.Ended).Seconds())
 	return s.record, nil

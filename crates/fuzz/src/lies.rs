@@ -3,8 +3,8 @@
 //! Every frame and block has a checksum, so random corruption cannot produce a message or file that
 //! is well-formed but false. The fuzz targets can. Decoders, consensus, the node and searches must
 //! survive even such input. A replica's state machine need not: when a committed command
-//! contradicts its state, for instance by dropping a vertex that does not exist, it stops the
-//! server rather than serve wrong answers.
+//! contradicts its state, for instance by dropping a vertex that does not exist, it panics, and
+//! that replica halts rather than serve wrong answers.
 
 use std::cell::Cell;
 use std::panic;

@@ -136,15 +136,36 @@ fn descriptors() -> u64 {
 
 fn prepare_process() {
     // Abort on any panic. A server that had lost only one thread would still look alive to its
-    // peers, which is worse than a crash.
+    // peers, which is worse than a crash. The exception is a committed entry that does not fit its
+    // replica, which halts that replica alone.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if !trellis_types::misfit::is_contained() {
+            std::process::abort();
+        }
     }));
     // Raise the limit on descriptors. A large cluster's connections alone exceed the usual soft
     // limit of 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     trellis_allocator::tune();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    /// The hook is the whole process's, so the test runs a copy of itself.
+    #[test]
+    fn an_entry_that_does_not_fit_does_not_abort_the_server() {
+        const IS_COPY: &str = "TRELLIS_TEST_IS_COPY";
+        if std::env::var_os(IS_COPY).is_some() {
+            super::prepare_process();
+            return assert!(trellis_types::misfit::contain("entry", || panic!("no")).is_err());
+        }
+        let mut copy = Command::new(std::env::current_exe().unwrap());
+        let copy = copy.arg("an_entry_that_does_not_fit").env(IS_COPY, "1").output().unwrap();
+        assert!(copy.status.success(), "{copy:?}");
+    }
 }

@@ -4,6 +4,7 @@
 pub mod format;
 mod ids;
 mod layout_version;
+pub mod misfit;
 mod schema;
 mod time;
 pub mod timing;

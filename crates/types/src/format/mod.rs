@@ -57,16 +57,22 @@ pub trait Format: Serialize + DeserializeOwned {
 
 /// Bytes that arrived intact, but that this build does not understand. Unlike damage, this is not
 /// repaired from a peer's copy. The caller must stop, keep the bytes, and report the error.
+/// The same goes for a committed entry that [does not fit](crate::misfit) its replica's state.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the {name} cannot be decoded: {reason}")]
+#[error("the {name} {problem}: {reason}")]
 pub struct Unreadable {
     name: &'static str,
+    problem: &'static str,
     reason: String,
 }
 
 impl Unreadable {
     pub fn new(name: &'static str, reason: impl ToString) -> Self {
-        Self { name, reason: reason.to_string() }
+        Self { name, problem: "cannot be decoded", reason: reason.to_string() }
+    }
+
+    pub fn misfit(name: &'static str, reason: impl ToString) -> Self {
+        Self { name, problem: "does not fit the replica's state", reason: reason.to_string() }
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_store::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Error, Result};
-use trellis_types::format::Format;
+use trellis_types::format::{Format, Unreadable};
 use trellis_types::{Address, CellId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -82,7 +82,7 @@ impl DirectorySummary {
     }
 
     fn remove(&mut self, row: &Row) {
-        self.count -= 1;
+        self.count = self.count.checked_sub(1).expect("only a listed id is removed");
         self.checksum ^= xxh3_64(row);
     }
 }
@@ -271,8 +271,10 @@ impl Directory {
             return Ok(Self { table, patch, summary: self.summary, ..Self::default() });
         }
         let table = rewrite(blobs, table.as_deref(), &patch)?;
-        let written = table.fences.summary;
-        assert_eq!(written, self.summary, "a write named the wrong old directory entry");
+        if table.fences.summary != self.summary {
+            let reason = "a write named the wrong old directory entry";
+            return Err(Unreadable::misfit(DirectorySummary::NAME, reason).into());
+        }
         Ok(Self::new(table))
     }
 
@@ -361,6 +363,16 @@ mod tests {
         let sizes: Vec<_> = in_id_ranges(&directory).iter().map(Vec::len).collect();
         assert_eq!((directory.patch.len(), sizes.iter().sum::<usize>()), (6000, 112_000));
         assert!(sizes.iter().all(|&size| size < 3000), "{sizes:?}");
+    }
+
+    #[test]
+    fn a_write_that_named_the_wrong_old_entry_fails_the_checkpoint_and_not_the_process() {
+        let blobs = Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1));
+        let dir_entry =
+            DirectoryEntry { address: Address { cell: CellId(0), slot: 0 }, version: 1 };
+        let mut directory = Directory::default();
+        (0..2).for_each(|_| directory.replace(7, None, Some(dir_entry)));
+        assert!(matches!(directory.write(&blobs, 1.0), Err(Error::Unreadable(_))));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use crate::balance::TargetPlacement;
 use crate::planner::{MAX_METADATA_VOTERS, spread_leaders};
 use crate::{
     ClusterSettings, CollectionMetadata, Generation, METADATA_GROUP, Metadata, PartitionMetadata,
-    PartitionOrigin, REPLICAS, ServerMetadata, Settings, StoredLayout,
+    PartitionOrigin, REPLICAS, Resumption, ServerMetadata, Settings, StoredLayout,
 };
 
 /// Identifies one request for a change. A retry carries the same ticket, so it is applied only
@@ -83,6 +83,8 @@ pub enum MetadataCommand {
     Finalize(FormatVersion),
     /// With `true`, forbids raising the format version. With `false`, allows it again.
     HoldFormat(bool),
+    /// The first command after the metadata's group has been revived. Since format 4.
+    Resume(Resumption),
 }
 
 /// The result of a command. On success it names the collection that the command concerned, if any.
@@ -174,6 +176,7 @@ impl Metadata {
             Finalize(format) => self.finalize(format)?,
             HoldFormat(is_held) => self.is_format_held = is_held,
             Configure(settings) => self.settings = settings,
+            Resume(resumption) => self.resume(resumption)?,
         }
         self.version += 1;
         Ok(collection)

@@ -12,7 +12,9 @@ mod moves;
 pub mod planner;
 pub mod read_replicas;
 mod registry;
+mod revival;
 mod upgrade;
+mod voters;
 mod zones;
 
 pub use command::{CommandOutcome, MetadataCommand, ProposalTicket, Rejection};
@@ -23,4 +25,5 @@ pub use metadata::{
     StoredLayout,
 };
 pub use registry::Registry;
+pub use revival::Resumption;
 pub use upgrade::Build;

@@ -183,7 +183,7 @@ fn is_current(
 
 /// Whether a group has a leader, and matches its placement on `servers`: those in the placement
 /// vote and serve, and no other serves except as a read replica.
-fn is_at_rest(
+pub(crate) fn is_at_rest(
     metadata: &Metadata,
     health: &impl ClusterHealth,
     group: PartitionId,

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
 
-use crate::{METADATA_GROUP, Metadata, MetadataCommand, PartitionMetadata, REPLICAS, moves};
+use crate::{
+    METADATA_GROUP, Metadata, MetadataCommand, PartitionMetadata, REPLICAS, moves, voters,
+};
 
 /// With five voters the metadata survives the loss of any two servers. More would only slow it
 /// down.
@@ -63,7 +65,8 @@ pub fn plan(
     let repairs = repairs(metadata, health, rebuild_after);
     if repairs.is_empty() {
         commands.extend(moves::begin(metadata, health));
-        commands.extend(moves::remove_drained(metadata, health));
+        let drained = moves::remove_drained(metadata, health);
+        commands.extend(drained.or_else(|| voters::spread(metadata, health)));
     }
     commands.extend(repairs);
     commands
@@ -87,7 +90,7 @@ fn repairs(
     let repair = |group| {
         let from = metadata.placement(group).to_vec();
         let is_partition = group != METADATA_GROUP;
-        let wanted = if is_partition { REPLICAS } else { MAX_METADATA_VOTERS };
+        let wanted = if is_partition { REPLICAS } else { voters::wanted(metadata) };
         let is_gone = |&server: &ServerId| moves::is_gone(metadata, health, server, rebuild_after);
         let gone = from.iter().copied().find(is_gone).filter(|_| from.len() >= wanted);
         let mut to: Vec<_> = from.iter().copied().filter(|&server| Some(server) != gone).collect();

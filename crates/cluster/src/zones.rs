@@ -27,9 +27,11 @@ impl Metadata {
         self.spread(servers) == REPLICAS || self.partitions.keys().all(fits)
     }
 
-    /// Pairs each of these servers with its zone.
+    /// Pairs each of these servers with its zone. A server that has been removed is left out: a
+    /// list of the servers that are up can be older than the metadata.
     pub fn with_zones(&self, servers: &[ServerId]) -> Vec<(ServerId, Option<&str>)> {
-        servers.iter().map(|server| (*server, self.servers[server].zone.as_deref())).collect()
+        let with_zone = |id: &ServerId| Some((*id, self.servers.get(id)?.zone.as_deref()));
+        servers.iter().filter_map(with_zone).collect()
     }
 
     /// Whether `to` may take the place of `from` among `voters`.
@@ -47,7 +49,7 @@ impl Metadata {
         placement.iter().filter(|&&other| other != except && self.share_zone(server, other)).count()
     }
 
-    fn in_zone_of(&self, server: ServerId, servers: &[ServerId]) -> usize {
+    pub(crate) fn in_zone_of(&self, server: ServerId, servers: &[ServerId]) -> usize {
         servers.iter().filter(|&&other| self.share_zone(server, other)).count()
     }
 

@@ -7,9 +7,13 @@ use raft::eraftpb::{
 };
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
-use trellis_types::format::{self, Format, Unreadable};
+use trellis_types::format::{self, Format, Since, Unreadable};
 
 use crate::witness::Incarnation;
+
+/// How many serials a revival skips. The lost voters may have given some out, and a member that has
+/// one must count as removed.
+const SERIALS_SKIPPED_BY_REVIVAL: u32 = 1 << 10;
 
 /// One replica of a group. A replica that is rebuilt, even on the same server, gets a new serial,
 /// so it inherits none of the votes, acknowledgements and grants that it has forgotten.
@@ -70,6 +74,9 @@ pub(crate) struct Membership {
     is_closed: bool,
     /// The version of the host's placement that the last joint configuration was entered for.
     placement_version: u64,
+    /// How often the group has been revived. It may have lost committed entries each time.
+    #[serde(with = "Since::<4>")]
+    revivals: u32,
 }
 
 impl Format for Membership {
@@ -100,12 +107,19 @@ pub(crate) enum MembershipChange {
     },
     /// The incoming members become voters, and the outgoing become learners.
     LeaveJoint,
+    /// Changes nothing. It puts the membership that a revival chose in the log.
+    Record,
 }
 
 impl Membership {
     pub fn founding(initial_members: &[(ServerId, Incarnation)]) -> Self {
-        let mut membership =
-            Self { infos: BTreeMap::new(), last_serial: 0, is_closed: false, placement_version: 0 };
+        let mut membership = Self {
+            infos: BTreeMap::new(),
+            last_serial: 0,
+            is_closed: false,
+            placement_version: 0,
+            revivals: 0,
+        };
         for &(server, incarnation) in initial_members {
             assert!(membership.on(server).is_none(), "two replicas on server {server}");
             membership.add_member(server, MemberInfo { incarnation, role: Role::Voter });
@@ -241,11 +255,29 @@ impl Membership {
         }
     }
 
-    /// The membership in which `id` is the only voter, and the other voters are learners.
-    pub fn with_sole_voter(&self, id: MemberId) -> Self {
+    pub fn revivals(&self) -> u32 {
+        self.revivals
+    }
+
+    /// The member that would be added to this membership on `server`.
+    pub fn next_member_on(&self, server: ServerId) -> MemberId {
+        MemberId { serial: self.last_serial + 1, server }
+    }
+
+    /// The membership that has only the members that `survive`. Those that are not to `vote` keep
+    /// their roles. `is_counted` says whether the cluster's format can count revivals.
+    pub fn revived(
+        &self,
+        survives: impl Fn(MemberId) -> bool,
+        votes: impl Fn(MemberId) -> bool,
+        is_counted: bool,
+    ) -> Self {
         let mut next = self.clone();
-        self.voters().for_each(|voter| next.set_role(voter, Role::Learner));
-        next.set_role(id, Role::Voter);
+        next.infos.retain(|&id, _| survives(id));
+        let voters = self.ids().filter(|&id| survives(id) && votes(id));
+        voters.for_each(|id| next.set_role(id, Role::Voter));
+        next.last_serial = self.last_serial.saturating_add(SERIALS_SKIPPED_BY_REVIVAL);
+        next.revivals = self.revivals.saturating_add(is_counted.into());
         next
     }
 
@@ -263,6 +295,7 @@ impl Membership {
                 next.infos.remove(&id);
                 next.add_member(id.server, MemberInfo { incarnation, role: Role::Learner });
             }
+            MembershipChange::Record => {}
             MembershipChange::Close => next.is_closed = true,
             MembershipChange::EnterJoint { voters, placement_version } => {
                 next.placement_version = placement_version;

@@ -101,6 +101,9 @@ pub(crate) enum GroupMessage {
     Expelled,
     /// All entries up to this index have settled.
     Settled(u64),
+    /// An operator has asked the sender to revive the group, and the addressee is the better
+    /// replica to do so. Since format 4.
+    Revive,
 }
 
 /// The index and term of a committed entry. Any log that holds this entry is committed up to it,

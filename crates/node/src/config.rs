@@ -23,8 +23,8 @@ pub struct Config {
     /// How long every member must have been able to read a newer format before this server, if it
     /// leads the metadata, finalizes it. Until then servers can be rolled back.
     pub finalize_after: Duration,
-    /// Whether a partition whose other voters have all lost their disks may continue from this
-    /// server's replica alone.
+    /// Whether a group that has a replica here, and has lost the disks of a majority, may continue
+    /// from its surviving replicas.
     pub revive: bool,
     /// Whether this disk is to take its server's place at a new address, even if it is a copy or is
     /// out of date.

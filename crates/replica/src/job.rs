@@ -4,7 +4,7 @@ use trellis_store::{Error, OwnedRecord, Result};
 use trellis_types::{PartitionId, ServerId};
 
 use crate::check::CheckResponse;
-use crate::leader::LeaderEvent;
+use crate::leader::{Holdings, LeaderEvent};
 use crate::message::{ItemTicket, ReplicaMessage};
 use crate::salvage::Survey;
 
@@ -58,6 +58,8 @@ pub(crate) enum Product {
     Surveyed(u64, Survey),
     /// An answer to send.
     Message(ServerId, ReplicaMessage),
+    /// For the custodian whose job has this number.
+    Holdings(u64, Result<Holdings>),
     /// A read has failed, and nothing is left to do but to report that.
     Damaged(Error),
 }

@@ -18,6 +18,8 @@
 //! changed through the same steps. Before that its `donor` hands new partitions their shares of
 //! the directory.
 //!
+//! After a revival, a `custodian` makes sure that the partition still agrees with the others.
+//!
 //! `state` is what replicas agree on, and `leader` decides which commands change it. Nothing here
 //! does I/O, reads a clock or starts a thread: [`Partitions`] is told what has happened, and says
 //! what to do.

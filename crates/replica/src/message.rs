@@ -8,6 +8,7 @@ use trellis_types::{CellId, PartitionId, ServerId};
 
 use crate::Refusal;
 use crate::check::{CheckRequest, CheckResponse};
+use crate::leader::RevivalMessage;
 use crate::salvage::{Found, Wanted};
 use crate::state::{DirectoryEntry, IdPage, OutboxAck, OutboxBatch};
 
@@ -41,6 +42,8 @@ pub(crate) enum ReplicaMessage {
     SalvageRequest { partition: PartitionId, number: u64, wanted: Wanted },
     /// The answer to a `SalvageRequest`, from a replica that has applied `entries` entries.
     SalvageResponse { partition: PartitionId, number: u64, entries: u64, found: Found },
+    /// From the leader of `from` to the leader of `to`, after a revival. Since format 4.
+    Revival { from: PartitionId, to: PartitionId, message: RevivalMessage },
 }
 
 impl ReplicaMessage {
@@ -55,6 +58,9 @@ impl ReplicaMessage {
                 Found::Records(records) => records.iter().map(|record| 24 + record.3.len()).sum(),
                 Found::Entries(entries) => 24 * entries.as_ref().map_or(0, Vec::len),
             },
+            Self::Revival { message: RevivalMessage::Records(_, page), .. } => {
+                size_of_val(page.records.as_slice())
+            }
             _ => 0,
         }
     }

@@ -15,7 +15,7 @@ use crate::check::{self, CheckRequest, CheckResponse, CheckResult};
 use crate::checkpoint::{Saver, Stored};
 use crate::context::WriteContext;
 use crate::job::{Asker, Lane, Product, WantedVersion};
-use crate::leader::Leader;
+use crate::leader::{Custodian, Leader, RevivalMessage};
 use crate::long_vectors::LongVectorTracker;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::salvage::Salvage;
@@ -29,6 +29,8 @@ const MAX_FETCHES: usize = 256;
 pub(crate) struct Replica {
     pub state: PartitionState,
     pub leader: Option<Leader>,
+    /// Present instead of `leader` while the replica leads its group, but no write is safe.
+    pub custodian: Option<Custodian>,
     pub saver: Saver,
     pub salvage: Option<Salvage>,
     pub long_vectors: Option<LongVectorTracker>,
@@ -68,6 +70,7 @@ impl Replica {
             long_vectors: LongVectorTracker::new(&state),
             state,
             leader: None,
+            custodian: None,
             saver,
             salvage: None,
             in_doubt: BTreeMap::new(),
@@ -93,14 +96,23 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.handle_applied(cx, &self.state);
         }
+        let leads = self.leader.is_some() || self.custodian.is_some();
         for event in std::mem::take(&mut self.state.events) {
             match (event, &mut self.long_vectors) {
+                (StateEvent::Compared { with, revivals }, _) if leads => {
+                    let position = self.state.position_with(with);
+                    let answer = RevivalMessage::Compared { revivals, position };
+                    answer.send(cx, self.state.partition, with);
+                }
                 (StateEvent::Intended { ticket, .. }, _) => _ = self.in_doubt.remove(&ticket),
                 (StateEvent::Inserted(vertex), Some(long)) => {
                     long.handle_inserted(&self.state, vertex)
                 }
                 _ => {}
             }
+        }
+        if self.custodian.take_if(|custodian| custodian.handle_applied(&self.state)).is_some() {
+            self.leader = Some(Leader::new(cx, &self.state));
         }
         self.hand_back(cx, ..=index);
         Ok(())
@@ -114,11 +126,47 @@ impl Replica {
         }
     }
 
+    /// Begins to lead a group that has been revived so many times.
+    pub fn lead(&mut self, cx: &mut WriteContext, revivals: u32) {
+        self.step_down(cx);
+        match Custodian::is_needed(&self.state, revivals) {
+            true => self.custodian = Some(Custodian::new(cx, revivals)),
+            false => self.leader = Some(Leader::new(cx, &self.state)),
+        }
+        self.state.index.set_leads(true);
+    }
+
     pub fn step_down(&mut self, cx: &mut WriteContext) {
+        self.state.index.set_leads(false);
+        self.custodian = None;
         if let Some(leader) = self.leader.take() {
-            self.state.index.set_leads(false);
             leader.abdicate(cx);
         }
+    }
+
+    /// Handles a message from another partition's leader. Returns `false` unless this replica leads.
+    pub fn handle_revival(
+        &mut self,
+        cx: &mut WriteContext,
+        from: PartitionId,
+        message: RevivalMessage,
+    ) -> bool {
+        if let Some(leader) =
+            self.leader.take_if(|_| matches!(message, RevivalMessage::WantRecords(_)))
+        {
+            leader.abdicate(cx);
+            self.custodian = Some(Custodian::new(cx, self.state.protocol.revivals.harmless));
+        }
+        match (&mut self.leader, &mut self.custodian, message) {
+            (Some(leader), _, RevivalMessage::Compare { revivals }) => {
+                leader.handle_compare(from, revivals)
+            }
+            (_, Some(custodian), message) => {
+                custodian.handle_message(cx, &self.state, from, message)
+            }
+            (leader, None, _) => return leader.is_some(),
+        }
+        true
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, groups: &mut Groups) {
@@ -131,6 +179,7 @@ impl Replica {
         if let Some(index) = self.last_removal.take() {
             groups.announce_once_settled(self.state.partition, index);
         }
+        self.custodian.iter_mut().for_each(|custodian| custodian.poll(cx, groups, &self.state));
         let Some(leader) = &mut self.leader else { return };
         if let Some((index, tickets)) = leader.poll(cx, groups, &self.state) {
             self.in_doubt.extend(tickets.into_iter().map(|ticket| (ticket, index)));
@@ -154,6 +203,7 @@ impl Replica {
     pub fn handle_check(&mut self, cx: &mut WriteContext, asker: Asker, request: CheckRequest) {
         let entries = self.state.protocol.totals.entries;
         let answer = match request {
+            _ if self.state.is_sealed() => CheckResult::Sealed,
             CheckRequest::Drain(version) => {
                 let is_stable = version.is_stable() && version == self.state.layout_version();
                 let leader = self.leader.as_mut().filter(|_| is_stable);
@@ -226,6 +276,11 @@ impl Replica {
                 }
             }
             Product::Message(to, message) => cx.send(to, message),
+            Product::Holdings(job, holdings) => {
+                if let Some(custodian) = &mut self.custodian {
+                    custodian.handle_read(cx, &self.state, job, holdings);
+                }
+            }
             Product::Damaged(error) => cx.output(Output::Damaged { partition, error }),
         }
     }

@@ -79,6 +79,12 @@ pub enum Refusal {
     Overloaded,
     #[error("the directory of partition {0} cannot be read; try again when it has been repaired")]
     Unreadable(PartitionId),
+    /// Since format 4.
+    #[error(
+        "the collection is read-only, because a partition was revived from a replica that had \
+         missed writes; export the collection, and import it again"
+    )]
+    Sealed,
 }
 
 impl Refusal {
@@ -86,7 +92,7 @@ impl Refusal {
     pub fn partition(self) -> Option<PartitionId> {
         match self {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
-            Self::MemoryFull(_) | Self::Overloaded => None,
+            Self::MemoryFull(_) | Self::Overloaded | Self::Sealed => None,
         }
     }
 }

@@ -94,8 +94,8 @@ pub struct Config {
     /// Refuse upserts once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]
     #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
     pub reserve_disk: Option<ByteSize>,
-    /// Go on from this server's replica of any partition whose other replicas' disks have all been
-    /// emptied; writes that only those had are lost
+    /// Go on from the surviving replicas of any partition, or of the metadata, that has lost the
+    /// disks of a majority; writes that only those had are lost
     #[serde(skip)]
     #[arg(long)]
     pub revive: bool,

@@ -3,6 +3,7 @@
 mod golden;
 mod moves;
 mod read_replicas;
+mod voters;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -205,6 +205,7 @@ impl Group {
         self.leases.log_cut_after(checkpoint.index);
         self.leases.set_applied(checkpoint.index);
         self.membership = checkpoint.membership.clone();
+        self.revival.unlogged = None;
         self.saved.checkpoint = checkpoint.clone();
         self.saved.applied_bytes = self.applied_bytes;
         self.saved.needs_batch = None;

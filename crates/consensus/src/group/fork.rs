@@ -1,10 +1,10 @@
-//! Detecting a forked history, and reviving a group that has lost a majority of its disks.
+//! Detecting a forked history, and noting which members have lost their disks.
 //!
 //! An old disk that nobody recognised in time can make a majority that lacks committed entries, and
 //! that goes on to commit others. The group then has two histories, each of which may hold saved
 //! writes. A replica that finds this out stops taking part and keeps its own log, so that an
 //! operator can choose between them. Once the other disks have been emptied, the remaining replica
-//! can be told to **revive** the group.
+//! can be told to revive the group (see `revival`).
 
 use raft::eraftpb::{Entry, Message};
 use trellis_types::Moment;
@@ -60,7 +60,7 @@ impl Group {
     }
 
     /// Forgets the loss of each disk that has come back. Its member is running again, so rebuilding
-    /// it would weaken the group, and reviving the group without it could lose saved writes.
+    /// it would weaken the group.
     pub fn forget_returned(&mut self, incarnation_of: LiveIncarnation) {
         let own = |id| self.membership.get(id).map(|member| member.incarnation);
         for id in self.wiped.extract_if(.., |&id| own(id) == incarnation_of(id.server)) {
@@ -68,27 +68,5 @@ impl Group {
                 leadership.lost.remove(&id);
             }
         }
-    }
-
-    /// Makes this replica the only voter, if all the other voters have lost their disks. None of
-    /// them can ever be part of a majority again, so no other leader is possible. But whatever they
-    /// had committed without this replica is lost. The new membership is not a log entry, and is
-    /// first replicated with the next change of membership that this replica makes as leader.
-    pub fn revive(&mut self, effects: &mut Effects) {
-        let others: Vec<_> = self.other_voters().collect();
-        // Every voter must be in the host's placement. Otherwise this may be a replica that missed
-        // its own removal, and whose membership is long out of date.
-        let is_wanted =
-            |id: MemberId| self.desired.as_ref().is_some_and(|d| d.contains(&id.server));
-        if others.is_empty()
-            || !self.membership.is_voter(self.me)
-            || !self.membership.voters().all(is_wanted)
-            || !others.iter().all(|id| self.wiped.contains(id))
-        {
-            return;
-        }
-        tracing::warn!(group = %self.id, "reviving the group from this replica alone");
-        self.adopt_membership(self.membership.with_sole_voter(self.me), effects);
-        self.expect_leader_soon();
     }
 }

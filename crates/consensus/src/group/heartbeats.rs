@@ -249,7 +249,8 @@ impl Group {
         let raft = &self.node.raft;
         // A replica that is far behind may follow a leader that its membership has yet to include.
         let leader = self.leader();
-        for to in self.others().chain(leader.filter(|&id| self.membership.get(id).is_none())) {
+        let unknown_leader = leader.filter(|&id| self.membership.get(id).is_none());
+        for to in self.others().chain(unknown_leader).chain(self.unknown_survivors()) {
             let sender_role = match &self.leadership {
                 Some(leadership) => SenderRole::Leader(self.commit(), leadership.began),
                 _ if leader == Some(to) => SenderRole::Follower,

@@ -12,6 +12,7 @@ mod leader;
 mod ready;
 mod reconfigure;
 mod relog;
+mod revival;
 mod settle;
 mod tail;
 mod vote_guard;
@@ -25,6 +26,8 @@ use trellis_types::{Moment, ServerId};
 use self::checkpoints::SavedCheckpoint;
 use self::heartbeats::Timers;
 use self::leader::Leadership;
+pub(crate) use self::revival::RevivalTerms;
+use self::revival::{Answer, Revival};
 use self::settle::{Announcements, OwedReplies};
 use self::tail::LogTail;
 use self::vote_guard::VoteGuard;
@@ -93,6 +96,7 @@ pub(crate) struct Group {
     has_led: bool,
     /// Members whose servers have begun new incarnations.
     wiped: BTreeSet<MemberId>,
+    revival: Revival,
     pub is_forked: bool,
     pub is_halted: bool,
     expelled: bool,
@@ -153,6 +157,7 @@ impl Group {
             announcements: Announcements::default(),
             has_led: false,
             wiped: BTreeSet::new(),
+            revival: Revival::default(),
             is_forked: false,
             is_halted: false,
             expelled: false,
@@ -270,6 +275,12 @@ impl Group {
             return;
         }
         self.needs_advance = true;
+        match &message {
+            GroupMessage::Heartbeat(beat) => self.hear_answer(from, Answer::Running(beat.log_end)),
+            GroupMessage::Absent => self.hear_answer(from, Answer::Absent),
+            GroupMessage::Lost(incarnation) => self.hear_answer(from, Answer::Lost(*incarnation)),
+            _ => {}
+        }
         match message {
             GroupMessage::Raft(message) => self.handle_raft(from, message, effects),
             GroupMessage::Heartbeat(beat) => self.handle_heartbeat(from, beat, now, effects),
@@ -296,6 +307,7 @@ impl Group {
             GroupMessage::Absent => self.handle_absent(from),
             GroupMessage::Lost(incarnation) => self.handle_lost(from, incarnation),
             GroupMessage::Expelled => self.expelled = true,
+            GroupMessage::Revive => self.handle_revive(),
         }
     }
 

@@ -84,12 +84,16 @@ impl Group {
             return;
         }
         let index = entry.index;
-        let LogEntry { is_membership, data, .. } = LogEntry::from_raft(entry);
+        let LogEntry { term, is_membership, data } = LogEntry::from_raft(entry);
         self.leases.set_applied(index);
         self.applied_bytes += entry_bytes(&data);
         if is_membership {
             match Membership::decode(&data) {
-                Ok(next) => self.adopt_membership(next, effects),
+                Ok(_) if self.precedes_revival(term, index) => {}
+                Ok(next) => {
+                    self.revival.unlogged = None;
+                    self.adopt_membership(next, effects)
+                }
                 Err(error) => {
                     self.halt(effects);
                     effects.tell(self.id, GroupEvent::Halted { index, error });

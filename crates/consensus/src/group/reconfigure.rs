@@ -27,6 +27,9 @@ impl Group {
     /// Proposes the next change of membership, if this replica leads.
     pub fn reconfigure(&mut self, incarnation_of: LiveIncarnation) {
         let Some(leadership) = self.leadership_free_to_change() else { return };
+        if self.revival.unlogged.is_some() {
+            return self.propose_change(Change::Record);
+        }
         if self.membership.is_joint() {
             // An outgoing leader transfers the leadership first. If it left the joint configuration
             // itself it would have to step down, and writes would wait for an election.

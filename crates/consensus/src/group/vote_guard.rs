@@ -16,7 +16,7 @@ use crate::membership::MemberId;
 const VOTE_GUARD_TICKS: u32 = 10;
 
 /// The term and index of a log's last entry, which compare as logs do in an election.
-type LogEnd = (u64, u64);
+pub(super) type LogEnd = (u64, u64);
 
 #[derive(Default)]
 pub(super) struct VoteGuard {

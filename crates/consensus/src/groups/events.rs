@@ -7,7 +7,7 @@ use trellis_types::timing::{TICK, TICKS_PER_SECOND};
 use trellis_types::{Moment, ServerId};
 
 use super::{Admission, Groups};
-use crate::group::{Group, MAX_HELD_MESSAGES};
+use crate::group::{Group, MAX_HELD_MESSAGES, RevivalTerms};
 use crate::lease::Stamp;
 use crate::log::LogRecord;
 use crate::output::{GroupEvent, Output, Removal};
@@ -196,9 +196,14 @@ impl Groups {
             group.tick(slow, now, &mut self.effects);
             group.outside_witnesses = self.peers.outside_witnesses(group.id(), group.membership());
             group.forget_returned(&incarnation_of);
-            if self.may_revive {
-                group.revive(&mut self.effects);
-            }
+            let terms = RevivalTerms {
+                is_wanted: self.may_revive,
+                must_be_counted: self.revivable_uncounted != Some(group.id()),
+                leader: self.peers.leader(group.id()),
+                is_removed: &self.is_removed,
+                incarnation_of: &incarnation_of,
+            };
+            group.tick_revival(terms, &mut self.effects);
             group.tick_vote_guard(&incarnation_of);
             group.give_up_on_initial_leader(&incarnation_of);
             group.reconfigure(&incarnation_of);

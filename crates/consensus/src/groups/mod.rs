@@ -42,6 +42,9 @@ pub struct Groups {
     witness_replies: VecDeque<(u64, GroupEnvelope)>,
     is_disk_full: bool,
     may_revive: bool,
+    /// The group that may be revived even in a format that does not count revivals.
+    revivable_uncounted: Option<GroupId>,
+    is_removed: Box<dyn Fn(ServerId) -> bool + Send + Sync>,
     ticks: u64,
     next_tick: Moment,
     /// Leaders or leases may have changed since the peers were told.
@@ -90,6 +93,8 @@ impl Groups {
             witness_replies: VecDeque::new(),
             is_disk_full: false,
             may_revive: false,
+            revivable_uncounted: None,
+            is_removed: Box::new(|_| false),
             ticks: 0,
             next_tick: now,
             roles_stale: false,
@@ -327,11 +332,31 @@ impl Groups {
         }
     }
 
-    /// From now on, a group whose other voters have all lost their disks continues from this
-    /// server's replica alone. Whatever they had committed without that replica is lost, so only an
-    /// operator may ask for this.
-    pub fn allow_revival(&mut self) {
-        self.may_revive = true;
+    /// From now on, a group that has lost the disks of a majority continues from its surviving
+    /// replicas. Whatever was committed without them is lost, so only an operator may ask for this.
+    ///
+    /// Before format 4 the host cannot learn of a revival from [`revivals`](Self::revivals), so
+    /// only the group `even_uncounted` is revived then.
+    pub fn allow_revival(&mut self, even_uncounted: GroupId) {
+        (self.may_revive, self.revivable_uncounted) = (true, Some(even_uncounted));
+    }
+
+    /// How often a group has been revived. A replica that leads knows of every time.
+    pub fn revivals(&self, group: GroupId) -> u32 {
+        self.groups.get(&group).map_or(0, |group| group.membership().revivals())
+    }
+
+    /// Says which servers have left the cluster for good. A revival does not wait for them.
+    pub fn set_removed_servers(
+        &mut self,
+        is_removed: impl Fn(ServerId) -> bool + Send + Sync + 'static,
+    ) {
+        self.is_removed = Box::new(is_removed);
+    }
+
+    /// The groups whose local replica has halted.
+    pub fn halted(&self) -> impl Iterator<Item = GroupId> {
+        self.groups.values().filter(|group| group.is_halted).map(Group::id)
     }
 
     /// Marks a server as down until its next heartbeat. Call it when the server's connection has

@@ -10,3 +10,4 @@ mod lease_model;
 mod membership;
 mod random;
 mod replication;
+mod revival;

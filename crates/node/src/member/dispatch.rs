@@ -125,6 +125,8 @@ impl Member {
         match message {
             MetadataMessage::Want => self.gossip.send_copy(cx, from),
             MetadataMessage::Copy(metadata) => self.offer_metadata(metadata),
+            MetadataMessage::Propose(_, command)
+                if self.metadata_voter.holds_back(cx, &command) => {}
             MetadataMessage::Propose(ticket, command) => {
                 metadata_voter::append(cx, ticket, command)
             }

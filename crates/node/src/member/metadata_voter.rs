@@ -5,16 +5,25 @@
 //! manifest, and has no blobs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_cluster::{METADATA_GROUP, Metadata, MetadataCommand, ProposalTicket, Registry};
+use trellis_cluster::{
+    METADATA_GROUP, Metadata, MetadataCommand, ProposalTicket, Registry, Resumption,
+};
 use trellis_consensus::{Snapshot, Urgency};
-use trellis_types::ServerId;
 use trellis_types::format::{self, Format};
+use trellis_types::{Moment, ServerId, misfit};
 
 use super::MemberContext;
+use super::changes::MetadataChanges;
+use super::gossip::Gossip;
 use super::unreadable::halt;
 use crate::wire::{self, MetadataMessage};
+
+/// How long the leader of a revived group waits for a copy of the metadata that it has heard of, and
+/// for servers that are down.
+const AWAIT_COPIES: Duration = Duration::from_secs(3);
 
 /// An entry of the metadata's log.
 #[derive(Serialize, Deserialize)]
@@ -39,6 +48,8 @@ pub struct MetadataVoter {
     /// `None` unless this server is a metadata voter.
     registry: Option<Registry>,
     is_checkpoint_wanted: bool,
+    /// Since when this server has led a log that may lack what other servers have heard.
+    behind_since: Option<Moment>,
 }
 
 impl MetadataVoter {
@@ -69,11 +80,56 @@ impl MetadataVoter {
         index: u64,
         entry: &[u8],
     ) -> Option<(ServerId, MetadataMessage)> {
-        let halt = |error| halt(cx, METADATA_GROUP, format_args!("log entry {index}"), &error);
-        let MetadataEntry { ticket, command } = format::decode(entry).map_err(halt).ok()?;
-        let registry = self.registry.as_mut()?;
-        let (outcome, version) = (registry.apply(ticket, command), registry.metadata().version);
+        let mut halt = |error| halt(cx, METADATA_GROUP, format_args!("log entry {index}"), &error);
+        let MetadataEntry { ticket, command } = format::decode(entry).map_err(&mut halt).ok()?;
+        // The registry is not put back if the command does not fit, since it may be half changed.
+        let mut registry = self.registry.take()?;
+        let apply = || registry.apply(ticket, command);
+        let outcome = misfit::contain(MetadataEntry::NAME, apply).map_err(halt).ok()?;
+        let version = self.registry.insert(registry).metadata().version;
         Some((ticket.server, MetadataMessage::Decided { ticket, outcome, version }))
+    }
+
+    /// Whether a command must wait for [`resume_if_revived`](Self::resume_if_revived). It would
+    /// otherwise give out versions and ids that other servers know with another meaning.
+    pub fn holds_back(&self, cx: &MemberContext, command: &MetadataCommand) -> bool {
+        self.is_behind(cx) && !matches!(command, MetadataCommand::Resume(_))
+    }
+
+    /// As the leader of a group that has just been revived, proposes to go on from the newest copy
+    /// of the metadata that any server has.
+    pub fn resume_if_revived(
+        &mut self,
+        cx: &mut MemberContext,
+        gossip: &Gossip,
+        changes: &mut MetadataChanges,
+    ) {
+        if !(cx.leads(METADATA_GROUP) && self.is_behind(cx)) {
+            self.behind_since = None;
+            return;
+        }
+        let is_overdue = cx.now >= *self.behind_since.get_or_insert(cx.now) + AWAIT_COPIES;
+        let has_heard_all = gossip.is_current(cx)
+            && cx.metadata.servers.keys().all(|&server| cx.liveness.is_up(server));
+        let revivals = cx.groups.revivals(METADATA_GROUP);
+        if revivals > 0 && (has_heard_all || is_overdue) {
+            let resumption = Resumption { revivals, newest: cx.metadata.clone(), has_heard_all };
+            changes.propose_unasked(cx, MetadataCommand::Resume(resumption));
+        } else if is_overdue {
+            self.behind_since = None;
+            tracing::error!(
+                "the metadata was revived from a replica that had missed changes, and cannot \
+                 change, because the cluster's format is too old to bring them back"
+            );
+        }
+    }
+
+    fn is_behind(&self, cx: &MemberContext) -> bool {
+        self.registry.as_ref().map(Registry::metadata).is_some_and(|applied| {
+            // Before format 4, no revival is counted.
+            !applied.follows_revival(cx.groups.revivals(METADATA_GROUP))
+                || cx.config.revive && applied.version < cx.metadata.version
+        })
     }
 
     pub fn install(&mut self, cx: &mut MemberContext, snapshot: Snapshot) {

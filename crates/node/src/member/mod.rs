@@ -141,7 +141,7 @@ impl Member {
             cx,
         };
         if member.cx.config.revive {
-            member.cx.groups.allow_revival();
+            member.cx.groups.allow_revival(METADATA_GROUP);
         }
         growth::pace_reassignments(&mut member.cx, 0.0);
         member.cx.use_format(member.cx.format);
@@ -262,6 +262,7 @@ impl Member {
         self.replicas.checkpoint_next(cx);
         self.replicas.collect_garbage(cx, &self.transfers);
         self.replicas.repair(cx);
+        self.metadata_voter.resume_if_revived(cx, &self.gossip, &mut self.changes);
         self.changes.tick(cx);
         self.lookups.repeat(cx);
         self.grower.tick(cx, &mut self.changes);
@@ -296,6 +297,8 @@ impl Member {
         let cx = &mut self.cx;
         let servers: Vec<_> = metadata.servers.keys().copied().collect();
         cx.groups.set_servers(&servers);
+        let known = metadata.clone();
+        cx.groups.set_removed_servers(move |server| known.has_removed(server));
         cx.messenger.set_metadata(metadata.clone());
         if cx.leads(METADATA_GROUP) {
             // An empty envelope's header tells each peer of the new version, sooner than the next

@@ -44,6 +44,32 @@ fn a_replica_that_cannot_decode_a_committed_entry_stops_serving_until_it_can() {
 }
 
 #[test]
+fn a_committed_entry_that_does_not_fit_halts_its_replica_and_no_other() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let collection = cluster.create();
+    let other = Request::Create(Settings { name: "other".into(), ..settings() });
+    let Reply::Changed { collection: Some(other), .. } = cluster.ask("a", other) else { panic!() };
+    (6..9)
+        .for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), WriteOutcome::Saved));
+    cluster.run_for(1);
+    // The vector of id 7 comes after its cell and its length. There is no cell 5.
+    let vector = [7.0f32.to_le_bytes(); 8].concat();
+    let [sound, misfit] = [0, 5].map(|cell| [&[cell, 0x80, 2], &vector[..]].concat());
+
+    let disk = cluster.kill("c");
+    replace_in_log(&disk, &sound, &misfit);
+    cluster.start("c", config("c"), disk);
+    cluster.run_for(5);
+    assert!(!serving(&mut cluster).contains(&THIRD));
+    assert_warns(&mut cluster, "server 2 has stopped its replica of partition 2: log entry");
+    assert_warns(&mut cluster, "does not fit the replica's state");
+    assert_eq!(cluster.stored("c", collection), [6, 7, 8]);
+    cluster.kill("b");
+    cluster.run_for(3);
+    assert_eq!(cluster.write("c", other, upsert(9)), WriteOutcome::Saved);
+}
+
+#[test]
 fn a_metadata_voter_that_cannot_decode_a_change_to_the_metadata_stops_voting_on_it() {
     let mut cluster = Cluster::of(&["a", "b", "c"]);
     let named = |name: &str| Request::Create(Settings { name: name.into(), ..settings() });

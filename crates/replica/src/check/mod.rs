@@ -23,7 +23,7 @@ pub(crate) use self::audit::{inventory, tally};
 use crate::context::WriteContext;
 use crate::message::ReplicaMessage;
 use crate::request::AcceptedRequest;
-use crate::{CheckSummary, Error, RequestId, WriteLayout, WritePathReply};
+use crate::{CheckSummary, Error, Refusal, RequestId, WriteLayout, WritePathReply};
 
 /// Requests that have no response yet are repeated this often.
 const REPEAT: Duration = Duration::from_millis(100);
@@ -63,8 +63,13 @@ pub(crate) struct CheckResponse {
 pub(crate) enum CheckResult {
     Busy,
     Drained,
-    Inventoried { digest: u64, census: Option<Census> },
+    Inventoried {
+        digest: u64,
+        census: Option<Census>,
+    },
     Tallied(EdgeTally),
+    /// The partition is sealed, so it will never drain. Since format 4.
+    Sealed,
 }
 
 /// What the check has gathered about one drained partition.
@@ -89,13 +94,23 @@ pub(crate) struct Check {
     /// A partition that has no leader, and since when.
     leaderless: Option<(PartitionId, Moment)>,
     subjects: BTreeMap<PartitionId, Subject>,
+    is_sealed: bool,
 }
 
 impl Check {
     pub fn new(cx: &mut WriteContext, accepted: AcceptedRequest) -> Self {
         let AcceptedRequest { id: request, layout, deadline } = accepted;
         let (attempt, subjects) = (cx.number(), BTreeMap::new());
-        Self { request, layout, attempt, deadline, next_poll: cx.now, leaderless: None, subjects }
+        Self {
+            request,
+            layout,
+            attempt,
+            deadline,
+            next_poll: cx.now,
+            leaderless: None,
+            subjects,
+            is_sealed: false,
+        }
     }
 
     pub fn set_layout(&mut self, cx: &mut WriteContext, layout: Arc<WriteLayout>) {
@@ -113,6 +128,7 @@ impl Check {
         let CheckResponse { entries, answer } = response;
         let draining = self.is_draining();
         match (answer, self.subjects.get_mut(&partition)) {
+            (CheckResult::Sealed, _) => self.is_sealed = true,
             (CheckResult::Busy, _) if draining => {
                 self.subjects.remove(&partition);
             }
@@ -142,6 +158,9 @@ impl Check {
         cx.wake_at(self.next_poll);
         if self.subjects.values().any(|subject| !cx.topology.is_up(subject.leader)) {
             self.start_again(cx);
+        }
+        if self.is_sealed {
+            return Some(Err(Error::Invalid(Refusal::Sealed.to_string())));
         }
         let failed = |why| Some(Err(Error::Unavailable(why)));
         if let Some(id) = self.long_leaderless(cx) {

@@ -11,10 +11,13 @@
 //! - **Growth.** The `donor` hands ids to new partitions, the `reassigner` sends vectors to new
 //!   homes, and `reassign_throttle` keeps reassignments and clients from starving each other.
 //!
+//! After a revival, a `custodian` takes the leader's place for as long as no write is safe.
+//!
 //! All of them add their commands to `proposals`, which proposes at most one log entry in each
 //! turn.
 
 mod back_edges;
+mod custodian;
 mod directory_owner;
 mod donor;
 mod linking;
@@ -24,6 +27,7 @@ mod proposals;
 mod reassign_throttle;
 mod reassigner;
 mod reclaim_scheduler;
+mod relisting;
 
 use std::time::Duration;
 
@@ -33,6 +37,7 @@ use trellis_store::{Error, Result};
 use trellis_types::{LayoutVersion, Moment, PartitionId};
 
 use self::back_edges::BackEdgePlanner;
+pub(crate) use self::custodian::{Custodian, RevivalMessage};
 use self::directory_owner::{DirectoryOwner, LookedUp};
 use self::donor::Donor;
 use self::linking::Linking;
@@ -44,6 +49,7 @@ use self::reassign_throttle::ReassignThrottle;
 use self::reassigner::Reassigner;
 pub(crate) use self::reassigner::{Misplaced, ReassignBatch};
 use self::reclaim_scheduler::ReclaimScheduler;
+pub(crate) use self::relisting::Holdings;
 use crate::context::WriteContext;
 use crate::job::{Lane, Product};
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket};
@@ -151,6 +157,7 @@ impl Leader {
                 StateEvent::UnderLinked(vertex) => self.linking.handle_under_linked(vertex),
                 StateEvent::Linked(vertex) => self.linking.handle_linked(vertex),
                 StateEvent::BackEdgesPlaced => self.back_edges.handle_placed(),
+                StateEvent::Compared { .. } => {}
             }
         }
     }
@@ -171,6 +178,11 @@ impl Leader {
     /// Notes that `partition`, which may be any partition, has a new leader.
     pub fn handle_elected(&mut self, partition: PartitionId) {
         self.outbox_sender.handle_elected(partition);
+    }
+
+    /// Arranges to tell a revived partition how far this one has got with it.
+    pub fn handle_compare(&mut self, with: PartitionId, revivals: u32) {
+        self.proposals.push(PartitionCommand::Compare { with, revivals });
     }
 
     pub fn handle_settled(&mut self, index: u64) {

@@ -49,6 +49,12 @@ impl Partitions {
             ReplicaMessage::Ack { from, to, ack } => {
                 self.tell_leader(to, LeaderEvent::Ack(from, ack));
             }
+            ReplicaMessage::Revival { from, to, message } => {
+                let replica = self.replicas.get_mut(&to);
+                if !replica.is_some_and(|local| local.handle_revival(&mut self.cx, from, message)) {
+                    self.redirect(sender, to);
+                }
+            }
             ReplicaMessage::Redirect { partition, leader } => {
                 self.cx.topology.redirect(partition, sender, leader);
             }

@@ -12,12 +12,12 @@ use trellis_graph::LongVectors;
 use trellis_search::LinkCandidate;
 use trellis_store::{Gate, SharedIndex};
 use trellis_types::format::{FormatVersion, Unreadable};
-use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
+use trellis_types::{CollectionId, Moment, PartitionId, ServerId, misfit};
 
 use crate::check::Check;
 use crate::context::WriteContext;
 use crate::gateway::Gateway;
-use crate::leader::{Leader, LeaderEvent};
+use crate::leader::LeaderEvent;
 use crate::replica::Replica;
 use crate::salvage::Salvage;
 use crate::{
@@ -188,8 +188,9 @@ impl Partitions {
 
 /// Events from the partitions' Raft groups, which must be passed on in order.
 impl Partitions {
-    /// Applies a committed entry. Searches see it on return. If the entry cannot be decoded, the
-    /// host must [`remove`](Self::remove) the replica and halt it in its Raft group.
+    /// Applies a committed entry. Searches see it on return. If the entry cannot be decoded or does
+    /// not fit the state, the host must at once
+    /// [`remove`](Self::remove) the replica and halt it in its Raft group.
     pub fn apply(
         &mut self,
         partition: PartitionId,
@@ -199,16 +200,16 @@ impl Partitions {
     ) -> Result<(), Unreadable> {
         self.cx.note_event(now);
         let replica = self.replicas.get_mut(&partition);
-        replica.map_or(Ok(()), |replica| replica.apply(&mut self.cx, index, entry))
+        let apply = || replica.map_or(Ok(()), |replica| replica.apply(&mut self.cx, index, entry));
+        misfit::contain("entry", apply)?
     }
 
-    /// The replica leads, and has applied all that earlier leaders committed.
-    pub fn handle_leading(&mut self, partition: PartitionId, now: Moment) {
+    /// The replica leads, and has applied all that earlier leaders committed. `revivals` is how often
+    /// its group has been revived.
+    pub fn handle_leading(&mut self, partition: PartitionId, revivals: u32, now: Moment) {
         self.cx.note_event(now);
         if let Some(replica) = self.replicas.get_mut(&partition) {
-            replica.step_down(&mut self.cx);
-            replica.leader = Some(Leader::new(&mut self.cx, &replica.state));
-            replica.state.index.set_leads(true);
+            replica.lead(&mut self.cx, revivals);
             self.cx.topology.learn_leader(partition, self.cx.me);
         }
     }
@@ -294,11 +295,17 @@ impl Partitions {
 
     /// Passes an event to a partition's leader. Returns `false` if that is not on this server.
     fn tell_leader(&mut self, partition: PartitionId, event: LeaderEvent) -> bool {
-        let Some(Replica { leader: Some(leader), state, .. }) = self.replicas.get_mut(&partition)
+        let Some(Replica { leader, custodian, state, .. }) = self.replicas.get_mut(&partition)
         else {
             return false;
         };
-        leader.handle(&mut self.cx, state, event);
+        match (leader, custodian, event) {
+            (Some(leader), _, event) => leader.handle(&mut self.cx, state, event),
+            (_, Some(custodian), LeaderEvent::Request(request, _)) => {
+                custodian.handle_request(&mut self.cx, state, request)
+            }
+            (None, custodian, _) => return custodian.is_some(),
+        }
         true
     }
 }

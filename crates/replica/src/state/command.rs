@@ -7,7 +7,7 @@ use trellis_graph::{Adoption, Neighbour, Splice};
 use trellis_types::format::{self, Format, Unreadable};
 use trellis_types::{Address, PartitionId};
 
-use super::{Advance, DirectoryEntry, IdRange, OutboxAck, OutboxBatch};
+use super::{Advance, DirectoryEntry, IdRange, OutboxAck, OutboxBatch, Seal};
 use crate::message::{ItemTicket, Upsert};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +45,13 @@ pub(crate) enum PartitionCommand {
     PlaceBackEdges(Vec<Option<Splice>>),
     /// Free the next few slots of a round that every partition has answered.
     Free,
+    /// Change nothing, but have the leader tell a revived partition how far this one has got with
+    /// it. Going through the log makes that answer current. This and the next two are since format 4.
+    Compare { with: PartitionId, revivals: u32 },
+    /// Record that this many revivals have lost nothing on which another partition had acted.
+    Resume { revivals: u32 },
+    /// Never change again.
+    Seal(Seal),
 }
 
 impl Format for PartitionCommand {
@@ -81,6 +88,7 @@ impl PartitionCommand {
             Self::Sweep { .. } => "sweep",
             Self::Free => "free",
             Self::Advance(_) | Self::HandOver(_) => "growth",
+            Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",
         }
     }
 

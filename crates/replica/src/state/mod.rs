@@ -12,6 +12,7 @@ mod edges;
 mod handover;
 mod outbox;
 mod reclaim;
+mod revival;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::{Provisional, SharedIndex};
-use trellis_types::format::{self, Format, Unreadable};
+use trellis_types::format::{self, Format, Since, Unreadable};
 use trellis_types::{Address, PartitionId};
 
 pub(crate) use self::applied_layout::Advance;
@@ -36,6 +37,8 @@ pub(crate) use self::handover::{IdRange, Ownership};
 use self::outbox::Mailboxes;
 pub(crate) use self::outbox::{Outbox, OutboxAck, OutboxBatch, OutboxMessage, Put};
 use self::reclaim::Reclaim;
+use self::revival::Revivals;
+pub(crate) use self::revival::{Position, Seal};
 use self::writes::Intent;
 use crate::WriteLayout;
 use crate::message::ItemTicket;
@@ -74,6 +77,8 @@ pub(crate) struct ProtocolState {
     handover: Handover,
     /// How many writes by clients this directory has begun since the generation was announced.
     pub writes_in_generation: u64,
+    #[serde(with = "Since::<4>")]
+    pub revivals: Revivals,
 }
 
 impl Format for ProtocolState {
@@ -113,6 +118,8 @@ pub(crate) enum StateEvent {
     Linked(Address),
     /// A `PlaceBackEdges` command was applied, so the leader has one plan fewer under way.
     BackEdgesPlaced,
+    /// A `Compare` command was applied, and is owed an answer.
+    Compared { with: PartitionId, revivals: u32 },
 }
 
 impl PartitionState {
@@ -165,6 +172,11 @@ impl PartitionState {
             PartitionCommand::Free => self.free(),
             PartitionCommand::Sweep { slabs } => self.sweep(slabs),
             PartitionCommand::Adopt(plan) => plan.into_iter().for_each(|one| self.adopt(one)),
+            PartitionCommand::Compare { with, revivals } => {
+                self.events.push(StateEvent::Compared { with, revivals })
+            }
+            PartitionCommand::Resume { revivals } => self.protocol.revivals.harmless = revivals,
+            PartitionCommand::Seal(seal) => self.seal(seal),
         }
     }
 

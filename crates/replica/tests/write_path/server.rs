@@ -155,7 +155,7 @@ impl Server {
                     self.applied.push((group, data.to_vec()));
                     self.partitions.apply(group, index, &data, now).unwrap();
                 }
-                Group(group, Leading { .. }) => self.partitions.handle_leading(group, now),
+                Group(group, Leading { .. }) => self.partitions.handle_leading(group, 0, now),
                 Group(group, Lease { until }) => {
                     self.partitions.index(group).inspect(|index| index.set_lease_until(until));
                 }

@@ -215,7 +215,7 @@ impl Draft {
 /// partitions with a narrower spread.
 fn servers_for_new_partitions(cx: &MemberContext, id: CollectionId) -> Option<Vec<ServerId>> {
     let (metadata, mut able) = (&cx.metadata, cx.liveness.live_servers());
-    able.retain(|server| !metadata.draining.contains(server));
+    able.retain(|&server| !metadata.draining.contains(&server) && !metadata.has_removed(server));
     let partitions = &metadata.collections.get(&id)?.layout.as_ref()?.partitions;
     let widest = partitions.iter().map(|&id| metadata.spread(metadata.voters(id))).max()?;
     (metadata.spread(&able) >= widest.min(able.len())).then_some(able)

@@ -81,7 +81,7 @@ impl LocalReplica {
             GroupEvent::Leading { .. } => {
                 self.leads = true;
                 if is_current {
-                    cx.partitions.handle_leading(id, cx.now);
+                    cx.partitions.handle_leading(id, cx.groups.revivals(id), cx.now);
                 }
             }
             GroupEvent::Deposed => (self.leads, self.settled) = (false, 0),
@@ -123,7 +123,7 @@ impl LocalReplica {
                 index.set_lease_until(self.lease_until);
             }
             if self.leads {
-                cx.partitions.handle_leading(self.id, cx.now);
+                cx.partitions.handle_leading(self.id, cx.groups.revivals(self.id), cx.now);
                 cx.partitions.handle_event(self.id, &GroupEvent::Settled { index: self.settled });
             }
         }

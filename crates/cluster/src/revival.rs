@@ -1,0 +1,51 @@
+//! How the metadata carries on after its Raft group has been revived.
+//!
+//! The survivors' log may lack commands whose results other servers have heard by gossip, and acted
+//! on. So the new leader's first command replaces the metadata with the newest copy that it can
+//! find. A server that is down may have a newer one still. The version therefore leaps, so that
+//! every copy from before the revival is older than any from after it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::command::Result;
+use crate::{Metadata, Rejection};
+
+/// The bits of a version above these count the revivals.
+const CHANGE_BITS: u32 = 32;
+
+/// How many ids are skipped if a server may know of some that the newest copy does not.
+const SKIPPED_IDS: u32 = 1000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resumption {
+    /// How often the group has been revived.
+    pub revivals: u32,
+    pub newest: Arc<Metadata>,
+    /// Whether every server was up, so that none has a newer copy.
+    pub has_heard_all: bool,
+}
+
+impl Metadata {
+    /// Whether this version is from after the group's revival with this number.
+    pub fn follows_revival(&self, revivals: u32) -> bool {
+        self.version >> CHANGE_BITS >= revivals.into()
+    }
+
+    pub(crate) fn resume(&mut self, resumption: Resumption) -> Result<()> {
+        let Resumption { revivals, newest, has_heard_all } = resumption;
+        if self.follows_revival(revivals) || newest.cluster != self.cluster {
+            return Err(Rejection::OutOfOrder);
+        }
+        if newest.version > self.version {
+            *self = Arc::unwrap_or_clone(newest);
+        }
+        self.version = self.version.max(u64::from(revivals) << CHANGE_BITS);
+        if !has_heard_all {
+            self.next_id = self.next_id.saturating_add(SKIPPED_IDS);
+            self.next_server.0 = self.next_server.0.saturating_add(SKIPPED_IDS);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,151 @@
+//! Groups that lose a majority of their disks at an awkward moment, and are revived.
+
+use std::collections::BTreeSet;
+
+use trellis_types::format::FormatVersion;
+use trellis_types::{PartitionId, ServerId};
+
+use super::cluster::{Cluster, GROUP, ids, ms};
+use super::host::Disk;
+
+fn voter_sets(cluster: &Cluster, server: usize) -> Vec<BTreeSet<ServerId>> {
+    cluster.groups(server).voter_sets().next().map(|(.., sets)| sets).unwrap_or_default()
+}
+
+/// Empties the `lost` disks, and asks the `asked` servers to revive the group onto `placement`.
+fn revive(cluster: &mut Cluster, lost: &[usize], asked: &[usize], placement: &[usize]) {
+    lost.iter().for_each(|&server| cluster.restart_with(server, Disk::new()));
+    for server in 0..cluster.servers.len() {
+        if cluster.is_running(server) {
+            cluster.act(server, |process| process.groups.set_format(FormatVersion::SAFEGUARDS));
+        }
+    }
+    cluster.set_replicas(GROUP, placement);
+    for &server in asked {
+        cluster.act(server, |process| process.groups.allow_revival(GROUP));
+    }
+}
+
+/// The harness itself checks that no settled entry is missing.
+fn wait_until_whole(cluster: &mut Cluster, placement: &[usize]) {
+    cluster.wait_until("the group is as placed", |c| {
+        c.set_replicas(GROUP, placement);
+        let is_whole = |&s: &usize| voter_sets(c, s) == [BTreeSet::from_iter(ids(placement))];
+        placement.iter().all(|server| is_whole(server) && c.answers(*server))
+    });
+    cluster.write();
+    assert!(placement.iter().all(|&server| cluster.groups(server).revivals(GROUP) == 1));
+}
+
+#[test]
+fn a_group_is_revived_while_its_first_lost_replica_is_being_rebuilt_elsewhere() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.fetch_time = ms(3000);
+    cluster.kill(2);
+    cluster.set_replicas(GROUP, &[0, 1, 3]);
+    cluster.run_for(ms(1500));
+    cluster.write();
+    revive(&mut cluster, &[1, 2], &[0], &[0, 1, 3]);
+    wait_until_whole(&mut cluster, &[0, 1, 3]);
+}
+
+#[test]
+fn a_group_is_revived_at_every_step_of_a_swap_whichever_two_disks_are_lost() {
+    let mut joint_revivals = 0;
+    for lost in [[0, 1], [0, 2], [1, 2], [0, 3], [1, 3], [2, 3]] {
+        for millis in (0..24).map(|step| 4 * step).chain((1..12).map(|step| 100 * step)) {
+            let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+            cluster.set_roles(GROUP, &[0, 1, 2], &[3]);
+            cluster.wait_until("the receiver answers", |c| c.answers(3));
+            cluster.set_replicas(GROUP, &[0, 1, 3]);
+            cluster.run_for(ms(millis));
+            let survivors = Vec::from_iter((0..4).filter(|server| !lost.contains(server)));
+            let is_joint = survivors.iter().any(|&server| voter_sets(&cluster, server).len() == 2);
+            revive(&mut cluster, &lost, &survivors, &[0, 1, 3]);
+            cluster.wait_until("all answer", |c| {
+                c.set_replicas(GROUP, &[0, 1, 3]);
+                [0, 1, 3].iter().all(|&s| c.answers(s) && c.status(s).is_some_and(|s| s.votes))
+            });
+            cluster.write();
+            joint_revivals += usize::from(is_joint && cluster.groups(0).revivals(GROUP) > 0);
+        }
+    }
+    assert!(joint_revivals > 0);
+}
+
+#[test]
+fn the_survivor_with_the_latest_log_revives_the_group_whichever_is_asked() {
+    for asked in [&[3][..], &[4], &[3, 4]] {
+        let all = [0, 1, 2, 3, 4];
+        let mut cluster = Cluster::with_group(5, &all);
+        cluster.kill(3);
+        cluster.write();
+        cluster.run_for(ms(500));
+        (0..3).for_each(|server| cluster.kill(server));
+        cluster.start(3);
+        revive(&mut cluster, &[0, 1, 2], asked, &all);
+        wait_until_whole(&mut cluster, &all);
+    }
+}
+
+#[test]
+fn a_read_replica_that_is_ahead_of_the_last_voter_saves_what_that_missed() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.kill(2);
+    cluster.set_roles(GROUP, &[0, 1, 2], &[3]);
+    cluster.wait_until("the read replica answers", |c| c.answers(3));
+    cluster.write();
+    (0..2).for_each(|server| cluster.kill(server));
+    cluster.start(2);
+    revive(&mut cluster, &[0, 1], &[2], &[0, 1, 2]);
+    wait_until_whole(&mut cluster, &[0, 1, 2]);
+}
+
+#[test]
+fn a_replica_that_missed_its_own_removal_revives_nothing() {
+    let mut cluster = Cluster::with_group(6, &[0, 1, 2]);
+    cluster.kill(2);
+    cluster.wait_until("the group has moved", |c| {
+        c.set_replicas(GROUP, &[3, 4, 5]);
+        (0..2).all(|server| c.status(server).is_none())
+    });
+    cluster.write();
+
+    // The group has no leader, and at first none of its servers is up.
+    (3..6).for_each(|server| cluster.kill(server));
+    cluster.start(2);
+    revive(&mut cluster, &[0, 1], &[2], &[3, 4, 5]);
+    let is_idle = |c: &mut Cluster| c.leaders(GROUP).is_empty() && !c.answers(2);
+    cluster.keep("nobody serves", ms(6000), is_idle);
+    cluster.start(3);
+    cluster.keep("nobody serves", ms(6000), is_idle);
+    cluster.start(4);
+    cluster.write();
+    assert_eq!(cluster.groups(3).revivals(GROUP), 0);
+}
+
+#[test]
+fn a_revival_does_not_wait_for_a_server_that_has_left_the_cluster() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.kill(2);
+    revive(&mut cluster, &[1], &[0], &[0, 1, 3]);
+    cluster.run_for(ms(5000));
+    assert!(cluster.leaders(GROUP).is_empty());
+    cluster.act(0, |process| process.groups.set_removed_servers(|server| server == ServerId(2)));
+    wait_until_whole(&mut cluster, &[0, 1, 3]);
+}
+
+#[test]
+fn a_group_whose_revivals_must_be_counted_waits_for_a_format_that_can() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    (1..3).for_each(|server| cluster.restart_with(server, Disk::new()));
+    cluster.set_replicas(GROUP, &[0, 1, 2]);
+    cluster.act(0, |process| {
+        process.groups.set_format(FormatVersion::OLDEST);
+        process.groups.allow_revival(PartitionId(7));
+    });
+    cluster.run_for(ms(5000));
+    assert!(cluster.leaders(GROUP).is_empty());
+    revive(&mut cluster, &[], &[], &[0, 1, 2]);
+    wait_until_whole(&mut cluster, &[0, 1, 2]);
+}

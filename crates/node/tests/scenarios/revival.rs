@@ -1,0 +1,82 @@
+//! Reviving the metadata, after a majority of its voters have lost their disks.
+
+use std::sync::Arc;
+
+use trellis_cluster::Settings;
+use trellis_node::{Config, Reply, Request, WriteOutcome};
+use trellis_store::MemoryDisk;
+use trellis_types::CollectionId;
+
+use crate::cluster::{Cluster, config, settings, upsert};
+
+fn create(cluster: &mut Cluster, address: &str, name: &str) -> CollectionId {
+    match cluster.ask(address, Request::Create(Settings { name: name.into(), ..settings() })) {
+        Reply::Changed { collection: Some(collection), .. } => collection,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn start_reviving(cluster: &mut Cluster, address: &str, join: &str, disk: Arc<MemoryDisk>) {
+    let config = Config { join: vec![join.into()], revive: true, ..config(address) };
+    cluster.start(address, config, disk);
+}
+
+fn names(cluster: &Cluster, address: &str) -> Vec<String> {
+    cluster.metadata(address).collections.values().map(|c| c.name.clone()).collect()
+}
+
+#[test]
+fn the_metadata_is_revived_from_two_survivors_of_four() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d"]);
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    for lost in ["b", "c"] {
+        cluster.kill(lost);
+        cluster.start(lost, config(lost), Arc::default());
+    }
+    let disk = cluster.kill("a");
+    start_reviving(&mut cluster, "a", "d", disk);
+    ["a", "b", "c", "d"].iter().for_each(|address| cluster.until_ready(address));
+    create(&mut cluster, "b", "new");
+    assert_eq!(cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
+    assert_eq!(cluster.stored("c", collection), [1, 2]);
+}
+
+/// Only `f`, which has no vote, has heard of the collection "missed".
+fn lose_the_voters_that_know_of_a_collection() -> (Cluster, CollectionId) {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    let laggards = ["d", "e"].map(|address| (address, cluster.kill(address)));
+    cluster.run_for(2);
+    cluster.create();
+    let missed = create(&mut cluster, "a", "missed");
+    cluster.run_for(2);
+    ["a", "b", "c"].iter().for_each(|address| drop(cluster.kill(address)));
+    laggards.into_iter().for_each(|(at, disk)| start_reviving(&mut cluster, at, "f", disk));
+    (cluster, missed)
+}
+
+#[test]
+fn a_revived_metadata_goes_on_from_a_copy_that_is_newer_than_its_log() {
+    let (mut cluster, missed) = lose_the_voters_that_know_of_a_collection();
+    ["a", "b", "c"].iter().for_each(|at| start_reviving(&mut cluster, at, "d", Arc::default()));
+    cluster.run_for(15);
+    assert!(create(&mut cluster, "d", "new") > missed);
+    cluster.run_for(2);
+    for address in ["a", "d", "f"] {
+        assert_eq!(names(&cluster, address), ["c", "missed", "new"]);
+    }
+}
+
+#[test]
+fn a_newer_copy_that_turns_up_after_a_revival_undoes_nothing_and_shares_no_id() {
+    let (mut cluster, missed) = lose_the_voters_that_know_of_a_collection();
+    let late = cluster.kill("f");
+    ["a", "b", "c"].iter().for_each(|at| start_reviving(&mut cluster, at, "d", Arc::default()));
+    cluster.run_for(15);
+    assert!(create(&mut cluster, "d", "new") > missed);
+    cluster.start("f", config("f"), late);
+    cluster.run_for(5);
+    for address in ["a", "d", "f"] {
+        assert_eq!(names(&cluster, address), ["new"]);
+    }
+}

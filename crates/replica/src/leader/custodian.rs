@@ -1,0 +1,194 @@
+//! What a partition's Raft leader does instead of leading, while no write is safe.
+//!
+//! After a revival it takes no requests and no outbox messages, and asks every other partition how
+//! far that has got with this one. If none has acted on an entry that was lost, the partition
+//! resumes. Otherwise it is sealed (see `state::revival`), and so are all the others.
+//!
+//! A sealed partition refuses writes. It answers gets and lists from a [`Relisting`], so that the
+//! collection can be exported.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_consensus::Groups;
+use trellis_store::Result;
+use trellis_types::{Moment, PartitionId};
+
+use super::Proposals;
+use super::relisting::{Holdings, RecordPage, Relisting, WantedRecords};
+use crate::Refusal;
+use crate::context::WriteContext;
+use crate::message::{Action, ItemRequest, ItemResponse, ReplicaMessage};
+use crate::state::{PartitionCommand, PartitionState, Position, Seal};
+
+/// How often a question to another partition is repeated until it is answered.
+const ASK_EVERY: Duration = Duration::from_millis(250);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+/// A message between the leaders of two partitions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RevivalMessage {
+    /// Asks for the addressee's position with the sender, which has had this many revivals.
+    Compare {
+        revivals: u32,
+    },
+    Compared {
+        revivals: u32,
+        position: Position,
+    },
+    /// From a sealed partition. The addressee is to seal itself too, and then to answer.
+    WantRecords(WantedRecords),
+    Records(WantedRecords, RecordPage),
+}
+
+impl RevivalMessage {
+    pub fn send(self, cx: &mut WriteContext, from: PartitionId, to: PartitionId) {
+        if let Some(server) = cx.topology.leader(to) {
+            cx.send(server, ReplicaMessage::Revival { from, to, message: self });
+        }
+    }
+}
+
+pub(crate) struct Custodian {
+    proposals: Proposals,
+    /// How often the partition's group has been revived.
+    revivals: u32,
+    /// The partitions that have acted on nothing that this one lacks.
+    agreed: BTreeSet<PartitionId>,
+    /// Whether it has been proposed to resume or to seal.
+    has_decided: bool,
+    is_sealing: bool,
+    ask_at: Moment,
+    complain_at: Moment,
+    relisting: Relisting,
+}
+
+impl Custodian {
+    pub fn is_needed(state: &PartitionState, revivals: u32) -> bool {
+        state.is_sealed() || revivals > state.protocol.revivals.harmless
+    }
+
+    pub fn new(cx: &mut WriteContext, revivals: u32) -> Self {
+        Self {
+            proposals: Proposals::default(),
+            revivals,
+            agreed: BTreeSet::new(),
+            has_decided: false,
+            is_sealing: false,
+            ask_at: Moment::ZERO,
+            complain_at: cx.now + COMPLAIN_EVERY,
+            relisting: Relisting::new(cx),
+        }
+    }
+
+    /// Notes that an entry has been applied. Returns whether the partition is to resume.
+    pub fn handle_applied(&mut self, state: &PartitionState) -> bool {
+        self.proposals.handle_applied(state.applied);
+        self.has_decided && !self.is_sealing && !Self::is_needed(state, self.revivals)
+    }
+
+    pub fn handle_message(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        from: PartitionId,
+        message: RevivalMessage,
+    ) {
+        match message {
+            RevivalMessage::Compare { revivals } => {
+                // The sender may have lost records that it had listed here.
+                self.relisting.gather_again();
+                self.proposals.push(PartitionCommand::Compare { with: from, revivals });
+            }
+            // With an outdated layout, this server may not know of every partition to ask.
+            RevivalMessage::Compared { revivals, position }
+                if revivals != self.revivals || position.layout_version > state.layout.version => {}
+            RevivalMessage::Compared { position, .. }
+                if position.is_sealed || state.is_behind(from, position) =>
+            {
+                self.seal(state)
+            }
+            RevivalMessage::Compared { .. } => _ = self.agreed.insert(from),
+            RevivalMessage::WantRecords(wanted) => {
+                self.seal(state);
+                self.relisting.handle_wanted(cx, state, from, wanted);
+            }
+            RevivalMessage::Records(wanted, page) => {
+                self.relisting.handle_page(cx, state, from, wanted, page)
+            }
+        }
+    }
+
+    pub fn handle_request(&self, cx: &mut WriteContext, state: &PartitionState, item: ItemRequest) {
+        let response = match item.action {
+            _ if !state.is_sealed() => ItemResponse::NotTaken,
+            Action::Upsert(_) | Action::Reassign(..) | Action::Delete => {
+                ItemResponse::Refused(Refusal::Sealed)
+            }
+            // Nothing changes any more, but the collection may have been dropped.
+            _ if cx.now >= state.index.lease_until() => ItemResponse::NotTaken,
+            Action::Locate => self.relisting.locate(state, item.id),
+            Action::List { from, shares } => self.relisting.list(state, from, shares),
+        };
+        cx.respond(item.ticket, response);
+    }
+
+    pub fn handle_read(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        job: u64,
+        holdings: Result<Holdings>,
+    ) {
+        self.relisting.handle_read(cx, state, job, holdings);
+    }
+
+    pub fn poll(&mut self, cx: &mut WriteContext, groups: &mut Groups, state: &PartitionState) {
+        let is_due = cx.due(self.ask_at);
+        if is_due {
+            self.ask_at = cx.now + ASK_EVERY;
+            cx.wake_at(self.ask_at);
+        }
+        if state.is_sealed() && is_due {
+            self.relisting.ask(cx, state);
+        } else if !state.is_sealed() && !self.has_decided {
+            self.compare(cx, state, is_due);
+        }
+        self.proposals.flush(cx, groups, state.partition);
+    }
+
+    fn compare(&mut self, cx: &mut WriteContext, state: &PartitionState, may_ask: bool) {
+        let (partition, revivals) = (state.partition, self.revivals);
+        let is_awaited = |other: &_| *other != partition && !self.agreed.contains(other);
+        let awaited: Vec<_> = state.layout.partitions.iter().copied().filter(is_awaited).collect();
+        if state.is_behind_layout() {
+            self.seal(state);
+        } else if awaited.is_empty() {
+            tracing::info!(%partition, "the revived partition agrees with the others, and resumes");
+            self.has_decided = true;
+            self.proposals.push(PartitionCommand::Resume { revivals });
+        } else if may_ask {
+            if cx.now >= self.complain_at {
+                self.complain_at = cx.now + COMPLAIN_EVERY;
+                tracing::warn!(
+                    %partition,
+                    partitions = ?awaited,
+                    "the revived partition takes no writes or gets until these have a leader"
+                );
+            }
+            for other in awaited {
+                RevivalMessage::Compare { revivals }.send(cx, partition, other);
+            }
+        }
+    }
+
+    fn seal(&mut self, state: &PartitionState) {
+        if !state.is_sealed() && !std::mem::replace(&mut self.is_sealing, true) {
+            self.has_decided = true;
+            tracing::error!(partition = %state.partition, "{}", Refusal::Sealed);
+            let is_behind = Self::is_needed(state, self.revivals);
+            self.proposals.push(PartitionCommand::Seal(Seal { is_behind }));
+        }
+    }
+}

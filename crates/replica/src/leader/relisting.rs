@@ -1,0 +1,206 @@
+//! The directory of a sealed collection, which is worked out again from the records.
+//!
+//! The saved directories cannot be trusted after a revival, but each record names its id and its
+//! version. So every partition reads its own records once, and sends each directory those of its
+//! share. An id's vector is the one with the highest version, unless a directory that lost nothing
+//! shows that the id was deleted. None of this is saved, since a sealed collection never changes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trellis_store::{Located, RecordHandle, Result, VectorIndex, directory_share};
+use trellis_types::PartitionId;
+
+use super::custodian::RevivalMessage;
+use crate::context::WriteContext;
+use crate::job::{Lane, Product};
+use crate::message::ItemResponse;
+use crate::state::{Directory, DirectoryEntry, Ownership, PartitionState};
+use crate::{IdPage, Output};
+
+/// The most ids in one message.
+const PAGE_IDS: usize = 1024;
+
+/// Asks for the records whose ids are `first` or above, and in one of so many shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WantedRecords {
+    share: usize,
+    shares: usize,
+    first: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordPage {
+    pub records: Vec<(u64, DirectoryEntry)>,
+    /// The first id of the next page, if there is one.
+    next: Option<u64>,
+}
+
+/// What one partition has. Both lists are ascending by id, and have no id twice.
+pub(crate) struct Holdings {
+    records: Vec<(u64, DirectoryEntry)>,
+    /// The ids that its saved directory lists.
+    listed: Vec<u64>,
+}
+
+pub(super) struct Relisting {
+    /// Identifies the job that reads `holdings`.
+    job: u64,
+    is_reading: bool,
+    holdings: Option<Holdings>,
+    /// Among how many directories the ids of `found` were divided.
+    shares: usize,
+    found: BTreeMap<u64, DirectoryEntry>,
+    /// For each partition that has answered, the first id of its next page, if it has one.
+    next: BTreeMap<PartitionId, Option<u64>>,
+}
+
+impl Relisting {
+    pub fn new(cx: &mut WriteContext) -> Self {
+        let (found, next) = Default::default();
+        Self { job: cx.number(), is_reading: false, holdings: None, shares: 0, found, next }
+    }
+
+    pub fn gather_again(&mut self) {
+        (self.found, self.next) = Default::default();
+    }
+
+    /// Starts whatever is missing, or asks for it again.
+    pub fn ask(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        if self.holdings.is_none() && !std::mem::replace(&mut self.is_reading, true) {
+            let (index, directory) = (state.index.read().clone(), state.directory.clone());
+            let intents = state.protocol.intents.iter();
+            let writing: Vec<_> = intents.map(|(&id, intent)| (id, !intent.is_delete)).collect();
+            let job = self.job;
+            let read = move || Product::Holdings(job, Holdings::read(&index, &directory, &writing));
+            cx.spawn(state.partition, Lane::Slow, read);
+        }
+        let shares = state.layout.directory_owners().len();
+        if std::mem::replace(&mut self.shares, shares) != shares {
+            self.gather_again();
+        }
+        state.layout.partitions.iter().for_each(|&other| self.ask_of(cx, state, other));
+    }
+
+    pub fn handle_read(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        job: u64,
+        holdings: Result<Holdings>,
+    ) {
+        if job == self.job {
+            self.is_reading = false;
+            let report = |error| cx.output(Output::Damaged { partition: state.partition, error });
+            self.holdings = holdings.map_err(report).ok();
+        }
+    }
+
+    pub fn handle_wanted(
+        &self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        asker: PartitionId,
+        wanted: WantedRecords,
+    ) {
+        let Some(Holdings { records, .. }) = self.holdings.as_ref().filter(|_| wanted.shares > 0)
+        else {
+            return;
+        };
+        let rest = &records[records.partition_point(|&(id, _)| id < wanted.first)..];
+        let is_wanted = |&(id, _): &(u64, _)| directory_share(id, wanted.shares) == wanted.share;
+        let mut rest = rest.iter().copied().filter(is_wanted);
+        let records = rest.by_ref().take(PAGE_IDS).collect();
+        let page = RecordPage { records, next: rest.next().map(|(id, _)| id) };
+        RevivalMessage::Records(wanted, page).send(cx, state.partition, asker);
+    }
+
+    pub fn handle_page(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        from: PartitionId,
+        wanted: WantedRecords,
+        page: RecordPage,
+    ) {
+        let Some(Holdings { listed, .. }) = &self.holdings else { return };
+        if self.wanted_of(state, from) != Some(wanted) {
+            return;
+        }
+        let is_sound = state.protocol.revivals.seal.is_some_and(|seal| !seal.is_behind);
+        for (id, dir_entry) in page.records {
+            let is_known = is_sound && matches!(state.ownership(id), Ownership::Here);
+            if !is_known || listed.binary_search(&id).is_ok() {
+                let newest = self.found.entry(id).or_insert(dir_entry);
+                *newest = std::cmp::max_by_key(*newest, dir_entry, |entry| entry.version);
+            }
+        }
+        self.next.insert(from, page.next);
+        self.ask_of(cx, state, from);
+    }
+
+    pub fn locate(&self, state: &PartitionState, id: u64) -> ItemResponse {
+        match state.layout.directory_owner(id) {
+            owner if owner != state.partition => ItemResponse::Elsewhere(owner),
+            _ if !self.is_whole(state) => ItemResponse::NotTaken,
+            _ => ItemResponse::Located(self.found.get(&id).copied()),
+        }
+    }
+
+    pub fn list(&self, state: &PartitionState, from: u64, shares: usize) -> ItemResponse {
+        if shares != self.shares || !self.is_whole(state) {
+            return ItemResponse::NotTaken;
+        }
+        let mut rest = self.found.range(from..).map(|(&id, _)| id);
+        let ids = rest.by_ref().take(PAGE_IDS).collect();
+        ItemResponse::Listed(IdPage { ids, next: rest.next() })
+    }
+
+    fn is_whole(&self, state: &PartitionState) -> bool {
+        self.shares == state.layout.directory_owners().len()
+            && state.layout.partitions.iter().all(|other| self.next.get(other) == Some(&None))
+    }
+
+    fn ask_of(&self, cx: &mut WriteContext, state: &PartitionState, other: PartitionId) {
+        if let Some(wanted) = self.wanted_of(state, other) {
+            RevivalMessage::WantRecords(wanted).send(cx, state.partition, other);
+        }
+    }
+
+    fn wanted_of(&self, state: &PartitionState, other: PartitionId) -> Option<WantedRecords> {
+        let share = state.layout.partitions.iter().position(|&own| own == state.partition)?;
+        let first = self.next.get(&other).copied().unwrap_or(Some(0))?;
+        Some(WantedRecords { share, shares: self.shares, first })
+    }
+}
+
+impl Holdings {
+    /// Reads all of a partition's records and all of its directory, blocking on the disk. `writing`
+    /// has the ids with an unfinished write, and whether each was to exist after it.
+    fn read(index: &VectorIndex, directory: &Directory, writing: &[(u64, bool)]) -> Result<Self> {
+        let mut records = Vec::new();
+        let mut add =
+            |address, id, version| records.push((id, DirectoryEntry { address, version }));
+        for slab in index.graph.all_slabs() {
+            let mut on_disk = Vec::new();
+            for address in (0..slab.slots()).map(|slot| slab.id().address(slot)) {
+                match index.locate(address) {
+                    Some(Located::Memory(record)) => add(address, record.id, record.version),
+                    Some(Located::Disk(handle)) => on_disk.push((address, handle)),
+                    None => {}
+                }
+            }
+            RecordHandle::read_all(on_disk, |&at, record| add(at, record.id, record.version))?;
+        }
+        records.sort_unstable_by_key(|&(id, entry)| (id, std::cmp::Reverse(entry.version)));
+        records.dedup_by_key(|&mut (id, _)| id);
+
+        let (mut listed, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let page = directory.page(from, writing.iter().copied()).read()?;
+            listed.extend(page.ids);
+            next = page.next;
+        }
+        Ok(Self { records, listed })
+    }
+}

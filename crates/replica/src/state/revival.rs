@@ -1,0 +1,83 @@
+//! What a partition remembers of revivals, which may take its log back to an earlier point.
+//!
+//! Other partitions may have acted on the entries that were lost. They then list vectors that are
+//! gone, store vectors that no directory lists, and expect outbox messages under numbers that would
+//! be used again. No further write is safe, so the whole collection is **sealed**: none of its
+//! partitions ever changes again. `leader::custodian` finds out whether that is needed.
+
+use serde::{Deserialize, Serialize};
+use trellis_types::{LayoutVersion, PartitionId, Phase};
+
+use super::PartitionState;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Revivals {
+    /// The last revival that is known to have lost nothing on which another partition had acted.
+    pub harmless: u32,
+    pub seal: Option<Seal>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    /// The partition may have lost entries itself, so its directory may lack ids that exist.
+    pub is_behind: bool,
+}
+
+/// How far one partition has got with another.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Position {
+    /// How many of the other's outbox messages it has applied.
+    received: u64,
+    /// For how many of its own messages it has recorded the other's ack.
+    acked: u64,
+    pub layout_version: LayoutVersion,
+    pub is_sealed: bool,
+}
+
+impl PartitionState {
+    pub fn is_sealed(&self) -> bool {
+        self.protocol.revivals.seal.is_some()
+    }
+
+    pub fn position_with(&self, other: PartitionId) -> Position {
+        let mailboxes = &self.protocol.mailboxes;
+        Position {
+            received: mailboxes.expected(other),
+            acked: mailboxes.outboxes.get(&other).map_or(0, |outbox| outbox.first()),
+            layout_version: self.layout_version(),
+            is_sealed: self.is_sealed(),
+        }
+    }
+
+    /// Whether `other` has had messages or acks from this partition that its log does not explain.
+    pub fn is_behind(&self, other: PartitionId, position: Position) -> bool {
+        let mailboxes = &self.protocol.mailboxes;
+        let sent = mailboxes.outboxes.get(&other).map_or(0, |outbox| outbox.end());
+        position.received > sent || position.acked > mailboxes.expected(other)
+    }
+
+    /// Whether the collection has gone on from a layout version that this log has not finished.
+    pub fn is_behind_layout(&self) -> bool {
+        let (own, agreed) = (self.layout_version(), self.layout.version);
+        let former = self.layout.former.as_ref();
+        let is_new = former
+            .is_some_and(|f| !self.layout.partitions[..f.partitions].contains(&self.partition));
+        match agreed.phase {
+            _ if own >= agreed => false,
+            // No log records the phase `Preparing`.
+            Phase::Preparing | Phase::Announced => {
+                !(is_new || own.is_stable() && own.generation + 1 == agreed.generation)
+            }
+            Phase::Reassigning => own.next() < agreed || self.next_to_hand_over().is_some(),
+            Phase::Switched | Phase::Stable => own.next() < agreed,
+        }
+    }
+
+    pub(super) fn seal(&mut self, seal: Seal) {
+        self.protocol.revivals.seal.get_or_insert(seal);
+        // No overwrite will be confirmed now, and reads take an id's newest vector.
+        for id in Vec::from_iter(self.protocol.provisional.keys().copied()) {
+            self.confirm(id);
+        }
+    }
+}

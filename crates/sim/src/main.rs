@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use rayon::iter::{ParallelBridge, ParallelIterator};
-use trellis_sim::RunSummary;
+use trellis_sim::{Revived, RunSummary};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Simulates a Trellis cluster through faults, and checks its promises.
@@ -82,6 +82,11 @@ fn main() -> ExitCode {
         total(|run| run.searches),
         total(|run| run.bound_to_find),
         total(|run| run.handoffs),
+    );
+    println!(
+        "after two lost disks, {} collections took writes and {} were read-only",
+        total(|run| (run.revived == Some(Revived::Writable)).into()),
+        total(|run| (run.revived == Some(Revived::ReadOnly)).into()),
     );
     // The digest is a sum, so that it does not depend on the order in which the seeds ended.
     let hash = |run: &RunSummary| xxh3_64_with_seed(&run.events.to_le_bytes(), run.fingerprint);

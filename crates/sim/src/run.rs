@@ -11,6 +11,7 @@ use trellis_types::Metric;
 use crate::checks::{self, Breach, Rule};
 use crate::history::{Calm, ClientCall, Response, Time};
 use crate::nemesis::{GRACE, Nemesis};
+use crate::revival::{self, Revived};
 use crate::world::{LifeCycles, Reshaping, SECOND_NAME, UpgradeProgress, World};
 
 const TROUBLED_FOR: Duration = Duration::from_secs(15);
@@ -40,6 +41,7 @@ pub struct RunSummary {
     pub generations: u64,
     /// Full searches for a vector that was certainly stored, all of which found it.
     pub bound_to_find: u64,
+    pub revived: Option<Revived>,
     /// A hash of every message and when it was sent.
     pub fingerprint: u64,
 }
@@ -52,20 +54,16 @@ pub fn run(seed: u64) -> Result<RunSummary, Breach> {
 pub(crate) fn run_world(mut world: World) -> Result<RunSummary, Breach> {
     tracing::info!("{:?}", world.scenario);
     let mut nemesis = Nemesis::default();
-    let played = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut nemesis)));
+    let played = without_panic(&mut world, |world| play(world, &mut nemesis));
     // Safety is checked first, because a wrong answer is the graver breach, and often the cause of
     // whatever stopped the run.
     let lasting = world.workload.collection;
     let bound_to_find = checks::safety(&world.history, lasting, world.scenario.schema.metric)?;
     world.inspected.clone()?;
     world.spread_kept.clone()?;
-    played.unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
-        Rule::Runs.broken(format!("at {:?}: {text}", world.now()))
-    })?;
+    played?;
     checks::timeliness(&world.history, lasting)?;
-    Ok(RunSummary {
+    let summary = RunSummary {
         faults: nemesis.faults,
         read_replicas_seen: world.read_replicas_seen,
         reshaping: world.reshaping,
@@ -73,6 +71,20 @@ pub(crate) fn run_world(mut world: World) -> Result<RunSummary, Breach> {
         moves_within_zones: world.spread.moves_within_zones,
         bound_to_find,
         ..summarise(&world)
+    };
+    let revived =
+        world.scenario.revival.then(|| without_panic(&mut world, revival::lose_two_disks));
+    Ok(RunSummary { revived: revived.transpose()?, fingerprint: world.fingerprint, ..summary })
+}
+
+fn without_panic<T>(
+    world: &mut World,
+    act: impl FnOnce(&mut World) -> Result<T, Breach>,
+) -> Result<T, Breach> {
+    catch_unwind(AssertUnwindSafe(|| act(world))).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
+        Rule::Runs.broken(format!("at {:?}: {text}", world.now()))
     })
 }
 

@@ -51,6 +51,8 @@ pub struct Scenario {
     pub slice_edges: Option<usize>,
     /// If set, collections are created and dropped under the second name, about this often.
     pub life_cycle_gap: Option<Duration>,
+    /// Whether two disks are lost once all else has been checked.
+    pub revival: bool,
 }
 
 impl Scenario {
@@ -82,6 +84,7 @@ impl Scenario {
             gentle,
             slice_edges: seed.is_multiple_of(2).then_some(8 << (seed / 2 % 4)),
             read_replicas: seed % 3 == 2,
+            revival: seed % 11 < 3,
             upgrades: seed % 8 == 5,
             zones: [Some(3), None, Some(3), None, Some(4), None, None][seed as usize % 7],
             require_witness: seed % 5 == 4,

@@ -1,7 +1,7 @@
 //! Runs a few of the simulator's seeds. `cargo run -p trellis-sim -- --count 10000` runs more.
 
 use rayon::prelude::*;
-use trellis_sim::{RunSummary, run};
+use trellis_sim::{Revived, RunSummary, run};
 
 fn pass(seed: u64) -> RunSummary {
     run(seed).unwrap_or_else(|breach| {
@@ -17,6 +17,7 @@ fn every_promise_holds_through_faults_that_really_bite() {
     assert!(runs.iter().any(|run| run.handoffs > 0));
     assert!(runs.iter().any(|run| run.generations > 2));
     assert!(runs.iter().any(|run| run.read_replicas_seen > 100));
+    assert!(runs.iter().any(|run| run.revived == Some(Revived::Writable)));
     let life_cycles = || runs.iter().map(|run| run.life_cycles);
     assert!(life_cycles().any(|run| run.creates > 1 && run.imports > 0 && run.drops > 1));
     assert!(life_cycles().any(|run| run.failed_imports > 0));

@@ -38,6 +38,9 @@ impl World {
         }
         self.inspect_voters(server);
         let Some(process) = &mut self.machines[server].process else { return };
+        // A failed assertion in applying an entry is not a panic here, but a replica that halts.
+        let halted = process.node.inspect().and_then(|(groups, _)| groups.halted().next());
+        assert_eq!(halted, None, "a replica has halted");
         let timeout = process.node.next_timeout();
         process.spins = if timeout <= moment { process.spins + 1 } else { 0 };
         assert!(process.spins < MAX_SPINS, "the node is spinning");

@@ -65,6 +65,8 @@ pub struct World {
     pub spread_kept: Result<(), Breach>,
     /// The latest layout of the clients' collection that any server has had.
     pub layout: Option<Arc<WriteLayout>>,
+    /// Whether servers start with `--revive`.
+    pub is_reviving: bool,
     upgrade: UpgradeProgress,
     /// The newest format in any server's metadata.
     format: FormatVersion,
@@ -97,6 +99,7 @@ impl World {
             spread: ZoneSpread::default(),
             spread_kept: Ok(()),
             layout: None,
+            is_reviving: false,
             upgrade: UpgradeProgress::NotBegun,
             format: FormatVersion::OLDEST,
             event_queue: EventQueue::default(),

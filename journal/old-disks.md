@@ -116,7 +116,7 @@ Now an append carries a checksum of the entry before it, and a replica that is c
 |---|---|
 | The later history wins, as in Raft | Not built. It destroys the only copy of saved writes, and other partitions have acted on those. |
 | The earlier one wins | Not built. The fork may have run for days. |
-| **Both are kept, and an operator chooses** | With `--revive`, a replica whose fellow voters have all lost their disks becomes the only voter. They can never vote again, so there is no second leader. |
+| **Both are kept, and an operator chooses** | With `--revive`, the replicas that are left become the only voters ([L3](bug-L3-revival-during-a-rebuild.md)). The others can never vote again, so there is no second leader. |
 
 `two_histories_are_reported_and_kept_until_an_operator_revives_one` plays it through, for either choice.
 

@@ -124,5 +124,5 @@ been wiped, rebuilt, and then given its first disk back holds a replica of an ea
 asks for the voter's own incarnation.
 
 ## What it cannot see
-Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, the bulk
-builder, and two disks that lose data at once.
+Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, and the bulk
+builder. Two disks are lost only at the end of a run, with [a revival](bug-L2-revival-that-missed-writes.md).

@@ -1,0 +1,42 @@
+# L2: reviving a replica that had missed writes lost new writes and crashed servers
+
+**How it showed.** On five servers, one was down for 300 writes, two others lost their disks, and the operator followed the guide.
+New writes were then reported saved and never stored. Servers panicked at every start, `check` hung, and the export failed.
+
+**Cause.** A revival takes one partition's log back, and leaves the others where they were. The revived partition numbered its
+outbox messages again from an earlier point, so its peers took new messages for repeats and acked them unread. Directories
+listed vectors that were gone, and lacked vectors that existed. The only test had one partition.
+
+**Fix.**
+- A group's membership counts its revivals. A leader that finds a new one takes no request and no outbox message, and asks every
+  other partition how many messages and acks it has had from this one (`replica/src/leader/custodian.rs`). The answers go through
+  the others' logs, so they are current. If its own log explains them all, and the layout's version too, the collection is in a
+  state that it could have been in anyway, and the partition resumes.
+- Otherwise the collection is *sealed*: no partition of it changes again, writes are refused, and `check` says why at once.
+- A sealed collection answers gets and lists from its records (`replica/src/leader/relisting.rs`), so `export` works unchanged.
+  An id has the vector with its highest version, unless a directory that lost nothing shows that it was deleted. So a write
+  survives if any replica of its vector does, even if its directory entry was lost.
+- A committed entry that does not fit halts one replica, with a warning in `status` (`types/src/misfit.rs`). The panic is
+  caught, where each assertion might have been made an error, because the indexes and assertions below `apply` run through the
+  graph and the store, and a list of them would never stay complete. The same holds for the metadata's commands. A directory
+  whose summary is wrong fails its checkpoint and halts too. The simulator fails a run in which any replica halts.
+
+| Instead of sealing | |
+|---|---|
+| Give the outboxes an epoch, and go on | Not built. The directories, the tombstones' rounds, the edges and a generation under way would each need a repair of their own, on a path that almost never runs. An import already builds all of them from the records. |
+
+**Tests.** `a_collection_revived_from_a_replica_that_missed_writes_can_be_read_in_full` and
+`a_collection_revived_from_a_replica_that_missed_nothing_takes_writes` run on four, five and nine simulated servers. Three seeds in
+eleven of the simulator end in the same drill (`sim/src/revival.rs`). For entries that do not fit:
+`a_committed_entry_that_does_not_fit_halts_its_replica_and_no_other`, `an_entry_that_does_not_fit_does_not_abort_the_server` and
+`a_write_that_named_the_wrong_old_entry_fails_the_checkpoint_and_not_the_process`.
+
+**Cost.**
+- Format 4 has the count, three commands and their messages. Until an upgrade is finalized, no partition is revived.
+- A sealed collection takes no writes until it has been exported and imported, however little was lost.
+- A revived partition takes no writes or gets until every other partition of its collection has a leader. A sealed collection
+  answers no gets while any of its partitions is down.
+- Each leader of a sealed collection reads all of its records once, and keeps about 80 bytes for each of its vectors. Neither the
+  time nor the memory was measured.
+- Searches of a sealed collection walk the graph as it was left. They can return a vector whose delete or overwrite the survivor
+  missed, even where a get does not.

@@ -5,7 +5,7 @@ import zlib
 
 import numpy as np
 
-from . import cases, drawn, fourth_set, second_set, third_set, unseen
+from . import cases, costly, drawn, fourth_set, second_set, third_set, unseen
 from .cases import CASES
 
 
@@ -20,8 +20,9 @@ SETS = {
     "third": names_in(third_set),
     "fourth": names_in(fourth_set),
     "unseen": names_in(unseen),
+    "costly": names_in(costly),
 }
-FITTED = [name for name in CASES if name not in SETS["unseen"]]
+FITTED = [name for name in CASES if name not in SETS["unseen"] + SETS["costly"]]
 
 
 def exists(name):

@@ -3,12 +3,15 @@
 The model is small enough to run in numpy, which spares the suite a dependency on PyTorch.
 """
 
+import functools
+import importlib.util
 import json
 import re
 import subprocess
 import sys
 import zipfile
 from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -45,13 +48,37 @@ def embeddings(name, sentences):
     return np.array(read_fbin(path))
 
 
+def wordllama(sentences):
+    """The mean of each sentence's tokens, in 256 dimensions. Needs PyPI's wordllama.
+
+    Only its files are used, because its own code does not run with every version of tokenizers.
+    """
+    folder = Path(importlib.util.find_spec("wordllama").origin).parent
+    (table,) = read_safetensors((folder / "weights/l2_supercat_256.safetensors").read_bytes()).values()
+    model = json.loads((folder / "tokenizers/l2_supercat_tokenizer_config.json").read_text())["model"]
+    ranks = {tuple(merge.split(" ")): rank for rank, merge in enumerate(model["merges"])}
+
+    @functools.cache
+    def token_ids(word):
+        """Byte-pair encoding: joins neighbouring pieces, the commonest pair first."""
+        pieces = ["\u2581", *word]
+        while joins := [(ranks[p], at) for at, p in enumerate(pairwise(pieces)) if p in ranks]:
+            at = min(joins)[1]
+            pieces[at : at + 2] = [pieces[at] + pieces[at + 1]]
+        return [model["vocab"].get(piece, 0) for piece in pieces]
+
+    ids = ([id for word in sentence.split() for id in token_ids(word)] for sentence in sentences)
+    return np.array([table[each].mean(axis=0) for each in ids])
+
+
 def read_safetensors(data):
     start = 8 + int.from_bytes(data[:8], "little")
     weights = {}
     for name, tensor in json.loads(data[8:start]).items():
-        if tensor.get("dtype") == "F32":
+        if dtype := {"F32": "<f4", "F16": "<f2"}.get(tensor.get("dtype")):
             first, end = (start + offset for offset in tensor["data_offsets"])
-            weights[name] = np.frombuffer(data[first:end], "<f4").reshape(tensor["shape"])
+            values = np.frombuffer(data[first:end], dtype).astype(np.float32)
+            weights[name] = values.reshape(tensor["shape"])
     return weights
 
 

@@ -139,6 +139,9 @@ A few live searches are repeated as a scan of the 1,024 nearest cells, which use
 reported. If it is too low, searches are made stricter. They are never made laxer, since easy queries say nothing about hard ones.
 
 ## Where it stands
+These figures are from before a costly search [gave up its margins](bug-W3-deadline.md). Its work has fallen since, and at k = 1 more of
+such searches are poor.
+
 **Every kind reaches the target, but a few are still too often poor.** A *row* is one kind at k of 1, 10 or 100.
 
 | | Rows | Under 0.95 | The worst | Otherwise too often poor |

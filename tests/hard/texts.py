@@ -54,8 +54,12 @@ def wordllama(sentences):
     Only its files are used, because its own code does not run with every version of tokenizers.
     """
     folder = Path(importlib.util.find_spec("wordllama").origin).parent
-    (table,) = read_safetensors((folder / "weights/l2_supercat_256.safetensors").read_bytes()).values()
-    model = json.loads((folder / "tokenizers/l2_supercat_tokenizer_config.json").read_text())["model"]
+    (table,) = read_safetensors(
+        (folder / "weights/l2_supercat_256.safetensors").read_bytes()
+    ).values()
+    model = json.loads((folder / "tokenizers/l2_supercat_tokenizer_config.json").read_text())[
+        "model"
+    ]
     ranks = {tuple(merge.split(" ")): rank for rank, merge in enumerate(model["merges"])}
 
     @functools.cache

@@ -406,10 +406,14 @@ impl Baton {
         (self.searched.len(), self.generation, self.homes.len(), unsampled + self.long.len())
     }
 
+    /// All the time that a search for hits was given. `lifetime` is nine eighths of it.
+    pub fn deadline(&self) -> Duration {
+        self.lifetime - self.lifetime / 9
+    }
+
     /// How much of its deadline the search has used.
     pub fn age(&self) -> Duration {
-        // `lifetime` is nine eighths of the deadline.
-        (self.lifetime - self.lifetime / 9).saturating_sub(self.time_left)
+        self.deadline().saturating_sub(self.time_left)
     }
 
     /// Whether this is a search that no holder has begun, and so one that may be shed.

@@ -128,6 +128,27 @@ impl Coordinator {
         }
     }
 
+    /// Records that `holder` has done another piece of a long visit. The search is costly and not
+    /// held up, so a hedge would only do all of that work again.
+    pub fn record_progress(&mut self, ticket: SearchTicket, holder: ServerId, now: Moment) {
+        let Some(search) = self.searches.get(&ticket) else { return };
+        // A baton that is known to be lost is replaced at once, whatever another is doing.
+        if search.baton.ruled_out.contains(&search.holder) {
+            return;
+        }
+        let alarm = search.deadline.min(now + self.hedge_delay(&search.baton)).max(search.alarm);
+        let search = self.searches.get_mut(&ticket).expect("just seen");
+        if search.restarts == 0 {
+            search.holder = holder;
+        }
+        self.alarms.remove(&(std::mem::replace(&mut search.alarm, alarm), ticket));
+        self.alarms.insert((alarm, ticket));
+    }
+
+    pub fn is_waiting_for(&self, ticket: SearchTicket) -> bool {
+        self.searches.contains_key(&ticket)
+    }
+
     /// Ends a search, and returns its saved baton. Returns `None` if the search has ended already,
     /// or if this outcome is an error and another of its batons may still succeed.
     pub fn finish(
@@ -195,7 +216,7 @@ impl Coordinator {
             let restart = self.restart_if_worthwhile(&mut search, view, is_behind, now);
             // From the third baton on the wait doubles, so that a long search is not hedged many
             // times.
-            let backoff = 1 << search.restarts.saturating_sub(1).min(4);
+            let backoff = 1 << search.restarts.saturating_sub(1).min(16);
             search.alarm = search.deadline.min(now + self.hedge_delay(&search.baton) * backoff);
             self.alarms.insert((search.alarm, ticket));
             self.searches.insert(ticket, search);

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::budget::Thrift;
 use crate::request::EngineRequest;
 
 /// The widest beam. A request for a wider one is clamped to this.
@@ -23,11 +24,15 @@ const FEWEST_MISSES: f32 = 1e-4;
 const WALK_PART: f32 = 0.45;
 const READS_PART: f32 = 0.2;
 const HANDOFFS_PART: f32 = 0.65;
+/// The walks' part in a search for which walking has become far dearer than the rest.
+const THRIFTY_WALK_PART: f32 = 0.7;
 /// A search for one result scores all or nothing, so it allows its reads this many times fewer
 /// misses. The stopping rule's model has learnt the like for walks and hand-offs.
 const STRICTER_FOR_ONE: f32 = 30.0;
 /// A shadow search allows itself this many times fewer misses than an ordinary one.
 const STRICTER_FOR_SHADOW: f32 = 10.0;
+/// The allowance at the default target.
+const USUAL_ALLOWANCE: f32 = MARGIN * 0.05;
 /// The allowance of a linking search: the share of its nearest candidates that it may miss.
 const LINKING_ALLOWANCE: f32 = 0.05;
 
@@ -65,10 +70,18 @@ impl Effort {
         Self { width: count, is_fixed: true, distinct_results: count, allowance, used: 0.0 }
     }
 
+    /// The allowance as a share of the usual one, and at most 1.
+    pub fn leniency(&self) -> f32 {
+        (self.allowance / USUAL_ALLOWANCE).min(1.0)
+    }
+
     /// The share of the results that a holder's walk may miss, if the holder is responsible for
-    /// `share` of the search.
-    pub fn for_walk(&self, share: f32) -> f32 {
-        WALK_PART * self.allowance * share
+    /// `share` of the search. A [thrifty](crate::budget) walk gets a larger part, as far as it has
+    /// the results to itself, since little is then lost to hand-offs.
+    pub fn for_walk(&self, share: f32, thrift: Thrift) -> f32 {
+        let alone = (2.5 * share - 1.5).max(0.0);
+        let part = WALK_PART + thrift.of_search * alone * (THRIFTY_WALK_PART - WALK_PART);
+        (part + thrift.lateness * (1.0 - part)) * self.allowance * share
     }
 
     /// The share of the `k` results that a holder may lose by leaving records unread, if the holder

@@ -7,7 +7,7 @@
 //! `answer` replies on the coordinator's thread.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use crate::rerank::Reranking;
 use crate::result_set::ResultSet;
 use crate::route::next_stop;
 use crate::shedding::Shedder;
-use crate::shortlist::Shortlist;
+use crate::shortlist::{MAX_LISTED, Shortlist};
 use crate::slices::{SLICE_EDGES, SavedWalk, SlicedWalk, Suspended};
 use crate::stopping::Recorder;
 use crate::view::{CollectionView, View};
@@ -40,6 +40,17 @@ const MAX_SEARCHES: usize = 8192;
 const BEHIND_FOR: Duration = MIN_HEDGE_DELAY;
 /// How long a baton waits before it asks again about an overwrite that it could not resolve.
 const PAUSE: Duration = Duration::from_millis(1);
+/// How many vertices a thread's long shortlists may hold together. They then take 8 MiB.
+const SHORTLIST_ROOM: usize = 8 * MAX_LISTED;
+/// This is added to the number of a reranking when it becomes long. Its age says nothing about the
+/// disk's queue, so it must not be among the oldest.
+const LONG: u64 = 1 << 63;
+/// A reranking gets an alarm only if it keeps this much time for its reply. Timers are no finer.
+const LEAST_ALARM_LEAD: Duration = Duration::from_millis(1);
+/// While searches are queued, a shadow search has a slice only this often.
+const SHADOW_PAUSE: Duration = Duration::from_millis(20);
+/// A shadow search's slices are this many times shorter, since new searches wait for each.
+const SHADOW_SLICES: usize = 4;
 
 /// One search thread's state. The host passes events in with `handle_*`, and then drains
 /// [`Self::poll_output`].
@@ -47,14 +58,21 @@ pub struct Engine {
     me: ThreadId,
     next_ticket: u64,
     coordinator: Coordinator,
-    /// The batons that are waiting for records, oldest first.
+    /// The batons that are waiting for records, oldest first, and after those the [`LONG`] ones.
     rerankings: BTreeMap<u64, Reranking>,
     next_reranking: u64,
+    /// The long rerankings that wait for their turn to ask for more records, by when they must end.
+    resting: BTreeSet<(Moment, u64)>,
+    /// The rerankings that have an alarm.
+    alarms: BTreeSet<(Moment, u64)>,
+    /// What is left of [`SHORTLIST_ROOM`].
+    shortlist_room: usize,
     /// The batons that are waiting to ask again about an overwrite, each with the time when it
     /// began to wait, oldest first.
     paused: VecDeque<(Moment, Box<Baton>)>,
     suspended: Suspended,
     next_walk: u64,
+    next_shadow_slice: Moment,
     slice_edges: usize,
     shedder: Shedder,
     queue_wait: Duration,
@@ -86,9 +104,13 @@ impl Engine {
             coordinator: Coordinator::new(me.server),
             rerankings: BTreeMap::new(),
             next_reranking: 0,
+            resting: BTreeSet::new(),
+            alarms: BTreeSet::new(),
+            shortlist_room: SHORTLIST_ROOM,
             paused: VecDeque::new(),
             suspended: Suspended::default(),
             next_walk: 0,
+            next_shadow_slice: Moment::ZERO,
             slice_edges: SLICE_EDGES,
             shedder: Shedder::default(),
             queue_wait: Duration::ZERO,
@@ -155,30 +177,55 @@ impl Engine {
         }
         match message.body {
             MessageBody::Baton(baton) => self.hold(view, baton, now),
+            MessageBody::News { ticket, news: News::HandedOff(to) } if to == message.sender => {
+                self.coordinator.record_progress(ticket, to, now)
+            }
             MessageBody::News { ticket, news } => self.handle_news(ticket, news, now),
         }
     }
 
     pub fn handle_record(&mut self, view: &View, id: RecordReadId, read: Read, now: Moment) {
-        let reranking = self.rerankings.get_mut(&id.reranking).expect("a read is answered once");
         self.work.reads += u64::from(matches!(read, Read::Fetched(_)));
         self.work.cache_hits += u64::from(matches!(read, Read::Cached(_)));
-        if reranking.handle_read(read) {
-            self.rerank(view, id.reranking, now);
+        // The reranking may have run out of time.
+        let Some(reranking) = self.rerankings.get_mut(&id.reranking) else { return };
+        if !reranking.handle_read(read) {
+            return;
         }
+        if !reranking.is_long() {
+            return self.rerank(view, id.reranking, now);
+        }
+        // Cached records come back at once, so going straight on would keep the thread for good.
+        let (number, ends_at) = (id.reranking | LONG, reranking.ends_at());
+        let reranking = self.take_reranking(id.reranking);
+        self.report_progress(view, reranking.baton(), now);
+        self.keep_reranking(number, reranking);
+        self.resting.insert((ends_at, number));
     }
 
     /// Whether the host should call [`Self::resume_walk`], once it has served what else is waiting.
     pub fn has_suspended_walk(&self) -> bool {
-        self.suspended.len() > 0
+        self.suspended.len() + self.resting.len() > 0
     }
 
     /// Runs one more slice of the most urgent suspended walk. `guard` is the host's guard against
     /// changes to the replicas, and `now` must have been read after it was taken. The guard is
     /// dropped before the walk's results are ranked, because that takes long if there are many.
+    /// The most urgent long reranking also asks for another batch of records.
     pub fn resume_walk<P>(&mut self, view: &View, guard: P, now: Moment) {
-        if let Some(walk) = self.suspended.pop(now) {
-            self.walk_slice(view, walk, Some(guard), now);
+        let must_wait =
+            self.suspended.is_shadow_next() && self.queue_len > 0 && now < self.next_shadow_slice;
+        let walk = if must_wait { None } else { self.suspended.pop(now) };
+        match walk.filter(|walk| self.is_wanted(&walk.original)) {
+            Some(walk) => self.walk_slice(view, walk, Some(guard), now),
+            None => drop(guard),
+        }
+        if let Some((_, number)) = self.resting.pop_first() {
+            if self.is_wanted(self.rerankings[&number].baton()) {
+                self.rerank(view, number, now);
+            } else {
+                self.take_reranking(number);
+            }
         }
     }
 
@@ -192,6 +239,9 @@ impl Engine {
         while let Some((since, mut baton)) = self.paused.pop_front_if(|p| p.0 + PAUSE <= now) {
             baton.time_left = baton.time_left.saturating_sub(now - since);
             self.pass(view, baton, LocalVisit::Queued, now);
+        }
+        while let Some(&(_, number)) = self.alarms.first().filter(|&&(alarm, _)| alarm <= now) {
+            self.rerank(view, number, now);
         }
         if now - self.coordinator.next_alarm() > OWN_PAUSE {
             self.behind_until = now + BEHIND_FOR;
@@ -231,16 +281,16 @@ impl Engine {
     pub fn wait(&self, now: Moment) -> Duration {
         // Measure the fifth oldest reranking, because a few slow reads do not mean that the disk
         // has a queue.
-        let waiting = self.rerankings.values().nth(4);
-        self.queue_wait + waiting.map_or(Duration::ZERO, |reranking| now - reranking.arrived)
+        let waiting = self.rerankings.range(..LONG).nth(4);
+        self.queue_wait + waiting.map_or(Duration::ZERO, |(_, waiting)| now - waiting.arrived)
     }
 
     /// Whether this thread is behind: its searches are waiting, or have just waited, for so long
     /// that their coordinators will soon count them as overdue.
     fn is_behind(&self, now: Moment) -> bool {
-        let oldest = self.rerankings.values().next();
+        let oldest = self.rerankings.range(..LONG).next();
         let wait =
-            self.queue_wait + oldest.map_or(Duration::ZERO, |reranking| now - reranking.arrived);
+            self.queue_wait + oldest.map_or(Duration::ZERO, |(_, oldest)| now - oldest.arrived);
         now < self.behind_until || self.coordinator.is_long(wait)
     }
 
@@ -259,7 +309,8 @@ impl Engine {
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Moment {
         let resume = self.paused.front().map_or(Moment::NEVER, |&(since, _)| since + PAUSE);
-        self.coordinator.next_alarm().min(resume)
+        let end_reads = self.alarms.first().map_or(Moment::NEVER, |&(alarm, _)| alarm);
+        self.coordinator.next_alarm().min(resume).min(end_reads)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -284,7 +335,7 @@ impl Engine {
         match self.next_step(view, &collection.layout, &mut baton, now) {
             Some(BatonStep::Stay) => self.hold(view, baton, now),
             Some(BatonStep::Pause) => self.paused.push_back((now, baton)),
-            Some(BatonStep::Go(server)) if !baton.time_left.is_zero() => {
+            Some(BatonStep::Go(server)) if baton.time_left > baton.reserve_before_visit() => {
                 if server == self.me.server && local == LocalVisit::AtOnce {
                     self.hold(view, baton, now);
                 } else {
@@ -336,7 +387,7 @@ impl Engine {
     fn hand_off(&mut self, view: &View, baton: Box<Baton>, server: ServerId, now: Moment) {
         if baton.coordinator == self.me {
             self.coordinator.record_departure(&baton, server);
-        } else if baton.report_hand_offs {
+        } else if baton.report_hand_offs && server != self.me.server {
             self.tell_coordinator(view, &baton, News::HandedOff(server), now);
         }
         self.send(view, ThreadId { server, thread: self.me.thread }, MessageBody::Baton(baton));
@@ -345,6 +396,11 @@ impl Engine {
     /// Begins a baton's visit to this server: walks the graph, and then reads the records of the
     /// best vertices. If the search's walk is already over, the visit only resolves overwrites.
     fn hold(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
+        // The baton's time ran out on its way here or in the queue, and its coordinator has given
+        // up on it. Under overload, walking such batons would make the next ones expire too.
+        if baton.time_left.is_zero() {
+            return;
+        }
         let collection = match self.accept(view, &baton, now) {
             Ok(collection) => collection,
             Err(error) => return self.reject(view, &baton, error, now),
@@ -403,7 +459,13 @@ impl Engine {
         };
         let (point, steps) = (baton.point(&collection.layout), baton.result_set.trace.steps);
         let (scratch, recorder) = (&mut self.scratch, self.recorder.as_mut());
-        let tools = Tools { scratch, slice_edges: self.slice_edges, recorder };
+        let mut slice_edges = self.slice_edges;
+        if baton.is_shadow {
+            slice_edges = slice_edges.div_ceil(SHADOW_SLICES);
+            self.next_shadow_slice = now + SHADOW_PAUSE;
+        }
+        let (time_left, shortlist_room) = (sliced.deadline() - now, self.shortlist_room);
+        let tools = Tools { scratch, slice_edges, time_left, shortlist_room, recorder };
         let walked = walk(&mut baton, &point, &collection, progress, tools, now);
         let is_first_slice = guard.is_none();
         drop(guard);
@@ -430,6 +492,7 @@ impl Engine {
                 if is_new && !self.suspended.admits(&sliced, &mut self.shedder, now) {
                     return self.reject(view, &baton, SearchError::Overloaded, now);
                 }
+                self.report_progress(view, &baton, now);
                 let (collection, scratch) = (collection.into_owned(), take(&mut self.scratch));
                 sliced.saved = Some(Box::new(SavedWalk { baton, collection, scratch, progress }));
                 self.suspended.push(sliced);
@@ -453,9 +516,44 @@ impl Engine {
             servers.push(self.me.server);
         }
         self.next_reranking += 1;
-        self.rerankings
-            .insert(self.next_reranking, Reranking::new(baton, point, shortlist, collection, now));
+        let reranking = Reranking::new(baton, point, shortlist, collection, now);
+        self.keep_reranking(self.next_reranking, reranking);
         self.rerank(view, self.next_reranking, now);
+    }
+
+    /// Keeps a reranking until [`Self::take_reranking`]. A costly search gets an alarm, so that it
+    /// replies with the hits that it has even if a batch of reads is slow.
+    fn keep_reranking(&mut self, number: u64, mut reranking: Reranking) {
+        self.shortlist_room = self.shortlist_room.saturating_sub(reranking.room);
+        let is_costly = reranking.baton().reply_reserve() >= LEAST_ALARM_LEAD
+            && reranking.ends_at() > reranking.arrived;
+        reranking.alarm = if is_costly { reranking.ends_at() } else { Moment::NEVER };
+        self.alarms.extend(is_costly.then_some((reranking.alarm, number)));
+        self.rerankings.insert(number, reranking);
+    }
+
+    fn take_reranking(&mut self, number: u64) -> Reranking {
+        let reranking = self.rerankings.remove(&number).expect("the reranking is under way");
+        self.shortlist_room = (self.shortlist_room + reranking.room).min(SHORTLIST_ROOM);
+        self.alarms.remove(&(reranking.alarm, number));
+        if number >= LONG {
+            self.resting.remove(&(reranking.ends_at(), number));
+        }
+        reranking
+    }
+
+    /// Whether a baton's search may still be waiting for it. Only its coordinator can know.
+    fn is_wanted(&self, baton: &Baton) -> bool {
+        baton.coordinator != self.me || self.coordinator.is_waiting_for(baton.ticket)
+    }
+
+    /// Tells the coordinator of a client's search that a long visit has got further.
+    fn report_progress(&mut self, view: &View, baton: &Baton, now: Moment) {
+        if baton.is_for_client() && baton.coordinator == self.me {
+            self.coordinator.record_progress(baton.ticket, self.me.server, now);
+        } else if baton.is_for_client() {
+            self.tell_coordinator(view, baton, News::HandedOff(self.me.server), now);
+        }
     }
 
     /// Decides whether to accept a baton, and returns its collection if so. Under
@@ -490,20 +588,20 @@ impl Engine {
         self.tell_coordinator(view, baton, news, now);
     }
 
-    /// Asks for a reranking's next round of records, or passes its baton on if it needs no more.
+    /// Asks for a reranking's next batch of records, or passes its baton on if it needs no more.
     fn rerank(&mut self, view: &View, number: u64, now: Moment) {
         let reranking = self.rerankings.get_mut(&number).expect("the reranking is under way");
-        let round = reranking.next_round(now);
-        if !round.is_empty() {
-            let (began, ticket) = (reranking.began(), reranking.ticket());
-            self.outputs.extend(round.into_iter().map(|(partition, record)| Output::Read {
+        let (began, ticket) = (reranking.began(), reranking.baton().ticket);
+        let batch = reranking.next_batch(now);
+        if !batch.is_empty() {
+            self.outputs.extend(batch.into_iter().map(|(partition, record)| Output::Read {
                 id: RecordReadId { reranking: number, partition, began, ticket },
                 record,
             }));
             return;
         }
-        let reranking = self.rerankings.remove(&number).expect("just seen");
-        if self.coordinator.is_long(now - reranking.arrived) {
+        let reranking = self.take_reranking(number);
+        if number < LONG && self.coordinator.is_long(now - reranking.arrived) {
             self.behind_until = now + BEHIND_FOR;
         }
         let has_failed_read = reranking.has_failed_read;

@@ -48,7 +48,8 @@ impl RecordReadId {
         self.ticket
     }
 
-    /// When the read's search began. The oldest search's reads should go first.
+    /// The read with the earliest should go first. It is when the read's search began, unless that
+    /// search has read so much that it must give way.
     pub fn began(self) -> Moment {
         self.began
     }

@@ -14,6 +14,7 @@
 //! | The router says where to begin. | `baton`, and the crate `routing` |
 //! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `local_graph`, `slices` |
 //! | The walk stops when its expected misses fit its allowance. | `stopping`, `effort` |
+//! | A costly search gives up its margin, and ends in time to reply. | `budget` |
 //! | The holder reads its best vertices' records. | `rerank`, `shortlist`, `result_set` |
 //! | The baton is handed off, or the results go to the coordinator. | `gain`, `route` |
 //! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `forwarded_hit` |
@@ -22,6 +23,7 @@
 
 mod baton;
 mod beam;
+mod budget;
 mod coordinator;
 mod copies;
 mod effort;

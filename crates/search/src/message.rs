@@ -54,7 +54,8 @@ pub(crate) enum MessageBody {
 /// What a holder tells a baton's coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum News {
-    /// The baton has gone on to this server. Only a tracking coordinator is told.
+    /// The baton has gone on to this server. Only a tracking coordinator is told. A holder that
+    /// names itself says that it is at work on a long visit, and tells any coordinator.
     HandedOff(ServerId),
     /// This server has given the baton up, because it could not read a record, is a generation
     /// behind, or does not have the collection.

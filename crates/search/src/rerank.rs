@@ -1,6 +1,11 @@
 //! Reranking: the part of a baton's visit that follows the walk. It reads records in rounds, until
 //! no unread vertex is likely enough to be a result.
+//!
+//! Where codes cannot tell the best vertices apart, a round has thousands of records. So they are
+//! asked for in batches, and the clock is checked after each. A reranking that has had a few batches
+//! is *long*, and gives way to other searches on the disk and on the thread.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,13 +16,24 @@ use trellis_vector::Space;
 use crate::baton::Baton;
 use crate::forwarded_hit::PointerSources;
 use crate::io::Read;
-use crate::message::SearchTicket;
 use crate::provisional::{self, ProvisionalFilter};
 use crate::shortlist::{self, Shortlist};
 use crate::view::CollectionView;
 
+/// The most reads that one reranking has out at once. Only these can outlive it.
+const BATCH: usize = 128;
+/// A reranking is long once it has asked for this many records.
+const LONG_READS: usize = 2 * BATCH;
+/// A long reranking's reads wait for those of any search that begins until this long after its
+/// deadline, which is all of them. Among long rerankings, the earliest deadline goes first.
+const LONG_READS_YIELD: Duration = Duration::from_secs(1);
+
 pub(crate) struct Reranking {
     pub arrived: Moment,
+    /// How much of its thread's room for long shortlists this takes.
+    pub room: usize,
+    /// When the engine will end this, if its reads have not come back.
+    pub alarm: Moment,
     /// Whether one of the records could not be read. The search must then restart on another
     /// server.
     pub has_failed_read: bool,
@@ -26,6 +42,9 @@ pub(crate) struct Reranking {
     shortlist: Shortlist,
     filter: Option<ProvisionalFilter>,
     pointer_sources: Option<PointerSources>,
+    /// The records of this round that have yet to be asked for.
+    round: VecDeque<(PartitionId, RecordHandle)>,
+    reads_asked: usize,
     reads_out: usize,
 }
 
@@ -38,46 +57,69 @@ impl Reranking {
         collection: &CollectionView,
         now: Moment,
     ) -> Self {
+        let is_usual = shortlist.len() <= shortlist::usual_length(baton.k);
         Self {
             arrived: now,
+            room: if is_usual { 0 } else { shortlist.len() },
+            alarm: Moment::NEVER,
             has_failed_read: false,
             space: collection.layout.space.clone(),
             shortlist,
             filter: ProvisionalFilter::after_walk(collection, point),
             pointer_sources: PointerSources::after_walk(&mut baton, collection, point),
+            round: VecDeque::new(),
+            reads_asked: 0,
             reads_out: 0,
             baton,
         }
     }
 
-    pub fn ticket(&self) -> SearchTicket {
-        self.baton.ticket
+    pub fn baton(&self) -> &Baton {
+        &self.baton
     }
 
-    /// When the search began, by this server's clock.
+    pub fn is_long(&self) -> bool {
+        self.reads_asked >= LONG_READS
+    }
+
+    /// When reading must end, so that the hits reach the coordinator in time.
+    pub fn ends_at(&self) -> Moment {
+        self.arrived + self.baton.time_left.saturating_sub(self.baton.reply_reserve())
+    }
+
+    /// The place of the next reads in the disk's queue: usually when the search began, by this
+    /// server's clock.
     pub fn began(&self) -> Moment {
+        if self.is_long() {
+            return self.arrived + self.baton.time_left + LONG_READS_YIELD;
+        }
         let age_nanos = u64::try_from(self.baton.age().as_nanos()).unwrap_or(u64::MAX);
         Moment::from_nanos(self.arrived.as_nanos().saturating_sub(age_nanos))
     }
 
-    /// Adds the last round's records to the hits, and returns the records to read next. If there
-    /// are none, the reranking is over.
-    pub fn next_round(&mut self, now: Moment) -> Vec<(PartitionId, RecordHandle)> {
+    /// Adds the last batch's records to the hits, and returns the records to read next. If there
+    /// are none, the reranking is over. Before [`Self::ends_at`], no read may be out.
+    pub fn next_batch(&mut self, now: Moment) -> Vec<(PartitionId, RecordHandle)> {
         provisional::note_old_vectors(&mut self.baton);
         if let Some(filter) = &self.filter {
             filter.set_aside(&mut self.baton);
         }
         self.baton.result_set.add_ranked(self.baton.k);
-        let mut round = self.shortlist.next_round(&self.baton, &self.space);
-        if self.has_failed_read || self.time_left(now).is_zero() {
-            self.baton.result_set.partial |= !round.is_empty();
-            round.clear();
+        if self.round.is_empty() && self.reads_out == 0 {
+            self.round = self.shortlist.next_round(&self.baton, &self.space).into();
         }
-        self.reads_out = round.len();
-        round
+        // The first batch is worth asking for until the very end, since it gives the first hits.
+        let is_first = self.reads_asked == 0 && !self.time_left(now).is_zero();
+        if self.has_failed_read || now >= self.ends_at() && !is_first {
+            self.baton.result_set.partial |= !self.round.is_empty() || self.reads_out > 0;
+            return Vec::new();
+        }
+        self.reads_out = self.round.len().min(BATCH);
+        self.reads_asked += self.reads_out;
+        self.round.drain(..self.reads_out).collect()
     }
 
-    /// Measures a record's true distance. Returns whether it was the last of its round.
+    /// Measures a record's true distance. Returns whether it was the last of its batch.
     pub fn handle_read(&mut self, read: Read) -> bool {
         let trace = &mut self.baton.result_set.trace;
         match read {

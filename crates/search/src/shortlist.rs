@@ -12,6 +12,22 @@ use crate::result_set::VersionedHit;
 
 /// A cached record is read if its chance of being a result is above this.
 const CACHED_CHANCE: f32 = 0.03;
+/// The most vertices on one shortlist, which then takes a megabyte.
+pub(crate) const MAX_LISTED: usize = 1 << 15;
+
+/// A shortlist for `k` results may always be this long. A longer one needs room on its thread.
+pub(crate) fn usual_length(k: usize) -> usize {
+    256 + 4 * k
+}
+
+/// The chance that a true score is below `limit`, given its estimate and that estimate's error.
+pub(crate) fn chance_below(score: f32, sigma: f32, limit: f32) -> f32 {
+    if sigma == 0.0 {
+        return f32::from(score < limit);
+    }
+    // The logistic curve is within a hundredth of the normal distribution's.
+    1.0 / (1.0 + (1.7 * (score - limit) / sigma).exp())
+}
 
 /// In a search for `k` results, a vertex is shortlisted if its score is within this many standard
 /// deviations of the k-th. The margin is wide because the k-th score is an estimate too. It is wider
@@ -38,17 +54,16 @@ struct Contender {
 }
 
 impl Contender {
-    /// The chance that its true score is below `limit`.
     fn chance_below(&self, limit: f32) -> f32 {
-        if self.sigma == 0.0 {
-            return f32::from(self.score < limit);
-        }
-        // The logistic curve is within a hundredth of the normal distribution's.
-        1.0 / (1.0 + (1.7 * (self.score - limit) / self.sigma).exp())
+        chance_below(self.score, self.sigma, limit)
     }
 }
 
 impl Shortlist {
+    pub fn len(&self) -> usize {
+        self.contenders.len()
+    }
+
     /// Adds a vertex to the shortlist, or ranks its record at once if that is in memory. A `score`
     /// of minus infinity marks a record that is wanted whatever its distance.
     pub fn add(

@@ -41,7 +41,7 @@ pub(crate) struct SavedWalk {
 }
 
 impl SlicedWalk {
-    fn deadline(&self) -> Moment {
+    pub fn deadline(&self) -> Moment {
         self.arrived + self.original.time_left
     }
 }
@@ -75,8 +75,14 @@ impl Suspended {
         }
     }
 
-    /// Takes the walk that should have the next slice. Walks whose time is up are dropped silently,
-    /// because their coordinators answer at the deadline anyway.
+    /// Whether the next slice would be of a shadow search.
+    pub fn is_shadow_next(&self) -> bool {
+        self.walks.values().next().is_some_and(|walk| walk.original.is_shadow)
+    }
+
+    /// Takes the walk that should have the next slice. A client's walk ends by itself a little
+    /// before its deadline. One that had no turn even then is dropped silently, because its
+    /// coordinator has answered.
     pub fn pop(&mut self, now: Moment) -> Option<SlicedWalk> {
         let walks = std::iter::from_fn(|| self.walks.pop_first());
         walks.map(|(_, walk)| walk).find(|walk| now < walk.deadline())

@@ -9,27 +9,32 @@
 //! A walk works on codes in memory alone and never waits. A long one is made in
 //! [slices](crate::slices), so every loop here that has no small bound checks `Walk::check_slice`.
 
+mod equals;
 mod results;
 mod start;
 
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
 use trellis_graph::SlotState;
 use trellis_types::{CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, prefetch};
 
 use crate::baton::{Baton, Purpose};
 use crate::beam::{Beam, Candidate, Entrant};
+use crate::budget::slots_per_step;
 use crate::copies::Copies;
 use crate::effort::MAX_BEAM;
 use crate::local_graph::{LocalGraph, LockedReplicas, Scratch, WalkVertex};
 use crate::shortlist::Shortlist;
 use crate::stopping::{
-    self, Assessment, EdgeCounts, Evidence, NearSlab, Question, RecordedAssessment, Recorder,
-    SampleScores, Scan, Seen,
+    self, Assessment, EdgeCounts, Evidence, History, NearSlab, Question, RecordedAssessment,
+    Recorder, SampleScores, Scan, Seen,
 };
 use crate::view::CollectionView;
 
-/// Scanning reads memory in order, so this many slots take about as long as following one edge.
-const SLOTS_PER_EDGE: usize = 8;
+/// About how many edges a step follows.
+const EDGES_PER_STEP: f32 = 24.0;
 /// How many vertices are expanded together. A walk spends most of its time waiting for memory, and
 /// in a batch the cache misses overlap.
 const STRIDE: usize = 16;
@@ -40,6 +45,11 @@ const MAX_STEPS: u32 = 100_000;
 /// allowance raised to this power, and by a share that is within `GROWTH`.
 const GROWTH_POWER: f32 = 0.3;
 const GROWTH: (f32, f32) = (0.12, 1.0);
+/// A thrifty search grows by up to this share less, so as not to go far past its target.
+const THRIFTY_GROWTH: f32 = 0.7;
+/// A walk that could stop still scans all that is left on its server only if that takes no longer
+/// than this many steps.
+const CHEAP_REST: f32 = 1000.0;
 /// The least and the most by which the beam's width is multiplied at once.
 const WIDENING: (f32, f32) = (1.2, 2.0);
 /// A walk spends at most this many times as long on scans of its own choice as on steps.
@@ -67,6 +77,8 @@ pub(crate) struct WalkProgress {
     /// The slabs of the near cells that this holder has scanned or sampled.
     near: Vec<NearSlab>,
     samples: SampleScores,
+    /// What [`Walk::equals_on`] has found, by slab number.
+    equals: FxHashMap<usize, Option<equals::Equals>>,
     /// The numbers of the slabs that must be scanned whatever the stopping rule says. The last is
     /// next.
     to_scan: Vec<usize>,
@@ -87,6 +99,9 @@ pub(crate) struct WalkProgress {
     edges: EdgeCounts,
     /// State that [`stopping::assess`] keeps from one call to the next.
     sure_since: Option<usize>,
+    history: History,
+    /// Whether the stopping rule was satisfied when it was last asked. Any work since is a bonus.
+    may_stop: bool,
 }
 
 /// How one slice of a walk ended.
@@ -105,6 +120,10 @@ pub(crate) struct Tools<'a> {
     pub scratch: &'a mut Scratch,
     /// About how much work the slice may do, in edges followed.
     pub slice_edges: usize,
+    /// The time until the search's deadline, as the slice begins.
+    pub time_left: Duration,
+    /// How many vertices the thread has room for on a long shortlist.
+    pub shortlist_room: usize,
     pub recorder: Option<&'a mut Recorder>,
 }
 
@@ -112,7 +131,8 @@ pub(crate) struct Tools<'a> {
 struct OutOfSlice;
 
 /// Runs one slice of a walk over all of this server's replicas. It resumes from `progress` if there
-/// is any.
+/// is any. A client's search that has only its [reserve](Baton::reserve) of time left ends with
+/// what it has found.
 ///
 /// Replicas change between two slices. A vertex in the beam may then have been removed, and its
 /// slot even reused. So the beam only guides the walk: a vertex's state and its record's place are
@@ -122,7 +142,7 @@ pub(crate) fn walk(
     point: &[f32],
     collection: &CollectionView,
     progress: Option<WalkProgress>,
-    Tools { scratch, slice_edges, mut recorder }: Tools,
+    Tools { scratch, slice_edges, time_left, shortlist_room, mut recorder }: Tools,
     now: Moment,
 ) -> Walked {
     let layout = &collection.layout;
@@ -136,13 +156,23 @@ pub(crate) fn walk(
     else {
         return Walked::Invalidated;
     };
-    let mut walk = Walk::resume(baton, local_graph, progress, slice_edges);
-    let Ok(assessment) = walk.explore(&replicas, &mut recorder) else {
-        // The next slice assumes that every slab which this one has looked up has a scorer.
-        walk.local_graph.prepare();
-        return Walked::Suspended(Box::new(walk.progress));
+    // A walk that has found nothing yet gets a whole slice, however late it is.
+    let is_last = time_left <= baton.reserve() && progress.is_some();
+    let slice_edges = if is_last { 1 } else { slice_edges };
+    let mut walk = Walk::resume(baton, local_graph, progress, slice_edges, time_left);
+    let assessment = match walk.explore(&replicas, &mut recorder) {
+        Ok(assessment) => assessment,
+        Err(OutOfSlice) if is_last => {
+            walk.baton.result_set.partial |= !walk.progress.may_stop;
+            walk.assess()
+        }
+        Err(OutOfSlice) => {
+            // The next slice assumes that every slab which this one has looked up has a scorer.
+            walk.local_graph.prepare();
+            return Walked::Suspended(Box::new(walk.progress));
+        }
     };
-    walk.finish(&assessment);
+    walk.finish(&assessment, shortlist_room);
     Walked::Done(walk.progress.shortlist, assessment.evidence)
 }
 
@@ -161,6 +191,7 @@ struct Walk<'a> {
     scores: Vec<f32>,
     /// The work that is left in this slice, in edges.
     slice_edges: usize,
+    time_left: Duration,
 }
 
 impl<'a> Walk<'a> {
@@ -169,16 +200,20 @@ impl<'a> Walk<'a> {
         mut local_graph: LocalGraph<'a>,
         progress: Option<WalkProgress>,
         slice_edges: usize,
+        time_left: Duration,
     ) -> Self {
         let progress = progress.unwrap_or_else(|| {
             let depth = stopping::depth_for(baton.judged()).max(baton.effort.width);
+            let beam = Beam::new(baton.effort.width, depth, baton.beam.iter().map(|old| old.score));
             WalkProgress {
-                beam: Beam::new(baton.effort.width, depth, baton.beam.iter().map(|old| old.score)),
+                history: History::new(&beam, stopping::depth_for(baton.judged())),
+                beam,
                 copies: Copies::new(depth, local_graph.layout().router.spacing()),
                 remote_candidates: Vec::with_capacity(1024),
                 has_begun: false,
                 near: Vec::with_capacity(baton.near_cells.len()),
                 samples: SampleScores::default(),
+                equals: FxHashMap::default(),
                 to_scan: Vec::new(),
                 duplicates: Vec::new(),
                 shortlist: Shortlist::default(),
@@ -189,6 +224,7 @@ impl<'a> Walk<'a> {
                 scanned_by_choice: 0,
                 edges: EdgeCounts::default(),
                 sure_since: None,
+                may_stop: false,
             }
         });
         Self {
@@ -200,6 +236,7 @@ impl<'a> Walk<'a> {
             local_graph,
             progress,
             slice_edges,
+            time_left,
         }
     }
 
@@ -225,7 +262,9 @@ impl<'a> Walk<'a> {
             let mut assessment = self.assess();
             if self.progress.scans_all.is_some() {
                 assessment.missed = 0.0;
-            } else if !self.baton.effort.is_fixed && self.can_scan_the_rest(replicas) {
+            }
+            self.progress.may_stop = !self.baton.effort.is_fixed && self.excess(&assessment) <= 1.0;
+            if self.progress.scans_all.is_none() && self.should_scan_the_rest(replicas) {
                 self.progress.scans_all = Some(replicas.partitions().collect());
                 self.progress.last_scanned_cell = None;
                 continue;
@@ -254,7 +293,7 @@ impl<'a> Walk<'a> {
 
     fn assess(&mut self) -> Assessment {
         let (distinct_results, work) = (self.distinct_results(), self.work());
-        let WalkProgress { beam, near, samples, edges, copies, steps, sure_since, .. } =
+        let WalkProgress { beam, near, samples, edges, copies, steps, sure_since, history, .. } =
             &mut self.progress;
         let best = beam.live().iter().find_map(|found| Some((found.here()?, found.score)));
         let seen = Seen {
@@ -268,17 +307,32 @@ impl<'a> Walk<'a> {
             scanning: (work - *steps as f32) / (*steps).max(1) as f32,
             copies: copies.all.len(),
             distinct_results,
+            thrift: self.baton.thrift(work, self.time_left),
+            recent_yield: history.record(beam, work),
         };
         stopping::assess(&seen, sure_since)
     }
 
+    /// The walk's expected misses, as a multiple of what it is allowed.
+    fn excess(&self, assessment: &Assessment) -> f32 {
+        let allowed =
+            self.baton.effort.for_walk(assessment.share, assessment.evidence.effort.thrift);
+        assessment.missed / allowed
+    }
+
     /// Whether scanning all slots on this server that the walk has not scanned would take no longer
-    /// than the search has taken so far, here and on earlier holders. In a large collection the
-    /// first replica alone is too large, so the others are not locked.
-    fn can_scan_the_rest(&self, replicas: &LockedReplicas) -> bool {
-        let (trace, dim) = (&self.baton.result_set.trace, self.local_graph.point().len());
-        let affordable =
-            (trace.steps as f32 * slots_per_step(dim)) as usize + trace.scanned as usize;
+    /// than the search has taken so far, here and on earlier holders, and would leave half of its
+    /// time. In a large collection the first replica alone is too large, so the others are not
+    /// locked.
+    fn should_scan_the_rest(&self, replicas: &LockedReplicas) -> bool {
+        if self.baton.effort.is_fixed {
+            return false;
+        }
+        let in_time = self.time_left.div_duration_f32(self.baton.time_for(2.0));
+        let is_bonus = self.progress.may_stop && !self.baton.is_shadow;
+        let wanted = if is_bonus { CHEAP_REST } else { f32::INFINITY };
+        let steps = self.baton.walked().min(in_time).min(wanted);
+        let affordable = (steps * slots_per_step(self.local_graph.point().len())) as usize;
         let slots = |id| replicas.get(id).expect("a leased replica").graph.counts().slots();
         let budget = affordable + self.progress.scanned;
         replicas.partitions().map(slots).try_fold(budget, usize::checked_sub).is_some()
@@ -289,6 +343,7 @@ impl<'a> Walk<'a> {
     /// if the walk should stop instead.
     fn try_harder(&mut self, assessment: &Assessment) -> bool {
         let (effort, layout, work) = (self.baton.effort, self.local_graph.layout(), self.work());
+        let (excess, may_stop) = (self.excess(assessment), self.progress.may_stop);
         // A linking search only follows edges. The rule below would make it spend longer scanning
         // than walking, on every insert.
         if self.baton.purpose == Purpose::Linking || self.baton.result_set.trace.steps >= MAX_STEPS
@@ -299,8 +354,6 @@ impl<'a> Walk<'a> {
             &mut self.progress;
         let per_step = slots_per_step(layout.router.dim());
         let cost = |scan: &Scan| self.local_graph.slots(scan.slab_number) as f32 / per_step;
-        let excess = assessment.missed / effort.for_walk(assessment.share);
-        let may_stop = !effort.is_fixed && excess <= 1.0;
         let has_scanned_little =
             (self.baton.result_set.trace.scanned as f32) < LEAST_SCANNING * per_step;
 
@@ -333,7 +386,9 @@ impl<'a> Walk<'a> {
         // about 1/n of what is missing. A scan pays if it finds more than that for each step's
         // worth of its time.
         let steps = *steps as f32;
-        let mut to_spend = work * (excess.powf(GROWTH_POWER) - 1.0).clamp(GROWTH.0, GROWTH.1);
+        let thrift = assessment.evidence.effort.thrift.of_search;
+        let most_growth = GROWTH.1 * (1.0 - THRIFTY_GROWTH * thrift);
+        let mut to_spend = work * (excess.powf(GROWTH_POWER) - 1.0).clamp(GROWTH.0, most_growth);
         for scan in &assessment.scans {
             let pays = cost(scan) <= scan.promise * steps
                 && *scanned_by_choice as f32 / per_step + cost(scan) <= MOST_SCANNING * steps;
@@ -363,7 +418,8 @@ impl<'a> Walk<'a> {
         if self.local_graph.is_scanned(slab_number) {
             return;
         }
-        let scores = self.local_graph.scan(slab_number);
+        let mut scores = self.local_graph.scan(slab_number);
+        self.drop_surplus_equals(slab_number, &mut scores);
         self.progress
             .beam
             .offer((0..scores.len()).map(|index| WalkVertex::new(slab_number, index)), &scores);
@@ -371,7 +427,9 @@ impl<'a> Walk<'a> {
         self.progress.scanned += scores.len();
         let scanned = &mut self.baton.result_set.trace.scanned;
         *scanned = scanned.saturating_add(scores.len() as u32);
-        self.slice_edges = self.slice_edges.saturating_sub(scores.len().div_ceil(SLOTS_PER_EDGE));
+        let steps = scores.len() as f32 / slots_per_step(self.local_graph.point().len());
+        self.slice_edges =
+            self.slice_edges.saturating_sub((steps * EDGES_PER_STEP).ceil() as usize);
     }
 
     /// Expands candidates, best first, until none within the beam's width is left unexpanded.
@@ -433,7 +491,7 @@ impl<'a> Walk<'a> {
 
     /// Moves newly scored vertices into the beam, if they are good enough.
     fn admit(&mut self) {
-        let Self { baton, local_graph, progress, ignored, .. } = self;
+        let Self { baton, local_graph, progress, ignored, slice_edges, .. } = self;
         // Skip vertices that are in the baton's beam already, because an earlier holder had a
         // replica of the same partition. Replicas hold the same codes, so only entries with exactly
         // the same score need be compared.
@@ -447,7 +505,9 @@ impl<'a> Walk<'a> {
         let sees_distances = baton.purpose == Purpose::Hits && local_graph.scoring() == Scoring::L2;
         let mut is_copy = |vertex, score| {
             let distance = if sees_distances { score } else { f32::INFINITY };
-            progress.copies.take(local_graph, vertex, score, distance)
+            let is_copy = progress.copies.take(local_graph, vertex, score, distance);
+            *slice_edges = slice_edges.saturating_sub(usize::from(is_copy));
+            is_copy
         };
         progress.beam.admit(|vertex, score| match local_graph.state(vertex) {
             _ if Some(vertex) == *ignored || is_carried(vertex, score) => Entrant::Ignored,
@@ -461,21 +521,29 @@ impl<'a> Walk<'a> {
     /// Queues a scan of one slab that is known to be crowded with good vertices, and returns
     /// whether any scan is queued. A slab counts as crowded if its samples score well, or if it has
     /// copies among the results. Copies are not expanded, so edges alone would not lead to all of
-    /// them.
+    /// them. A slab of [equal vectors](equals) counts only if they would improve the results.
     fn list_crowded_slabs(&mut self) -> bool {
-        let WalkProgress { beam, copies, near, to_scan, .. } = &mut self.progress;
+        let WalkProgress { beam, copies, near, .. } = &self.progress;
         if self.baton.purpose == Purpose::Hits {
             let k = self.baton.judged();
             let last_result = beam.score_at(k);
             let copies = copies.all.iter().filter(|&&(_, score)| score <= last_result);
             let shows_crowd = stopping::crowd_test(beam, k);
             let sampled = near.iter().filter(|slab| slab.samples.is_some_and(&shows_crowd));
-            let mut crowded = copies
+            let crowded = copies
                 .map(|(copy, _)| copy.slab_number())
                 .chain(sampled.map(|near| near.slab_number));
-            to_scan.extend(crowded.find(|&slab_number| !self.local_graph.is_scanned(slab_number)));
+            let crowded = Vec::from_iter(crowded.filter(|&at| !self.local_graph.is_scanned(at)));
+            let mut last_listed = None;
+            let first = crowded.into_iter().find(|&slab_number| {
+                self.equals_on(slab_number).is_none_or(|equals| {
+                    equals.best_sample
+                        < *last_listed.get_or_insert_with(|| self.last_listed_score())
+                })
+            });
+            self.progress.to_scan.extend(first);
         }
-        !to_scan.is_empty()
+        !self.progress.to_scan.is_empty()
     }
 
     /// How many of the beam's best vertices it takes to make up the results, if each counts
@@ -534,10 +602,4 @@ impl<'a> Walk<'a> {
             question: Question::Walk { share: assessment.share, is_unseen },
         });
     }
-}
-
-/// How many slots are scanned in the time of one step. Much of a step is a fixed wait for memory,
-/// which is worth fewer slots when codes are long.
-fn slots_per_step(dim: usize) -> f32 {
-    40.0 + 20_000.0 / (dim + 32) as f32
 }

@@ -100,6 +100,23 @@ fn whoever_has_waited_longest_is_read_for_first() {
 }
 
 #[test]
+fn a_block_that_two_want_is_read_as_soon_as_the_more_urgent_wants_it() {
+    let (_directory, handles) = segment();
+    let mut reader = Reader::new(cache_of(0), 1).unwrap();
+    for (block, since) in [(1, 9), (2, 5), (1, 3)] {
+        reader.request(handles[block * BLOCK_ROWS].clone(), Moment::from_nanos(since), since);
+    }
+    reader.submit();
+    let mut order = Vec::new();
+    while reader.pending() > 0 {
+        let patience = Timespec { tv_sec: 60, tv_nsec: 0 };
+        assert_ne!(poll(&mut [PollFd::new(&reader, PollFlags::IN)], Some(&patience)), Ok(0));
+        reader.complete(|since, _| order.push(since));
+    }
+    assert_eq!(order, [9, 3, 5]);
+}
+
+#[test]
 fn every_request_is_answered_once_and_those_for_one_block_share_a_read() {
     let (_directory, handles) = segment();
     for mut reader in readers(&Arc::new(BlockCache::new(0))) {

@@ -14,6 +14,7 @@ mod traces;
 mod world;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
@@ -47,6 +48,9 @@ struct Args {
     /// Also find the narrowest fixed beam, which takes several times as long.
     #[arg(long)]
     fixed: bool,
+    /// Let each slice of a walk take this long on the simulated clock, so that deadlines count.
+    #[arg(long, default_value_t = 0)]
+    slice_us: u64,
     /// Also write what the stopping rule is fitted to, into this folder.
     #[arg(long)]
     traces: Option<PathBuf>,
@@ -58,12 +62,13 @@ fn main() -> Result<()> {
     threads.start_handler(|_| trellis_allocator::keep_spares()).build_global()?;
     let args = Args::parse();
     println!(
-        "{:38}   k recall  poor% steps scanned reads hand-offs p99    us away%  fixed",
+        "{:38}   k recall  poor% steps scanned reads hand-offs p99    us away% partial%  fixed",
         "kind"
     );
     for folder in &args.cases {
         let case = Case::open(folder)?;
         let mut world = World::open(&case, args.servers, args.way)?;
+        world.slice_time = Duration::from_micros(args.slice_us);
         if args.one_server {
             world.plan.placement.fill(vec![trellis_types::ServerId(1)]);
         }
@@ -101,6 +106,7 @@ struct Score {
     handoffs: f64,
     handoffs_p99: usize,
     micros: f64,
+    partial: f64,
 }
 
 impl Score {
@@ -139,6 +145,7 @@ impl Score {
             handoffs: mean(|answer| answer.trace.handoffs()),
             handoffs_p99: handoffs[handoffs.len() * 99 / 100],
             micros: micros.iter().sum::<f64>() / count,
+            partial: mean(|answer| answer.partial.into()),
         }
     }
 
@@ -148,9 +155,10 @@ impl Score {
         let overpays = fixed.is_some_and(|fixed| steps > 2.0 * fixed);
         println!(
             "{name:38} {k:3} {recall:.4} {:6.1} {steps:5.0} {scanned:7.0} {reads:5.1} {handoffs:9.2} \
-             {handoffs_p99:3} {micros:5.0} {:5.1} {:>6}{}{}",
+             {handoffs_p99:3} {micros:5.0} {:5.1} {:8.1} {:>6}{}{}",
             100.0 * poor,
             100.0 * self.away,
+            100.0 * self.partial,
             fixed.map_or("-".to_owned(), |fixed| format!("{fixed:.0}")),
             if self.suffices() { "" } else { " MISSES" },
             if overpays { " OVERPAYS" } else { "" },

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -30,6 +31,7 @@ pub struct World {
     pub replicas: Vec<Arc<SharedIndex>>,
     /// The vertex of each id.
     pub addresses: Vec<Address>,
+    pub slice_time: Duration,
     long: Vec<Arc<LongVectors>>,
 }
 
@@ -71,6 +73,7 @@ impl World {
         let mut rig = Rig::sharing(self.schema, &self.plan, |at| self.replicas[at].clone());
         let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
         collections.for_each(|collection| collection.long = self.long.clone());
+        rig.slice_time = self.slice_time;
         rig
     }
 
@@ -94,7 +97,7 @@ impl World {
             .map(|index| Arc::new(Longest::of(&index.graph).list(&index.graph)))
             .collect();
         let replicas = indexes.into_iter().map(|index| Arc::new(SharedIndex::new(index))).collect();
-        Self { schema, plan, replicas, addresses, long }
+        Self { schema, plan, replicas, addresses, slice_time: Duration::ZERO, long }
     }
 
     fn imported(case: &Case, servers: u32) -> Result<Self> {

@@ -13,6 +13,7 @@ use super::geometry::{Prior, ScoreTail, depth_for};
 use super::samples::{SAMPLES_PER_SLAB, SampleScores};
 use crate::baton::Baton;
 use crate::beam::{Beam, Candidate};
+use crate::budget::Thrift;
 use crate::local_graph::LocalGraph;
 
 /// What scanning a slab costs beyond its slots, in slots.
@@ -43,6 +44,10 @@ pub(crate) struct OfEffort {
     /// How many of the best vertices make up the reply, divided by the number that is judged. It is
     /// under one if few results are wanted, or if copies fill the reply.
     pub wanted: f32,
+    /// These are no inputs of the model, but say how much margin its estimate needs: the search's
+    /// [thrift](crate::budget), and the walk's [yield](super::history).
+    pub thrift: Thrift,
+    pub recent_yield: f32,
 }
 
 pub(crate) struct OfBest {
@@ -170,6 +175,8 @@ pub(crate) struct Seen<'a, 'b> {
     pub copies: usize,
     pub code_error: f32,
     pub distinct_results: usize,
+    pub thrift: Thrift,
+    pub recent_yield: f32,
 }
 
 impl Seen<'_, '_> {
@@ -184,7 +191,9 @@ impl Seen<'_, '_> {
                 k: baton.judged() as f32,
                 width: beam.width() as f32 / baton.judged() as f32,
                 scanning: self.scanning,
-                wanted: self.distinct_results as f32 / baton.judged() as f32,
+                thrift: self.thrift,
+                recent_yield: self.recent_yield,
+                wanted: self.wanted() as f32 / baton.judged() as f32,
                 earlier_holders: baton.result_set.trace.servers.len() as f32,
             },
             best: self.weigh_best(),
@@ -199,6 +208,14 @@ impl Seen<'_, '_> {
             },
         };
         (evidence, scans)
+    }
+
+    /// How many vertices the model is told make up the reply. It asks far more of a search for few,
+    /// so that hardly any reply is all wrong. That is a margin too: the best vertex is no likelier
+    /// to be missed than the others that are judged.
+    fn wanted(&self) -> usize {
+        let fewer = self.baton.judged() as f32 / self.distinct_results as f32;
+        (self.distinct_results as f32 * fewer.powf(self.thrift.of_search)).round() as usize
     }
 
     fn weigh_best(&self) -> OfBest {
@@ -273,7 +290,7 @@ impl Seen<'_, '_> {
             spread_of_results: (tail.kth - self.beam.score_at(1).min(tail.kth)) / tail.scale,
             to_home: (self.baton.home_score() - tail.kth) / tail.scale,
             spread_of_cells: self.baton.near_cell_spread() / tail.scale,
-            lead_of_wanted: (tail.kth - self.beam.score_at(self.distinct_results)) / tail.scale,
+            lead_of_wanted: (tail.kth - self.beam.score_at(self.wanted())) / tail.scale,
             code_error: self.code_error / tail.scale,
             contrast: scale / distance,
             outlier: distance / between_results.max(1e-30),

@@ -15,6 +15,7 @@
 mod edges;
 mod evidence;
 mod geometry;
+mod history;
 pub(crate) mod model;
 mod samples;
 
@@ -23,6 +24,7 @@ use trellis_types::{Address, PartitionId};
 pub(crate) use self::edges::EdgeCounts;
 pub(crate) use self::evidence::{Evidence, NearSlab, Seen, Unsearched};
 pub(crate) use self::geometry::{Prior, ScoreTail, depth_for};
+pub(crate) use self::history::History;
 pub(crate) use self::samples::{SAMPLES_PER_SLAB, SampleScores, crowd_test};
 
 /// The smallest estimate for which the model is trusted, for a holder that is responsible for a

@@ -12,10 +12,22 @@ use std::sync::LazyLock;
 
 use trellis_vector::{ColumnTable, Scoring};
 
-use super::evidence::{Evidence, Unsearched};
+use super::evidence::{Evidence, OfEffort, Unsearched};
 
 /// The estimate's logarithm is this many standard deviations above the mean of the members'.
 const CAUTION: f32 = 3.0;
+/// A search that has given up its margin multiplies the mean by no more than this. On the hardest
+/// data, the mean is that many times too low after much work. On unfamiliar data the members
+/// disagree more, and their margin sent walks on long after they had found everything.
+const THRIFTY_FACTOR: f32 = 2.5;
+/// Such a search still expects to have missed this share of its [yield](super::history).
+const MISSED_PER_YIELD: f32 = 0.25;
+/// A long walk with a low yield divides the estimate by up to this. On some data the estimate never
+/// falls below a few percent. A high one is still believed, since results may hide in a few cells.
+const MOST_OVERRULED: f32 = 4.0;
+/// In a costly search, a high yield raises the estimate by up to this. The later holders of such a
+/// search miss more than the model says.
+const MOST_RAISED: f32 = 3.0;
 /// This is added to each member's estimate before its logarithm is taken. Otherwise estimates of a
 /// thousandth and a millionth, which are both negligible, would count as strong disagreement.
 const NEGLIGIBLE: f32 = 0.0015;
@@ -46,7 +58,8 @@ impl Ensemble {
         }
     }
 
-    fn predict(&self, mut inputs: Vec<f32>) -> f32 {
+    /// Returns the estimate with the margin that `thrift` leaves, and with the whole margin.
+    fn predict(&self, mut inputs: Vec<f32>, thrift: f32) -> [f32; 2] {
         inputs.push(1.0);
         let negated_units = self.hidden.scores(Scoring::Dot, &inputs);
         let logarithms: [f32; MEMBERS] = from_fn(|member| {
@@ -57,18 +70,24 @@ impl Ensemble {
         let mean = logarithms.iter().sum::<f32>() / MEMBERS as f32;
         let squares = logarithms.iter().map(|log| (log - mean).powi(2));
         let deviation = (squares.sum::<f32>() / MEMBERS as f32).sqrt();
-        ((mean + CAUTION * deviation).exp() - NEGLIGIBLE).clamp(0.0, 1.0)
+        let margin = CAUTION * deviation;
+        [margin - thrift * (margin - THRIFTY_FACTOR.ln()).max(0.0), margin]
+            .map(|margin| ((mean + margin).exp() - NEGLIGIBLE).clamp(0.0, 1.0))
     }
 }
 
 /// The share of the results that is in this holder's partitions, and that its walk has not scored.
 pub(crate) fn missed_here(evidence: &Evidence) -> f32 {
-    HERE.predict(inputs_here(evidence))
+    let OfEffort { thrift, recent_yield, .. } = evidence.effort;
+    let [thrifty, cautious] = HERE.predict(inputs_here(evidence), thrift.of_search);
+    let most = cautious * MOST_RAISED.powf(thrift.of_search);
+    let by_yield = (MISSED_PER_YIELD * recent_yield).min(most);
+    (thrifty / MOST_OVERRULED.powf(thrift.of_walk)).max(by_yield)
 }
 
 /// The share of the results that is in partitions that no holder has searched.
 pub(crate) fn missed_elsewhere(evidence: &Evidence, unsearched: Unsearched) -> f32 {
-    ELSEWHERE.predict(inputs_elsewhere(evidence, unsearched))
+    ELSEWHERE.predict(inputs_elsewhere(evidence, unsearched), evidence.effort.thrift.of_search)[0]
 }
 
 /// The model's inputs. Ratios become logarithms, and every input is clamped to the range that the

@@ -9,9 +9,10 @@ use trellis_vector::Space;
 use super::{Walk, WalkProgress};
 use crate::baton::{Purpose, RemoteCandidate, Scored};
 use crate::beam::{Candidate, Origin};
+use crate::effort::FEWEST_JUDGED;
 use crate::local_graph::WalkVertex;
 use crate::neighbours::PackedNeighbours;
-use crate::shortlist::shortlist_sigmas;
+use crate::shortlist::{MAX_LISTED, chance_below, shortlist_sigmas, usual_length};
 use crate::stopping::{Assessment, depth_for};
 
 /// How many copies a linking search may return. Copies are kept out of the beam, but a vertex that
@@ -23,16 +24,23 @@ const COPIES_FOR_LINKING: usize = 12;
 const COARSE: f32 = 1.5;
 /// In [`Walk::score_to_beat`], a coarse code's score is raised by this many times its excess error.
 const COARSE_SIGMAS: f32 = 5.0;
+/// No code near the query is taken to err more than this many times as much as the coarsest of the
+/// best.
+const SIGMA_SPREAD: f32 = 2.0;
+/// How many vertices a stub of a shortlist has, beyond twice those that are listed for their rank.
+const STUB: usize = 32;
+/// How many steps it takes to list a vertex and measure its distance, if its record is in memory.
+const STEPS_PER_LISTED: f32 = 0.5;
 
 impl Walk<'_> {
-    pub(super) fn finish(&mut self, assessment: &Assessment) {
+    pub(super) fn finish(&mut self, assessment: &Assessment, shortlist_room: usize) {
         match self.baton.purpose {
             Purpose::Hits => {
                 self.baton.effort.end_walk(assessment.missed, assessment.share);
                 self.progress.shortlist.allowance =
                     self.baton.effort.for_reads(self.baton.k, assessment.share);
                 self.baton.effort.distinct_results = self.distinct_results();
-                self.shortlist(&self.local_graph.layout().space);
+                self.shortlist(&self.local_graph.layout().space, shortlist_room);
             }
             Purpose::Linking => self.gather_neighbours(self.local_graph.point()),
         }
@@ -40,7 +48,7 @@ impl Walk<'_> {
     }
 
     /// Shortlists the vertices that could be among the results, given the errors of their codes.
-    fn shortlist(&mut self, space: &Space) {
+    fn shortlist(&mut self, space: &Space, room: usize) {
         let listed = self.baton.ranks_to_list();
         let mut contenders = self.contenders(listed, space);
         if !self.progress.copies.all.is_empty() {
@@ -52,7 +60,7 @@ impl Walk<'_> {
         // An id can have two vertices, so a few more than k are listed whatever their scores.
         let last_listed =
             self.still_live().nth(listed - 1).map_or(f32::INFINITY, |last| last.score);
-        let mut ties = 0;
+        let (mut ties, mut wanted) = (0, Vec::new());
         for (rank, (&(vertex, score), sigma)) in contenders.iter().zip(sigmas).enumerate() {
             // Any number of exact duplicates may tie, and a few of them are as good as all.
             ties += usize::from(score == to_beat);
@@ -60,10 +68,35 @@ impl Walk<'_> {
                 || score - shortlist_sigmas(self.baton.k) * sigma < to_beat
                 || score == to_beat && ties <= listed;
             if is_wanted && !self.progress.duplicates.contains(&vertex) {
-                let record = self.local_graph.record(vertex);
-                self.progress.shortlist.add(self.baton, space, score, sigma, record);
+                wanted.push((vertex, score, sigma));
             }
         }
+        self.cut_to_fit(&mut wanted, to_beat, room);
+        for (vertex, score, sigma) in wanted {
+            let record = self.local_graph.record(vertex);
+            self.progress.shortlist.add(self.baton, space, score, sigma, record);
+        }
+    }
+
+    /// Keeps only as many vertices, with their scores and errors, as there is time to read and
+    /// `room` to list. The best-ranked and the likeliest stay. The chances of the others come out
+    /// of the allowance, and the reply is partial if they exceed it.
+    fn cut_to_fit(&mut self, wanted: &mut Vec<(WalkVertex, f32, f32)>, to_beat: f32, room: usize) {
+        let (listed, usual) = (self.baton.ranks_to_list(), usual_length(self.baton.k));
+        let in_time = self.time_left.div_duration_f32(self.baton.time_for(STEPS_PER_LISTED));
+        let length = wanted.len().min(in_time as usize).min(MAX_LISTED);
+        // A list that does not fit is cut to a stub, which leaves the room to those that do.
+        let length = if length <= room.max(usual) { length.max(usual) } else { 2 * listed + STUB };
+        if wanted.len() <= length {
+            return;
+        }
+        let margin = |&(_, score, sigma): &(_, f32, f32)| (score - to_beat) / sigma.max(1e-30);
+        wanted[listed..]
+            .select_nth_unstable_by(length - listed, |a, b| margin(a).total_cmp(&margin(b)));
+        let chances = wanted.drain(length..).map(|(_, at, sigma)| chance_below(at, sigma, to_beat));
+        let left = self.progress.shortlist.allowance - chances.sum::<f32>() / self.baton.k as f32;
+        self.baton.result_set.partial |= left < 0.0;
+        self.progress.shortlist.allowance = left.max(0.0);
     }
 
     /// The best `count` vertices on this server, and after them all others whose true scores may be
@@ -84,19 +117,44 @@ impl Walk<'_> {
         let limit = kth + shortlist_sigmas(self.baton.k) * sigma;
         // The first vertices of a clump have far coarser codes than the rest, and so do those that
         // lie on another slab. Either sort may score far worse than `limit`. So if one of the best
-        // is among clumps, every vertex is kept here, and is later judged by its own error.
+        // is among clumps, each vertex is judged by its own error. The score to beat is then raised,
+        // as it will be if the best turn out to have the coarse codes.
         let has_clumps =
             best.iter().any(|&(at, _)| self.local_graph.local_slab(at).slab.has_clumps());
-        let may_be_result = |&(_, score): &(WalkVertex, f32)| score <= limit || has_clumps;
+        let (raised, sigmas) = (kth + COARSE_SIGMAS * sigma, shortlist_sigmas(self.baton.k));
+        let hopeless = raised + sigmas * if has_clumps { self.largest_sigma() } else { 0.0 };
+        let local_graph = &mut self.local_graph;
+        let mut may_be_result = |&(at, score): &(WalkVertex, f32)| {
+            score <= limit
+                || has_clumps
+                    && score <= hopeless
+                    && score - sigmas * local_graph.sigma(at, score) <= raised
+        };
 
         let rest = found.split_off(listed);
-        found.extend(rest.into_iter().filter(may_be_result));
+        found.extend(rest.into_iter().filter(&mut may_be_result));
         let WalkProgress { beam, copies, .. } = &self.progress;
         let pool = (beam.bound() < limit || has_clumps).then(|| beam.pool());
-        let others =
-            copies.all.iter().copied().chain(pool.into_iter().flatten()).filter(may_be_result);
-        found.extend(others.filter(|&(at, _)| self.local_graph.state(at).is_live()));
+        let others = copies.all.iter().copied().chain(pool.into_iter().flatten());
+        let others = Vec::from_iter(others.filter(may_be_result));
+        found.extend(others.into_iter().filter(|&(at, _)| self.local_graph.state(at).is_live()));
         found
+    }
+
+    /// A bound on the error of any code near the query. It spares a long walk from working out the
+    /// error of every vertex that it has scored. There is none if nearly all of the best have the
+    /// fine codes of clumps, which say nothing of how coarse the others are.
+    fn largest_sigma(&mut self) -> f32 {
+        let best = self.progress.beam.live().iter().take(depth_for(self.baton.judged()));
+        let best = Vec::from_iter(best.filter_map(|found| Some((found.here()?, found.score))));
+        let is_coarse = |&&(at, _): &&(WalkVertex, f32)| {
+            self.local_graph.local_slab(at).slab.anchor_number(at.index()) == 0
+        };
+        if 4 * best.iter().filter(is_coarse).count() < best.len().max(FEWEST_JUDGED) {
+            return f32::INFINITY;
+        }
+        let sigmas = best.iter().map(|&(at, score)| self.local_graph.sigma(at, score));
+        SIGMA_SPREAD * sigmas.fold(0.0, f32::max)
     }
 
     /// The expected score of the k-th result, from the hits so far and from this server's best

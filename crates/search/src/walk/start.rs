@@ -225,6 +225,6 @@ impl Walk<'_> {
 }
 
 /// The indexes of a slab's samples.
-fn sampled(slots: usize) -> [usize; SAMPLES_PER_SLAB] {
+pub(super) fn sampled(slots: usize) -> [usize; SAMPLES_PER_SLAB] {
     std::array::from_fn(|nth| nth * slots / SAMPLES_PER_SLAB)
 }

@@ -51,7 +51,7 @@ fn mean(answers: &[Answer], of: impl Fn(&Answer) -> u32) -> f64 {
 }
 
 /// About how many codes a search scored.
-fn work(answer: &Answer) -> u32 {
+pub fn work(answer: &Answer) -> u32 {
     20 * answer.trace.steps + answer.trace.scanned
 }
 
@@ -93,7 +93,7 @@ fn a_higher_target_is_met_for_more_work() {
 }
 
 /// Rows of independent, uniform components from -0.5 to 0.5.
-fn noise(rows: std::ops::Range<u64>) -> Vec<f32> {
+pub fn noise(rows: std::ops::Range<u64>) -> Vec<f32> {
     let component = |n: u64| {
         let mixed = (0..2).fold(n, |x, _| (x ^ x >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         (mixed >> 40) as f32 / (1 << 24) as f32 - 0.5

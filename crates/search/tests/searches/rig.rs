@@ -25,10 +25,15 @@ pub struct Rig {
     pub frozen: BTreeSet<ServerId>,
     /// These servers fail every read.
     pub unreadable: BTreeSet<ServerId>,
+    /// How long each further slice of a walk takes, and each read. Usually they take no time.
+    pub slice_time: Duration,
+    pub read_time: Duration,
+    /// How long a message is said to have waited in its receiver's queue.
+    pub queue_time: Duration,
     pub bytes_sent: usize,
     pub engines: BTreeMap<ServerId, Engine>,
     /// The reads that wait, while every disk is stalled.
-    stalled_reads: Option<Vec<(ServerId, RecordReadId, RecordHandle)>>,
+    pub stalled_reads: Option<Vec<(ServerId, RecordReadId, RecordHandle)>>,
     in_flight: VecDeque<(ServerId, SearchMessage)>,
     answers: BTreeMap<(ServerId, SearchTicket), Result<Answer, SearchError>>,
     neighbours: Option<Vec<LinkCandidate>>,
@@ -95,6 +100,9 @@ impl Rig {
             now: Moment::ZERO,
             frozen: BTreeSet::new(),
             unreadable: BTreeSet::new(),
+            slice_time: Duration::ZERO,
+            read_time: Duration::ZERO,
+            queue_time: Duration::ZERO,
             bytes_sent: 0,
             stalled_reads: None,
             in_flight: VecDeque::new(),
@@ -164,13 +172,16 @@ impl Rig {
             self.begin(via, request);
         }
         self.now += stall;
-        for server in Vec::from_iter(self.views.keys().copied()) {
-            let engine = self.engines.get_mut(&server).expect("a server");
-            engine.handle_timeout(&self.views[&server], self.now);
-            self.carry_out(server);
-        }
+        self.fire_timers();
         self.deliver();
-        for (server, id, record) in self.stalled_reads.take().expect("they were stalled") {
+        let stalled = self.stalled_reads.take().expect("they were stalled");
+        self.answer_reads(stalled);
+        std::mem::take(&mut self.answers).into_values().collect()
+    }
+
+    /// Completes reads that were stalled, and all that follows from them.
+    pub fn answer_reads(&mut self, reads: Vec<(ServerId, RecordReadId, RecordHandle)>) {
+        for (server, id, record) in reads {
             let (engine, record) =
                 (self.engines.get_mut(&server).expect("a server"), record.read().unwrap());
             let read = Read::Fetched(record.as_record());
@@ -178,7 +189,6 @@ impl Rig {
             self.carry_out(server);
         }
         self.deliver();
-        std::mem::take(&mut self.answers).into_values().collect()
     }
 
     pub fn reads(&self) -> u64 {
@@ -218,9 +228,10 @@ impl Rig {
     }
 
     /// Delivers every message, and finishes every walk.
-    fn deliver(&mut self) {
+    pub fn deliver(&mut self) {
         loop {
-            while let Some((server, message)) = self.in_flight.pop_front() {
+            while let Some((server, mut message)) = self.in_flight.pop_front() {
+                message.spend(self.queue_time);
                 let engine = self.engines.get_mut(&server).expect("a server");
                 engine.handle_message(&self.views[&server], message, self.now);
                 self.carry_out(server);
@@ -235,7 +246,19 @@ impl Rig {
         let (engine, view) =
             (self.engines.get_mut(&server).expect("a server"), &self.views[&server]);
         engine.resume_walk(view, (), self.now);
+        self.now += self.slice_time;
         self.carry_out(server);
+        if !(self.slice_time + self.read_time).is_zero() {
+            self.fire_timers();
+        }
+    }
+
+    fn fire_timers(&mut self) {
+        for server in Vec::from_iter(self.views.keys().copied()) {
+            let engine = self.engines.get_mut(&server).expect("a server");
+            engine.handle_timeout(&self.views[&server], self.now);
+            self.carry_out(server);
+        }
     }
 
     fn carry_out(&mut self, server: ServerId) {
@@ -258,6 +281,7 @@ impl Rig {
                 }
                 Output::Read { id, record } => {
                     let record = record.read().unwrap();
+                    self.now += self.read_time;
                     engine.handle_record(view, id, Read::Fetched(record.as_record()), self.now);
                 }
                 Output::Answer { ticket, result } => {

@@ -180,7 +180,7 @@ impl Driver {
         if let Some((engine, ..)) = &mut self.joined {
             engine.handle_timeout(&view, time);
         }
-        self.carry_out(&view, time);
+        self.carry_out(&view);
         self.reader.submit();
         let Some((engine, _, spans)) = &mut self.joined else { return Moment::NEVER };
         let head = self.queue.first_key_value();
@@ -201,8 +201,9 @@ impl Driver {
         let gate_guard = self.shared.gate.enter();
         self.stalls.record_pass(&gate_guard);
         let now = now();
+        engine.set_queue_len(self.queue.len());
         engine.resume_walk(view, gate_guard, now);
-        self.carry_out(view, now);
+        self.carry_out(view);
     }
 
     fn join(&mut self) {
@@ -284,7 +285,7 @@ impl Driver {
             }
         }
         drop(gate_guard);
-        self.carry_out(view, now);
+        self.carry_out(view);
     }
 
     fn complete_reads(&mut self, view: &View) {
@@ -303,13 +304,14 @@ impl Driver {
             };
             engine.handle_record(view, id, read, now);
         });
-        self.carry_out(view, now);
+        self.carry_out(view);
     }
 
-    fn carry_out(&mut self, view: &View, now: Moment) {
+    fn carry_out(&mut self, view: &View) {
         self.take_outputs();
         while !self.wanted.is_empty() {
-            self.look_up(view, now);
+            // The walk that wants the records has taken time, which counts against its deadline.
+            self.look_up(view, clock::now());
             self.take_outputs();
         }
     }

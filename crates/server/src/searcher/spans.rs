@@ -17,7 +17,7 @@ use crate::slow_log::SlowLogger;
 const SLOW_SEARCH: Duration = Duration::from_millis(10);
 /// Lower than [`SLOW_SEARCH`], because a few visits of this length add up to a slow search.
 const SLOW_VISIT: Duration = Duration::from_millis(2);
-/// The engine drops a suspended walk silently at its deadline, so a visit's span may never end. One
+/// The engine drops a baton silently once its search is over, so a visit's span may never end. One
 /// that has been in the same part for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 

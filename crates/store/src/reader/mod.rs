@@ -51,6 +51,12 @@ fn key_of(handle: &RecordHandle) -> BlockKey {
     (Arc::as_ptr(&handle.segment).addr(), handle.block)
 }
 
+struct Waiters<T> {
+    /// The block's key in the queue, for as long as it is there.
+    place: (Moment, u64),
+    requests: Vec<(RecordHandle, T)>,
+}
+
 /// One search thread's queue of disk reads. `T` is the tag by which the caller identifies a
 /// request.
 pub struct Reader<T> {
@@ -63,7 +69,7 @@ pub struct Reader<T> {
     queue: BTreeMap<(Moment, u64), RecordHandle>,
     queued: u64,
     /// The requests for each block that is queued or in flight. They share one read.
-    waiters: FxHashMap<BlockKey, Vec<(RecordHandle, T)>>,
+    waiters: FxHashMap<BlockKey, Waiters<T>>,
     spare_waiters: Vec<Vec<(RecordHandle, T)>>,
     spare_buffers: Vec<Pages>,
     finished: Vec<Finished>,
@@ -113,10 +119,18 @@ impl<T> Reader<T> {
     pub fn request(&mut self, handle: RecordHandle, since: Moment, tag: T) {
         let waiters = self.waiters.entry(key_of(&handle)).or_insert_with(|| {
             self.queued += 1;
-            self.queue.insert((since, self.queued), handle.clone());
-            self.spare_waiters.pop().unwrap_or_default()
+            let place = (since, self.queued);
+            self.queue.insert(place, handle.clone());
+            Waiters { place, requests: self.spare_waiters.pop().unwrap_or_default() }
         });
-        waiters.push((handle, tag));
+        // A block that two searches want must not wait as long as the less urgent would.
+        if since < waiters.place.0
+            && let Some(queued) = self.queue.remove(&waiters.place)
+        {
+            waiters.place.0 = since;
+            self.queue.insert(waiters.place, queued);
+        }
+        waiters.requests.push((handle, tag));
     }
 
     /// Starts as many queued reads as the depth allows, in one system call.
@@ -143,7 +157,8 @@ impl<T> Reader<T> {
             if let Ok(payload) = payload {
                 self.cache.offer(&handle, payload);
             }
-            let mut waiters = self.waiters.remove(&key_of(&handle)).expect("a read has waiters");
+            let waiters = self.waiters.remove(&key_of(&handle)).expect("a read has waiters");
+            let mut waiters = waiters.requests;
             for (handle, tag) in waiters.drain(..) {
                 answer(tag, payload.clone().map(|payload| handle.record_in(payload)));
             }

@@ -1,0 +1,104 @@
+//! What a search has spent, and what it can still afford.
+//!
+//! Work is counted in *steps*: the expansion of one vertex, or whatever else takes as long. A search
+//! that has done little work is cheap to make safer, so it aims well past its target. One that has
+//! done much gives that margin up, which is its *thrift*. Only the clock can make it stop short of
+//! its target, and the reply is then partial. See journal/bug-W3-deadline.md.
+
+use std::time::Duration;
+
+use crate::baton::Baton;
+
+/// [`Thrift::of_search`] rises from 0 to 1 between these amounts of work. An ordinary search does
+/// a quarter of the first.
+const SEARCH_STEPS: (f32, f32) = (400.0, 2000.0);
+/// The same for [`Thrift::of_walk`].
+const WALK_STEPS: (f32, f32) = (1500.0, 5000.0);
+/// A search is in a hurry once this share of its deadline has gone. Its work then counts this many
+/// times towards its thrift. Time alone gives no thrift, because a search that has only waited has
+/// seen too little to do without its margin.
+const HURRY_AFTER: f32 = 0.3;
+const HURRY_FACTOR: f32 = 2.0;
+/// A search is late once this share of its deadline has gone.
+const LATE_AFTER: f32 = 0.45;
+/// A costly search ends its walks when this share of its deadline is left, and its reads when this
+/// share of that is left.
+const RESERVE_SHARE: f32 = 0.2;
+const REPLY_SHARE: f32 = 0.35;
+/// It begins no visit with less than this share of the reserve. That is time for one slice.
+const VISIT_SHARE: f32 = 0.7;
+/// How many steps a read counts for.
+const STEPS_PER_READ: f32 = 4.0;
+
+/// How far a search has given up each of its margins, from 0 to 1.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Thrift {
+    /// Rises with the whole search's work. It removes the margins for data that the model does not
+    /// know, and for a search for very few results.
+    pub of_search: f32,
+    /// Rises with one walk's work. The longer a walk has found nothing new, the more that counts
+    /// against the model's word.
+    pub of_walk: f32,
+    /// A costly search that is late lets its walk use the whole allowance, and not just a part.
+    pub lateness: f32,
+}
+
+/// How many slots are scanned in the time of one step. Much of a step is a fixed wait for memory,
+/// which is worth fewer slots when codes are long.
+pub(crate) fn slots_per_step(dim: usize) -> f32 {
+    40.0 + 20_000.0 / (dim + 32) as f32
+}
+
+impl Baton {
+    /// The work of all of the search's walks so far.
+    pub fn walked(&self) -> f32 {
+        let trace = &self.result_set.trace;
+        trace.steps as f32 + trace.scanned as f32 / slots_per_step(self.query.len())
+    }
+
+    /// How long so many steps take on a slow machine. That is about twice the usual time.
+    pub fn time_for(&self, steps: f32) -> Duration {
+        Duration::from_nanos((steps * (4000.0 + 5.0 * self.query.len() as f32)) as u64)
+    }
+
+    /// The search's thrift, when its present holder has done `work`. A search that was told how
+    /// hard to try has none, and one with a higher target keeps its margin for longer.
+    pub fn thrift(&self, work: f32, time_left: Duration) -> Thrift {
+        if !self.is_for_client() || self.effort.is_fixed {
+            return Thrift::default();
+        }
+        let has_used = |share: f32| time_left < self.deadline().mul_f32(1.0 - share);
+        let hurry = if has_used(HURRY_AFTER) { HURRY_FACTOR } else { 1.0 };
+        let rise = |work: f32, (least, most): (f32, f32)| {
+            let work = work * hurry * self.effort.leniency();
+            ((work / least).max(1.0).ln() / (most / least).ln()).min(1.0)
+        };
+        let of_search = rise(self.walked(), SEARCH_STEPS);
+        let lateness = if has_used(LATE_AFTER) { of_search } else { 0.0 };
+        Thrift { of_search, of_walk: rise(work, WALK_STEPS), lateness }
+    }
+
+    /// The time that a client's search keeps back from walking, to read its records and reply. It
+    /// is in proportion to the work so far, so a cheap search that has merely waited is never cut
+    /// short while it could still finish.
+    pub fn reserve(&self) -> Duration {
+        if !self.is_for_client() {
+            return Duration::ZERO;
+        }
+        let trace = &self.result_set.trace;
+        let reads = trace.reads as f32 + trace.cache_hits as f32;
+        let spent = self.time_for(self.walked() + STEPS_PER_READ * reads);
+        spent.min(self.deadline().mul_f32(RESERVE_SHARE))
+    }
+
+    /// The time that must be left for another visit to be worth risking the hits so far. A visit
+    /// that only resolves overwrites has a reserve of its own.
+    pub fn reserve_before_visit(&self) -> Duration {
+        if self.resolution.is_some() { Duration::ZERO } else { self.reserve().mul_f32(VISIT_SHARE) }
+    }
+
+    /// The part of the reserve that is kept back from reading too.
+    pub fn reply_reserve(&self) -> Duration {
+        self.reserve().mul_f32(REPLY_SHARE)
+    }
+}

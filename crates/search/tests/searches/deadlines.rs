@@ -1,0 +1,217 @@
+//! Searches that cost far more than most. They end in time with what they have, and harm no others.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
+use trellis_search::{Answer, Engine, EngineRequest, LinkingRequest};
+use trellis_standin::{DIM, exact_neighbours};
+use trellis_store::VectorIndex;
+use trellis_types::{Address, CellId, Metric, Moment, Schema, ServerId};
+
+use crate::effort::{noise, work};
+use crate::rig::{COLLECTION, Rig, request};
+use crate::{BUILT, QUERIES, SCHEMA, ids, queries, rig_of};
+
+const SERVER: ServerId = ServerId(1);
+const DEADLINE: Duration = Duration::from_millis(50);
+
+/// Unit vectors on three servers, each of which holds all. No code can rank them for a zero query.
+static UNIT: LazyLock<BuiltCollection> = LazyLock::new(|| {
+    let mut rows = noise(0..16_000);
+    for row in rows.chunks_mut(DIM) {
+        let length = row.iter().map(|x| x * x).sum::<f32>().sqrt();
+        row.iter_mut().for_each(|x| *x /= length);
+    }
+    build_for(3, SCHEMA, &rows)
+});
+
+fn build_for(servers: u32, schema: Schema, rows: &[f32]) -> BuiltCollection {
+    let ids = Vec::from_iter(0..(rows.len() / schema.dim) as u64);
+    build_in_process(&BuildOptions::new(schema, servers), &ids, rows).unwrap()
+}
+
+fn lone_server(schema: Schema, rows: &[f32]) -> Rig {
+    let built = build_for(1, schema, rows);
+    let indexes: Vec<VectorIndex> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
+    Rig::new(schema, &built.plan, &indexes)
+}
+
+fn zero(deadline: Duration) -> EngineRequest {
+    EngineRequest { deadline, ..request(&[0.0; DIM], 10) }
+}
+
+fn visits(rig: &Rig) -> u64 {
+    rig.engines.values().map(|engine| engine.work().visits).sum()
+}
+
+fn assert_is_partial_in_time(rig: &Rig, began: Moment, answer: &Answer) {
+    assert!(answer.partial && answer.hits.len() == 10, "{answer:?}");
+    assert!(rig.now - began < DEADLINE, "{:?}", rig.now - began);
+}
+
+#[test]
+fn a_walk_that_runs_out_of_time_replies_with_what_it_has_found() {
+    let mut rig = rig_of(&BUILT);
+    rig.slice_time = Duration::from_millis(6);
+    for (via, query) in (1..=8).map(ServerId).zip(queries()) {
+        let nearest = rig.search(EngineRequest { beam: Some(64), ..request(query, 1) }).unwrap();
+        let (began, widest) = (rig.now, EngineRequest { beam: Some(10_000), ..request(query, 10) });
+        let answer = rig.search_via(via, widest).unwrap();
+        assert_is_partial_in_time(&rig, began, &answer);
+        assert!(answer.hits[0].distance < 1.5 * nearest.hits[0].distance);
+    }
+}
+
+#[test]
+fn reads_stop_at_the_deadline() {
+    let mut rig = rig_of(&UNIT);
+    rig.read_time = Duration::from_micros(20);
+    let answer = rig.search_via(SERVER, zero(DEADLINE)).unwrap();
+    assert_is_partial_in_time(&rig, Moment::ZERO, &answer);
+    let unhurried = rig.search_via(SERVER, zero(Duration::from_secs(600))).unwrap();
+    assert!(!unhurried.partial && unhurried.trace.reads > answer.trace.reads);
+}
+
+#[test]
+fn a_search_whose_later_reads_never_come_back_replies_with_its_first_hits() {
+    let mut rig = rig_of(&UNIT);
+    rig.frozen.extend([ServerId(2), ServerId(3)]);
+    rig.stalled_reads = Some(Vec::new());
+    let ticket = rig.begin(SERVER, zero(DEADLINE));
+    for _ in 0..4 {
+        let reads = rig.stalled_reads.replace(Vec::new()).unwrap();
+        rig.answer_reads(reads);
+    }
+    let answer = rig.finish(SERVER, ticket).unwrap();
+    assert_is_partial_in_time(&rig, Moment::ZERO, &answer);
+}
+
+#[test]
+fn searches_with_thousands_of_records_to_read_queue_few_and_give_way() {
+    let mut rig = rig_of(&UNIT);
+    rig.stalled_reads = Some(Vec::new());
+    (0..10).for_each(|_| _ = rig.begin(SERVER, zero(Duration::from_secs(600))));
+    for _ in 0..5 {
+        let reads = rig.stalled_reads.replace(Vec::new()).unwrap();
+        assert!(reads.len() <= 10 * 128, "{} reads are queued", reads.len());
+        rig.answer_reads(reads);
+    }
+    rig.now += Duration::from_secs(1);
+    let costly = rig.stalled_reads.replace(Vec::new()).unwrap();
+    let ticket = rig.begin(SERVER, request(&noise(20_000..20_001), 10));
+    rig.deliver();
+    assert!(!rig.is_answered(SERVER, ticket), "the search was shed");
+    let (_, ordinary, _) = rig.stalled_reads.as_ref().unwrap()[0];
+    assert!(!costly.is_empty() && costly.iter().all(|(_, id, _)| ordinary.began() < id.began()));
+}
+
+#[test]
+fn a_threads_shortlists_are_bounded_together() {
+    let mut rig = rig_of(&UNIT);
+    let alone = rig.search_via(SERVER, zero(Duration::from_secs(600))).unwrap().trace.reads;
+    let count = 400_000 / alone as usize;
+    let answers = rig.search_through_stall(
+        (0..3 * count).map(|_| zero(Duration::from_secs(600))),
+        Duration::ZERO,
+    );
+    let answers = Vec::from_iter(answers.into_iter().map(Result::unwrap));
+    let (cut, full): (Vec<_>, Vec<_>) = answers.iter().partition(|answer| answer.partial);
+    assert!((1..count).contains(&full.len()), "{} of {}", full.len(), answers.len());
+    assert!(cut.iter().all(|answer| answer.hits.len() == 10 && answer.trace.reads < 100));
+    assert!(!rig.search_via(SERVER, zero(Duration::from_secs(600))).unwrap().partial);
+}
+
+#[test]
+fn a_costly_search_that_is_getting_on_is_not_hedged() {
+    let costly =
+        EngineRequest { deadline: Duration::from_secs(1), ..request(&noise(20_000..20_001), 10) };
+    let slow_rig = || {
+        let mut rig = rig_of(&UNIT);
+        rig.engines.values_mut().for_each(|e| *e = Engine::new(e.endpoint(), 0).with_slice(64));
+        rig.slice_time = Duration::from_millis(1);
+        rig
+    };
+    let mut rig = slow_rig();
+    assert!(!rig.search_via(SERVER, costly.clone()).unwrap().partial);
+    assert_eq!(visits(&rig), 1);
+
+    // The same when the coordinator is not the holder.
+    let mut rig = slow_rig();
+    rig.views.get_mut(&SERVER).unwrap().loads.remove(&SERVER);
+    let answer = rig.search_via(SERVER, costly).unwrap();
+    assert!(!answer.partial && !answer.trace.servers.contains(&SERVER));
+    assert_eq!(visits(&rig), 1);
+}
+
+#[test]
+fn a_baton_that_has_expired_in_the_queue_is_not_walked() {
+    let mut rig = rig_of(&BUILT);
+    rig.views.get_mut(&SERVER).unwrap().loads.remove(&SERVER);
+    rig.queue_time = Duration::from_secs(2);
+    let (vertex, point) = (Address { cell: CellId(0), slot: 0 }, QUERIES[..DIM].to_vec());
+    let request = LinkingRequest { collection: COLLECTION, vertex, point, count: 64 };
+    assert_eq!(rig.link_via(SERVER, request), None);
+    assert!(rig.engines.values().all(|engine| engine.work().background_steps == 0));
+}
+
+#[test]
+fn a_shadow_search_waits_while_searches_are_queued() {
+    let mut rig = rig_of(&UNIT);
+    let shadow = EngineRequest { is_shadow: true, ..zero(Duration::from_secs(2)) };
+    let ticket = rig.begin(SERVER, shadow);
+    rig.set_backlog(SERVER, 1);
+    (0..1000).for_each(|_| rig.resume_walk(SERVER));
+    assert!(!rig.is_answered(SERVER, ticket) && rig.reads() == 0);
+    rig.set_backlog(SERVER, 0);
+    assert!(!rig.finish(SERVER, ticket).unwrap().partial);
+}
+
+#[test]
+fn a_cell_of_equal_vectors_is_not_scanned_whole() {
+    let (dim, count) = (8, 150_000);
+    let mut rows = vec![0.0; count * dim];
+    rows[..3000 * dim].copy_from_slice(&noise(0..250));
+    let mut rig = lone_server(Schema { dim, ..SCHEMA }, &rows);
+    let near = Vec::from_iter(noise(300..301).iter().map(|x| 0.1 * x));
+    let queries = near.chunks(dim).chain([&rows[rows.len() - dim..], &rows[..dim]]);
+    for (query, k) in queries.zip([1, 10, 100].into_iter().cycle()) {
+        let kth = exact_neighbours(Metric::L2, dim, &rows, query, k)[0][k - 1].distance;
+        for beam in [None, Some(64)] {
+            let answer = rig.search(EngineRequest { beam, ..request(query, k) }).unwrap();
+            assert!(!answer.partial && answer.hits[k - 1].distance <= 1.001 * kth);
+            // With no beam, a search may choose to scan all of so small a collection.
+            assert!(beam.is_none() || answer.trace.scanned < 50_000, "{:?}", answer.trace);
+        }
+    }
+}
+
+#[test]
+fn queries_outside_every_cluster_stop_near_their_target_whatever_their_k() {
+    const CLUSTERS: usize = 8;
+    let (centres, bases) = (noise(0..CLUSTERS as u64), noise(100..100 + 10 * CLUSTERS as u64));
+    let mut rows = Vec::from_iter(noise(1000..401_000).iter().map(|x| 0.05 * x));
+    for (at, row) in rows.chunks_mut(DIM).enumerate() {
+        let (cluster, weights) =
+            (at % CLUSTERS, std::array::from_fn::<_, 10, _>(|i| 17.0 * row[i]));
+        row.rotate_left(at / CLUSTERS % DIM);
+        row.iter_mut().zip(&centres[cluster * DIM..]).for_each(|(x, centre)| *x += centre);
+        for (direction, weight) in bases[cluster * 10 * DIM..].chunks(DIM).zip(weights) {
+            row.iter_mut().zip(direction).for_each(|(x, along)| *x += weight * along);
+        }
+    }
+    let mut rig = lone_server(SCHEMA, &rows);
+    let queries = noise(500_000..500_040);
+    let truths = exact_neighbours(Metric::L2, DIM, &rows, &queries, 10);
+    for k in [1, 10] {
+        let (mut found, mut codes) = (0, 0);
+        for (query, truth) in queries.chunks(DIM).zip(&truths) {
+            let answer = rig.search(request(query, k)).unwrap();
+            assert!(!answer.partial);
+            found += truth[..k].iter().filter(|near| ids(&answer).contains(&near.id)).count();
+            codes += work(&answer) as usize / truths.len();
+        }
+        assert!(codes < 150_000, "{codes} codes for {k}");
+        assert!(100 * found >= 95 * k * truths.len(), "{found} found for {k}");
+    }
+}

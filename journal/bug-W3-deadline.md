@@ -1,0 +1,59 @@
+# W3: hard searches missed the default deadline
+
+## How it showed
+On an idle cluster, up to 58% of searches of text embeddings with near duplicates were partial or errors at the default 50 ms, and recall
+was 0.62 to 0.80. `tests/hard` had been run with a deadline of 1 s, which hid it.
+
+## The causes, and their fixes
+**The rule aimed far past its target.** Its estimate is three deviations above the mean of an ensemble. On unfamiliar data the members
+disagree for ever, so the estimate stayed at 6% to 9% when nothing was missing, until the walk had earned a scan of its whole server.
+
+We recorded walks of over 1,000 steps, counting scans as the steps that they take the time of. There the ensemble's mean was never more
+than about 2.5 times too low. The *yield*, the share of the best vertices that the later half of the work found, was four or more times
+the true misses. So margins now go as work grows (`budget.rs`). The model was not fitted again.
+
+| Work | What changes |
+|---|---|
+| Under 400 steps | Nothing. |
+| 400 to 2,000 in the whole search | The margin shrinks to a factor of 2.5, and a quarter of the yield becomes a floor. A search for one result comes to be judged as one for ten. A walk that has the results to itself gets more of the allowance. |
+| 1,500 to 5,000 in one walk | A low yield may overrule the model by up to four times. |
+| 30% of the deadline gone | Work counts twice. |
+| 45% gone | A costly walk may use the whole allowance. |
+
+A walk that could stop scans the rest of its server only if that takes under 1,000 steps, and any walk only if there is time.
+
+**A walk whose time was up was dropped.** A costly search now keeps up to a fifth of its deadline to read and reply, ends its walk then, and
+is partial unless the rule was satisfied. Slices count long codes and copies at their cost, so that they stay short.
+
+**Among clumps, every scored vertex was shortlisted and sorted.** Each is now first tested against its own error, and most against one bound.
+
+**Equal vectors.** Every slab of their cell looked crowded, and each vector was decoded to find that it was a copy. Once the results could be
+filled with them, such slabs are skipped, and a scan drops the ties (`walk/equals.rs`).
+
+**Hedges doubled the work** of any search that took 6 ms. See [S2](bug-S2-costly-searches.md).
+
+A baton whose time has run out in a queue is no longer walked, which was part of H6.
+
+## What did not work
+Lowering the margin to one deviation gave Gaussian data a recall of 0.93 in full replies. On hard data that the model knows, the three
+deviations are what makes its estimate right, and later holders need even more. Hence a fixed factor, and the floor from the yield.
+
+## Tests
+`crates/search/tests/searches/deadlines.rs`, on a simulated clock. The shortlist among clumps has no test of its own, since only its time
+changed. `cd tests; python -m hard run --set costly` has these kinds of data, and real sentences with near duplicates.
+
+## Cost
+In one process, at k = 10, as steps and codes scanned:
+
+| Kind | Before | Recall | After | Recall |
+|---|---|---|---|---|
+| `edited-sentences`, two topics | 1,260 and 133,000 | 0.999 | 620 and 41,000 | 0.999 |
+| `word-sums-with-copies` | 2,300 and 302,000 | 0.998 | 1,000 and 73,000 | 0.986 |
+| `other-modality`, foreign | 1,200 and 265,000 | 0.986 | 960 and 122,000 | 0.987 |
+| `few-wide-clusters`, central | 6,900 and 1,291,000 | 1.000 | 1,800 and 102,000 | 1.000 |
+| `mostly-equal`, near | 1,100 and 1,000,000 | 1.000 | 370 and 21,000 | 1.000 |
+| 2M Gaussian rows of 48 dimensions | 4,000 and 1,450,000 | 0.981 | 4,600 and 987,000 | 0.968 |
+
+We also compared 600 rows of 33 other cases, at k of 1, 10 and 100, with 200 queries each. None fell under 0.95, and their mean went from
+0.9974 to 0.9971. The other cases were not run again. **Costly searches for one result lose most**: the worst row went from 1.0 to 0.96, and
+so misses the aim of `tests/hard` that at most 0.5% be poor. No format has changed.

@@ -98,6 +98,9 @@ func (r *recording) readExports() {
 			continue
 		}
 		r.log.Add(history.Entry{Op: e.op})
+		if r.revives() {
+			r.log.Add(history.Entry{Audit: r.audit(name)})
+		}
 		r.discard(name)
 	}
 }

@@ -121,7 +121,7 @@ func (s *settings) flags() *flag.FlagSet {
 		s.otherKs = append(s.otherKs, k)
 		return err
 	})
-	f.StringVar(&s.data, "data", "", "also search these hard collections, or groups of them: numbers, dot, limits, large, costly")
+	f.StringVar(&s.data, "data", "", "also search these hard collections, or groups of them: numbers, dot, limits, large, costly, burst")
 	f.IntVar(&s.dataRate, "data-rate", 40, "searches a second in those")
 	f.BoolVar(&s.oddBatches, "odd-batches", false, "also send batches with an invalid item, with an id twice, and of the largest size")
 	f.BoolVar(&s.once, "once", false, "deal each fault once, in the order given and for all of -hold, and then end")

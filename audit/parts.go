@@ -46,7 +46,7 @@ var parts = []part{
 	{name: "locked-files", args: drill + "-servers 3 -faults locked-files"},
 	{name: "strangers", args: drill + "-servers 3 -faults impostor,clone,impostor,clone"},
 	{name: "stale-blocks", args: drill + "-servers 3 -rate 20 -memory 256MiB -serve --reassign-rate=0 -faults stale-blocks"},
-	{name: "costly-burst", args: ordinary + "-for 10s -rate 10 -servers 3 -memory 256MiB -data costly -faults none"},
+	{name: "costly-burst", args: ordinary + "-for 10s -rate 10 -servers 3 -memory 256MiB -data burst -faults none"},
 	{name: "witness", args: drill + "-servers 3 -require-witness -faults rollback-alone,old-alone,rollback-alone"},
 	{name: "dated", args: drill + "-servers 3 -dated -faults kill,kill-majority,freeze"},
 	{name: "clocks", args: drill + "-servers 3 -faults clock-jump,clock-back,clock-jump,clock-back -faketime"},

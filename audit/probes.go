@@ -132,7 +132,7 @@ func (r *recording) probe(ctx context.Context) {
 			asking.Add(1)
 			go func(q question) {
 				defer asking.Done()
-				op := r.ask(q.set, q.set.Queries()[q.sort][q.index], q.k, q.set.Deadline)
+				op := r.ask(r.urls, q.set, q.set.Queries()[q.sort][q.index], q.k, q.set.Deadline)
 				r.log.Add(history.Entry{Probe: &history.Probe{Op: op, Sort: q.sort, Index: q.index}})
 				<-inFlight
 			}(questions[i])
@@ -140,8 +140,8 @@ func (r *recording) probe(ctx context.Context) {
 	}
 }
 
-func (r *recording) ask(set *datasets.Set, vector []float32, k int, deadline time.Duration) history.Op {
-	client := load.Client{Log: r.log, Servers: r.urls, Collection: set.Collection()}
+func (r *recording) ask(urls []string, set *datasets.Set, vector []float32, k int, deadline time.Duration) history.Op {
+	client := load.Client{Log: r.log, Servers: urls, Collection: set.Collection()}
 	op, err := client.SearchFor(vector, history.Query{OtherK: k, Deadline: deadline})
 	if err != nil {
 		op.Error, op.Malformed = err.Error(), errors.Is(err, api.ErrMalformed)
@@ -157,10 +157,12 @@ func (r *recording) pester(ctx context.Context) {
 	}
 }
 
+// askCostly sends it many times at once, all through one server.
 func (r *recording) askCostly(times int, deadline time.Duration) {
+	one := []string{r.urls[rand.Intn(len(r.urls))]}
 	for _, set := range r.sets {
 		if set := set; set.Hostile {
-			parallel.AtMost(times, times, func(int) { r.ask(set, make([]float32, set.Dim), history.K, deadline) })
+			parallel.AtMost(times, times, func(int) { r.ask(one, set, make([]float32, set.Dim), history.K, deadline) })
 		}
 	}
 }

@@ -195,19 +195,22 @@ func (r *recording) patience() time.Duration {
 	return 10 * time.Minute
 }
 
-// auditAndMend records what `trellis check` says. After a revival that may find damage, which the
-// guide mends by an export and an import. So those must work, and are checked as any others are.
+// auditAndMend records what `trellis check` says. After a revival that may find damage, or a read-only
+// collection, which the guide mends by an export and an import.
+// So those must work, and are checked as any others are.
 func (r *recording) auditAndMend(l *load.Load) {
 	audit := r.audit(l.Collection)
-	if strings.Contains(r.faults, "revive") {
+	if r.revives() {
 		err := r.export(l, strings.Join(r.urls, ","))
 		if err != nil {
 			r.log.Mishap(history.RevivalPromise, fmt.Sprintf("%s could not be exported after the revival: %v", l.Collection, err))
 		}
-		audit.Repaired = err == nil && audit.Error != "" && audit.Live > 0
+		audit.Repaired = err == nil && audit.Error != "" && (audit.Live > 0 || strings.Contains(audit.Error, "read-only"))
 	}
 	r.log.Add(history.Entry{Audit: audit})
 }
+
+func (r *recording) revives() bool { return strings.Contains(r.faults, "revive") }
 
 func (r *recording) audit(collection string) *history.Audit {
 	audit := history.Audit{Collection: collection}

@@ -25,7 +25,7 @@ var (
 
 // The group "numbers" has unusual values, "dot" is hard under the dot product, "limits" has the least and
 // the most that the API allows, "large" is too large to scan within the default deadline, and "costly"
-// is larger than the cache.
+// and "burst" are larger than the cache.
 var sets = []*Set{
 	{Name: "unix-time", Group: "numbers", Rows: 9000, Dim: 25, Ks: usual, Deadline: patient, make: tagged(1.5e9, 1.6e9, 1.8e9)},
 	{Name: "dates", Group: "numbers", Rows: 4000, Dim: 25, Ks: ten, Deadline: patient, Upserted: true, make: tagged(20260102, 20260202, 20260302)},
@@ -43,6 +43,7 @@ var sets = []*Set{
 	{Name: "k-1000", Group: "limits", Rows: 20_000, Dim: 32, Ks: []int{1000}, Deadline: patient, make: scaled(1)},
 
 	{Name: "texts", Group: "large", Form: cosine, Rows: 700_000, Dim: 96, Ks: []int{1, 10}, Deadline: history.DefaultDeadline, make: texts},
+	{Name: "many-unit", Group: "burst", Rows: 130_000, Dim: 256, Ks: ten, Deadline: patient, Hostile: true, make: unitVectors},
 	{Name: "unit", Group: "costly", Form: history.Form{Datatype: "f16"}, Rows: 60_000, Dim: 768, Ks: ten, Deadline: 200 * time.Millisecond, Hostile: true, make: unitVectors},
 }
 

@@ -1,9 +1,13 @@
 """The Python client against a healthy cluster."""
 
 import asyncio
+import atexit
+import functools
 import pickle
 import subprocess
 import sys
+import threading
+import time
 
 import numpy as np
 import pytest
@@ -48,6 +52,49 @@ def test_ids_keep_all_64_bits_and_short_rows_are_padded(client):
     hits = points.search_many([[2]], k=3, deadline=PATIENCE_S)
     assert hits.ids.tolist() == [[large, 1, trellis.NO_ID]]
     assert hits.distances.tolist() == [[0, 1, np.inf]]
+
+
+def test_padding_can_be_told_from_a_point_with_the_same_id(client):
+    points = client.create("padding", dim=1)
+    points.upsert([1, trellis.NO_ID], [[1], [2]])
+    hits = points.search_many([[0]], k=4, deadline=PATIENCE_S)
+    assert hits.ids[0, : hits.counts[0]].tolist() == [1, trellis.NO_ID]
+
+
+def all_end(*calls):
+    """A call that hangs is left on its thread, so that it fails its test and no other."""
+    threads = [threading.Thread(target=call, daemon=True) for call in calls]
+    for thread in threads:
+        thread.start()
+    give_up_at = time.monotonic() + PATIENCE_S
+    for thread in threads:
+        thread.join(max(0, give_up_at - time.monotonic()))
+    return not any(thread.is_alive() for thread in threads)
+
+
+def test_a_callback_and_a_generator_of_ids_may_use_the_client(cluster):
+    client, seen = cluster.client(), []
+    atexit.unregister(client.close)
+    points = client.create("callbacks", dim=1)
+    ids = (points.info().dim + n for n in range(2))
+
+    def progress(saved, total):
+        seen.append((saved, total, points.get([1, 2]).ids.tolist()))
+
+    assert all_end(lambda: points.upsert(ids, [[1], [2]], progress=progress))
+    client.close()
+    assert seen[-1] == (2, 2, [1, 2])
+
+
+def test_calls_that_race_with_close_all_end(cluster):
+    def use(client):
+        with pytest.raises(RuntimeError, match="closed"):
+            while True:
+                client.collections()
+
+    for _ in range(20):
+        client = cluster.client()
+        assert all_end(*[functools.partial(use, client)] * 4, client.close, client.close)
 
 
 def test_an_id_that_repeats_across_batches_ends_with_its_last_vector(client):

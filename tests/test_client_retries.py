@@ -99,3 +99,20 @@ def test_a_search_ends_though_every_server_is_silent():
     with pytest.raises(trellis.TrellisError) as raised:
         play(["silence"] * 3, lambda points: points.search([0], deadline=0.2), [])
     assert raised.value.code == "deadline_exceeded"
+
+
+def partial(*missing):
+    return web.json_response({"hits": [], "partial": True, "missing_partitions": missing})
+
+
+def test_a_server_that_cannot_reach_partitions_is_passed_over_for_one_that_can():
+    async def search(points):
+        return [(await points.search([0], deadline=30)).ids.tolist() for _ in range(2)]
+
+    assert play([partial(1), found(7), found(8)], search, []) == [[7], [8]]
+
+
+def test_if_no_server_can_the_reply_that_misses_least_stands():
+    replies = [partial(1, 2), partial(1), error(503, "unavailable")]
+    hits = play(replies, lambda points: points.search([0], deadline=30, allow_partial=True), [])
+    assert (hits.partial, hits.missing_partitions) == (True, [1])

@@ -6,7 +6,9 @@ import atexit
 import functools
 import os
 import threading
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from concurrent.futures import Future
+from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from .client import AsyncClient, AsyncCollection
@@ -14,40 +16,66 @@ from .results import Datatype, Metric
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
+Callbacks = SimpleQueue[Callable[[], object] | None]
 
 
 class LoopThread:
     def __init__(self) -> None:
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="trellis", daemon=True)
+        # Held while a call is handed to the loop, so that none is handed to one that is stopping.
+        # It is re-entrant because a signal's handler may close the client.
+        self._lock = threading.RLock()
+        self._is_stopping = False
         self._thread.start()
 
-    def is_running(self) -> bool:
-        return self._thread.is_alive()
-
-    def run(self, call: Coroutine[Any, Any, Result]) -> Result:
-        # A fork leaves the thread behind, and the call would wait for it for ever.
-        if not self.is_running():
-            call.close()
+    def run(self, call: Coroutine[Any, Any, Result], callbacks: Callbacks | None = None) -> Result:
+        """Waits for `call`, and meanwhile runs what it puts in `callbacks`."""
+        callbacks = callbacks or SimpleQueue()
+        future = self._submit(call, is_last=False)
+        if future is None:
             raise RuntimeError("the client is closed, or belongs to another process")
-        future = asyncio.run_coroutine_threadsafe(call, self._loop)
         try:
+            future.add_done_callback(lambda _: callbacks.put(None))
+            while callback := callbacks.get():
+                callback()
+            if future.cancelled():
+                raise RuntimeError("the client was closed during the call; its outcome is unknown")
             return future.result()
         finally:
             # After Ctrl-C, an upload must not go on in the background.
             future.cancel()
 
-    def stop(self) -> None:
-        self.run(self._cancel_calls())
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
+    def stop(self, clean_up: Callable[[], Awaitable[None]] | None = None) -> None:
+        """Ends every call, and then the thread. Only the first to ask does so."""
+        if future := self._submit(self._finish(clean_up), is_last=True):
+            try:
+                future.result()
+            finally:
+                self._loop.call_soon_threadsafe(self._loop.stop)
+                self._thread.join()
+                self._loop.close()
 
-    async def _cancel_calls(self) -> None:
-        calls = asyncio.all_tasks() - {asyncio.current_task()}
-        for call in calls:
-            call.cancel()
-        await asyncio.gather(*calls, return_exceptions=True)
+    def _submit(self, call: Coroutine[Any, Any, Result], is_last: bool) -> Future[Result] | None:
+        if threading.current_thread() is self._thread:
+            call.close()
+            raise RuntimeError("the client cannot be used from within one of its own calls")
+        # A fork leaves the thread behind, and perhaps the lock held.
+        if self._thread.is_alive():
+            with self._lock:
+                if not self._is_stopping:
+                    self._is_stopping = is_last
+                    return asyncio.run_coroutine_threadsafe(call, self._loop)
+        call.close()
+        return None
+
+    async def _finish(self, clean_up: Callable[[], Awaitable[None]] | None) -> None:
+        while calls := asyncio.all_tasks() - {asyncio.current_task()}:
+            for call in calls:
+                call.cancel()
+            await asyncio.gather(*calls, return_exceptions=True)
+        if clean_up:
+            await clean_up()
 
 
 def blocking(
@@ -56,7 +84,17 @@ def blocking(
     @functools.wraps(method)
     def call(self: Any, /, *args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
         thread: LoopThread = self._thread
-        return thread.run(method(self._inner, *args, **kwargs))
+        callbacks: Callbacks = SimpleQueue()
+
+        def prepare(argument: Any, name: str = "") -> Any:
+            """The caller's own code runs on the caller's thread, where it may use the client."""
+            if name == "progress" and callable(argument):
+                return lambda *counts: callbacks.put(functools.partial(argument, *counts))
+            return list(argument) if isinstance(argument, Iterator) else argument
+
+        start: Callable[..., Coroutine[Any, Any, Result]] = method
+        named = {name: prepare(argument, name) for name, argument in kwargs.items()}
+        return thread.run(start(self._inner, *map(prepare, args), **named), callbacks)
 
     return call
 
@@ -89,10 +127,9 @@ class Client:
         self.close()
 
     def close(self) -> None:
+        """Calls that other threads are making raise `RuntimeError`."""
         atexit.unregister(self.close)
-        if self._thread.is_running():
-            self._thread.run(self._inner.__aexit__())
-            self._thread.stop()
+        self._thread.stop(self._inner.__aexit__)
 
     def collection(self, name: str) -> "Collection":
         """A collection that exists already. No server is asked."""

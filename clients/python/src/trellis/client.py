@@ -219,6 +219,7 @@ class AsyncCollection:
             ids=np.full((len(queries), k), NO_ID),
             distances=np.full((len(queries), k), np.inf, np.float32),
             partial=np.zeros(len(queries), np.bool_),
+            counts=np.zeros(len(queries), np.intp),
         )
 
         async def search(row: int) -> None:
@@ -226,7 +227,7 @@ class AsyncCollection:
             hits = await self.search(query, k, deadline=deadline, beam=beam, allow_partial=True)
             found.ids[row, : len(hits.ids)] = hits.ids
             found.distances[row, : len(hits.ids)] = hits.distances
-            found.partial[row] = hits.partial
+            found.partial[row], found.counts[row] = hits.partial, len(hits.ids)
 
         await each(range(len(queries)), search, at_once)
         if found.partial.any() and not allow_partial:

@@ -12,7 +12,10 @@ Metric = Literal["l2", "cosine", "dot"]
 Datatype = Literal["f32", "f16"]
 
 NO_ID = np.uint64(2**64 - 1)
-"""Fills a row of `BatchHits.ids` that has fewer than `k` hits. Its distance is infinite."""
+"""Fills a row of `BatchHits.ids` that has fewer than `k` hits. Its distance is infinite.
+
+A point may have this id too, since any 64 bits are an id. `BatchHits.counts` tells them apart.
+"""
 
 
 @dataclass(frozen=True)
@@ -56,11 +59,15 @@ class Hits:
 
 @dataclass(frozen=True, eq=False)
 class BatchHits:
-    """A row of `k` for each query, and for each query whether its search was partial."""
+    """A row of `k` for each query, and for each query whether its search was partial.
+
+    Only the first `counts[row]` entries of a row are hits. The rest are padding.
+    """
 
     ids: Ids
     distances: Floats
     partial: NDArray[np.bool_]
+    counts: NDArray[np.intp]
 
 
 @dataclass(frozen=True, eq=False)

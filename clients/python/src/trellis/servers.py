@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import random
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from time import monotonic
 from typing import Any
 
@@ -23,6 +23,8 @@ CONNECT_TIMEOUT_S = 2.0
 COMPARE_TIMEOUT_S = 1.0
 PROBE_INTERVAL_S = 0.5
 PROBES_PER_DISCOVERY = 120
+# How many servers that seem well are probed each time, since one that is cut off still answers.
+SPOT_CHECKS = 4
 
 # Any other code means that the request itself is at fault, so that no server would take it.
 NOT_TAKEN = {"unavailable", "overloaded"}
@@ -50,6 +52,8 @@ class Servers:
         self._cluster = {"Trellis-Cluster": cluster} if cluster else {}
         self._members: list[str] = []
         self._suspects: set[str] = set()
+        # Those that answer, and say that they are not ready. They are asked before the suspects.
+        self._unready: set[str] = set()
         self._key = {"Authorization": f"Bearer {api_key}"} if api_key else {}
         connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca))
         self._session = aiohttp.ClientSession(connector=connector, middlewares=[send_once])
@@ -63,24 +67,28 @@ class Servers:
     async def read(self, path: str, timeout_s: float, body: Callable[[float], Any] | None) -> Any:
         """Makes a call that changes nothing, and returns the first answer of any server.
 
-        `body` is given the seconds that are left.
+        `body` is given the seconds that are left. A search that could not reach some partitions is
+        also sent elsewhere, because its server may be cut off. If none does better, it stands.
         """
         deadline = monotonic() + timeout_s
         patience_s = min(PATIENCE_SHARE * timeout_s, MAX_PATIENCE_S)
         untried = self._choose()
         asked: dict[asyncio.Task[Any], str] = {}
         failure = None
+        partials: dict[str, Any] = {}
         try:
             while (left_s := deadline - monotonic()) > 0 and (untried or asked):
                 if untried:
                     url, request = untried.pop(0), body(left_s) if body else None
                     call = self._call(url, "POST" if body else "GET", path, request, None)
                     asked[asyncio.create_task(call)] = url
-                wait_s = min(patience_s, left_s) if untried else left_s
+                wait_s = min(patience_s, left_s) if untried or partials else left_s
                 ended, _ = await asyncio.wait(asked, timeout=wait_s, return_when="FIRST_COMPLETED")
+                if partials and not (ended or untried):
+                    break
                 for task in ended:
                     overtaken = list(asked.values())[: list(asked).index(task)]
-                    del asked[task]
+                    url = asked.pop(task)
                     try:
                         reply = task.result()
                     except TrellisError as error:
@@ -88,12 +96,18 @@ class Servers:
                             raise
                         failure = error
                     else:
+                        if reply.get("missing_partitions"):
+                            partials[url] = reply
+                            continue
+                        self._unready.update(partials)
                         self._suspects.update(overtaken)
                         return reply
         finally:
             for task in asked:
                 if not task.cancel():
                     task.exception()
+        if partials:
+            return min(partials.values(), key=lambda reply: len(reply["missing_partitions"]))
         if failure and not asked:
             raise failure
         raise TrellisError("deadline_exceeded", f"no server answered within {timeout_s:g} s")
@@ -120,6 +134,7 @@ class Servers:
         members = [server["url"] for server in cluster["servers"]]
         self._suspects |= set(members) - set(self._members)
         self._suspects &= {*members, *self._seeds}
+        self._unready &= {*members, *self._seeds}
         self._members = members
         await self._probe()
 
@@ -143,25 +158,29 @@ class Servers:
 
     def _choose(self) -> list[str]:
         members = random.sample(self._members, len(self._members))
-        ranked = sorted(dict.fromkeys(members + self._seeds), key=self._suspects.__contains__)
+        ranked = sorted(
+            dict.fromkeys(members + self._seeds),
+            key=lambda url: (url in self._suspects, url in self._unready),
+        )
         # Until the members are known, any seed may be the only one that is alive.
         return ranked[:MAX_TRIES] if members else ranked
 
     async def _watch(self) -> None:
         for turn in itertools.count(1):
             await asyncio.sleep(PROBE_INTERVAL_S)
-            await self._probe()
+            await self._probe(random.sample(self._members, min(SPOT_CHECKS, len(self._members))))
             if turn % PROBES_PER_DISCOVERY == 0:
                 with contextlib.suppress(TrellisError):
                     await self.discover(MAX_TRIES * MAX_PATIENCE_S)
 
-    async def _probe(self) -> None:
+    async def _probe(self, others: Iterable[str] = ()) -> None:
         async def probe(url: str) -> None:
             with contextlib.suppress(TrellisError):
                 await self._call(url, "GET", "/readyz", None, CONNECT_TIMEOUT_S)
                 self._suspects.discard(url)
+                self._unready.discard(url)
 
-        await asyncio.gather(*map(probe, self._suspects))
+        await asyncio.gather(*map(probe, self._suspects.union(self._unready, others)))
 
     async def _call(
         self, url: str, method: str, path: str, body: Any, timeout_s: float | None
@@ -180,6 +199,9 @@ class Servers:
             if response.status == 200:
                 return reply
             error = TrellisError(reply["error"]["code"], reply["error"]["message"])
+            if path == "/readyz" and error.code == "unavailable" and url not in self._suspects:
+                self._unready.add(url)
+                raise error
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as cause:
             error = TrellisError("unavailable", str(cause))
         except asyncio.TimeoutError:

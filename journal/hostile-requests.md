@@ -53,7 +53,7 @@ Every body and every reply passes through `server/src/api/bodies.rs`, and is cha
   had been let in. They are refused at once, and the importer sends its batch again.
 - **An import's long call gives its charge back after each message.** At first it kept it, as a stream of searches does. On a server of
   128 MiB that left no room for even one batch of rows, and the import never ended.
-- **A reply is charged until the socket has taken it**, and a get or a search keeps its charge even if its client has left.
+- **A reply is charged until the socket has taken it**, and a request keeps its charge even if its client has left.
 - **A size does not bound what is parsed from it.** An empty search takes 2 bytes in protobuf and 64 in memory, and the JSON parser
   quotes an unexpected string at up to six times its length. So lists and strings are counted first. Only calls that carry points
   may be over 1 MiB.

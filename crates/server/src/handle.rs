@@ -16,6 +16,7 @@ use trellis_store::Disk;
 use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, ServerId};
 
+use crate::api::Call;
 use crate::inbox::{Caller, ControlInbox, InboxEvent};
 use crate::memory::Memory;
 use crate::searcher::{RecallMonitors, Searchers};
@@ -295,7 +296,8 @@ impl Handle {
             return Err(from_node(NodeError::Overloaded));
         };
         let (reply, answer) = oneshot::channel();
-        self.inbox.push(InboxEvent::Request(request, Caller { reply, _permit: permit }));
+        let caller = Caller { reply, _permit: permit, _call: Call::current() };
+        self.inbox.push(InboxEvent::Request(request, caller));
         match answer.await {
             Ok(Reply::Failed(error)) => Err(from_node(error)),
             Ok(reply) => Ok(reply),

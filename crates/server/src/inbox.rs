@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use trellis_node::{Input, Reply, Request};
 
+use crate::api::Call;
 use crate::connections::ConnectionPermit;
 use crate::peers::Socket;
 
@@ -30,6 +31,8 @@ pub struct Caller {
     pub reply: oneshot::Sender<Reply>,
     /// Held until the reply, even if the caller has stopped waiting for it.
     pub _permit: OwnedSemaphorePermit,
+    /// Likewise keeps the request's memory charged.
+    pub _call: Option<Call>,
 }
 
 #[derive(Clone)]

@@ -9,7 +9,7 @@ use anyhow::Context;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::api::ApiClient;
-use crate::connections::{ConnectionPermit, Connections};
+use crate::connections::{ConnectionPermit, Connections, Stage};
 use crate::inbox::InboxEvent;
 use crate::peers::{PEER_PREFIX, Socket};
 use crate::searcher::BATON_PREFIX;
@@ -66,7 +66,7 @@ async fn hand_over(socket: TcpStream, handle: &Handle, permit: ConnectionPermit)
         return Ok(());
     };
     if trust == Trust::Peer {
-        connections.recognize(connection);
+        connections.note_stage(connection, Stage::Peer);
     }
     match first_byte {
         PEER_PREFIX | BATON_PREFIX if trust != Trust::Peer => {

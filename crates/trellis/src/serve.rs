@@ -55,9 +55,10 @@ impl Args {
         let Config { insecure, log_json, share_files, .. } = file;
         self.settings = file;
         self.update_from(command);
-        self.settings.insecure |= insecure;
-        self.settings.log_json |= log_json;
-        self.settings.share_files |= share_files;
+        let is_unset = |variable| env::var_os(variable).is_none();
+        self.settings.insecure |= insecure && is_unset("TRELLIS_INSECURE");
+        self.settings.log_json |= log_json && is_unset("TRELLIS_LOG_JSON");
+        self.settings.share_files |= share_files && is_unset("TRELLIS_SHARE_FILES");
     }
 }
 

@@ -16,7 +16,6 @@ use tonic::Status;
 use trellis_api::{Error, Result, limits};
 
 use super::call::{Call, CallShape, Terms};
-use super::http::is_grpc;
 use crate::connections::{Charge, ClientTransfer, Direction};
 
 /// A body is charged this many times its size: for itself, for the numbers that it is parsed into,
@@ -30,6 +29,9 @@ const FIRST_BYTES: usize = 12 << 10;
 const UNKNOWN_LENGTH_BYTES: usize = 1 << 20;
 /// How long an upload waits for memory.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
+/// How long an import's stream waits for memory. It is less than the silence after which an importer
+/// is taken to be gone.
+const IMPORT_PATIENCE: Duration = Duration::from_secs(25);
 /// The body of a refused request is still read and discarded, up to this size. Most clients do not
 /// read a reply until they have sent the whole body, and would otherwise see only a broken
 /// connection.
@@ -67,7 +69,8 @@ async fn read_whole(
     call: &Call,
     max_bytes: usize,
 ) -> Result<Bytes> {
-    let is_grpc = is_grpc(&head.headers);
+    // The path decides, because the gRPC services decode a body whatever its `Content-Type`.
+    let is_grpc = head.uri.path().starts_with("/trellis.v1.");
     let max_bytes = max_bytes + if is_grpc { GRPC_PREFIX_BYTES } else { 0 };
     // An HTTP/2 request never waits for memory. Its unread bytes would use up the flow-control
     // window that all streams of the connection share.
@@ -102,6 +105,10 @@ async fn read_whole(
     }
     drop(transfer);
     if is_grpc {
+        // The decoder would go on to a second message, whose fields have not been counted.
+        if grpc_length(&bytes).is_some_and(|length| length < bytes.len()) {
+            return Err(Error::invalid("this call takes one message"));
+        }
         limits::fields(bytes.get(GRPC_PREFIX_BYTES..).unwrap_or_default())?;
     }
     charge.resize(charge.bytes().min(EXPANSION * bytes.len()))?;
@@ -170,15 +177,23 @@ impl Messages {
             };
             let chunk = chunk.map_err(|_| Error::unavailable("the stream was cut short"))?;
             // The message is held twice: in `pending`, and in the gRPC decoder's buffer.
-            let needed = 2 * (self.pending.len() + chunk.len());
-            if needed > self.charge.bytes() {
-                // An import cannot be resumed, so its stream waits for memory instead of failing at
-                // once.
-                let waits = self.terms.shape == CallShape::ImportStream;
-                let patience = if waits { UPLOAD_PATIENCE } else { Duration::ZERO };
-                self.charge.resize_waiting(needed, patience).await?;
-            }
             self.pending.extend_from_slice(&chunk);
+            let needed = 2 * self.pending.len();
+            if needed <= self.charge.bytes() {
+                continue;
+            }
+            if self.terms.shape == CallShape::ImportStream && self.pending.len() > FIRST_BYTES {
+                // An import cannot be resumed, so its stream waits for memory instead of failing at
+                // once. It waits for all that the message needs, because imports that each held a
+                // part would wait for each other. That delay is not the client's fault.
+                let length = grpc_length(&self.pending).expect("its prefix has come");
+                limits::size(length - GRPC_PREFIX_BYTES, self.terms.max_bytes)?;
+                transfer = None;
+                let whole = needed.max(2 * length);
+                self.charge.resize_waiting(whole, IMPORT_PATIENCE).await?;
+            } else {
+                self.charge.resize(needed)?;
+            }
         }
     }
 }

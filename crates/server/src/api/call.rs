@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::{HeaderMap, Method};
+use axum::http::{Method, Request};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BYTES};
 use trellis_api::{Error, Result};
+use trellis_cluster::Metadata;
 
 use super::access;
 use crate::connections::{CallGuard, Charge, Connection, Side, WorkGuard};
@@ -18,6 +19,12 @@ use crate::searcher::Searcher;
 const CALL_BYTES: usize = 8 << 10;
 /// The base charge of every route that may hold a copy of the cluster's status.
 const REPORT_BYTES: usize = 48 << 10;
+/// In a large cluster those routes are charged more: for the status, its copy in the API's types,
+/// and that copy's JSON.
+const STATUS_BYTES_PER_PARTITION: usize = 768;
+const STATUS_BYTES_PER_SERVER: usize = 4 << 10;
+/// What a header takes beyond its text. HTTP/2 can name one in a single byte.
+const HEADER_BYTES: usize = 128;
 /// How long a call whose request has arrived waits for the memory for its reply.
 const REPLY_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -25,6 +32,10 @@ const REPLY_PATIENCE: Duration = Duration::from_secs(3);
 /// threads so that it does not hold up a search thread, and too many of those would starve the
 /// server's own threads.
 static OFFLOADED: Semaphore = Semaphore::const_new(4);
+
+tokio::task_local! {
+    static CURRENT: Call;
+}
 
 /// How a call's request arrives.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,6 +60,7 @@ pub struct Terms {
     pub max_bytes: usize,
     side: Side,
     base_bytes: usize,
+    may_hold_status: bool,
 }
 
 impl Terms {
@@ -56,7 +68,10 @@ impl Terms {
     /// bounded by default.
     pub fn of(method: &Method, path: &str, is_importing: impl Fn() -> bool) -> Self {
         let side = if access::is_read(method, path) { Side::Reads } else { Side::Writes };
-        let (shape, max_bytes, base_bytes) = match path.rsplit_once('/').unwrap_or_default() {
+        let (parent, last) = path.rsplit_once('/').unwrap_or_default();
+        // A collection may be named like a call.
+        let last = if parent == "/v1/collections" { "" } else { last };
+        let (shape, max_bytes, base_bytes) = match (parent, last) {
             ("/trellis.v1.Trellis", "SearchStream") => {
                 (CallShape::SearchStream, MAX_STREAM_MESSAGE_BYTES, 2 * CALL_BYTES)
             }
@@ -72,7 +87,9 @@ impl Terms {
             }
             _ => (CallShape::Unary, MAX_QUERY_BYTES, REPORT_BYTES),
         };
-        Self { shape, max_bytes, side, base_bytes }
+        let may_hold_status = base_bytes == REPORT_BYTES
+            && !matches!(last, "healthz" | "readyz" | "ids" | "ListIds" | "GetRoutes" | "GetUsage");
+        Self { shape, max_bytes, side, base_bytes, may_hold_status }
     }
 }
 
@@ -104,12 +121,36 @@ impl Call {
 
     /// Charges the rest of the route's base memory, and the headers if they are large. The body is
     /// charged separately.
-    pub fn admit(&self, terms: Terms, headers: &HeaderMap) -> Result<()> {
-        let head_bytes: usize = headers.values().map(|value| value.len()).sum();
+    pub fn admit<B>(
+        &self,
+        terms: Terms,
+        request: &Request<B>,
+        metadata: impl FnOnce() -> Result<Arc<Metadata>>,
+    ) -> Result<()> {
+        let headers = request.headers().iter();
+        let headers = headers.map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
+        let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+        let head_bytes = headers.sum::<usize>() + target;
+        let metadata = terms.may_hold_status.then(metadata).and_then(Result::ok);
+        let status_bytes = metadata.map_or(0, |metadata| {
+            metadata.partitions.len() * STATUS_BYTES_PER_PARTITION
+                + metadata.servers.len() * STATUS_BYTES_PER_SERVER
+        });
         // `begin` has already charged `CALL_BYTES`, which covers headers of up to a quarter of
         // that.
         let covered = CALL_BYTES + CALL_BYTES / 4;
-        self.reserve_now((terms.base_bytes + head_bytes).saturating_sub(covered))
+        self.reserve_now((terms.base_bytes.max(status_bytes) + head_bytes).saturating_sub(covered))
+    }
+
+    /// Runs a handler, for which this is then the [`current`](Self::current) call.
+    pub fn scope<F: Future>(&self, handler: F) -> impl Future<Output = F::Output> + use<F> {
+        CURRENT.scope(self.clone(), handler)
+    }
+
+    /// The call that the running task is handling, if any. Whatever passes work to another thread
+    /// sends this along, since that work goes on if the client hangs up.
+    pub fn current() -> Option<Self> {
+        CURRENT.try_with(Self::clone).ok()
     }
 
     pub fn connection(&self) -> &Arc<Connection> {

@@ -39,7 +39,8 @@ use trellis_security::Keys;
 
 use self::bodies::ReplyBody;
 pub use self::browsers::AllowedHosts;
-use self::call::{Call, CallShape, Terms};
+pub use self::call::Call;
+use self::call::{CallShape, Terms};
 pub use self::grpc::GrpcResult;
 use self::service::Service;
 use crate::Handle;
@@ -200,7 +201,7 @@ impl ApiSession {
         if keys.is_none() {
             hosts.admit(&request, self.is_tls)?;
         }
-        call.admit(terms, request.headers())?;
+        call.admit(terms, &request, || self.api.handle.metadata())?;
         // No route that is open to all takes a body.
         Ok(request.map(|body| if trust >= Trust::Reader { Body::new(body) } else { Body::empty() }))
     }
@@ -217,7 +218,7 @@ impl ApiSession {
         // This waits for the body, so that the client gets the refusal and not a broken connection.
         access::check_cluster(&head.headers, &self.api.handle)?;
         head.extensions.insert(call.clone());
-        let Ok(response) = self.api.routes.call(Request::from_parts(head, body)).await;
+        let Ok(response) = call.scope(self.api.routes.call(Request::from_parts(head, body))).await;
         Ok(response)
     }
 }

@@ -23,6 +23,9 @@ pub(super) const ALLOWANCE_BYTES: usize = 64 << 10;
 const FAIR_SHARE_BYTES: usize = 4 << 20;
 /// Each pool's limit is the memory budget divided by this, or less if the data leaves little free.
 const POOL_DIVISOR: u64 = 6;
+/// Allowances are given only while abandoned ones take less than the memory budget divided by this.
+/// Otherwise a client could have any number of them, by hanging up and connecting again.
+const ABANDONED_DIVISOR: u64 = 32;
 const MIN_POOL_BYTES: u64 = 8 << 20;
 /// A charge this large shrinks the block cache at once, and not at the next measurement.
 const URGENT_BYTES: usize = 2 << 20;
@@ -39,6 +42,8 @@ pub enum Side {
 pub struct Budget {
     memory: Arc<Memory>,
     pools: [MemoryPool; 2],
+    /// The allowances that closed connections still hold, for work that has outlived them.
+    pub(super) abandoned_bytes: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -61,7 +66,7 @@ enum Ceiling {
 
 impl Budget {
     pub fn new(memory: Arc<Memory>) -> Self {
-        let budget = Self { memory, pools: Default::default() };
+        let budget = Self { memory, pools: Default::default(), abandoned_bytes: 0.into() };
         budget.revise();
         budget
     }
@@ -91,6 +96,10 @@ impl Budget {
             self.memory.fit_cache();
         }
         true
+    }
+
+    fn gives_allowances(&self) -> bool {
+        (self.abandoned_bytes.load(Relaxed) as u64) < self.memory.target_bytes / ABANDONED_DIVISOR
     }
 
     fn give_back(&self, side: Side, bytes: usize) {
@@ -177,6 +186,7 @@ impl Charge {
             return Ok(());
         }
         if self.may_use_allowance
+            && budget.gives_allowances()
             && allowance_used.fetch_update(Relaxed, Relaxed, within_allowance).is_ok()
         {
             self.from_allowance += more;

@@ -20,6 +20,8 @@ pub struct Connection {
     pub(super) client: SocketAddr,
     pub(super) budget: Arc<Budget>,
     pub(super) allowance_used: AtomicUsize,
+    /// How much of the allowance was in use when the socket closed.
+    abandoned_bytes: AtomicUsize,
     /// The bytes that this connection holds of each pool, indexed by [`Side`](super::Side).
     pub(super) pools_used: [AtomicUsize; 2],
     state: Mutex<ConnectionState>,
@@ -80,6 +82,7 @@ impl Connection {
             client,
             budget,
             allowance_used: AtomicUsize::default(),
+            abandoned_bytes: AtomicUsize::default(),
             pools_used: Default::default(),
             state: Mutex::new(state),
             is_stranger: AtomicBool::default(),
@@ -180,6 +183,13 @@ impl Connection {
         self.closing.notify_one();
     }
 
+    /// Records that the socket has closed. Work for the connection may go on.
+    pub(super) fn abandon(&self) {
+        let bytes = self.allowance_used.load(Relaxed);
+        self.abandoned_bytes.store(bytes, Relaxed);
+        self.budget.abandoned_bytes.fetch_add(bytes, Relaxed);
+    }
+
     pub(super) fn is_closing(&self) -> bool {
         self.is_closing.load(Relaxed)
     }
@@ -196,6 +206,12 @@ impl Connection {
             () = self.closing.notified() => None,
             served = serve => Some(served),
         }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.budget.abandoned_bytes.fetch_sub(*self.abandoned_bytes.get_mut(), Relaxed);
     }
 }
 

@@ -254,6 +254,7 @@ impl ConnectionTable {
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
+        self.connection.abandon();
         let (mut table, number) = (self.connections.table.lock(), self.connection.number);
         table.strangers.0.remove(&number);
         table.remove(self.connection.client.ip(), number);

@@ -35,6 +35,8 @@ pub enum Stage {
     /// It has sent the whole of TLS's first message.
     Handshaking,
     Secured,
+    /// It has shown a server's certificate, and is on its way to the thread that will keep it.
+    Peer,
     /// It does not use TLS, so it can only be a check of health.
     Plain,
     /// It has made a request with no key, or sent more than a client would before its first.

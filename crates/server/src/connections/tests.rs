@@ -196,3 +196,13 @@ fn a_stranger_takes_nothing_from_the_pools() {
     let permit = stranger(&connections, 1, Stage::Keyless);
     assert_eq!(charge(&permit, Side::Writes, MIB).unwrap().bytes(), 0);
 }
+
+#[test]
+fn hanging_up_and_connecting_again_earns_no_end_of_allowances() {
+    let connections = connections(10);
+    let abandon = || charge(&connect(&connections, 1), Side::Reads, ALLOWANCE_BYTES);
+    let abandoned: Vec<_> = std::iter::from_fn(abandon).take(16 << 10).collect();
+    assert!(abandoned.len() * ALLOWANCE_BYTES < 256 * MIB, "{} were granted", abandoned.len());
+    drop(abandoned);
+    assert_eq!(connections.budget.abandoned_bytes.load(Relaxed), 0);
+}

@@ -19,6 +19,7 @@ use trellis_types::{CollectionId, ServerId};
 
 use super::build_failed;
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone};
+use crate::api::Call;
 use crate::{Handle, MemoryLoan};
 
 /// Import threads run at low priority, so that they hardly slow the searches of other collections.
@@ -75,7 +76,8 @@ pub async fn on_pool<T: Send + 'static>(
     work: impl FnOnce() -> trellis_import::Result<T> + Send + 'static,
 ) -> Result<T> {
     let (sender, receiver) = oneshot::channel();
-    pool.spawn(move || drop(sender.send(work())));
+    let call = Call::current();
+    pool.spawn(move || drop((sender.send(work()), call)));
     receiver.await.expect("a pool runs all that it is given").map_err(build_failed)
 }
 

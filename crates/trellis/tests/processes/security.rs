@@ -218,6 +218,9 @@ fn an_unprotected_server_does_not_listen_beyond_loopback() {
     fail(&mut serve(" --tls certs/host"), "--insecure");
     fail(&mut serve(" --keys keys --insecure"), "--keys needs --tls");
     fail(&mut serve(" --insecure"), "--memory must be");
+    fs::write(dir.path().join("open.toml"), "insecure = true").unwrap();
+    fail(&mut serve(" --config open.toml"), "--memory must be");
+    fail(serve(" --config open.toml").env("TRELLIS_INSECURE", "false"), "--insecure");
     fail(&mut serve(" --tls certs/host --keys keys --advertise other:1"), "would not accept");
     fail(&mut serve(" --tls certs/host --keys keys --advertise host:1"), "--memory must be");
 }

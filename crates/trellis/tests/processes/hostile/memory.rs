@@ -174,3 +174,59 @@ async fn grpc_messages_are_counted_at_their_decoded_size() {
     let search = proto::SearchRequest { collection, vector, deadline_ms, ..Default::default() };
     assert_eq!(connect().await.unwrap().search(search).await.unwrap().get_ref().hits[0].id, 1);
 }
+
+fn grpc_upsert(content_type: &str, messages: &[&[u8]]) -> Vec<u8> {
+    let framed =
+        |message: &&[u8]| [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
+    let body: Vec<u8> = messages.iter().flat_map(framed).collect();
+    let headers = format!("Content-Type: {content_type}\r\nContent-Length: {}", body.len());
+    [format!("POST /trellis.v1.Trellis/Upsert HTTP/1.1\r\n{headers}\r\n\r\n").into(), body].concat()
+}
+
+#[test]
+fn a_false_content_type_or_a_second_message_does_not_escape_the_count_of_fields() {
+    let target = Target::start(&["--memory=256MiB"]);
+    let empty_points = [0x12, 0].repeat(BODY_BYTES / 2);
+    for request in [
+        grpc_upsert("text/plain", &[&empty_points]),
+        grpc_upsert("application/grpc", &[b"\x0a\x01c", &empty_points]),
+    ] {
+        status_of(&target.send(&request));
+        assert!(target.peak_mib() <= 256, "the server took {} MiB", target.peak_mib());
+    }
+}
+
+#[test]
+fn bursts_of_calls_whose_clients_hang_up_or_fall_idle_stay_within_the_budget() {
+    let target = Target::start(&["--memory=128MiB"]);
+    let path = "/v1/cluster";
+    // In HPACK: GET, http, a literal path, and then headers of one byte each.
+    let headers = [&[0x82, 0x86, 4, path.len() as u8], path.as_bytes(), &[0x90; 40]].concat();
+    let calls = (0..1000).flat_map(|number| http2_frame(1, 5, 2 * number + 1, &headers));
+    let burst = [PREFACE, &http2_frame(4, 0, 0, &[]), &Vec::from_iter(calls)].concat();
+    let idle: Vec<_> = (0..200).map(|_| (drop(target.send(&burst)), target.send(&burst))).collect();
+    idle.iter().for_each(|(_, socket)| await_http2_replies(socket, 1));
+    drop(idle);
+    eventually("it has room again", || {
+        status_of(&target.send(b"GET /v1/cluster HTTP/1.1\r\n\r\n")) == 200
+    });
+    assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn imports_that_wait_for_memory_at_once_all_get_it_in_turn() {
+    let target = Target::start(&["--memory=128MiB"]);
+    // The server reads the whole of this message before it finds that it comes out of turn.
+    let rows = proto::RowBatch { vectors: vec![0; 4 << 20].into(), ..Default::default() };
+    let step = proto::ImportStep { step: Some(proto::import_step::Step::Sample(rows)) };
+    let import = |_| async {
+        let url = format!("http://{}", target.address);
+        let mut stub = proto::import_client::ImportClient::connect(url).await.unwrap();
+        let steps = futures::StreamExt::chain(stream::iter([step.clone()]), stream::pending());
+        stub.run(steps).await?.into_inner().message().await
+    };
+    for outcome in join_all((0..16).map(import)).await {
+        let error = Error::from(outcome.unwrap_err());
+        assert!(error.message.contains("out of turn"), "{error}");
+    }
+}

@@ -117,6 +117,17 @@ impl Error {
         Self::new(ErrorCode::Internal, cause.to_string())
     }
 
+    /// This error, for a change that may have been made. `Unavailable` and `Overloaded` would say
+    /// that it was not.
+    pub fn in_doubt(self) -> Self {
+        match self.code {
+            ErrorCode::Unavailable | ErrorCode::Overloaded => {
+                Self::timed_out(format!("{}; the change may have been made", self.message))
+            }
+            _ => self,
+        }
+    }
+
     pub fn no_such_collection(name: &str) -> Self {
         let advice = format!("create it with PUT /v1/collections/{name} or `trellis import`");
         Self::new(ErrorCode::NotFound, format!("there is no collection `{name}`; {advice}"))

@@ -43,6 +43,16 @@ impl From<Status> for Failure {
     }
 }
 
+impl Failure {
+    /// The error of a call that changes something.
+    pub fn of_change(self) -> Error {
+        match self {
+            Self::NotTaken(error) => error,
+            Self::InDoubt(error) => error.in_doubt(),
+        }
+    }
+}
+
 impl From<Failure> for Error {
     fn from((Failure::NotTaken(error) | Failure::InDoubt(error)): Failure) -> Self {
         error

@@ -16,7 +16,8 @@
 //! From one address the client learns the whole cluster (`routes`). It sends each search straight
 //! to a server that holds the query's neighbourhood, and to another if that server fails
 //! (`search`). Searches to one server share a few streams (`stream`). A write is sent again only if
-//! it certainly had no effect (`write`).
+//! it certainly had no effect (`write`). Any other change that may have been made, as when its
+//! connection breaks, fails with `DeadlineExceeded` or `Internal`.
 
 mod access;
 mod call;
@@ -45,7 +46,7 @@ use trellis_routing::Hedger;
 use trellis_types::timing::{CALL_TIMEOUT, READ_TIMEOUT};
 
 pub use crate::access::Access;
-use crate::call::call;
+use crate::call::{Failure, call};
 pub use crate::import::*;
 use crate::routes::Routes;
 pub use crate::slow_log::SlowSearch;
@@ -93,7 +94,9 @@ impl Client {
     ) -> Result<Collection> {
         let settings = Some(settings.into());
         let request = proto::CreateCollectionRequest { collection: name.to_owned(), settings };
-        call!(self, create_collection(request), IfNotTaken, CALL_TIMEOUT)?.try_into()
+        call!(self, create_collection(request), IfNotTaken, CALL_TIMEOUT)
+            .map_err(Failure::of_change)?
+            .try_into()
     }
 
     /// A collection's settings and count.
@@ -122,7 +125,9 @@ impl Client {
 
     async fn send_deletion(&self, name: &str, force: bool) -> Result<Collection> {
         let request = proto::DeleteCollectionRequest { collection: name.to_owned(), force };
-        call!(self, delete_collection(request), IfNotTaken, CALL_TIMEOUT)?.try_into()
+        call!(self, delete_collection(request), IfNotTaken, CALL_TIMEOUT)
+            .map_err(Failure::of_change)?
+            .try_into()
     }
 
     /// The points with these ids. Absent ids are left out.
@@ -143,7 +148,7 @@ impl Client {
 
     /// Changes the cluster settings that are given, and returns all of the settings.
     pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings> {
-        Ok(call!(self, configure(settings), IfNotTaken, CALL_TIMEOUT)?)
+        call!(self, configure(settings), IfNotTaken, CALL_TIMEOUT).map_err(Failure::of_change)
     }
 
     /// Begins to move everything off a server, which is then removed. Call it again to see the

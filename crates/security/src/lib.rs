@@ -7,6 +7,7 @@
 mod authority;
 mod identity;
 mod keys;
+mod peers;
 
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::OpenOptionsExt;
@@ -26,6 +27,7 @@ pub const PEER_NAME: &str = "peer.trellis.internal";
 const CA_FILE: &str = "ca.pem";
 const CERTIFICATE_FILE: &str = "cert.pem";
 const KEY_FILE: &str = "key.pem";
+const REVOKED_FILE: &str = "revoked.pem";
 
 /// The cryptography for TLS. `ring` has no post-quantum key exchange, but builds in a fifth of the
 /// time of `aws-lc-rs`.

@@ -207,7 +207,7 @@ impl Handle {
     /// to wait.
     pub async fn configure(&self, settings: ClusterSettings) -> Result<()> {
         let version = self.commit(MetadataCommand::Configure(settings)).await?;
-        match self.server_that_lacks(version).await? {
+        match self.server_that_lacks(version).await.map_err(Error::in_doubt)? {
             Some(id) if settings.require_witness => Err(Error::timed_out(format!(
                 "the setting is on, but old disks may still go unnoticed until server {id} has \
                  saved it; start or drain that server, and repeat this call"

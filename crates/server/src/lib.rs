@@ -15,6 +15,7 @@ mod config;
 mod connections;
 mod control;
 mod cpu_times;
+mod expiry;
 mod gate;
 mod handle;
 mod import;
@@ -73,6 +74,10 @@ async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     let permits = connections::permits(config.max_connections, handle.server.memory_bytes);
     let endpoint = &handle.server.endpoint;
     tracing::info!(%endpoint, memory_mib, max_connections = permits, build, "listening");
+
+    if let Some(expires_at_s) = handle.transport.expires_at_s() {
+        tokio::spawn(expiry::keep_warning(expires_at_s));
+    }
 
     let budget = Budget::new(handle.memory.clone());
     let connections = Connections::new(permits, config.tls.is_some(), budget);

@@ -53,6 +53,11 @@ impl Transport {
         Self(identity.map(Arc::new))
     }
 
+    /// The Unix time at which this server's certificate expires, if it has one.
+    pub fn expires_at_s(&self) -> Option<u64> {
+        self.0.as_ref().map(|identity| identity.expires_at_s)
+    }
+
     /// The URL of the server at `endpoint`.
     pub fn url(&self, endpoint: &str) -> String {
         format!("{}://{endpoint}", if self.0.is_some() { "https" } else { "http" })
@@ -82,7 +87,7 @@ impl Transport {
                 let mut tls = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
                 reached(Stage::Secured);
                 let Ok(&[byte, ..]) = tls.fill_buf().await else { return Ok(None) };
-                let is_peer = Identity::is_peer(tls.get_ref().1);
+                let is_peer = identity.is_peer(tls.get_ref().1);
                 let trust = if is_peer { Trust::Peer } else { Trust::Anonymous };
                 (Either::Right(Box::new(tls.into())), trust, byte)
             }
@@ -118,7 +123,7 @@ impl Transport {
     pub fn grpc(&self, url: &str) -> Result<Endpoint, tonic::transport::Error> {
         let endpoint = Endpoint::from_shared(url.to_owned())?;
         let Some(identity) = &self.0 else { return Ok(endpoint) };
-        endpoint.tls_config(identity.dialing_grpc.clone().timeout(HANDSHAKE_TIMEOUT))
+        identity.protect_grpc(endpoint, HANDSHAKE_TIMEOUT)
     }
 }
 

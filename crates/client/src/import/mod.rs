@@ -22,6 +22,7 @@ use self::session::ImportSession;
 pub use self::source::{Progress, RowSource, Rows, SourceError};
 use crate::Client;
 use crate::access::GrpcChannel;
+use crate::call::Failure;
 
 const BATCH_BYTES: usize = 4 << 20;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
@@ -51,7 +52,8 @@ impl ImportOptions {
 
 impl Client {
     /// Creates the collection `name` from the rows of `source`, and returns once it can be searched.
-    /// If this fails or is dropped, nothing is left of the collection.
+    /// If this fails or is dropped, nothing is left of the collection, unless the import had got to
+    /// its end and only the reply was lost. The error is then `DeadlineExceeded`.
     pub async fn import(
         &self,
         name: &str,
@@ -99,7 +101,7 @@ async fn run(
     }
     session.send(Step::Finished(Empty {})).await?;
     loop {
-        match session.next().await? {
+        match session.next_or(|status| Failure::from(status).of_change()).await? {
             Event::Progress(at) => {
                 progress(Progress { stage: describe(at.stage()), done: at.done, total: at.total });
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use tonic::Streaming;
+use tonic::{Status, Streaming};
 use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{Empty, ImportEvent, ImportStart, ImportStep};
@@ -49,8 +49,19 @@ impl ImportSession {
     }
 
     pub async fn next(&mut self) -> Result<Event> {
+        self.next_or(Error::from).await
+    }
+
+    /// Like [`Self::next`], with the caller's own reading of a failure.
+    pub async fn next_or(&mut self, failed: impl FnOnce(Status) -> Error) -> Result<Event> {
         let ended = || Error::unavailable("the server ended the import early; run it again");
-        self.events.message().await?.ok_or_else(ended)?.event.ok_or_else(out_of_turn)
+        self.events
+            .message()
+            .await
+            .map_err(failed)?
+            .ok_or_else(ended)?
+            .event
+            .ok_or_else(out_of_turn)
     }
 
     /// Ends the client's half of the call, and waits for the server to end its own. By then the

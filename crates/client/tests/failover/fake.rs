@@ -113,6 +113,13 @@ impl Fake {
         self.behaviour.lock().clone()
     }
 
+    fn failure(&self) -> Status {
+        match self.take(1) {
+            Behaviour::Failing(error) => error.into(),
+            _ => Status::unavailable("reset"),
+        }
+    }
+
     fn answer(&self, batch: proto::SearchBatch) -> Option<Result<proto::AnswerBatch, Status>> {
         let hits = vec![Hit { id: self.id.into(), distance: 0.0 }];
         let result = match self.take(batch.searches.len()) {
@@ -162,6 +169,27 @@ impl Trellis for Service {
         let answer =
             move |batch: Result<_, _>| future::ready(batch.ok().and_then(|b| fake.answer(b)));
         Ok(Response::new(Box::pin(request.into_inner().filter_map(answer))))
+    }
+
+    async fn create_collection(
+        &self,
+        _: Request<proto::CreateCollectionRequest>,
+    ) -> Result<Response<proto::Collection>, Status> {
+        Err(self.0.failure())
+    }
+
+    async fn delete_collection(
+        &self,
+        _: Request<proto::DeleteCollectionRequest>,
+    ) -> Result<Response<proto::Collection>, Status> {
+        Err(self.0.failure())
+    }
+
+    async fn configure(
+        &self,
+        _: Request<proto::ClusterSettings>,
+    ) -> Result<Response<proto::ClusterSettings>, Status> {
+        Err(self.0.failure())
     }
 
     async fn delete(

@@ -8,7 +8,9 @@ use std::time::Duration;
 use fake::{Behaviour, FakeCluster};
 use futures::future::join_all;
 use trellis_api::limits;
-use trellis_client::{Client, Error, ErrorCode, Outcome, SearchReply, SearchRequest};
+use trellis_client::{
+    Client, CollectionSettings, Error, ErrorCode, Outcome, SearchReply, SearchRequest,
+};
 
 /// Long, so that a slow test machine is not taken for a slow server.
 const DEADLINE_MS: u32 = 5000;
@@ -125,6 +127,23 @@ async fn a_write_whose_connection_breaks_is_unknown_and_is_not_sent_again() {
     cluster.set_all(Behaviour::Breaking);
     assert_eq!(delete(&client).await, Ok(vec![Outcome::Unknown; 2]));
     assert_eq!(cluster.requests().iter().sum::<usize>(), 1);
+}
+
+#[tokio::test]
+async fn a_create_drop_or_setting_is_unavailable_only_if_it_was_certainly_not_taken() {
+    for (behaviour, code) in [
+        (Behaviour::Breaking, ErrorCode::DeadlineExceeded),
+        (Behaviour::Failing(Error::unavailable("still joining")), ErrorCode::Unavailable),
+    ] {
+        let (cluster, client) = start(3).await;
+        cluster.set_all(behaviour);
+        let errors = [
+            client.create_collection("c", CollectionSettings::new(2)).await.unwrap_err(),
+            client.delete_collection("c").await.unwrap_err(),
+            client.configure(Default::default()).await.unwrap_err(),
+        ];
+        assert_eq!(errors.map(|error| error.code), [code; 3]);
+    }
 }
 
 #[tokio::test]

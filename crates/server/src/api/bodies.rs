@@ -188,9 +188,11 @@ impl Messages {
                 // part would wait for each other. That delay is not the client's fault.
                 let length = grpc_length(&self.pending).expect("its prefix has come");
                 limits::size(length - GRPC_PREFIX_BYTES, self.terms.max_bytes)?;
-                transfer = None;
                 let whole = needed.max(2 * length);
-                self.charge.resize_waiting(whole, IMPORT_PATIENCE).await?;
+                if self.charge.resize(whole).is_err() {
+                    transfer = None;
+                    self.charge.resize_waiting(whole, IMPORT_PATIENCE).await?;
+                }
             } else {
                 self.charge.resize(needed)?;
             }

@@ -167,6 +167,11 @@ impl Service {
 }
 
 fn register_server(registry: &mut Registry, server: &ServerStatus, usage: &Usage) {
+    if let Some(expires_at_s) = usage.certificate_expires_at_s {
+        let help = "When the certificate expires, or its authority's if that is sooner";
+        let name = "certificate_expiry_timestamp_seconds";
+        registry.register(name, help, ConstGauge::new(expires_at_s));
+    }
     for (name, help, value) in [
         ("search_steps", "Vertices expanded", usage.expansions),
         ("block_reads", "Blocks read from SSD", usage.reads),

@@ -14,6 +14,7 @@ use trellis_types::timing::ROUTES_TIMEOUT;
 
 use super::call::Call;
 use super::service::Service;
+use crate::expiry;
 
 impl Service {
     pub fn health(&self) -> Health {
@@ -41,7 +42,10 @@ impl Service {
                 false => None,
             };
             let usage = usage.unwrap_or_default();
-            ServerStatus {
+            let warning = usage.certificate_expires_at_s.and_then(|expires_at_s| {
+                expiry::warning(&format!("server {}", server.id), expires_at_s)
+            });
+            let server = ServerStatus {
                 cpu_seconds: usage.cpu_seconds,
                 rss_bytes: usage.rss_bytes,
                 written_bytes: usage.written_bytes,
@@ -55,9 +59,12 @@ impl Service {
                 latency_counts: usage.latency_counts,
                 saved_writes: usage.saved_writes,
                 ..server
-            }
+            };
+            (server, warning)
         });
-        cluster.servers = join_all(completed).await;
+        let (servers, warnings): (_, Vec<_>) = join_all(completed).await.into_iter().unzip();
+        cluster.servers = servers;
+        cluster.warnings.extend(warnings.into_iter().flatten());
         Ok(cluster)
     }
 
@@ -108,9 +115,12 @@ impl Service {
             self.handle.hold_format(is_held).await?;
         }
         if let Some(require_witness) = require_witness {
-            self.handle.configure(trellis_cluster::ClusterSettings { require_witness }).await?;
+            let settings = trellis_cluster::ClusterSettings { require_witness };
+            let configured = self.handle.configure(settings).await;
+            configured
+                .map_err(|error| if hold_format.is_some() { error.in_doubt() } else { error })?;
         }
-        Ok(shown_settings(&*self.handle.metadata()?))
+        Ok(shown_settings(&*self.handle.metadata().map_err(Error::in_doubt)?))
     }
 
     pub async fn drain(&self, server: u32) -> Result<DrainReport> {

@@ -42,6 +42,7 @@ impl Service {
             reads: work.reads,
             cache_hits: work.cache_hits,
             measured_recall: recalls.collect(),
+            certificate_expires_at_s: self.handle.transport.expires_at_s(),
             ..self.metrics.usage()
         }
     }

@@ -148,12 +148,12 @@ async fn a_client_needs_a_key_and_a_write_needs_a_read_write_one() {
 }
 
 /// A certificate that the cluster's own authority has signed, but not for a server.
-fn client_certificate(cluster: &Cluster) -> PathBuf {
+fn client_certificate(cluster: &Cluster, name: &str) -> PathBuf {
     let mut authority = CertificateParams::default();
     authority.distinguished_name.push(DnType::CommonName, "Trellis cluster authority");
     let authority_key = fs::read_to_string(cluster.path("certs/ca-key.pem")).unwrap();
     let issuer = Issuer::new(authority, KeyPair::from_pem(&authority_key).unwrap());
-    let mut params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    let mut params = CertificateParams::new([name.to_owned()]).unwrap();
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
     let dir = cluster.path("certs");
     let key = KeyPair::generate().unwrap();
@@ -167,7 +167,7 @@ fn only_a_server_of_the_cluster_may_speak_as_one() {
     let cluster = Cluster::up_secured(1);
     succeed(trellis(["certs", "127.0.0.1", "--dir"]).arg(cluster.path("foreign")));
     let foreign = cluster.path("foreign/127.0.0.1");
-    let client = client_certificate(&cluster);
+    let client = client_certificate(&cluster, "127.0.0.1");
     assert_eq!(status(tls(&cluster, Some(&client)), "GET /v1/cluster", ""), 401);
 
     for prefix in PEER_PREFIXES {
@@ -192,6 +192,34 @@ fn only_a_server_of_the_cluster_may_speak_as_one() {
             log.contains(&format!("it speaks version {version} of the protocol"))
         });
     }
+}
+
+#[test]
+fn neither_a_wildcard_nor_a_revoked_certificate_is_a_servers() {
+    let mut cluster = Cluster::up_secured(1);
+    let wildcard = client_certificate(&cluster, "*.trellis.internal");
+    succeed(trellis(["certs", "drained", "kept", "--dir"]).arg(cluster.path("certs")));
+    let (drained, kept) = (cluster.path("certs/drained"), cluster.path("certs/kept"));
+    fs::copy(drained.join("cert.pem"), cluster.path("certs/127.0.0.1/revoked.pem")).unwrap();
+    cluster.down().unwrap();
+    cluster.start().unwrap();
+    let status = |dir: PathBuf| status(tls(&cluster, Some(&dir)), "GET /v1/cluster", "");
+    assert_eq!([wildcard, drained, kept].map(status), [401, 401, 200]);
+}
+
+#[test]
+fn a_certificate_that_will_soon_expire_is_told_of_in_the_log_the_status_and_the_metrics() {
+    let mut cluster = Cluster::up_secured(2);
+    let get = |cluster: &Cluster, call| http(tls(cluster, None), call, own_key(cluster));
+    assert!(!get(&cluster, "GET /v1/cluster").contains("certificate"));
+    succeed(trellis(["certs", "127.0.0.1", "--days=20", "--dir"]).arg(cluster.path("certs")));
+    cluster.down().unwrap();
+    cluster.start().unwrap();
+    eventually("the status warns of both servers", || {
+        get(&cluster, "GET /v1/cluster").matches("expires in").count() == 2
+    });
+    assert!(get(&cluster, "GET /metrics").contains("trellis_certificate_expiry_timestamp_seconds"));
+    assert!(fs::read_to_string(cluster.servers()[0].log_path()).unwrap().contains("expires in"));
 }
 
 #[test]

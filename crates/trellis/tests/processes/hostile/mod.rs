@@ -16,7 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::harness::{BINARY, Http, PATIENCE, eventually, hit_ids, scratch_dir};
+use crate::harness::{BINARY, Http, PATIENCE, eventually, hit_ids, scratch_dir, succeed, trellis};
 
 const MEMORY_MIB: u64 = 600;
 
@@ -41,6 +41,7 @@ impl Target {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
         let dir = scratch_dir();
+        succeed(trellis(["init", "--data", "data"]).current_dir(&dir));
         let serve = "serve --listen 127.0.0.1:0 --threads 2 --data data --exit-with-stdin";
         let script = format!(r#"ulimit -c 0; ulimit -n 1024; exec "$0" {serve} "$@""#);
         let mut command = Command::new("sh");

@@ -31,6 +31,7 @@ use hyper::{Request, Response, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::either::Either;
 use tonic::server::NamedService;
@@ -45,7 +46,7 @@ pub use self::grpc::GrpcResult;
 use self::service::Service;
 use crate::Handle;
 use crate::connections::{
-    Connection, ConnectionPermit, Connections, HEAD_BYTES, MAX_CALLS, WINDOW_BYTES, Watched,
+    Charge, Connection, ConnectionPermit, Connections, HEAD_BYTES, MAX_CALLS, WINDOW_BYTES, Watched,
 };
 use crate::searcher::Searcher;
 use crate::transport::{self, Stream, Trust};
@@ -81,6 +82,8 @@ struct ApiSession {
     /// How many requests have come before any key, and the signal that they have been too many.
     keyless_requests: AtomicU32,
     dismissed: Notify,
+    /// The charge for HTTP/2's streams. They outlive the socket until their tasks have run.
+    _streams: Arc<Mutex<Charge>>,
 }
 
 impl Api {
@@ -101,7 +104,8 @@ impl Api {
         let Ok(stream) = transport::adopt(stream) else { return };
         let (connection, connections) = (permit.connection.clone(), permit.connections.clone());
         let is_tls = matches!(stream, Either::Right(_));
-        let socket = TokioIo::new(Watched::new(stream, &permit));
+        let socket = Watched::new(stream, &permit);
+        let (_streams, socket) = (socket.streams.clone(), TokioIo::new(socket));
         let session = Arc::new(ApiSession {
             api: self,
             connection,
@@ -111,6 +115,7 @@ impl Api {
             searcher,
             keyless_requests: AtomicU32::new(0),
             dismissed: Notify::new(),
+            _streams,
         });
         let service = service_fn(|request| session.clone().serve(request));
         let mut builder = auto::Builder::new(TokioExecutor::new());
@@ -158,7 +163,7 @@ impl ApiSession {
         let terms = Terms::of(request.method(), request.uri().path(), is_importing);
         let call = match Call::begin(&self.connection, self.searcher.clone(), terms) {
             Ok(call) => call,
-            Err(error) => return ready(Err(error)).boxed(),
+            Err(error) => return ready((self, error)).map(|(_session, error)| Err(error)).boxed(),
         };
         let is_grpc = http::is_grpc(request.headers());
         let admitted = self.admit(request, trust, &call, terms);

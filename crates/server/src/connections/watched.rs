@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
@@ -49,7 +50,7 @@ pub struct Watched {
     /// the client leaves its last reply unread, so they pile up to the size of the flow-control
     /// window.
     buffered: Charge,
-    streams: Charge,
+    pub streams: Arc<Mutex<Charge>>,
     /// While the socket takes no more, how many streams have been opened since.
     blocked: Option<usize>,
     is_flushing: bool,
@@ -76,7 +77,7 @@ impl Watched {
         });
         Self {
             buffered: Charge::new(connection.clone(), Side::Reads),
-            streams: Charge::lasting(connection.clone(), Side::Reads),
+            streams: Arc::new(Mutex::new(Charge::lasting(connection.clone(), Side::Reads))),
             framing: Framing::default(),
             blocked: None,
             is_flushing: false,
@@ -132,7 +133,9 @@ impl Watched {
             let open = self.connection.calls() + self.blocked.unwrap_or(0) + arrivals.streams;
             self.blocked = self.blocked.map(|streams| streams + arrivals.streams);
             let kept = open.min(MAX_CALLS as usize).saturating_sub(FREE_STREAMS) * STREAM_BYTES;
-            self.streams.resize_or_close(kept.max(self.streams.bytes()))?;
+            let mut streams = self.streams.lock();
+            let kept = kept.max(streams.bytes());
+            streams.resize_or_close(kept)?;
         }
         let total = if has_unread_reply { self.buffered.bytes() + bytes.len() } else { 0 };
         self.buffered.resize_or_close(total.min(WINDOW_BYTES as usize))

@@ -41,6 +41,14 @@ pub struct RealDisk {
     temporaries: AtomicU64,
 }
 
+impl Drop for RealDisk {
+    fn drop(&mut self) {
+        // Closing is not enough. A process that another thread is just starting has a copy of the
+        // descriptor, which would hold the lock a little longer.
+        let _ = self.directory.unlock();
+    }
+}
+
 impl RealDisk {
     /// Creates the directory if need be, makes it private, and locks it against other servers.
     pub fn open(path: &Path) -> Result<Self> {
@@ -270,6 +278,13 @@ mod tests {
         // truncated.
         outsider.try_lock_shared().unwrap();
         file.read_at(&mut pages, 0).unwrap();
+    }
+
+    #[test]
+    fn a_directory_is_free_once_its_disk_is_dropped_though_a_child_has_the_descriptor() {
+        let directory = tempfile::tempdir().unwrap();
+        let _inherited = RealDisk::open(directory.path()).unwrap().directory.try_clone().unwrap();
+        RealDisk::open(directory.path()).unwrap();
     }
 
     #[test]

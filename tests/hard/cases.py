@@ -26,6 +26,8 @@ class Case:
     deleted: np.ndarray = field(default_factory=lambda: np.zeros(0, int))
     # For a kind that is saved vectors plus noise, the id that each query must find.
     sought: dict = field(default_factory=dict)
+    # Whether the numbers' sizes defeat the quick way to the exact answers, and its test for ties.
+    is_lopsided: bool = False
 
 
 def case(make):

@@ -5,7 +5,7 @@ import zlib
 
 import numpy as np
 
-from . import cases, costly, drawn, fourth_set, second_set, third_set, unseen
+from . import cases, costly, drawn, fourth_set, magnitudes, second_set, third_set, unseen
 from .cases import CASES
 
 
@@ -19,10 +19,12 @@ SETS = {
     "second": names_in(second_set),
     "third": names_in(third_set),
     "fourth": names_in(fourth_set),
+    "magnitudes": names_in(magnitudes),
     "unseen": names_in(unseen),
     "costly": names_in(costly),
 }
-FITTED = [name for name in CASES if name not in SETS["unseen"] + SETS["costly"]]
+UNFITTED = SETS["unseen"] + SETS["costly"] + SETS["magnitudes"]
+FITTED = [name for name in CASES if name not in UNFITTED]
 
 
 def exists(name):

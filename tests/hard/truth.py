@@ -19,6 +19,7 @@ class Truth:
 
     def __init__(self, case, max_k):
         self.metric, self.sought = case.metric, case.sought
+        self.is_lopsided = case.is_lopsided
         self.queries = {kind: as_stored(rows, "f32") for kind, rows in case.queries.items()}
         rows = case.rows if case.later is None else np.vstack([case.rows, case.later])
         self.rows = as_stored(rows, case.datatype)
@@ -37,7 +38,8 @@ class Truth:
         """The share of the `k` nearest that `ids` has. Repeated and deleted ids are misses."""
         nearest = self.nearest[kind][index][:k]
         live = [id for id in set(ids[:k]) if id < len(self.rows) and self.is_live[id]]
-        limit = nearest[-1] + RELATIVE_TIE * abs(nearest[-1]) + ABSOLUTE_TIE
+        limit = nearest[-1] + RELATIVE_TIE * abs(nearest[-1])
+        limit += 0 if self.is_lopsided else ABSOLUTE_TIE
         return (self.distances(self.queries[kind][index], live) <= limit).sum() / len(nearest)
 
     def widened(self, vectors):
@@ -63,7 +65,9 @@ class Truth:
             rows = self.widened(self.rows[ids])
             # The query's own length is left out, since it does not change the order.
             scores = -queries @ rows.T
-            if self.metric == "l2":
+            if self.is_lopsided and self.metric != "dot":
+                scores = np.array([((rows - query) ** 2).sum(axis=1) for query in queries])
+            elif self.metric == "l2":
                 scores += (rows**2).sum(axis=1) / 2
             best_ids = np.hstack([best_ids, np.broadcast_to(ids, scores.shape)])
             best = np.hstack([best, scores])

@@ -10,7 +10,6 @@ use trellis_graph::Router;
 use trellis_routing::{RoutingLayout, ServingReplicas};
 use trellis_types::format;
 use trellis_types::{LayoutVersion, PartitionId, ServerId};
-use trellis_vector::Space;
 
 /// The most collections whose layouts are cached. Searches of other collections still work, but
 /// start on an arbitrary server.
@@ -109,7 +108,7 @@ fn decode(map: proto::CellMap) -> Result<Versioned> {
     let router =
         router.ok_or_else(|| Error::unavailable("the router is unreadable; upgrade the client"))?;
     let layout = RoutingLayout {
-        space: Arc::new(Space::new(schema)),
+        space: Arc::new(router.space(schema)),
         router: Arc::new(router),
         cells: map.cells.into(),
         partitions: Vec::new(),

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
-use trellis_vector::{Scorer, Scoring, code_bytes, encode, mean};
+use trellis_vector::{Scorer, Scoring, code_bytes, decode, dot, encode, mean};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
@@ -41,6 +41,15 @@ impl LongVectors {
 
     pub fn is_empty(&self) -> bool {
         self.addresses.is_empty()
+    }
+
+    /// If the list is full, about the greatest length of a vector that it had no room for.
+    pub fn longest_unlisted(&self) -> Option<f32> {
+        let bytes = code_bytes(self.anchor.len());
+        let last = self.codes.get((LISTED - 1) * bytes..LISTED * bytes)?;
+        let mut point = vec![0.0; self.anchor.len()];
+        decode(last, &self.anchor, &mut point);
+        Some(dot(&point, &point).sqrt())
     }
 
     /// Each vector's address and estimated score. There are none if the query's dimension is not

@@ -160,7 +160,7 @@ impl Builder {
         }
         let own_cells: usize = builds.values().map(|build| build.cells.len()).sum();
         Ok(Self {
-            space: Space::new(schema),
+            space: plan.router.space(schema),
             memory_bytes,
             positions,
             builds: Mutex::new(builds),

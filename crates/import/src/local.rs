@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rayon::prelude::*;
 use trellis_store::{Blobs, Disk, Manifest, MemoryDisk, VectorIndex};
+use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, Schema, ServerId};
 
 use crate::assemble::Assembled;
@@ -26,6 +27,8 @@ pub struct BuildOptions {
     pub shape: Option<Shape>,
     /// How much memory each server's builder may use.
     pub memory_bytes: usize,
+    /// The cluster's format version.
+    pub format: FormatVersion,
 }
 
 impl BuildOptions {
@@ -38,6 +41,7 @@ impl BuildOptions {
             first_partition: PartitionId(1),
             shape: None,
             memory_bytes: 512 << 20,
+            format: FormatVersion::NEWEST,
         }
     }
 }
@@ -110,7 +114,7 @@ fn plan(options: &BuildOptions, ids: &[u64], vectors: &[f32]) -> Result<Plan> {
     let sample_ids: Vec<u64> = rows().map(|row| ids[row]).collect();
     let sample: Vec<f32> = rows().flat_map(|row| &vectors[row * dim..][..dim]).copied().collect();
     let servers: Vec<_> = options.servers.keys().map(|&id| (id, None)).collect();
-    Plan::new(options.schema, shape, &sample_ids, &sample, &servers)
+    Plan::in_format(options.format, options.schema, shape, &sample_ids, &sample, &servers)
 }
 
 struct Builders(BTreeMap<ServerId, Builder>);

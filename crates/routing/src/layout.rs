@@ -80,7 +80,7 @@ impl RoutingLayout {
         vector: &[f32],
         load_score: impl Fn(ServerId) -> Option<f32>,
     ) -> Option<ServerId> {
-        let point = self.space.point(vector);
+        let point = self.space.query_point(vector);
         let CellRanking { shares, .. } =
             self.rank_cells_of(SPREAD_NEAR_CELLS, self.space.scoring(), &point);
         let preference = |server| Some(preference(load_score(server)?));

@@ -1,11 +1,13 @@
 //! The baton: the whole state of a search between two servers. Whoever holds a copy can carry on.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use trellis_routing::{NearCell, RoutingLayout, SPREAD_NEAR_CELLS, add};
-use trellis_types::{Address, CellId, CollectionId, MAX_K, PartitionId, ServerId};
+use trellis_types::format::Since;
+use trellis_types::{Address, CellId, CollectionId, Datatype, MAX_K, PartitionId, ServerId};
 use trellis_vector::Scoring;
 
 use crate::effort::{Effort, FEWEST_JUDGED, MAX_BEAM};
@@ -14,6 +16,7 @@ use crate::message::{SearchTicket, ThreadId};
 use crate::provisional::{PendingHit, Resolution};
 use crate::request::{EngineRequest, LinkingRequest};
 use crate::result_set::ResultSet;
+use crate::sifting::Sifting;
 use crate::stopping::depth_for;
 use crate::view::CollectionView;
 
@@ -22,7 +25,7 @@ use crate::view::CollectionView;
 /// search that cannot begin anywhere names both partitions in its partial reply.
 const SECOND_HOME_SHARE: f32 = 1e-3;
 /// The most near cells that a search asks for. A shadow search has this many from the start.
-const MOST_NEAR_CELLS: usize = 1024;
+pub(crate) const MOST_NEAR_CELLS: usize = 1024;
 /// The deadline of a linking search.
 const LINKING_TIME: Duration = Duration::from_secs(1);
 
@@ -110,6 +113,10 @@ pub(crate) struct Baton {
     pub resolution: Option<Resolution>,
 
     pub result_set: ResultSet,
+
+    /// Present once a walk has found that codes cannot rank the results. No holder walks after that.
+    #[serde(with = "Since::<4>")]
+    pub sifting: Option<Sifting>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,13 +201,14 @@ impl Baton {
         let ranking = layout.rank_cells(self.scoring(layout), &point);
         self.near_cells = ranking.near_cells;
         self.gains = ranking.shares;
-        self.set_homes(
-            layout,
-            (self.near_cells[0].cell, self.near_cells[0].score),
-            layout.version.searched_generation(),
-            &point,
-        );
-        for partition in self.homes[1..].iter().filter_map(|&home| layout.partition_of(home)) {
+        let nearest = self.near_cells[0];
+        let first = match self.own_point(layout, &point) {
+            Cow::Owned(own) if own != point => self.first_home(layout, &point),
+            _ => (nearest.cell, nearest.score),
+        };
+        self.set_homes(layout, first, layout.version.searched_generation(), &point);
+        let others = self.homes.iter().filter(|&&home| home != nearest.cell);
+        for partition in others.filter_map(|&home| layout.partition_of(home)) {
             add(&mut self.gains, partition, SECOND_HOME_SHARE);
         }
     }
@@ -250,8 +258,14 @@ impl Baton {
 
     /// Works out the homes again, for the newest generation that this server has loaded.
     pub fn renew_homes(&mut self, layout: &RoutingLayout, point: &[f32]) {
-        let first = layout.starting_router().nearest(self.scoring(layout), point, 1)[0];
-        self.set_homes(layout, first, layout.version.generation, point);
+        self.set_homes(layout, self.first_home(layout, point), layout.version.generation, point);
+    }
+
+    /// The home under the starting router, with its score.
+    fn first_home(&self, layout: &RoutingLayout, point: &[f32]) -> (CellId, f32) {
+        let (router, scoring) = (layout.starting_router(), self.scoring(layout));
+        let (home, _) = router.nearest(scoring, &self.own_point(layout, point), 1)[0];
+        (home, scoring.score(point, router.centroid(home)))
     }
 
     /// Sets the homes for `generation`, and moves them to the front of the near cells. `first` is
@@ -263,7 +277,11 @@ impl Baton {
         generation: u32,
         point: &[f32],
     ) {
-        let next = layout.next_near_cells(generation, self.scoring(layout), point, first.1);
+        let (own, scoring) = (self.own_point(layout, point), self.scoring(layout));
+        let mut next = layout.next_near_cells(generation, scoring, &own, first.1);
+        for near_cell in &mut next {
+            near_cell.score = scoring.score(point, layout.router.centroid(near_cell.cell));
+        }
         let second = next.first().map(|near_cell| (near_cell.cell, near_cell.score));
         let homes = [first].into_iter().chain(second.filter(|second| second.0 != first.0));
         self.homes = homes.clone().map(|(cell, _)| cell).collect();
@@ -360,6 +378,7 @@ impl Baton {
             self.result_set.partial = self.vertices_found() >= self.ranks_to_list();
             return false;
         }
+        self.sifting = None;
         self.beam.clear();
         self.copies = 0;
         self.remote_candidates.clear();
@@ -387,8 +406,18 @@ impl Baton {
 
     pub fn point(&self, layout: &RoutingLayout) -> Vec<f32> {
         match self.purpose {
-            Purpose::Hits => layout.space.point(&self.query),
+            Purpose::Hits => layout.space.query_point(&self.query),
             Purpose::Linking => self.query.clone(),
+        }
+    }
+
+    /// The point that the query would have if it were saved, given its [`Self::point`]. The two
+    /// differ if saving would round the query.
+    pub fn own_point<'a>(&self, layout: &RoutingLayout, point: &'a [f32]) -> Cow<'a, [f32]> {
+        let is_rounded = layout.space.schema().datatype == Datatype::F16;
+        match self.purpose == Purpose::Hits && self.scoring(layout) == Scoring::L2 && is_rounded {
+            true => layout.space.point(&self.query).into(),
+            false => point.into(),
         }
     }
 
@@ -432,6 +461,7 @@ impl Baton {
             && self.k <= MAX_K
             && self.beam.len() <= MAX_BEAM
             && !self.near_cells.is_empty()
+            && self.sifting.as_ref().is_none_or(Sifting::is_well_formed)
             && self.result_set.trace.steps < u32::MAX / 2
     }
 }

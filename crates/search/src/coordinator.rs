@@ -110,11 +110,11 @@ impl Coordinator {
     }
 
     /// Records that a baton of one of this thread's own searches is leaving for `to`. If the baton
-    /// has searched more partitions than the saved copy, it replaces that copy.
+    /// has searched more partitions than the saved copy, or is sifting, it replaces that copy.
     pub fn record_departure(&mut self, baton: &Baton, to: ServerId) {
         if let Some(search) = self.searches.get_mut(&baton.ticket) {
             search.holder = to;
-            if baton.searched.len() > search.baton.searched.len() {
+            if baton.searched.len() > search.baton.searched.len() || baton.sifting.is_some() {
                 let Baton { avoid, ruled_out, .. } = std::mem::take(&mut search.baton);
                 search.baton = Baton { avoid, ruled_out, ..baton.clone() };
             }

@@ -12,6 +12,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use trellis_routing::{OWN_PAUSE, RoutingLayout};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, ServerId};
 
 use crate::baton::{Baton, Purpose};
@@ -27,6 +28,7 @@ use crate::result_set::ResultSet;
 use crate::route::next_stop;
 use crate::shedding::Shedder;
 use crate::shortlist::{MAX_LISTED, Shortlist};
+use crate::sifting;
 use crate::slices::{SLICE_EDGES, SavedWalk, SlicedWalk, Suspended};
 use crate::stopping::Recorder;
 use crate::view::{CollectionView, View};
@@ -332,6 +334,9 @@ impl Engine {
         let Some(collection) = view.collections.get(&baton.collection) else {
             return self.reject(view, &baton, SearchError::UnknownCollection, now);
         };
+        baton.result_set.lighten(view.format);
+        let is_here = |partition| collection.local.contains_key(&partition);
+        sifting::narrow(&mut baton, &collection.layout, view.format, is_here);
         match self.next_step(view, &collection.layout, &mut baton, now) {
             Some(BatonStep::Stay) => self.hold(view, baton, now),
             Some(BatonStep::Pause) => self.paused.push_back((now, baton)),
@@ -416,6 +421,13 @@ impl Engine {
             let shortlist = provisional::resolve(&mut baton, collection, self.me.server, now);
             return self.begin_rerank(view, baton, &point, shortlist, collection, now);
         }
+        if baton.sifting.is_some() {
+            let point = baton.point(&collection.layout);
+            let holder = (self.me.server, self.shortlist_room);
+            let shortlist = sifting::sift(&mut baton, collection, &point, holder, now);
+            self.report_progress(view, &baton, now);
+            return self.begin_rerank(view, baton, &point, shortlist, collection, now);
+        }
         baton.score_newly_listed(collection);
         if baton.is_for_client() {
             // The visit counts towards the heat of the local partition with the most gain, which
@@ -465,7 +477,8 @@ impl Engine {
             self.next_shadow_slice = now + SHADOW_PAUSE;
         }
         let (time_left, shortlist_room) = (sliced.deadline() - now, self.shortlist_room);
-        let tools = Tools { scratch, slice_edges, time_left, shortlist_room, recorder };
+        let can_sift = view.format >= FormatVersion::SAFEGUARDS;
+        let tools = Tools { scratch, slice_edges, time_left, shortlist_room, recorder, can_sift };
         let walked = walk(&mut baton, &point, &collection, progress, tools, now);
         let is_first_slice = guard.is_none();
         drop(guard);
@@ -517,8 +530,9 @@ impl Engine {
         }
         self.next_reranking += 1;
         let reranking = Reranking::new(baton, point, shortlist, collection, now);
-        self.keep_reranking(self.next_reranking, reranking);
-        self.rerank(view, self.next_reranking, now);
+        let number = self.next_reranking | if reranking.is_long() { LONG } else { 0 };
+        self.keep_reranking(number, reranking);
+        self.rerank(view, number, now);
     }
 
     /// Keeps a reranking until [`Self::take_reranking`]. A costly search gets an alarm, so that it

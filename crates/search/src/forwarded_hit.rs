@@ -125,7 +125,8 @@ impl PointerSources {
         let Baton { forwarded_hits, result_set, k, resolution, .. } = baton;
         let (scoring, distance_per_score) = (space.scoring(), space.to_score(1.0).recip());
         let measure = |point: &[f32]| {
-            let distance = scoring.score(&self.query_point, point) * distance_per_score;
+            let score = space.least_score(&self.query_point, point);
+            let distance = score * distance_per_score;
             distance - ROUNDING * distance.abs()
         };
         let is_walking = resolution.is_none();

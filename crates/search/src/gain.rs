@@ -20,7 +20,7 @@ use crate::stopping::{
 
 /// The gain of a partition that a search cannot be complete without. A gain is otherwise a share
 /// of the results, so this outweighs all others together.
-const CERTAIN: f32 = 100.0;
+pub(crate) const CERTAIN: f32 = 100.0;
 /// The gain of a cell that must be scanned, being almost as near as the home. It is above the
 /// allowance at the usual targets, so that the baton goes there.
 const MUST_SCAN: f32 = 0.1;

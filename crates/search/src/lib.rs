@@ -17,6 +17,7 @@
 //! | A costly search gives up its margin, and ends in time to reply. | `budget` |
 //! | The holder reads its best vertices' records. | `rerank`, `shortlist`, `result_set` |
 //! | The baton is handed off, or the results go to the coordinator. | `gain`, `route` |
+//! | Seldom, codes cannot rank the results, and records are read instead. | `sifting` |
 //! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `forwarded_hit` |
 //!
 //! `recall_monitor` measures the recall of live searches.
@@ -43,6 +44,7 @@ mod result_set;
 mod route;
 mod shedding;
 mod shortlist;
+mod sifting;
 mod slices;
 mod stopping;
 mod view;

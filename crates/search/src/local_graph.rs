@@ -152,6 +152,7 @@ pub(crate) struct LocalGraph<'a> {
     index_of: IndexOf<'a>,
     scoring: Scoring,
     point: &'a [f32],
+    blur: f64,
     /// By slab number, each slab that has been looked up, or `None` if it is not on this server.
     local_slabs: Vec<Option<LocalSlab<'a>>>,
     /// The local slabs that have no scorer yet, with their numbers.
@@ -184,6 +185,7 @@ impl<'a> LocalGraph<'a> {
             index_of,
             scoring,
             point,
+            blur: layout.space.blur(point),
             local_slabs: Vec::with_capacity(512),
             unprepared: Vec::with_capacity(64),
             has_clumps: false,
@@ -340,6 +342,11 @@ impl<'a> LocalGraph<'a> {
         self.point
     }
 
+    /// About how far rounding has moved the query's point.
+    pub fn blur(&self) -> f64 {
+        self.blur
+    }
+
     pub fn scoring(&self) -> Scoring {
         self.scoring
     }
@@ -407,7 +414,8 @@ impl<'a> LocalGraph<'a> {
     /// One standard deviation of the error in a vertex's score.
     pub fn sigma(&mut self, vertex: WalkVertex, score: f32) -> f32 {
         let code = self.local_slab(vertex).slab.code(vertex.index());
-        self.scorer(vertex).sigma(code, score)
+        let blur = self.blur;
+        self.scorer(vertex).blurred_sigma(code, score, blur)
     }
 
     /// Sets `scores` to the estimates for the far ends of `edges`, which must be on this server.

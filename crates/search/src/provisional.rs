@@ -128,10 +128,11 @@ pub(crate) struct ProvisionalFilter {
 impl ProvisionalFilter {
     /// Call this after the holder's walk or resolution. Returns `None` if no replica here has a
     /// provisional vertex, so that nothing needs filtering.
-    pub fn after_walk(collection: &CollectionView, point: &[f32]) -> Option<Self> {
+    pub fn after_walk(baton: &Baton, collection: &CollectionView, point: &[f32]) -> Option<Self> {
         let replicas = collection.local.values().filter(|replica| replica.has_provisional());
         let replicas: Vec<_> = replicas.cloned().collect();
-        (!replicas.is_empty()).then(|| Self { replicas, query_fingerprint: fingerprint(point) })
+        let own_fingerprint = || fingerprint(&baton.own_point(&collection.layout, point));
+        (!replicas.is_empty()).then(|| Self { replicas, query_fingerprint: own_fingerprint() })
     }
 
     /// Turns the newly ranked records that are provisional into pending hits.
@@ -150,7 +151,8 @@ impl ProvisionalFilter {
             let replaces = mark.replaces;
             let is_query = mark.fingerprint == self.query_fingerprint;
             baton.pending_hits.push(PendingHit {
-                found,
+                // A pending hit travels in every format.
+                found: VersionedHit { precise: 0.0, ..found },
                 replaces,
                 is_query,
                 removed_by: u64::MAX,

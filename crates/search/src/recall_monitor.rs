@@ -21,6 +21,8 @@ const SEARCHES_PER_SHADOW: u32 = 3;
 /// fiftieth of one of its cores.
 const PAUSE_PER_COMPONENT: Duration = Duration::from_nanos(4);
 const PAUSE_PER_HOLDER: Duration = Duration::from_millis(20);
+/// It grows by this much for each block that was read from disk.
+const PAUSE_PER_READ: Duration = Duration::from_micros(500);
 /// Below this load the pause shrinks in proportion to the load, down to `LEAST_PAUSE_SHARE` of it.
 const BUSY_LOAD: f32 = 0.5;
 const LEAST_PAUSE_SHARE: f32 = 0.05;
@@ -80,7 +82,9 @@ impl RecallMonitor {
     pub fn record(&mut self, usual: &Answer, shadow: &Answer, dim: usize, target_recall: f32) {
         let scanning =
             (PAUSE_PER_COMPONENT * dim.max(64) as u32).saturating_mul(shadow.trace.scanned);
-        self.pause = Some(scanning + PAUSE_PER_HOLDER * shadow.trace.servers.len() as u32);
+        let reading = PAUSE_PER_READ.saturating_mul(shadow.trace.reads);
+        self.pause =
+            Some(scanning + reading + PAUSE_PER_HOLDER * shadow.trace.servers.len() as u32);
         if usual.partial || shadow.partial {
             return;
         }

@@ -18,6 +18,7 @@ use crate::forwarded_hit::PointerSources;
 use crate::io::Read;
 use crate::provisional::{self, ProvisionalFilter};
 use crate::shortlist::{self, Shortlist};
+use crate::sifting::Sifting;
 use crate::view::CollectionView;
 
 /// The most reads that one reranking has out at once. Only these can outlive it.
@@ -65,10 +66,14 @@ impl Reranking {
             has_failed_read: false,
             space: collection.layout.space.clone(),
             shortlist,
-            filter: ProvisionalFilter::after_walk(collection, point),
+            filter: ProvisionalFilter::after_walk(&baton, collection, point),
             pointer_sources: PointerSources::after_walk(&mut baton, collection, point),
             round: VecDeque::new(),
-            reads_asked: 0,
+            reads_asked: if baton.sifting.as_ref().is_some_and(Sifting::has_read) {
+                LONG_READS
+            } else {
+                0
+            },
             reads_out: 0,
             baton,
         }

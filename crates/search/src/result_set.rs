@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
+use trellis_types::format::{FormatVersion, Since};
 use trellis_types::{CellId, PartitionId};
 
 use crate::neighbours::PackedNeighbours;
@@ -20,6 +21,9 @@ pub(crate) struct ResultSet {
     /// hits.
     #[serde(skip)]
     pub ranked: Vec<VersionedHit>,
+    /// The least and the greatest distance that the present holder has measured.
+    #[serde(skip)]
+    pub ranked_between: Option<(f64, f64)>,
     /// What a linking search brings back instead of hits.
     pub neighbours: PackedNeighbours,
     pub partial: bool,
@@ -32,6 +36,17 @@ pub(crate) struct ResultSet {
 pub(crate) struct VersionedHit {
     pub hit: EngineHit,
     pub version: u64,
+    /// The distance in full, which orders hits whose distances are equal in f32. It is zero once it
+    /// has been [left behind](ResultSet::lighten).
+    #[serde(with = "Since::<4>")]
+    pub precise: f64,
+}
+
+impl VersionedHit {
+    fn order(&self) -> (f32, f64, u64) {
+        let precise = if self.precise == 0.0 { self.hit.distance.into() } else { self.precise };
+        (self.hit.distance, precise, self.hit.id)
+    }
 }
 
 impl ResultSet {
@@ -80,8 +95,21 @@ impl ResultSet {
         Some(self.neighbours.unpack(point)).filter(|found| !(self.partial && found.is_empty()))
     }
 
+    /// Drops the precise distances before the hits travel, unless f32 cannot order the hits and the
+    /// cluster's `format` has room for them.
+    pub fn lighten(&mut self, format: FormatVersion) {
+        let has_ties =
+            self.hits.windows(2).any(|pair| pair[0].hit.distance == pair[1].hit.distance);
+        let is_tiny = self.hits.iter().any(|found| found.hit.distance.is_subnormal());
+        if format < FormatVersion::SAFEGUARDS || !has_ties && !is_tiny {
+            self.hits.iter_mut().for_each(|found| found.precise = 0.0);
+        }
+    }
+
     pub fn add_ranked(&mut self, k: usize) {
         while let Some(found) = self.ranked.pop() {
+            let (least, most) = self.ranked_between.unwrap_or((found.precise, found.precise));
+            self.ranked_between = Some((least.min(found.precise), most.max(found.precise)));
             self.add_hit(found, k);
         }
     }
@@ -95,8 +123,7 @@ impl ResultSet {
             }
             self.hits.remove(duplicate);
         }
-        let key = |found: &VersionedHit| (found.hit.distance, found.hit.id);
-        let rank = self.hits.partition_point(|other| key(other) < key(&found));
+        let rank = self.hits.partition_point(|other| other.order() < found.order());
         self.hits.insert(rank, found);
         self.hits.truncate(k + SPARE_HITS);
     }

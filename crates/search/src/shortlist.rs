@@ -4,7 +4,7 @@
 
 use trellis_store::{Located, Record, RecordHandle};
 use trellis_types::PartitionId;
-use trellis_vector::{Scoring, Space};
+use trellis_vector::{Scoring, Space, narrowed};
 
 use crate::baton::Baton;
 use crate::request::EngineHit;
@@ -41,6 +41,7 @@ pub(crate) fn shortlist_sigmas(k: usize) -> f32 {
 pub(crate) struct Shortlist {
     contenders: Vec<Contender>,
     begun: bool,
+    is_read_at_once: bool,
     /// The expected share of the results that may be lost by leaving records unread.
     pub allowance: f32,
 }
@@ -60,6 +61,11 @@ impl Contender {
 }
 
 impl Shortlist {
+    /// An empty shortlist, all of whose records will be read in one round.
+    pub fn to_read_at_once() -> Self {
+        Self { is_read_at_once: true, ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.contenders.len()
     }
@@ -96,6 +102,9 @@ impl Shortlist {
         let is_perfect = exact(baton.k - 1) == Some(0.0) && space.scoring() == Scoring::L2;
         if is_perfect && baton.resolution.is_none() {
             return Vec::new();
+        }
+        if self.is_read_at_once {
+            return self.contenders.drain(..).map(|one| (one.partition, one.record)).collect();
         }
         let is_first_round = !std::mem::replace(&mut self.begun, true);
         if is_first_round {
@@ -140,6 +149,7 @@ impl Shortlist {
 /// Measures a record's exact distance. The reranking later adds it to the hits, unless it is
 /// provisional.
 pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
-    let hit = EngineHit { id: record.id, distance: space.distance(&baton.query, record.vector) };
-    baton.result_set.ranked.push(VersionedHit { hit, version: record.version });
+    let precise = space.precise_distance(&baton.query, record.vector);
+    let hit = EngineHit { id: record.id, distance: narrowed(precise) };
+    baton.result_set.ranked.push(VersionedHit { hit, version: record.version, precise });
 }

@@ -9,6 +9,7 @@
 //! A walk works on codes in memory alone and never waits. A long one is made in
 //! [slices](crate::slices), so every loop here that has no small bound checks `Walk::check_slice`.
 
+mod doubts;
 mod equals;
 mod results;
 mod start;
@@ -84,6 +85,11 @@ pub(crate) struct WalkProgress {
     to_scan: Vec<usize>,
     /// The vertices that may be the query itself. They are on the shortlist already.
     duplicates: Vec<WalkVertex>,
+    /// Whether there were more of those than a shortlist takes.
+    has_more_duplicates: bool,
+    /// Whether each of two checks in `doubts` has been made.
+    has_weighed_codes: bool,
+    has_weighed_lengths: bool,
     shortlist: Shortlist,
     /// The last cell that [`Walk::scan_next_cell`] has scanned.
     last_scanned_cell: Option<(PartitionId, CellId)>,
@@ -125,6 +131,8 @@ pub(crate) struct Tools<'a> {
     /// How many vertices the thread has room for on a long shortlist.
     pub shortlist_room: usize,
     pub recorder: Option<&'a mut Recorder>,
+    /// Whether the cluster's format lets a search [sift](crate::sifting).
+    pub can_sift: bool,
 }
 
 /// The walk has done a slice's worth of work.
@@ -142,7 +150,7 @@ pub(crate) fn walk(
     point: &[f32],
     collection: &CollectionView,
     progress: Option<WalkProgress>,
-    Tools { scratch, slice_edges, time_left, shortlist_room, mut recorder }: Tools,
+    Tools { scratch, slice_edges, time_left, shortlist_room, mut recorder, can_sift }: Tools,
     now: Moment,
 ) -> Walked {
     let layout = &collection.layout;
@@ -160,7 +168,7 @@ pub(crate) fn walk(
     let is_last = time_left <= baton.reserve() && progress.is_some();
     let slice_edges = if is_last { 1 } else { slice_edges };
     let mut walk = Walk::resume(baton, local_graph, progress, slice_edges, time_left);
-    let assessment = match walk.explore(&replicas, &mut recorder) {
+    let assessment = match walk.explore(&replicas, collection, can_sift, &mut recorder) {
         Ok(assessment) => assessment,
         Err(OutOfSlice) if is_last => {
             walk.baton.result_set.partial |= !walk.progress.may_stop;
@@ -172,7 +180,11 @@ pub(crate) fn walk(
             return Walked::Suspended(Box::new(walk.progress));
         }
     };
-    walk.finish(&assessment, shortlist_room);
+    // A search that goes on to sift reads its records then.
+    match walk.baton.sifting.is_some() && can_sift && !is_last {
+        true => walk.pack(),
+        false => walk.finish(&assessment, shortlist_room),
+    }
     Walked::Done(walk.progress.shortlist, assessment.evidence)
 }
 
@@ -216,6 +228,9 @@ impl<'a> Walk<'a> {
                 equals: FxHashMap::default(),
                 to_scan: Vec::new(),
                 duplicates: Vec::new(),
+                has_more_duplicates: false,
+                has_weighed_codes: false,
+                has_weighed_lengths: false,
                 shortlist: Shortlist::default(),
                 last_scanned_cell: None,
                 scans_all: None,
@@ -245,9 +260,14 @@ impl<'a> Walk<'a> {
     fn explore(
         &mut self,
         replicas: &LockedReplicas,
+        collection: &CollectionView,
+        can_sift: bool,
         recorder: &mut Option<&mut Recorder>,
     ) -> Result<Assessment, OutOfSlice> {
         self.start(replicas)?;
+        if self.baton.is_shadow && self.doubt_codes(can_sift) {
+            return Ok(self.assess());
+        }
         // A replica that has got its lease since the last slice was no part of that decision.
         self.progress.scans_all.take_if(|all| replicas.partitions().any(|id| !all.contains(&id)));
         loop {
@@ -256,6 +276,9 @@ impl<'a> Walk<'a> {
                 self.check_slice()?;
             }
             self.expand_beam()?;
+            if self.doubt_codes(can_sift) {
+                return Ok(self.assess());
+            }
             if self.scan_next_cell(replicas) || self.list_crowded_slabs() {
                 continue;
             }
@@ -272,7 +295,7 @@ impl<'a> Walk<'a> {
             if let Some(recorder) = recorder {
                 self.record(recorder, &assessment);
             }
-            if !self.try_harder(&assessment) {
+            if !self.try_harder(&assessment) && !self.scan_for_lengths(&collection.long) {
                 return Ok(assessment);
             }
             self.check_slice()?;

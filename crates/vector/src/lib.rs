@@ -1,8 +1,9 @@
 //! The arithmetic of vectors. One vector takes three forms:
 //!
 //! - **stored**: its bytes as f32 or f16, which give exact distances;
-//! - a **point**: the vector normalised if need be, and rotated. Cells and edges are chosen by the
-//!   squared Euclidean distance between points, whatever the collection's metric;
+//! - a **point**: the vector normalised if need be, put in the collection's [`Frame`], and rotated.
+//!   Cells and edges are chosen by the squared Euclidean distance between points, whatever the
+//!   collection's metric;
 //! - a **code**: four bits for each component of the point's offset from a nearby anchor.
 //!
 //! Replicas compute points and codes for themselves and must agree, so every result here is the
@@ -11,6 +12,7 @@
 mod code;
 mod columns;
 mod distance;
+mod frame;
 mod kernel;
 mod kmeans;
 mod rotation;
@@ -22,8 +24,9 @@ mod space;
 pub use code::{code_bytes, code_signs, decode, encode, squared_offset};
 pub use columns::{COLUMNS, ColumnTable, Columns};
 pub use distance::{Scoring, dot, squared_distance};
+pub use frame::Frame;
 pub use kmeans::{Clustering, kmeans, mean};
-pub use scorer::Scorer;
+pub use scorer::{Scorer, blur_sigma};
 pub use select::{Ranked, likely_cut, lowest, positions_below};
 pub use simd::prefetch;
-pub use space::{BadVector, Space, fingerprint};
+pub use space::{BadVector, Space, fingerprint, narrowed};

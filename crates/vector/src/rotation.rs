@@ -39,6 +39,10 @@ impl Rotation {
         Self { rounds: rounds.collect() }
     }
 
+    pub fn dim(&self) -> usize {
+        self.rounds[0].order.len()
+    }
+
     pub fn apply(&self, mut vector: Vec<f32>) -> Vec<f32> {
         let mut next = vec![0.0; vector.len()];
         for RotationRound { order, factors: [head, tail] } in &self.rounds {

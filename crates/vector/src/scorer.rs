@@ -7,13 +7,24 @@
 use std::array::from_fn;
 
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
-use crate::distance::{Scoring, sum};
+use crate::distance::{Scoring, precise_dot, sum};
 use crate::kernel::{Kernel, TOGETHER, with_kernel};
 use crate::simd::{prefetch_beyond, widest};
 
 /// How far ahead a scan prefetches its rows. The hardware's own prefetcher stops at each page
 /// boundary.
 const SCAN_AHEAD_BYTES: usize = 2048;
+/// Rounding changes the dot product of two points by about this share of their lengths multiplied.
+const DOT_ROUNDING: f64 = 1e-7;
+/// That is ignored if it is under this share of the score, so that equal vectors tie.
+const DOT_TIE: f64 = 2e-6;
+/// For the same reason, rounding is ignored between points that are this many times as far apart as
+/// it moves them. What it hides there is lost in the rounding of their distance too.
+const BLURS_AWAY: f64 = 3000.0;
+/// A residual that is shorter than this may have a code of zeros, because its square underflows.
+const LOST_RESIDUAL: f64 = 1e-22;
+/// The error of a score that has underflowed.
+const LEAST: f64 = 1e-44;
 
 /// A query, prepared for scoring the codes of one anchor. [`Scorer::prepare`] reuses the buffer for
 /// another query or anchor.
@@ -30,6 +41,9 @@ pub struct Scorer {
     /// The weighted sum that a residual of zero would have.
     middle_sum: f32,
     query_length: f32,
+    /// Under the dot product, the anchor's squared length.
+    anchor_square: f32,
+    dim: usize,
     inverse_root_dim: f32,
 }
 
@@ -53,9 +67,11 @@ impl Scorer {
         self.length_share = share;
         self.unit = factor * unit;
         self.middle_sum = MIDDLE * total as f32;
+        self.dim = query.len();
         self.inverse_root_dim = (query.len() as f32).sqrt().recip();
         if scoring == Scoring::Dot {
-            self.query_length = sum(query, query, |a, b| a * b).sqrt();
+            self.query_length = precise_dot(query, query).sqrt() as f32;
+            self.anchor_square = sum(anchor, anchor, |a, b| a * b);
         }
     }
 
@@ -146,7 +162,28 @@ impl Scorer {
         };
         let from_code = f64::from(lever * self.inverse_root_dim * error);
         let from_weights = f64::from(self.unit).powi(2) * f64::from(squared_length) / 12.0;
-        (from_code * from_code + from_weights).sqrt() as f32
+        let from_points = match self.scoring {
+            Scoring::L2 => 0.0,
+            Scoring::Dot => {
+                let square = f64::from(self.anchor_square) + f64::from(squared_length);
+                let variance = f64::from(lever).powi(2)
+                    * (DOT_ROUNDING.powi(2) * square + LOST_RESIDUAL.powi(2));
+                if variance < (DOT_TIE * f64::from(estimate)).powi(2) { 0.0 } else { variance }
+            }
+        };
+        (from_code * from_code + from_weights + from_points).sqrt() as f32
+    }
+
+    /// As [`Self::sigma`], but under L2 it includes the rounding of points by `blur`, which must be
+    /// the [blur](crate::Space::blur) of the query's. Only points near that one are affected.
+    #[inline]
+    pub fn blurred_sigma(&self, code: &[u8], estimate: f32, blur: f64) -> f32 {
+        let from_points = match self.scoring {
+            Scoring::L2 => blur_sigma(blur, estimate, self.dim),
+            Scoring::Dot if estimate.is_normal() => 0.0,
+            Scoring::Dot => LEAST as f32,
+        };
+        self.sigma(code, estimate) + from_points
     }
 
     #[inline(always)]
@@ -155,6 +192,17 @@ impl Scorer {
         let cross = self.unit * step * (weighted_sum as f32 - self.middle_sum);
         self.base + self.length_share * squared_length + cross
     }
+}
+
+/// About how much the squared distance of two points differs from that of their vectors, if rounding
+/// has moved each by `blur`. It is zero if that is too little to matter.
+#[inline]
+pub fn blur_sigma(blur: f64, squared_distance: f32, dim: usize) -> f32 {
+    if f64::from(squared_distance) > (BLURS_AWAY * blur).powi(2) {
+        return 0.0;
+    }
+    (blur * (2.0 * f64::from((squared_distance.max(0.0) / dim as f32).sqrt()) + blur)).max(LEAST)
+        as f32
 }
 
 widest! {

@@ -6,12 +6,24 @@ use smallvec::{SmallVec, smallvec};
 use trellis_types::{Datatype, Metric, Schema};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::distance::{Scoring, precise_dot, precise_squared_distance};
+use crate::distance::{Scoring, precise_dot, precise_squared_distance, sum};
+use crate::frame::Frame;
 use crate::rotation::Rotation;
 
 /// The longest vector that is accepted. It keeps the squared distance between any two vectors, or
 /// their codes, below `f32::MAX`.
-const MAX_LENGTH: f64 = 1e18;
+pub(crate) const MAX_LENGTH: f64 = 1e18;
+/// The shortest vector, other than zero, that is stored under L2 or the dot product. The distances
+/// between shorter ones have too few digits in f32 to rank them.
+const MIN_LENGTH: f64 = 1e-20;
+/// The rotation's rounding moves a point by about this share of its length.
+const ROUNDING: f64 = 2.5e-7;
+/// A difference of this size in one component is lost when it is squared in f32.
+const UNDERFLOW: f64 = 1e-22;
+/// Below this distance, one minus the cosine has lost too many digits even in f64.
+const CANCELLED: f64 = 1e-6;
+/// How many rows of a sample are enough to choose a frame.
+const FRAME_ROWS: usize = 2048;
 
 /// A decoded vector. A short one stays on the stack, because a search decodes some twenty to rerank
 /// them.
@@ -30,18 +42,38 @@ pub enum BadVector {
     TooLong,
     #[error("the vector is zero in this datatype, so it has no cosine; send a non-zero vector")]
     Zero,
+    #[error("the vector is shorter than 1e-20, so its distances would underflow; scale it up")]
+    TooShort,
 }
 
-/// Converts between the forms of one collection's vectors. It depends on the schema alone.
+/// Converts between the forms of one collection's vectors. It depends only on the schema and the
+/// frame. Checking a vector, storing it and measuring its distance do not depend on the frame.
 #[derive(Clone, Debug)]
 pub struct Space {
     schema: Schema,
+    frame: Option<Frame>,
     rotation: Rotation,
 }
 
 impl Space {
     pub fn new(schema: Schema) -> Self {
-        Self { schema, rotation: Rotation::new(schema.dim) }
+        Self::in_frame(schema, &Frame::default())
+    }
+
+    /// `frame` must be [well formed](Frame::is_well_formed).
+    pub fn in_frame(schema: Schema, frame: &Frame) -> Self {
+        let rotation = Rotation::new(frame.rotated_axes(schema.dim));
+        Self { schema, frame: (!frame.is_empty()).then(|| frame.clone()), rotation }
+    }
+
+    /// The frame that suits a collection of `cells` cells, of which `sample` has some rows. Rows
+    /// that cannot be stored are ignored.
+    pub fn choose_frame(&self, sample: &[f32], cells: usize) -> Frame {
+        let rows = sample.chunks_exact(self.schema.dim);
+        let stride = rows.len().div_ceil(FRAME_ROWS).max(1);
+        let stored = rows.step_by(stride).filter_map(|row| self.store(row).ok());
+        let rows = Vec::from_iter(stored.map(|stored| self.widened(&self.components(&stored))));
+        Frame::choose(self.schema.metric, &rows, cells)
     }
 
     pub fn schema(&self) -> Schema {
@@ -78,7 +110,11 @@ impl Space {
     /// Checks `vector` and returns its stored form.
     pub fn store(&self, vector: &[f32]) -> Result<Vec<u8>, BadVector> {
         self.check_query(vector)?;
+        let is_too_short = || (f64::MIN_POSITIVE..MIN_LENGTH).contains(&length(vector));
         Ok(match self.schema.datatype {
+            Datatype::F32 if self.schema.metric != Metric::Cosine && is_too_short() => {
+                return Err(BadVector::TooShort);
+            }
             Datatype::F32 => vector.iter().flat_map(|x| x.to_le_bytes()).collect(),
             Datatype::F16 => self.halve(vector)?.iter().flat_map(|x| x.to_le_bytes()).collect(),
         })
@@ -111,39 +147,73 @@ impl Space {
         vector
     }
 
-    /// The point of a checked vector or query.
-    ///
-    /// A query is rounded just as it would be if it were stored, so that a search for a saved
-    /// vector arrives at that vector's own point, home cell and fingerprint.
+    /// The point that a checked vector would have if it were stored. It gives a saved vector's home
+    /// cell and fingerprint.
     pub fn point(&self, vector: &[f32]) -> Vec<f32> {
         let rounded = match self.schema.datatype {
             Datatype::F32 => None,
             Datatype::F16 => self.halve(vector).ok().map(|halves| halves.to_f32_vec()),
         };
-        self.project(rounded.unwrap_or_else(|| vector.to_vec()))
+        self.project(rounded.unwrap_or_else(|| vector.to_vec()), false)
     }
 
     pub fn point_of_stored(&self, stored: &[u8]) -> Vec<f32> {
-        self.project(self.load(stored))
+        self.project(self.load(stored), false)
+    }
+
+    /// The point that a checked query is scored from. It is not rounded to the datatype, because
+    /// distances are to the query as it was sent.
+    pub fn query_point(&self, query: &[f32]) -> Vec<f32> {
+        self.project(query.to_vec(), true)
+    }
+
+    /// About how far rounding has moved a point. Vectors that differ by less than this may have
+    /// the same point, or points that are farther apart than they are.
+    pub fn blur(&self, point: &[f32]) -> f64 {
+        let rotated = &point[..self.rotation.dim()];
+        ROUNDING * length(rotated) + UNDERFLOW * (point.len() as f64).sqrt()
+    }
+
+    /// The least score that the vectors of these two points can have, given their rounding.
+    pub fn least_score(&self, query: &[f32], point: &[f32]) -> f32 {
+        let slack = 4.0 * (self.blur(query) + self.blur(point));
+        let least = match self.scoring() {
+            Scoring::L2 => (precise_squared_distance(query, point).sqrt() - slack).max(0.0).powi(2),
+            Scoring::Dot => -precise_dot(query, point) - 4.0 * length(query) * self.blur(point),
+        };
+        least as f32
     }
 
     /// The exact distance, in the collection's metric, from a checked query to a stored vector.
     pub fn distance(&self, query: &[f32], stored: &[u8]) -> f32 {
+        narrowed(self.precise_distance(query, stored))
+    }
+
+    /// As [`Self::distance`], with the digits that order distances which are equal in f32.
+    pub fn precise_distance(&self, query: &[f32], stored: &[u8]) -> f64 {
         let vector = self.components(stored);
         let dot = || precise_dot(query, &vector);
-        let distance = match self.schema.metric {
+        match self.schema.metric {
             Metric::L2 => precise_squared_distance(query, &vector),
-            Metric::Cosine => (1.0 - dot() / (length(query) * length(&vector))).clamp(0.0, 2.0),
             Metric::Dot => -dot(),
-        };
-        distance as f32
+            Metric::Cosine => {
+                let lengths = [length(query), length(&vector)];
+                let distance = (1.0 - dot() / (lengths[0] * lengths[1])).min(2.0);
+                if distance >= CANCELLED {
+                    return distance;
+                }
+                let gap = |q: f32, x: f32| f64::from(q) / lengths[0] - f64::from(x) / lengths[1];
+                sum(query, &vector, |q, x| gap(q, x) * gap(q, x)) / 2.0
+            }
+        }
     }
 
     /// Puts an exact distance on the scale of a [`Scorer`](crate::Scorer)'s estimates.
     pub fn to_score(&self, distance: f32) -> f32 {
         match self.schema.metric {
-            Metric::L2 | Metric::Dot => distance,
+            Metric::L2 => distance,
             Metric::Cosine => 2.0 * distance,
+            Metric::Dot => self.frame.as_ref().map_or(1.0, Frame::shrinking) * distance,
         }
     }
 
@@ -159,13 +229,30 @@ impl Space {
         Ok(halves)
     }
 
-    fn project(&self, mut vector: Vec<f32>) -> Vec<f32> {
+    fn project(&self, mut vector: Vec<f32>, is_query: bool) -> Vec<f32> {
+        if let Some(frame) = &self.frame {
+            let mut point = frame.apply(self.widened(&vector), is_query);
+            let apart = point.split_off(self.rotation.dim());
+            return [self.rotation.apply(point), apart].concat();
+        }
         if self.schema.metric == Metric::Cosine {
             let scale = length(&vector).recip();
             vector.iter_mut().for_each(|x| *x = (f64::from(*x) * scale) as f32);
         }
         self.rotation.apply(vector)
     }
+
+    /// A vector in f64, and normalised under cosine.
+    fn widened(&self, vector: &[f32]) -> Vec<f64> {
+        let length = if self.schema.metric == Metric::Cosine { length(vector) } else { 1.0 };
+        vector.iter().map(|&x| f64::from(x) / length).collect()
+    }
+}
+
+/// A precise distance as f32. Only an exact match is at distance zero.
+pub fn narrowed(distance: f64) -> f32 {
+    let least = f32::from_bits(1);
+    if distance > 0.0 { (distance as f32).max(least) } else { distance as f32 }
 }
 
 fn length(vector: &[f32]) -> f64 {

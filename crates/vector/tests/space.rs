@@ -35,6 +35,17 @@ fn bad_vectors_are_turned_down_with_the_reason() {
 }
 
 #[test]
+fn only_a_vector_whose_distances_would_underflow_is_too_short() {
+    for metric in [Metric::L2, Metric::Dot] {
+        let space = space(2, metric, Datatype::F32);
+        assert_eq!(space.store(&[1e-21, 1e-30]), Err(BadVector::TooShort));
+        assert!([[0.0, 0.0], [2e-20, 0.0], [1.0, 1e-40]].iter().all(|x| space.store(x).is_ok()));
+        assert_eq!(space.check_query(&[1e-30, 0.0]), Ok(()));
+    }
+    assert!(space(2, Metric::Cosine, Datatype::F32).store(&[1e-40, 0.0]).is_ok());
+}
+
+#[test]
 fn a_query_that_f16_cannot_hold_still_has_a_point() {
     let space = space(2, Metric::Cosine, Datatype::F16);
     for query in [[1e9, 0.0], [1e-30, 0.0]] {

@@ -10,9 +10,11 @@
 mod train;
 
 use serde::{Deserialize, Serialize, Serializer};
-use trellis_types::format::Format;
-use trellis_types::{CellId, MAX_DIM};
-use trellis_vector::{ColumnTable, Scorer, Scoring, code_bytes, encode, lowest, prefetch};
+use trellis_types::format::{Format, Since};
+use trellis_types::{CellId, MAX_DIM, Schema};
+use trellis_vector::{
+    ColumnTable, Frame, Scorer, Scoring, Space, code_bytes, encode, lowest, prefetch,
+};
 
 // How many groups a lookup scans, and how many centroids it measures exactly to choose a home. They
 // decide which cell a vector is stored in, so changing either changes the file format.
@@ -42,6 +44,9 @@ struct Centroids {
     of_cells: Vec<f32>,
     of_groups: Vec<f32>,
     group_of_cell: Vec<u32>,
+    /// The frame that the centroids, and all of the collection's points, are in.
+    #[serde(with = "Since::<4>")]
+    frame: Frame,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -60,11 +65,12 @@ impl Router {
             of_cells: origin.clone(),
             of_groups: origin,
             group_of_cell: vec![0],
+            frame: Frame::default(),
         })
     }
 
     fn new(centroids: Centroids) -> Self {
-        let Centroids { dim, of_cells, of_groups, group_of_cell } = &centroids;
+        let Centroids { dim, of_cells, of_groups, group_of_cell, .. } = &centroids;
         let mut groups = vec![CentroidGroup::default(); of_groups.len() / dim];
         let mut code = vec![0; code_bytes(*dim)];
         for ((cell, centroid), &group) in (0..).zip(of_cells.chunks(*dim)).zip(group_of_cell) {
@@ -80,6 +86,22 @@ impl Router {
         let mut router = Self { group_centroids, centroids, groups, empty_groups, spacing: 0.0 };
         router.spacing = router.measure_spacing();
         router
+    }
+
+    /// Records the frame of the points that the router was made from. Every router of a collection
+    /// must have the same one.
+    pub fn in_frame(mut self, frame: Frame) -> Self {
+        self.centroids.frame = frame;
+        self
+    }
+
+    pub fn frame(&self) -> &Frame {
+        &self.centroids.frame
+    }
+
+    /// The space of the collection that has this router.
+    pub fn space(&self, schema: Schema) -> Space {
+        Space::in_frame(schema, self.frame())
     }
 
     fn measure_spacing(&self) -> f32 {
@@ -205,9 +227,10 @@ impl TryFrom<Centroids> for Router {
     type Error = &'static str;
 
     fn try_from(centroids: Centroids) -> Result<Self, Self::Error> {
-        let Centroids { dim, of_cells, of_groups, group_of_cell } = &centroids;
+        let Centroids { dim, of_cells, of_groups, group_of_cell, frame } = &centroids;
         let groups = || group_of_cell.iter().filter(|&&group| group != RETIRED);
         let well_formed = (1..=MAX_DIM).contains(dim)
+            && frame.is_well_formed(*dim)
             && groups().next().is_some()
             && of_cells.len() == group_of_cell.len() * dim
             && of_groups.len() % dim == 0

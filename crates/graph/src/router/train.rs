@@ -7,7 +7,7 @@ use std::array::from_fn;
 
 use rayon::prelude::*;
 use trellis_types::CellId;
-use trellis_vector::{Clustering, Scoring, kmeans, prefetch, squared_distance};
+use trellis_vector::{Clustering, Frame, Scoring, kmeans, prefetch, squared_distance};
 
 use super::{Centroids, RETIRED, Router};
 
@@ -62,7 +62,8 @@ impl Router {
         for (group, members) in (0..).zip(&groups.members) {
             members.iter().for_each(|&at| group_of_cell[ids[at as usize].0 as usize] = group);
         }
-        Self::new(Centroids { dim, of_cells, of_groups: groups.centroids, group_of_cell })
+        let (of_groups, frame) = (groups.centroids, Frame::default());
+        Self::new(Centroids { dim, of_cells, of_groups, group_of_cell, frame })
     }
 }
 

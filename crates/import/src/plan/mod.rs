@@ -15,8 +15,9 @@ use rand::rngs::SmallRng;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use trellis_graph::Router;
+use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, Schema, ServerId};
-use trellis_vector::Space;
+use trellis_vector::{Frame, Space};
 
 use self::neighbourhood::Neighbourhoods;
 pub use self::revise::Tolerance;
@@ -86,12 +87,28 @@ impl Plan {
         vectors: &[f32],
         servers: &[(ServerId, Option<&str>)],
     ) -> Result<Self> {
+        Self::in_format(FormatVersion::OLDEST, schema, shape, ids, vectors, servers)
+    }
+
+    /// As [`Self::new`], but unusual data gets a [`Frame`] if the cluster's `format` has those.
+    pub fn in_format(
+        format: FormatVersion,
+        schema: Schema,
+        shape: Shape,
+        ids: &[u64],
+        vectors: &[f32],
+        servers: &[(ServerId, Option<&str>)],
+    ) -> Result<Self> {
         assert!(!servers.is_empty());
         expect(vectors.len() == ids.len() * schema.dim, "the sample's length")?;
         if ids.is_empty() {
             return Err(Error::NoRows);
         }
-        let space = Space::new(schema);
+        let frame = match format >= FormatVersion::SAFEGUARDS {
+            true => Space::new(schema).choose_frame(vectors, shape.cells),
+            false => Frame::default(),
+        };
+        let space = Space::in_frame(schema, &frame);
         let mut points = vec![0.0; vectors.len()];
         let rows = ids.par_iter().zip(vectors.par_chunks_exact(schema.dim));
         let to_point = |((&id, vector), point): ((&u64, &[f32]), &mut [f32])| {
@@ -100,7 +117,7 @@ impl Plan {
             Ok::<_, Error>(())
         };
         rows.zip(points.par_chunks_exact_mut(schema.dim)).try_for_each(to_point)?;
-        let router = Router::train(schema.dim, &points, shape.cells.min(ids.len()));
+        let router = Router::train(schema.dim, &points, shape.cells.min(ids.len())).in_frame(frame);
         let neighbourhoods = Neighbourhoods::of_points(&router, &points);
         drop(points);
 

@@ -120,7 +120,7 @@ impl Plan {
         }
         tracing::info!(shape.cells, opened = cells.len() - existing, coverage, "revised a plan");
         Self {
-            router: Arc::new(router_of(&cells)),
+            router: Arc::new(router_of(&cells).in_frame(self.router.frame().clone())),
             owners: cells.iter().map(|cell| cell.owner).collect(),
             placement: place::named(placement, |at| names[at as usize]),
         }

@@ -13,7 +13,6 @@ use trellis_search::FormerLayout;
 use trellis_store::{BlobId, Error};
 use trellis_types::format;
 use trellis_types::{CollectionId, PartitionId, Phase, ServerId};
-use trellis_vector::Space;
 
 use super::MemberContext;
 use super::transfer::{self, TransferPurpose};
@@ -176,7 +175,7 @@ impl Routers {
             agreed.owners.iter().map(|owner| positions.get(owner).copied().unwrap_or(0)).collect();
         let layout = Arc::new(WriteLayout {
             collection: id,
-            space: Arc::new(Space::new(schema)),
+            space: Arc::new(router.space(schema)),
             router,
             owners: agreed.owners.clone(),
             partitions: agreed.partitions.clone(),

@@ -164,7 +164,7 @@ impl World {
     }
 
     fn insert(&self, case: &Case, ids: &[usize]) -> Result<Vec<Address>> {
-        let space = Space::new(self.schema);
+        let space = self.plan.router.space(self.schema);
         let insert = |&id| {
             let point = space.point_of_stored(&space.store(case.vector(id))?);
             let home = self.plan.router.home(&point);

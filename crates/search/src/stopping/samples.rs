@@ -30,11 +30,11 @@ impl SampleScores {
         let mean = |scores: &[f32]| scores.iter().sum::<f32>() / scores.len().max(1) as f32;
         let squares = slabs.iter().flat_map(|scores| {
             let mean = mean(scores);
-            scores.map(|score| (score - mean).powi(2))
+            scores.map(|score| f64::from(score - mean).powi(2))
         });
         let freedom = (slabs.len() * (SAMPLES_PER_SLAB - 1)).max(1);
         Self {
-            deviation: (squares.sum::<f32>() / freedom as f32).sqrt(),
+            deviation: (squares.sum::<f64>() / freedom as f64).sqrt() as f32,
             nearest: mean(slabs[..slabs.len().div_ceil(4)].as_flattened()),
             farthest: mean(slabs[slabs.len() / 2..].as_flattened()),
         }

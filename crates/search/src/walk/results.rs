@@ -218,7 +218,7 @@ impl Walk<'_> {
     }
 
     /// Puts the beam and the remote candidates into the baton, for the next holder.
-    fn pack(&mut self) {
+    pub(super) fn pack(&mut self) {
         let beam = &self.progress.beam;
         let scored = |candidate: &Candidate| Scored {
             address: self.address(candidate),

@@ -3,7 +3,7 @@
 //! candidates.
 
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scoring, fingerprint};
+use trellis_vector::{Scoring, fingerprint, squared_distance};
 
 use super::{OutOfSlice, Walk};
 use crate::baton::{Purpose, RemoteCandidate};
@@ -67,7 +67,8 @@ impl Walk<'_> {
     /// Finds the vertices in `home` that may be the query itself. It compares fingerprints, which
     /// works whatever the state of a vertex's edges and however coarse its code is.
     fn find_duplicates(&mut self, home: CellId, point: &[f32], duplicates: &mut Vec<WalkVertex>) {
-        let wanted = fingerprint(point);
+        let own = self.baton.own_point(self.local_graph.layout(), point);
+        let (wanted, rounding) = (fingerprint(&own), squared_distance(&own, point));
         for slab in self.local_graph.slabs(home) {
             for index in slab.with_fingerprint(wanted) {
                 let vertex = WalkVertex::new(self.local_graph.number_of(slab), index);
@@ -77,10 +78,11 @@ impl Walk<'_> {
                 // that it is far away, which saves reading it. The query's own code would score
                 // zero but for its error, so the slack is a generous bound on that error.
                 let slack = 0.1 * scorer.anchor_score() + 8.0 * scorer.sigma(code, score);
-                if score <= slack && Some(vertex) != self.ignored {
+                if score <= slack + 2.0 * rounding && Some(vertex) != self.ignored {
                     duplicates.push(vertex);
                 }
                 if duplicates.len() >= 2 * self.baton.k + 16 {
+                    self.progress.has_more_duplicates = true;
                     return;
                 }
             }

@@ -108,6 +108,8 @@ fn searches_with_thousands_of_records_to_read_queue_few_and_give_way() {
 
 #[test]
 fn a_threads_shortlists_are_bounded_together() {
+    // With a beam of its own choice the search would sift, which needs no long shortlist.
+    let zero = |deadline| EngineRequest { beam: Some(1000), ..zero(deadline) };
     let mut rig = rig_of(&UNIT);
     let alone = rig.search_via(SERVER, zero(Duration::from_secs(600))).unwrap().trace.reads;
     let count = 400_000 / alone as usize;

@@ -13,7 +13,6 @@ use trellis_search::{
 use trellis_store::{RecordHandle, SharedIndex, VectorIndex};
 use trellis_types::format;
 use trellis_types::{CollectionId, Moment, PartitionId, Schema, ServerId};
-use trellis_vector::Space;
 
 pub const COLLECTION: CollectionId = CollectionId(1);
 
@@ -64,7 +63,7 @@ impl Rig {
         let layout = RoutingLayout {
             version: Default::default(),
             former: None,
-            space: Arc::new(Space::new(schema)),
+            space: Arc::new(plan.router.space(schema)),
             router: plan.router.clone(),
             cells: plan.owners.as_slice().into(),
             partitions: (1..).zip(&plan.placement).map(placement).collect(),
@@ -89,7 +88,12 @@ impl Rig {
             let loads = servers.iter().map(|&server| (server, 0.0)).collect();
             (
                 server,
-                View { collections: [(COLLECTION, collection)].into(), loads, ..View::default() },
+                View {
+                    collections: [(COLLECTION, collection)].into(),
+                    loads,
+                    format: format::FormatVersion::NEWEST,
+                    ..View::default()
+                },
             )
         };
         let engine = |&server| (server, Engine::new(ThreadId { server, thread: 0 }, 0));

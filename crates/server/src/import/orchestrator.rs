@@ -88,7 +88,8 @@ impl Orchestrator {
         let sample =
             self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
         let plan = move || {
-            Plan::new(schema, shape, &sample.ids, &sample.vectors, &metadata.with_zones(&servers))
+            let servers = metadata.with_zones(&servers);
+            Plan::in_format(metadata.format, schema, shape, &sample.ids, &sample.vectors, &servers)
         };
         let Plan { router, owners, placement } =
             worker::on_pool(&worker::pool(usize::MAX)?, plan).await?;

@@ -1,0 +1,322 @@
+//! Sifting: how a search goes on when codes cannot rank its results.
+//!
+//! A walk trusts its codes to within a few percent. That fails when one large component has erased
+//! the others, from the points or from their codes, and then the edges are no guide either. A walk
+//! that [sees this](crate::walk) stops. The search then scans every cell that can hold a result, and
+//! reads every record that its code cannot rule out. No beam is involved, so no tie is cut.
+//!
+//! Each visit lists one batch, and the baton keeps the place. So the work between two looks at the
+//! deadline is bounded, and each batch's exact distances narrow the next. A search that cannot sift
+//! all of its cells is partial.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use trellis_graph::{SLAB_SLOTS, Slab};
+use trellis_routing::{RoutingLayout, add};
+use trellis_store::VectorIndex;
+use trellis_types::format::FormatVersion;
+use trellis_types::{CellId, Metric, Moment, PartitionId, ServerId};
+use trellis_vector::{Scorer, Scoring, fingerprint};
+
+use crate::baton::{Baton, MOST_NEAR_CELLS};
+use crate::gain::CERTAIN;
+use crate::shortlist::{Shortlist, usual_length};
+use crate::view::CollectionView;
+
+/// A code rules its vertex out if it scores this many standard deviations worse than the last hit.
+const SIGMAS: f32 = 3.5;
+/// Distances that differ by less than this share are ties, as f32 has no more digits.
+const TIE: f32 = 5e-7;
+/// The most records that one visit lists, and the most components of codes that it scans.
+const BATCH_RECORDS: usize = 1024;
+const BATCH_COMPONENTS: usize = 1 << 22;
+/// The most records that a search reads by sifting, however long its deadline.
+const MOST_RECORDS: usize = 1 << 18;
+/// A search stops sifting when one part in this many of its time is left, to reply with its hits.
+const REPLY_PARTS: u32 = 12;
+/// If a batch of this many records were all at exactly one distance, they are equal vectors.
+const EQUAL_RECORDS: usize = 256;
+/// This many of the nearest cells are always sifted, because the router may have given a vector a
+/// home that is not quite its nearest cell.
+const LIKELY_HOMES: usize = 6;
+/// A shadow search reads this many records of its home whatever their codes say, so that a fault in
+/// points or codes shows in the recall that it measures.
+const SHADOW_RECORDS: usize = 2048;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Sifting {
+    /// What is left to sift, in order.
+    cells: Vec<CellToSift>,
+    /// The gap of the nearest cell that there was no room for.
+    nearest_left_out: Option<f32>,
+    /// How many records have been listed in all, and in the last batch.
+    listed: usize,
+    last_batch: usize,
+    /// The cell of the last record that was listed, and that of the last batch of equal vectors.
+    last_cell: Option<CellId>,
+    cell_of_equals: Option<CellId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct CellToSift {
+    cell: CellId,
+    /// None of its points is nearer to the query's than this.
+    gap: f32,
+    next_slot: u32,
+}
+
+impl Sifting {
+    /// Lists the cells, under each router of the generation that `baton` allows for.
+    pub fn new(baton: &Baton, layout: &RoutingLayout, point: &[f32]) -> Self {
+        let (scoring, own) = (baton.scoring(layout), baton.own_point(layout, point));
+        let is_changing = layout.former.is_some() && baton.generation >= layout.version.generation;
+        let latest = is_changing.then_some(&layout.router);
+        let (mut sifting, mut known) = (Self::default(), FxHashSet::default());
+        let mut home = None;
+        for router in [layout.starting_router()].into_iter().chain(latest) {
+            let likely = router.nearest(scoring, &own, LIKELY_HOMES);
+            let reach = scoring.score(point, router.centroid(likely[0].0)).abs().sqrt();
+            // A point is no farther from its own centroid than from that of the query's home.
+            let has_gaps = scoring == Scoring::L2 && !baton.is_shadow;
+            let gap = |score: f32| if has_gaps { (score.sqrt() - reach) / 2.0 } else { 0.0 };
+            let others = router.nearest_widely(scoring, point, MOST_NEAR_CELLS);
+            if others.len() < router.cells_in_use() && !baton.is_shadow {
+                let gaps = others.last().map(|last| gap(last.1)).into_iter();
+                sifting.nearest_left_out = gaps.chain(sifting.nearest_left_out).reduce(f32::min);
+            }
+            let all = likely.iter().map(|&(cell, _)| (cell, 0.0));
+            let all = all.chain(others.into_iter().map(|(cell, score)| (cell, gap(score))));
+            let new = all.filter(|&(cell, _)| known.insert(cell));
+            sifting.cells.extend(new.map(|(cell, gap)| CellToSift { cell, gap, next_slot: 0 }));
+            home = Some(likely[0].0);
+        }
+        // A reassigned vector is put in its new home before it leaves the old, so the new home is
+        // sifted last.
+        if let Some(cell) = home.filter(|&home| home != sifting.cells[0].cell) {
+            sifting.cells.retain(|other| other.cell != cell);
+            sifting.cells.push(CellToSift { cell, gap: 0.0, next_slot: 0 });
+        }
+        sifting
+    }
+
+    /// Whether earlier visits have read records.
+    pub fn has_read(&self) -> bool {
+        self.listed > self.last_batch
+    }
+
+    /// Whether this could have come from another holder.
+    pub fn is_well_formed(&self) -> bool {
+        self.cells.len() <= 4 * MOST_NEAR_CELLS && self.listed <= 2 * MOST_RECORDS
+    }
+
+    /// The cells that may be sifted next.
+    fn ready(&self, layout: &RoutingLayout) -> &[CellToSift] {
+        let waits = layout.former.is_some() && self.cells.len() > 1;
+        &self.cells[..self.cells.len() - usize::from(waits)]
+    }
+}
+
+/// Drops the cells that the hits so far rule out, and makes the rest the baton's only gains. Does
+/// nothing unless the search is sifting. `is_here` says which partitions this server has.
+pub(crate) fn narrow(
+    baton: &mut Baton,
+    layout: &RoutingLayout,
+    format: FormatVersion,
+    is_here: impl Fn(PartitionId) -> bool,
+) {
+    let Some(mut sifting) = baton.sifting.take() else { return };
+    let (space, point) = (&layout.space, baton.point(layout));
+    let kth = baton.result_set.hits.get(baton.k - 1).map(|kth| kth.hit.distance);
+    let is_perfect = kth.is_some_and(|kth| kth <= least_distance(baton, layout));
+    let radius = kth.map_or(f32::INFINITY, |kth| space.to_score(kth).abs().sqrt());
+    let radius = 2.0 * radius + 4.0 * space.blur(&point) as f32;
+    sifting.cells.retain(|cell| !is_perfect && cell.gap <= radius);
+    // Older builds could not read the baton. The walk has then gone on as they would have.
+    if format < FormatVersion::SAFEGUARDS {
+        baton.result_set.partial |= !is_perfect;
+        return;
+    }
+    let is_late = baton.time_left < baton.lifetime / REPLY_PARTS;
+    if sifting.cells.is_empty() || sifting.listed >= MOST_RECORDS || is_late {
+        let is_cut = sifting.nearest_left_out.is_some_and(|gap| !is_perfect && gap <= radius);
+        baton.result_set.partial |= is_cut || !sifting.cells.is_empty();
+        sifting.cells.clear();
+    }
+    if let Some((nearest, farthest)) = baton.result_set.ranked_between.take()
+        && nearest == farthest
+        && sifting.last_batch >= EQUAL_RECORDS
+    {
+        sifting.cell_of_equals = sifting.last_cell;
+    }
+    baton.gains.clear();
+    for cell in sifting.ready(layout) {
+        match layout.partition_of(cell.cell) {
+            Some(partition) => add(&mut baton.gains, partition, CERTAIN),
+            None => baton.result_set.partial = true,
+        }
+    }
+    baton.gains.sort_by_key(|&(partition, _)| !is_here(partition));
+    baton.sifting = Some(sifting);
+}
+
+/// No stored vector can be nearer to the query than this: the distance of the query's own.
+fn least_distance(baton: &Baton, layout: &RoutingLayout) -> f32 {
+    let space = &layout.space;
+    match space.schema().metric {
+        Metric::Dot => f32::NEG_INFINITY,
+        _ => space.store(&baton.query).map_or(0.0, |own| space.distance(&baton.query, &own)),
+    }
+}
+
+/// Makes one visit of a search that is sifting, and returns the records to read. `shortlist_room`
+/// is what the thread has left for long shortlists.
+pub(crate) fn sift(
+    baton: &mut Baton,
+    collection: &CollectionView,
+    point: &[f32],
+    (me, shortlist_room): (ServerId, usize),
+    now: Moment,
+) -> Shortlist {
+    let layout = &collection.layout;
+    let mut sifting = baton.sifting.take().expect("the search is sifting");
+    let kth = baton.result_set.hits.get(baton.k - 1);
+    let to_beat = kth.map_or(f32::INFINITY, |kth| layout.space.to_score(kth.hit.distance));
+    // The first batches are small, because their hits rule most other vertices out.
+    let first_batch = if baton.is_shadow { BATCH_RECORDS } else { 2 * baton.k + 16 };
+    let room = (sifting.listed + first_batch).min(BATCH_RECORDS);
+    let room = if room <= shortlist_room { room } else { room.min(usual_length(baton.k)) };
+    let mut batch = Batch {
+        layout,
+        point,
+        blur: layout.space.blur(point),
+        own: fingerprint(&baton.own_point(layout, point)),
+        to_beat: if to_beat.is_finite() { to_beat - TIE * to_beat.abs() } else { to_beat },
+        shortlist: Shortlist::to_read_at_once(),
+        listed: 0,
+        room,
+        scanned: 0,
+    };
+    let (mut at, mut has_progressed) = (0, false);
+    while let Some(&CellToSift { cell, next_slot, .. }) = sifting.ready(layout).get(at)
+        && !batch.is_full()
+    {
+        let Some((partition, replica)) = collection.leased(cell, now) else {
+            at += 1;
+            continue;
+        };
+        let index = replica.read();
+        // The replica may have sent vectors to cells that are not on the list.
+        if index.generation > layout.version.generation {
+            at += 1;
+            continue;
+        }
+        has_progressed = true;
+        if index.generation > baton.generation {
+            baton.generation = layout.version.generation;
+            sifting = Sifting { listed: sifting.listed, ..Sifting::new(baton, layout, point) };
+            at = 0;
+            continue;
+        }
+        if !baton.searched.contains(&partition) {
+            baton.searched.push(partition);
+        }
+        let (number, first) = (next_slot as usize / SLAB_SLOTS, next_slot as usize % SLAB_SLOTS);
+        let Some(slab) = index.graph.slabs(cell).get(number) else {
+            sifting.cells.remove(at);
+            continue;
+        };
+        let is_unproven = sifting.last_cell.is_none_or(|last| last == cell);
+        let reads_all = baton.is_shadow && is_unproven && sifting.listed < SHADOW_RECORDS;
+        let doubt = match sifting.cell_of_equals == Some(cell) {
+            true => Doubt::EachCodeOnce,
+            false if reads_all => Doubt::Everything,
+            false => Doubt::WithinError,
+        };
+        let listed = batch.listed;
+        let next = batch.list(baton, (partition, &index), slab, first, doubt);
+        sifting.cells[at].next_slot = (number * SLAB_SLOTS + next) as u32;
+        if batch.listed > listed {
+            sifting.last_cell = Some(cell);
+        }
+    }
+    if !has_progressed {
+        let sought = baton.gains.iter().map(|&(partition, _)| (me, partition));
+        baton.fruitless.extend(sought);
+    }
+    // The clock is not read again in a visit that reads nothing from disk, so its work is charged
+    // by estimate: a nanosecond for ten components of a code, and one for each of a record.
+    let components = (batch.scanned / 10 + baton.result_set.ranked.len()) * point.len().max(64);
+    baton.time_left = baton.time_left.saturating_sub(Duration::from_nanos(components as u64));
+    let trace = &mut baton.result_set.trace;
+    trace.scanned = trace.scanned.saturating_add(batch.scanned as u32);
+    (sifting.listed, sifting.last_batch) = (sifting.listed + batch.listed, batch.listed);
+    baton.sifting = Some(sifting);
+    batch.shortlist
+}
+
+/// Which vertices of a slab are read.
+#[derive(PartialEq)]
+enum Doubt {
+    Everything,
+    WithinError,
+    /// As `WithinError`, but only the first of a run of equal codes, and any that may be the query.
+    EachCodeOnce,
+}
+
+/// The records that one visit lists.
+struct Batch<'a> {
+    layout: &'a RoutingLayout,
+    point: &'a [f32],
+    blur: f64,
+    /// The fingerprint of the query's own vector.
+    own: u16,
+    to_beat: f32,
+    shortlist: Shortlist,
+    listed: usize,
+    room: usize,
+    scanned: usize,
+}
+
+impl Batch<'_> {
+    fn is_full(&self) -> bool {
+        self.listed >= self.room || self.scanned * self.point.len().max(64) >= BATCH_COMPONENTS
+    }
+
+    /// Lists vertices of a slab from index `first` on, and returns the index to go on from.
+    fn list(
+        &mut self,
+        baton: &mut Baton,
+        (partition, index): (PartitionId, &VectorIndex),
+        slab: &Slab,
+        first: usize,
+        doubt: Doubt,
+    ) -> usize {
+        let (space, slots) = (&self.layout.space, first.min(slab.slots())..slab.slots());
+        let scores = slab.scan(space.scoring(), self.point, slots.clone());
+        let scorer = |anchor| Scorer::new(space.scoring(), self.point, anchor);
+        let scorers = Vec::from_iter(slab.anchors().map(scorer));
+        let mut matches = slab.with_fingerprint(self.own).filter(|&at| at >= first).peekable();
+        let mut last_listed = None;
+        self.scanned += scores.len();
+        for (at, score) in slots.zip(scores) {
+            if self.listed >= self.room {
+                return at;
+            }
+            let scorer = &scorers[usize::from(slab.anchor_number(at))];
+            let least = score - SIGMAS * scorer.blurred_sigma(slab.code(at), score, self.blur);
+            let is_wanted = match doubt {
+                _ if matches.next_if_eq(&at).is_some() => true,
+                Doubt::Everything => true,
+                Doubt::EachCodeOnce if last_listed == Some(score) => false,
+                _ => least <= self.to_beat,
+            };
+            if is_wanted && let Some(record) = index.locate(slab.id().address(at)) {
+                self.shortlist.add(baton, space, f32::NEG_INFINITY, 0.0, (partition, record));
+                (self.listed, last_listed) = (self.listed + 1, Some(score));
+            }
+        }
+        SLAB_SLOTS
+    }
+}

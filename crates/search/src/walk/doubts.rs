@@ -1,0 +1,237 @@
+//! Two checks of what the stopping rule takes for granted: that codes can rank the vertices around
+//! the query, and that the best of them lie where the edges lead.
+
+use std::sync::Arc;
+
+use trellis_graph::LongVectors;
+use trellis_routing::NearCell;
+use trellis_vector::{Scoring, blur_sigma, dot};
+
+use super::Walk;
+use super::start::sampled;
+use crate::baton::{MOST_NEAR_CELLS, Purpose};
+use crate::local_graph::WalkVertex;
+use crate::sifting::Sifting;
+use crate::stopping::{NearSlab, SAMPLES_PER_SLAB, depth_for};
+
+/// Points are blurred if rounding changes scores by this share of the gap between the last result
+/// and the last of the best vertices.
+const BLURRED: f32 = 0.2;
+/// Codes are swamped if their error is this share of the deviation of the scores on a slab. It is
+/// usually a tenth.
+const SWAMPED: f32 = 0.45;
+/// With fewer vertices than this near the query, an ordinary shortlist can hold them all.
+const FEWEST_SWAMPED: u32 = 256;
+/// How many slabs' samples are examined, and the fewest slots that such a slab must have.
+const SLABS_EXAMINED: usize = 16;
+const FEWEST_SLOTS: usize = 32;
+
+/// Lengths matter if they change a result's score by this share of the deviation on a slab.
+const LENGTHS_MATTER: f32 = 0.4;
+/// The tails of the scores in a cell are taken to be this much wider than its samples suggest.
+const WIDER_TAILS: f32 = 1.1;
+/// Edges and the lists of long vectors are taken to miss this share of the long results.
+const LONG_MISSED: f32 = 0.35;
+/// The most cells that are scanned for the sake of lengths.
+const MOST_CELLS_SCANNED: usize = 160;
+
+impl Walk<'_> {
+    /// Begins to [sift](crate::sifting) if the scores so far show that codes cannot rank the results.
+    /// A shadow search always does. Returns whether the walk should stop for that.
+    pub(super) fn doubt_codes(&mut self, can_sift: bool) -> bool {
+        if self.baton.purpose == Purpose::Linking || self.baton.sifting.is_some() {
+            return false;
+        }
+        let has_doubts = self.baton.is_shadow && can_sift
+            || self.progress.has_more_duplicates
+            || self.are_points_blurred()
+            || !self.baton.effort.is_fixed
+                && !std::mem::replace(&mut self.progress.has_weighed_codes, true)
+                && self.are_codes_swamped();
+        if has_doubts {
+            let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
+            self.baton.sifting = Some(Sifting::new(self.baton, layout, point));
+        }
+        has_doubts && can_sift
+    }
+
+    /// Whether the rotation's rounding is as large as the differences between the best vertices.
+    fn are_points_blurred(&mut self) -> bool {
+        let (beam, blur) = (&self.progress.beam, self.local_graph.blur());
+        let dim = self.local_graph.point().len();
+        let is_l2 = self.local_graph.scoring() == Scoring::L2;
+        let is_within_reach = |score: f32| blur_sigma(blur, score, dim) > 0.0;
+        let mut best = beam.live().iter().filter_map(|found| Some((found.here()?, found.score)));
+        // A coarse code may score zero although its point is far away.
+        let is_near = |(vertex, score): (WalkVertex, f32)| {
+            is_within_reach(score)
+                && is_within_reach(score.max(0.0) + self.local_graph.sigma(vertex, score))
+        };
+        if !is_l2 || !best.any(is_near) {
+            return false;
+        }
+        let copies = self.progress.copies.all.iter().map(|&(_, score)| score);
+        let mut scores = Vec::from_iter(beam.live().iter().map(|found| found.score).chain(copies));
+        scores.sort_by(f32::total_cmp);
+        let judged = self.baton.judged();
+        let Some(&last) = scores.get(depth_for(judged) - 1) else { return false };
+        let kth = scores[judged - 1];
+        is_within_reach(kth) && blur_sigma(blur, kth, dim) >= BLURRED * (last - kth)
+    }
+
+    /// Whether the scores on the nearest slabs differ by hardly more than their errors. That happens
+    /// when the vectors vary most along axes that the query gives no weight.
+    fn are_codes_swamped(&mut self) -> bool {
+        // The samples are scored already, but so few can mislead.
+        let samples = self.examined_samples(SLABS_EXAMINED / 4);
+        let few = Vec::from_iter(samples.iter().map(|(at, scores)| (at.to_vec(), scores.to_vec())));
+        if !self.are_swamped(&few) {
+            return false;
+        }
+        let more = self.examined_samples(SLABS_EXAMINED).into_iter().map(|([first, ..], _)| {
+            let (number, mut scores) = (first.slab_number(), Vec::new());
+            let slots = self.local_graph.slots(number);
+            let all =
+                (0..slots).step_by(slots / FEWEST_SLOTS).map(|at| WalkVertex::new(number, at));
+            let live = Vec::from_iter(all.filter(|&at| self.local_graph.state(at).is_live()));
+            let edges = Vec::from_iter(live.iter().map(|&at| (at, 0.0)));
+            self.local_graph.score_each(&edges, &mut scores);
+            (live, scores)
+        });
+        let more = Vec::from_iter(more);
+        let live = self.progress.near.iter().map(|near| near.live);
+        live.sum::<u32>() >= FEWEST_SWAMPED && self.are_swamped(&more)
+    }
+
+    /// Compares the errors of some vertices' scores with their deviations, slab by slab.
+    fn are_swamped(&mut self, slabs: &[(Vec<WalkVertex>, Vec<f32>)]) -> bool {
+        let (mut errors, mut deviations) = (0.0, 0.0);
+        for (vertices, scores) in slabs {
+            let count = scores.len() as f64;
+            let mean = scores.iter().map(|&score| f64::from(score)).sum::<f64>() / count;
+            for (&vertex, &score) in vertices.iter().zip(scores) {
+                let code = self.local_graph.local_slab(vertex).slab.code(vertex.index());
+                let error = f64::from(self.local_graph.scorer(vertex).sigma(code, score));
+                errors += error * error * (count - 1.0) / count;
+                deviations += (f64::from(score) - mean).powi(2);
+            }
+        }
+        errors > f64::from(SWAMPED).powi(2) * deviations
+    }
+
+    /// The samples of up to `count` of the nearest slabs, with their scores.
+    fn examined_samples(&self, count: usize) -> Vec<Samples> {
+        let samples = |&NearSlab { slab_number, samples, .. }: &NearSlab| {
+            let slots = Some(self.local_graph.slots(slab_number)).filter(|&n| n >= FEWEST_SLOTS)?;
+            Some((sampled(slots).map(|index| WalkVertex::new(slab_number, index)), samples?))
+        };
+        self.progress.near.iter().filter_map(samples).take(count).collect()
+    }
+
+    /// Under the dot product, a vector can be a result by its length although it is far from the
+    /// other results, so that no edge leads from them to it. If lengths matter so, this marks the
+    /// cells that are likeliest to hold a better score than the last result's as ones to scan.
+    /// Returns whether the walk may have more to do.
+    pub(super) fn scan_for_lengths(&mut self, lists: &[Arc<LongVectors>]) -> bool {
+        let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
+        let kth = self.progress.beam.score_at(self.distinct_results());
+        if self.local_graph.scoring() != Scoring::Dot
+            || self.baton.effort.is_fixed
+            || std::mem::replace(&mut self.progress.has_weighed_lengths, true)
+            || !kth.is_finite()
+        {
+            return false;
+        }
+        let longest = lists.iter().filter_map(|list| list.longest_unlisted()).reduce(f32::max);
+        let Some(lengths) = self.sample_lengths(longest) else { return false };
+        let deviation = self.progress.samples.deviation;
+        if longest.is_none() && lengths.variation * kth.abs() <= LENGTHS_MATTER * deviation {
+            return false;
+        }
+
+        let expected = |&(cell, score): &_| {
+            let centroid = layout.router.centroid(cell);
+            let usual = (dot(centroid, centroid) + lengths.squared_offset).sqrt();
+            let stretch = longest.map_or(1.0, |longest| (longest / usual).max(1.0));
+            let long = lengths.long_share * tail((score - kth / stretch) / deviation);
+            let usual = tail((score - kth) / (WIDER_TAILS * deviation));
+            (cell, score, lengths.cell_size * (usual + LONG_MISSED * long))
+        };
+        let nearest = layout.starting_router().nearest_widely(Scoring::Dot, point, MOST_NEAR_CELLS);
+        let mut cells = Vec::from_iter(nearest.iter().map(expected));
+        cells.sort_by(|a, b| b.2.total_cmp(&a.2));
+        let mut left: f32 = cells.iter().map(|&(_, _, results)| results).sum();
+        let allowed = self.baton.effort.for_handoffs() * left.max(self.baton.k as f32);
+        let mut wanted = Vec::new();
+        for (cell, score, results) in cells.into_iter().take(MOST_CELLS_SCANNED) {
+            if left > allowed {
+                wanted.push((cell, score));
+            }
+            left -= results;
+        }
+
+        for (cell, score) in wanted {
+            let near_cells = &mut self.baton.near_cells;
+            match near_cells.iter_mut().find(|near_cell| near_cell.cell == cell) {
+                Some(near_cell) if near_cell.live.is_none() => near_cell.must_scan = true,
+                // An earlier holder has made this choice for the cells that it sampled.
+                Some(_) => {
+                    let slabs = self.local_graph.slabs(cell).iter();
+                    let met = slabs.filter_map(|slab| self.local_graph.number_if_met(slab.id()));
+                    let near = &self.progress.near;
+                    let own = met.filter(|&met| near.iter().any(|near| near.slab_number == met));
+                    self.progress.to_scan.extend(own);
+                }
+                None => near_cells.push(NearCell { cell, score, live: None, must_scan: true }),
+            }
+        }
+        self.scan_or_sample_near_cells();
+        self.progress.may_stop &= self.progress.to_scan.is_empty();
+        true
+    }
+
+    /// Measures the lengths of the samples. A vector that is on no list of long vectors may be as
+    /// long as `longest`.
+    fn sample_lengths(&self, longest: Option<f32>) -> Option<Lengths> {
+        let slabs = self.examined_samples(SLABS_EXAMINED);
+        let count = Some((slabs.len() * SAMPLES_PER_SLAB) as f32).filter(|&count| count > 0.0)?;
+        let (mut squares, mut offsets, mut long, mut slots) = (0.0, 0.0, 1.0, 0);
+        for (vertices, _) in &slabs {
+            let slab = self.local_graph.local_slab(vertices[0]).slab;
+            let points = vertices.map(|vertex| slab.point(vertex.index()));
+            let lengths = points.each_ref().map(|point| dot(point, point).sqrt());
+            let mean = lengths.iter().sum::<f32>() / lengths.len() as f32;
+            for (point, length) in points.iter().zip(lengths) {
+                squares += (length / mean.max(f32::MIN_POSITIVE) - 1.0).powi(2);
+                offsets += Scoring::L2.score(point, slab.main_anchor()) / count;
+                long += f32::from(longest.is_some_and(|longest| length > mean.midpoint(longest)));
+            }
+            slots += slab.slots();
+        }
+        Some(Lengths {
+            variation: (squares / count).sqrt(),
+            squared_offset: offsets,
+            long_share: if longest.is_some() { long / count } else { 0.0 },
+            cell_size: slots as f32 / slabs.len() as f32,
+        })
+    }
+}
+
+type Samples = ([WalkVertex; SAMPLES_PER_SLAB], [f32; SAMPLES_PER_SLAB]);
+
+/// What the samples say about the lengths of the vectors in a cell.
+struct Lengths {
+    /// Their standard deviation, divided by their mean.
+    variation: f32,
+    /// The mean squared distance from the cell's centre.
+    squared_offset: f32,
+    /// The share that is about as long as any unlisted vector.
+    long_share: f32,
+    cell_size: f32,
+}
+
+/// The chance that a normal variable is more than `z` standard deviations above its mean, roughly.
+fn tail(z: f32) -> f32 {
+    let above = |z: f32| 0.5 * (-0.717 * z - 0.416 * z * z).exp();
+    if z >= 0.0 { above(z) } else { 1.0 - above(-z) }
+}

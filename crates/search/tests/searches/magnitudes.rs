@@ -1,0 +1,234 @@
+//! Numbers of very different sizes: times, offsets, raw features, tiny values and long vectors.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_graph::{Graph, Longest, Router};
+use trellis_import::{BuildOptions, Plan, build_in_process};
+use trellis_search::{Answer, EngineRequest, recall};
+use trellis_store::VectorIndex;
+use trellis_types::format::FormatVersion;
+use trellis_types::{CellId, Datatype, Metric, Schema, ServerId};
+use trellis_vector::Space;
+
+use crate::ids;
+use crate::rig::{COLLECTION, Rig, request};
+
+const QUERIES: usize = 40;
+
+/// Roughly normal numbers.
+struct Noise(u64);
+
+impl Noise {
+    fn below(&mut self, limit: usize) -> usize {
+        self.0 = self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (self.0 >> 33) as usize % limit
+    }
+
+    fn vector(&mut self, dim: usize) -> Vec<f32> {
+        let mut one = || (0..6).map(|_| self.below(1 << 20) as f32 / 741_455.0 - 0.707).sum();
+        (0..dim).map(|_| one()).collect()
+    }
+
+    fn tagged(&mut self, tags: &[f32]) -> Vec<f32> {
+        [self.vector(16), vec![tags[self.below(tags.len())]]].concat()
+    }
+}
+
+fn rows_of(count: usize, seed: u64, mut row: impl FnMut(&mut Noise) -> Vec<f32>) -> Vec<Vec<f32>> {
+    let mut noise = Noise(seed);
+    (0..count).map(|_| row(&mut noise)).collect()
+}
+
+struct Collection {
+    rig: Rig,
+    space: Space,
+    stored: Vec<Vec<u8>>,
+}
+
+impl Collection {
+    /// An import into a cluster at `format`, which has since been upgraded. With the oldest format
+    /// the collection has no frame, like one that was filled by upserts.
+    fn new(rows: &[Vec<f32>], metric: Metric, datatype: Datatype, format: FormatVersion) -> Self {
+        let schema = Schema { dim: rows[0].len(), metric, datatype };
+        let options = BuildOptions { format, ..BuildOptions::new(schema, 8) };
+        let ids = Vec::from_iter(0..rows.len() as u64);
+        let built = build_in_process(&options, &ids, &rows.concat()).unwrap();
+        let indexes = Vec::from_iter(built.partitions.iter().map(|p| p.index().unwrap()));
+        let mut rig = Rig::new(schema, &built.plan, &indexes);
+        let list = |index: &VectorIndex| Arc::new(Longest::of(&index.graph).list(&index.graph));
+        let long = Vec::from_iter(indexes.iter().filter(|_| metric == Metric::Dot).map(list));
+        for view in rig.views.values_mut() {
+            view.collections.get_mut(&COLLECTION).unwrap().long = long.clone();
+        }
+        let space = Space::new(schema);
+        Self { rig, stored: rows.iter().map(|row| space.store(row).unwrap()).collect(), space }
+    }
+
+    fn old(rows: &[Vec<f32>], metric: Metric) -> Self {
+        Self::new(rows, metric, Datatype::F32, FormatVersion::OLDEST)
+    }
+
+    /// Requires full replies in their true order and the target recall. Returns the mean reads.
+    fn assert_recall(&mut self, queries: &[Vec<f32>], what: &str) -> usize {
+        let (mut found, mut reads) = (0, 0);
+        for query in queries {
+            let answer = self.rig.search(patient(query, 10)).unwrap();
+            let distance = |stored: &Vec<u8>| self.space.precise_distance(query, stored);
+            let mut all = Vec::from_iter(self.stored.iter().map(distance));
+            let hits = Vec::from_iter(ids(&answer).iter().map(|&id| all[id as usize]));
+            let tenth = *all.select_nth_unstable_by(9, f64::total_cmp).1;
+            assert!(!answer.partial && hits.is_sorted(), "{what}: {answer:?}");
+            found += hits.iter().filter(|&&hit| hit <= tenth).count();
+            reads += answer.trace.reads as usize;
+        }
+        let recall = found as f64 / (10 * queries.len()) as f64;
+        assert!(recall >= 0.95, "{what}: the recall is {recall}");
+        reads / queries.len()
+    }
+
+    fn assert_found(&mut self, rows: &[Vec<f32>], what: &str) {
+        for (id, row) in (0..).zip(rows).step_by(rows.len() / QUERIES) {
+            let answer = self.rig.search(patient(row, 1)).unwrap();
+            assert_eq!((answer.partial, ids(&answer)), (false, vec![id]), "{what}");
+        }
+    }
+}
+
+fn patient(query: &[f32], k: usize) -> EngineRequest {
+    EngineRequest { deadline: Duration::from_secs(5), ..request(query, k) }
+}
+
+const TIMES: [f32; 3] = [1.5e9, 1.6e9, 1.8e9];
+
+#[test]
+fn large_coordinates_hide_no_vector_even_in_a_collection_with_no_frame() {
+    let kinds: [(&[f32], Metric); 5] = [
+        (&TIMES, Metric::L2),
+        (&[1.8e12], Metric::L2),
+        (&[3e6, 3e6 + 1.0, 3e7], Metric::L2),
+        (&[20_260_102.0, 20_260_202.0], Metric::L2),
+        (&TIMES, Metric::Cosine),
+    ];
+    for (tags, metric) in kinds {
+        let what = format!("{tags:?} under {metric:?}");
+        let rows = rows_of(3000, 1, |noise| noise.tagged(tags));
+        let mut collection = Collection::old(&rows, metric);
+        collection.assert_found(&rows, &what);
+        collection.assert_recall(&rows_of(QUERIES, 2, |noise| noise.tagged(tags)), &what);
+    }
+}
+
+#[test]
+fn an_import_with_large_coordinates_reads_no_more_than_any_other() {
+    for metric in [Metric::L2, Metric::Cosine] {
+        let rows = rows_of(9000, 1, |noise| noise.tagged(&TIMES));
+        let mut collection = Collection::new(&rows, metric, Datatype::F32, FormatVersion::NEWEST);
+        collection.assert_found(&rows, "times");
+        let queries = rows_of(QUERIES, 2, |noise| noise.tagged(&TIMES));
+        assert!(collection.assert_recall(&queries, "times") < 150);
+    }
+}
+
+#[test]
+fn a_search_that_cannot_sift_all_that_it_should_is_partial() {
+    let rows = rows_of(3000, 1, |noise| noise.tagged(&TIMES[..1]));
+    let Collection { mut rig, .. } = Collection::old(&rows, Metric::L2);
+    let hurried = EngineRequest { deadline: Duration::from_millis(10), ..request(&rows[2999], 10) };
+    let answers = rig.search_through_stall([hurried].into_iter(), Duration::from_micros(9500));
+    assert!(answers[0].as_ref().unwrap().partial);
+    rig.views.values_mut().for_each(|view| view.format = FormatVersion::OLDEST);
+    assert!(rig.search(patient(&rows[2999], 10)).unwrap().partial);
+}
+
+#[test]
+fn tiny_vectors_that_an_older_build_stored_are_found_and_ranked() {
+    let schema = Schema { dim: 16, metric: Metric::L2, datatype: Datatype::F32 };
+    let (space, mut index) = (Space::new(schema), VectorIndex::new(schema, Graph::new(16, 8)));
+    for scale in [1e-22, 1e-25] {
+        let rows = rows_of(400, 1, |noise| noise.vector(16).iter().map(|x| x * scale).collect());
+        let bytes = |row: &Vec<f32>| Vec::from_iter(row.iter().flat_map(|x| x.to_le_bytes()));
+        let (stored, empty) = (Vec::from_iter(rows.iter().map(bytes)), index.clone());
+        for (id, stored) in (0..).zip(&stored) {
+            let place = index.records.append(id, 1, stored);
+            index.graph.insert(CellId(0), &space.point_of_stored(stored), place);
+        }
+        let (router, placement) = (Arc::new(Router::single(16)), vec![vec![ServerId(1)]]);
+        let plan = Plan { router, owners: vec![0], placement };
+        let rig = Rig::new(schema, &plan, &[std::mem::replace(&mut index, empty)]);
+        let mut collection = Collection { rig, space: space.clone(), stored };
+        collection.assert_found(&rows, "tiny");
+        collection.assert_recall(&rows[..QUERIES], "tiny");
+    }
+}
+
+#[test]
+fn an_f16_collection_is_searched_from_the_query_as_it_was_sent() {
+    let counts = |noise: &mut Noise| Vec::from_iter(noise.vector(8).iter().map(|x| 1500.0 + x));
+    let rows = rows_of(8000, 1, counts);
+    let mut collection = Collection::new(&rows, Metric::L2, Datatype::F16, FormatVersion::OLDEST);
+    collection.assert_recall(&rows_of(100, 2, counts), "counts");
+    for (id, row) in rows.iter().enumerate().step_by(200) {
+        let hit = collection.rig.search(patient(row, 1)).unwrap().hits[0];
+        assert_eq!(hit.distance, collection.space.distance(row, &collection.stored[id]));
+    }
+
+    let rows = rows_of(4000, 1, |noise| noise.vector(16));
+    let mut collection = Collection::new(&rows, Metric::Dot, Datatype::F16, FormatVersion::OLDEST);
+    let short = |noise: &mut Noise| noise.vector(16).iter().map(|x| x * 3e-8).collect();
+    collection.assert_recall(&rows_of(QUERIES, 2, short), "short queries");
+}
+
+#[test]
+fn features_of_unequal_scale_are_ranked_by_dot_product_and_cheaply_in_a_frame() {
+    let scaled = |noise: &mut Noise, power: i32| {
+        let scales = [5000f32, 1e9].into_iter().chain(std::iter::repeat(1.0));
+        noise.vector(16).iter().zip(scales).map(|(x, scale)| x * scale.powi(power)).collect()
+    };
+    let rows = rows_of(6000, 1, |noise| scaled(noise, 1));
+    let weights = rows_of(QUERIES, 2, |noise| scaled(noise, -1));
+    Collection::old(&rows, Metric::Dot).assert_recall(&weights, "no frame");
+    let mut framed = Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST);
+    assert!(framed.assert_recall(&weights, "weights") < 150);
+    framed.assert_recall(&rows[..QUERIES], "rows");
+}
+
+#[test]
+fn vectors_that_are_results_by_their_length_are_found() {
+    let groups = rows_of(3000, 1, |noise| noise.vector(32));
+    let unit = |noise: &mut Noise| {
+        let (group, offset) = (&groups[noise.below(groups.len())], noise.vector(32));
+        let row = Vec::from_iter(group.iter().zip(offset).map(|(x, offset)| x + 0.2 * offset));
+        let length = row.iter().map(|x| x * x).sum::<f32>().sqrt();
+        Vec::from_iter(row.iter().map(|x| x / length))
+    };
+    let mut rows = rows_of(150_000, 2, unit);
+    rows[..9000].iter_mut().flatten().for_each(|x| *x *= 1.6);
+    Collection::old(&rows, Metric::Dot).assert_recall(&rows_of(100, 3, unit), "longer rows");
+
+    for seed in 0..3 {
+        let mean = Noise(seed).vector(32);
+        let shifted = |noise: &mut Noise| {
+            unit(noise).iter().zip(&mean).map(|(x, mean)| x + 10.0 * mean).collect()
+        };
+        let mut collection = Collection::old(&rows_of(50_000, seed, shifted), Metric::Dot);
+        collection.assert_recall(&rows_of(QUERIES, 9, shifted), "a common mean");
+    }
+}
+
+#[test]
+fn a_shadow_search_shows_what_wrong_codes_hide() {
+    let schema = Schema { dim: 16, metric: Metric::L2, datatype: Datatype::F32 };
+    let (space, mut index) = (Space::new(schema), VectorIndex::new(schema, Graph::new(16, 8)));
+    let rows = rows_of(1000, 1, |noise| noise.vector(16));
+    for (id, (row, other)) in (0..).zip(rows.iter().zip(rows.iter().rev())) {
+        let place = index.records.append(id, 1, &space.store(row).unwrap());
+        index.graph.insert(CellId(0), &space.point(other), place);
+    }
+    let (router, placement) = (Arc::new(Router::single(16)), vec![vec![ServerId(1)]]);
+    let mut rig = Rig::new(schema, &Plan { router, owners: vec![0], placement }, &[index]);
+    let usual = rig.search(patient(&rows[0], 10)).unwrap();
+    let Answer { hits, .. } =
+        rig.search(EngineRequest { is_shadow: true, ..patient(&rows[0], 10) }).unwrap();
+    assert!(recall(&usual.hits, &Vec::from_iter(hits.iter().map(|hit| hit.distance))) < 0.5);
+}

@@ -1,0 +1,41 @@
+# W2: a large coordinate, or only tiny ones, hid saved vectors
+
+**How it showed.** With a Unix time beside a unit vector, 296 of 300 searches for a saved vector lacked it, and recall was 0.016, all in
+full replies. Below about 1e-21, replies were out of order.
+
+**Cause.** The rotation mixes all components in f32, so it moves a point by about 2.5e-7 of its length: its *blur*. At 1.7e9 that is
+400, and nothing is left of a unit vector. Thousands of vectors then had the same point, code and fingerprint. The error of a score left
+the blur out, so the search took them for equal vectors and read a few. One minus the cosine also lost all digits, even in f64.
+
+**Fix.**
+
+- **A frame** (`vector/src/frame.rs`). An import looks at its sample. If the blur would be a few thousandths of what the finer axes vary
+  by, it subtracts each axis's median. Axes that are still large, and have few values, are left out of the rotation. The frame is part
+  of the router, so it reaches servers and clients as that does, and later generations keep it. Ordinary data gets none.
+- **Sifting** (`search/src/sifting.rs`), for what has no frame or has outgrown it. A score's error now includes the blur. If that is as
+  large as the gaps among the best vertices, or if more vertices have the query's fingerprint than a shortlist takes, the walk stops.
+  The search then goes through every cell that can hold a result, and reads each record that its code does not rule out. It is partial if
+  its time ends first, or after 262,144 records. Equal vectors end it early: it stops once `k` hits are as near as the query's own vector
+  would be, and once a whole batch has been at one distance it reads only one of each run of equal codes in that cell.
+- **Hits are ordered in f64**, only an exact match is at distance zero, and a small cosine distance is computed from differences.
+- **An f32 vector shorter than 1e-20 is refused** under L2 and the dot product, since its distances have too few digits in f32. Queries
+  are never refused for that, and tiny vectors that an older build stored are found by sifting.
+
+In one process, at k = 10, on cases of `tests/hard/magnitudes.py`. "No frame" was filled by inserts:
+
+| Case | Recall with no frame, before | and after | Reads | Recall in a frame | Reads |
+|---|---|---|---|---|---|
+| `one-time`, 20,000 rows | 0.002 | 1.000 | 20,036 | 1.000 | 16 |
+| `tenants`, 60,000 | 0.536 | 1.000 | 2,750 | 0.999 | 19 |
+| `far-offset`, 60,000 | 0.365 | 1.000 | 58,250 | 1.000 | 20 |
+| `dates`, 100,000 | 0.018 | 1.000 | 62,186 | 1.000 | 16 |
+
+**Tests.** `search/tests/searches/magnitudes.rs`, and `only_a_vector_whose_distances_would_underflow_is_too_short`.
+
+**Cost.** Format 4: the router's frame, the baton's place in a sifting, and a hit's precise distance, which travels only if f32 cannot
+order the hits. An older Rust client cannot read a router that has a frame. Until an upgrade is finalized no search can sift, and one that
+should is partial. A backup that holds a vector shorter than 1e-20 is refused by `import`. Every walk makes two more checks, whose time
+was not measured.
+
+**What is left.** Sifting takes about a microsecond for each cached record. So with no frame, and tens of thousands of vectors within
+the blur, a search is partial at the default deadline. Exporting and importing gives the collection a frame.

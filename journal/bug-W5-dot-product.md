@@ -1,0 +1,31 @@
+# W5: three kinds of data missed the target under the dot product
+
+**How it showed.** Full replies scored 0.23 with features of unequal scale, 0.77 with a large common mean, and 0.87 when one row in twenty
+was 1.6 times as long.
+
+**Unequal scales.** A code's error is a share of the whole offset, which the widest features make up, and the rotation spreads it over
+all axes. A query that weighs the narrow features sees mostly that error. An import now gives such data a
+[frame](bug-W2-large-coordinates.md) that scales each axis by a power of two, and queries inversely. With no frame, the walk sees that the
+error is near half of the deviation of the scores on a slab, where a tenth is usual, and the search sifts. On `raw-features-dot`, 100,000
+rows, that reads nearly every record, and the frame brings it to 31.
+
+**A common mean, and longer rows,** have one cause. The results owe their rank to their length, so they are far apart, and edges from one
+do not lead to the next. The stopping rule took a walk that had converged in one place for a finished search, and the lists of long vectors
+hold only 64 a partition. Now, if a list is full or the samples' lengths vary enough to matter, each holder estimates how many vectors of
+each cell beat the last result. It takes a cell's scores to be normal about its centroid's, with a share of them as long as any unlisted
+vector. The likeliest cells, up to 160, must be scanned (`search/src/walk/doubts.rs`).
+
+| In one process, k = 10 | Recall before | after | Codes scanned before | after |
+|---|---|---|---|---|
+| 400,000 rows, 5% of them 1.6 times as long | 0.823 | 0.991 | 12,000 | 114,000 |
+| 300,000 rows, 2% twice as long | 0.919 | 0.993 | 113,000 | 202,000 |
+| 120,000 rows of 24, mean 100 on an axis | 0.781 | 1.000 | 5,000 | 27,000 |
+| 120,000 rows of 56, mean 25 | 0.957 | 1.000 | 6,000 | 116,000 |
+
+The weight of the long vectors in that estimate was chosen on such data.
+
+**Tests.** `features_of_unequal_scale_are_ranked_by_dot_product_and_cheaply_in_a_frame` and
+`vectors_that_are_results_by_their_length_are_found`.
+
+**Cost.** Searches by dot product among vectors of unequal length scan more, as above, and hand off more often. Beyond 160 cells the search
+relies on edges as before. Nothing was measured above 400,000 rows.

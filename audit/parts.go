@@ -23,6 +23,7 @@ const (
 
 // The longest come first, in case not all are made at once.
 var parts = []part{
+	{name: "long-outage", args: drill + "-memory 128MiB -serve --reassign-rate=0 -faults long-majority-loss"},
 	{name: "overlaps", args: ordinary + "-own-network -own-disks -metric cosine -datatype f16 -chase 3 -exports 2 -memory 256MiB " +
 		"-faults overlap,overlap,overlap,storm,hung-and-lossy,dead-and-hung,lossy-link,split,power-cut-all,full-disk,failed-disk"},
 	{name: "disks", args: ordinary + "-grow 60 -chase 3 -list 2 " +
@@ -31,7 +32,6 @@ var parts = []part{
 	{name: "names", args: ordinary + "-for 3m -rate 40 -names 3 -list 3 -damage-exports 30 -exports 2 -faults split,isolate,kill-majority,freeze-majority,kill-all,mute,deafen,cut-link,slow,stutter"},
 	{name: "numbers", args: ordinary + "-for 150s -rate 20 -servers 4 -memory 1GiB -calm 8s -data numbers,limits -faults kill,freeze"},
 	{name: "dot", args: ordinary + "-for 1m -rate 20 -servers 3 -memory 1GiB -calm 8s -metric dot -datatype f16 -data dot -data-rate 12 -faults kill,freeze"},
-	{name: "long-outage", args: drill + "-memory 128MiB -serve --reassign-rate=0 -faults long-majority-loss"},
 	{name: "forged-batch", args: drill + "-servers 3 -rate 10 -memory 128MiB -serve --reassign-rate=0 -faults forged-batch"},
 	{name: "secured", args: drill + "-servers 3 -tls -memory 256MiB -datatype f16 -bench-rows 20k -bench-rate 100 -faults keyless-flood,signals,keyless-flood,kill,rolling-restart"},
 	{name: "zones", args: drill + "-servers 9 -zones 3 -racks -metric cosine -faults kill-each-zone,no-metadata"},
@@ -106,7 +106,7 @@ var promiseList = []promise{
 	{36, "A drop finishes by itself", "names", []int{14}, "force"},
 	{37, "With require_witness a rollback loses nothing", "witness", safety, "a disk from before the setting"},
 	{38, "--revive brings a partition back", "revive-behind revive-in-rebuild revive-metadata revive-founders", append([]int{2, 16, 24, 39}, safety...), "--without-witness; a real fork"},
-	{39, "A server stays up and within --memory", "secured long-outage costly-burst overlaps", nil, "data that fills the memory; large imports; abandoned requests; slow connections"},
+	{39, "A server stays up and within --memory", "secured long-outage costly-burst overlaps", nil, "data that fills the memory; searches that queue many reads; large imports; abandoned requests; slow connections"},
 	{40, "No clocks are compared", "clocks", safety, ""},
 	{41, "Only the listed signals stop a server", "secured", nil, "that each is logged"},
 	{42, "gRPC gives what HTTP gives", notChecked, nil, "only the main job and exports use gRPC"},

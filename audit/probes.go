@@ -167,6 +167,19 @@ func (r *recording) askCostly(times int, deadline time.Duration) {
 	}
 }
 
+// burstOfCostly sends hundreds with the longest deadline, and gives them a while to take memory.
+func (r *recording) burstOfCostly() {
+	answered := make(chan struct{})
+	go func() {
+		r.askCostly(hostileBurst, 10*time.Minute)
+		close(answered)
+	}()
+	select {
+	case <-answered:
+	case <-time.After(45 * time.Second):
+	}
+}
+
 // noteEstimates records what each server believes its recall to be.
 func (r *recording) noteEstimates() {
 	for _, set := range r.sets {

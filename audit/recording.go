@@ -181,7 +181,7 @@ func (r *recording) finish() error {
 	r.readExports()
 	r.restoreBackups()
 	if !r.timely { // it is slow, and only memory is judged
-		r.askCostly(hostileBurst, 30*time.Second)
+		r.burstOfCostly()
 	}
 	r.noteUsage()
 	return r.log.Close()

@@ -17,7 +17,7 @@ const (
 
 	// So many overwrites of the filler are more log than a server of up to 256 MiB may keep.
 	fillerWrites   = 60_000
-	fillerPatience = 4 * time.Minute
+	fillerPatience = 6 * time.Minute
 )
 
 func (s *strike) lose(percent int, some, rest nodes) {

@@ -31,6 +31,9 @@ eleven of the simulator end in the same drill (`sim/src/revival.rs`). For entrie
 `a_committed_entry_that_does_not_fit_halts_its_replica_and_no_other`, `an_entry_that_does_not_fit_does_not_abort_the_server` and
 `a_write_that_named_the_wrong_old_entry_fails_the_checkpoint_and_not_the_process`.
 
+The guide's steps were followed once each on four, five and nine real servers under writes. With no survivor behind, nothing was
+lost and the collection went on. With one down for 3 s, the export lacked 40 and 146 saved writes, all from those seconds.
+
 **Cost.**
 - Format 4 has the count, three commands and their messages. Until an upgrade is finalized, no partition is revived.
 - A sealed collection takes no writes until it has been exported and imported, however little was lost.

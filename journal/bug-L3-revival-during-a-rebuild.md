@@ -16,6 +16,8 @@ membership and of the placement, apart from servers that have left the cluster.
   revive the group instead.
 - A change of membership that is in the log and not yet applied is the base of the new one, and is then skipped. Serials leap, so
   that a member which the lost leader had added counts as removed.
+- The survivor with the latest log may not be in its own membership: it may have only a snapshot from before it was added, or an
+  entry that removes it. It votes all the same. The simulator found both, as two survivors that each waited for the other.
 - Each reason to decline is logged when it first applies, with the server that it concerns.
 
 **Tests.** `consensus/src/tests/revival.rs`: a rebuild, every step of a swap with every pair of lost disks, several survivors, a

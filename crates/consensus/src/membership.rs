@@ -265,9 +265,11 @@ impl Membership {
     }
 
     /// The membership that has only the members that `survive`. Those that are not to `vote` keep
-    /// their roles. `is_counted` says whether the cluster's format can count revivals.
+    /// their roles. The `reviver` votes even if it is not a member here: its log may end before it
+    /// was added, or with its removal. `is_counted` says whether the format can count revivals.
     pub fn revived(
         &self,
+        reviver: GroupMember,
         survives: impl Fn(MemberId) -> bool,
         votes: impl Fn(MemberId) -> bool,
         is_counted: bool,
@@ -276,7 +278,10 @@ impl Membership {
         next.infos.retain(|&id, _| survives(id));
         let voters = self.ids().filter(|&id| survives(id) && votes(id));
         voters.for_each(|id| next.set_role(id, Role::Voter));
-        next.last_serial = self.last_serial.saturating_add(SERIALS_SKIPPED_BY_REVIVAL);
+        let GroupMember { id, incarnation } = reviver;
+        next.infos.insert(id, MemberInfo { incarnation, role: Role::Voter });
+        next.last_serial =
+            self.last_serial.max(id.serial).saturating_add(SERIALS_SKIPPED_BY_REVIVAL);
         next.revivals = self.revivals.saturating_add(is_counted.into());
         next
     }

@@ -98,12 +98,15 @@ fn operate(world: &mut World, operation: Operation) -> Result<Reply, Breach> {
 /// Reads the collection as an export does. A survivor was down during `missable`, if that is set.
 fn read_back(world: &mut World, missable: Option<(Time, Time)>) -> Result<(), Breach> {
     let (mut listed, mut next) = (BTreeSet::new(), Some(0));
+    let give_up_at = world.now() + 2 * PATIENCE;
     while let Some(from) = next {
         match operate(world, Operation::List(from))? {
             Reply::Operated(WritePathReply::Listed(page)) => {
                 listed.extend(page.ids);
                 next = page.next;
             }
+            // A list fails if a new generation divides the ids again meanwhile.
+            Reply::Failed(Error::Unavailable(_)) if world.now() < give_up_at => {}
             other => return Rule::Recovers.broken(format!("a list ended in {other:?}")),
         }
     }

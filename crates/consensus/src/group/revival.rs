@@ -20,7 +20,7 @@ use trellis_types::format::FormatVersion;
 use super::vote_guard::LogEnd;
 use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
-use crate::membership::{MemberId, Membership};
+use crate::membership::{GroupMember, MemberId, Membership};
 use crate::wire::{GroupHeartbeat, GroupMessage, LogEntry, SenderRole};
 use crate::witness::Incarnation;
 
@@ -35,6 +35,7 @@ pub(crate) struct RevivalTerms<'a> {
     /// The host cannot do without [`Membership::revivals`] for this group.
     pub must_be_counted: bool,
     pub leader: Option<ServerId>,
+    pub incarnation: Incarnation,
     /// Whether a server has left the cluster for good.
     pub is_removed: &'a dyn Fn(ServerId) -> bool,
     pub incarnation_of: LiveIncarnation<'a>,
@@ -68,7 +69,7 @@ enum Declined {
     HasLeader,
     #[error("this replica has stopped, as `trellis status` explains")]
     Stopped,
-    #[error("this replica has been removed from it, or has no placement")]
+    #[error("this server does not know its placement")]
     Unplaced,
     #[error(
         "server {0} has not answered; start it, with an empty data directory if its disk is lost"
@@ -148,9 +149,8 @@ impl Group {
         effects: &mut Effects,
     ) -> Result<Membership, Declined> {
         let latest = self.latest_membership();
-        let placed = self.desired.as_ref().filter(|_| latest.get(self.me).is_some());
-        let placed = placed.ok_or(Declined::Unplaced)?.iter().chain(&self.desired_read_replicas);
-        let mut servers: BTreeSet<_> = placed.copied().collect();
+        let placed = self.desired.as_ref().ok_or(Declined::Unplaced)?;
+        let mut servers = placed | &self.desired_read_replicas;
         servers.extend(self.membership.servers().into_iter().chain(latest.servers()));
         servers.retain(|&server| server != self.me.server && !(terms.is_removed)(server));
         self.inquire(&servers, &latest, terms, effects);
@@ -173,7 +173,7 @@ impl Group {
         let is_running = |id| id == self.me || matches!(self.answer(id), Some(Answer::Running(_)));
         for &server in &servers {
             match self.answer(latest.next_member_on(server)) {
-                _ if latest.on(server).is_some_and(|member| is_running(member.id)) => {}
+                _ if self.has_survivor_on(server) => {}
                 Some(Answer::Absent) => {}
                 Some(_) => return Err(Declined::Later(server)),
                 None => return Err(Declined::Silent(server)),
@@ -194,7 +194,8 @@ impl Group {
         if terms.must_be_counted && !is_counted {
             return Err(Declined::OldFormat);
         }
-        Ok(latest.revived(is_running, |id| id == self.me || was_voter(id), is_counted))
+        let me = GroupMember { id: self.me, incarnation: terms.incarnation };
+        Ok(latest.revived(me, is_running, was_voter, is_counted))
     }
 
     /// Sends heartbeats to the members that the usual ones miss. On a server where no member is
@@ -210,8 +211,7 @@ impl Group {
         let unapplied = latest.ids().filter(|&id| self.membership.get(id).is_none());
         let unapplied = unapplied.map(|id| (id, latest.get(id).map(|member| member.incarnation)));
         let next = |&server| (latest.next_member_on(server), (terms.incarnation_of)(server));
-        let unheard =
-            servers.iter().filter(|&&server| self.survivors().all(|(id, _)| id.server != server));
+        let unheard = servers.iter().filter(|&&server| !self.has_survivor_on(server));
         for (to, incarnation) in unapplied.chain(unheard.map(next)) {
             let heartbeat = GroupHeartbeat {
                 incarnation,
@@ -241,6 +241,10 @@ impl Group {
 
     fn answer(&self, id: MemberId) -> Option<Answer> {
         self.revival.answers.get(&id).map(|&(answer, _)| answer)
+    }
+
+    fn has_survivor_on(&self, server: ServerId) -> bool {
+        self.survivors().any(|(id, _)| id.server == server)
     }
 
     /// The other replicas that are running, with the ends of their logs.

@@ -200,6 +200,7 @@ impl Groups {
                 is_wanted: self.may_revive,
                 must_be_counted: self.revivable_uncounted != Some(group.id()),
                 leader: self.peers.leader(group.id()),
+                incarnation: self.incarnation,
                 is_removed: &self.is_removed,
                 incarnation_of: &incarnation_of,
             };

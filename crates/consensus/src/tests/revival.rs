@@ -7,6 +7,7 @@ use trellis_types::{PartitionId, ServerId};
 
 use super::cluster::{Cluster, GROUP, ids, ms};
 use super::host::Disk;
+use crate::Urgency;
 
 fn voter_sets(cluster: &Cluster, server: usize) -> Vec<BTreeSet<ServerId>> {
     cluster.groups(server).voter_sets().next().map(|(.., sets)| sets).unwrap_or_default()
@@ -99,6 +100,26 @@ fn a_read_replica_that_is_ahead_of_the_last_voter_saves_what_that_missed() {
     cluster.start(2);
     revive(&mut cluster, &[0, 1], &[2], &[0, 1, 2]);
     wait_until_whole(&mut cluster, &[0, 1, 2]);
+}
+
+#[test]
+fn a_new_replica_and_a_voter_that_missed_its_arrival_never_wait_for_each_other() {
+    for has_checkpoint in [false, true] {
+        let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+        cluster.kill(2);
+        if has_checkpoint {
+            (0..2000).for_each(|_| _ = cluster.propose(0, GROUP, Urgency::Lazy));
+            cluster.run_for(ms(3000));
+        }
+        cluster.set_roles(GROUP, &[0, 1, 2], &[3]);
+        // The new replica has only a snapshot, from before it was added.
+        cluster.wait_until("the snapshot is installed", |c| c.status(3).is_some());
+        (0..2).for_each(|server| cluster.kill(server));
+        cluster.start(2);
+        cluster.forget_after(GROUP, [2, 3]);
+        revive(&mut cluster, &[0, 1], &[2, 3], &[0, 1, 3]);
+        wait_until_whole(&mut cluster, &[0, 1, 3]);
+    }
 }
 
 #[test]

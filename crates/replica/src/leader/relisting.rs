@@ -130,7 +130,12 @@ impl Relisting {
         let is_sound = state.protocol.revivals.seal.is_some_and(|seal| !seal.is_behind);
         for (id, dir_entry) in page.records {
             let is_known = is_sound && matches!(state.ownership(id), Ownership::Here);
-            if !is_known || listed.binary_search(&id).is_ok() {
+            // An id that was being inserted is listed, though any earlier vector of it was deleted.
+            let is_deleted = || {
+                listed.binary_search(&id).is_err()
+                    || state.version_being_inserted(id).is_some_and(|new| dir_entry.version < new)
+            };
+            if !(is_known && is_deleted()) {
                 let newest = self.found.entry(id).or_insert(dir_entry);
                 *newest = std::cmp::max_by_key(*newest, dir_entry, |entry| entry.version);
             }

@@ -87,6 +87,18 @@ impl Intent {
 }
 
 impl PartitionState {
+    /// At the directory: the version of an unfinished write that inserts `id`, which was absent.
+    pub fn version_being_inserted(&self, id: u64) -> Option<u64> {
+        let intent = self.protocol.intents.get(&id).filter(|intent| intent.old.is_none())?;
+        let mut unacked = self.protocol.mailboxes.outboxes.get(&intent.owner)?.messages_from(0);
+        intent.new.map(|new| new.version).or_else(|| {
+            unacked.find_map(|message| match message {
+                OutboxMessage::Put(put) if put.id == id => Some(put.version),
+                _ => None,
+            })
+        })
+    }
+
     /// At the directory: begins a write, by enqueuing its first message.
     pub(super) fn intend(
         &mut self,

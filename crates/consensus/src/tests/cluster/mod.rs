@@ -232,6 +232,16 @@ impl Cluster {
         running.filter(|&s| self.servers[s].process.as_ref().is_some_and(leads)).collect()
     }
 
+    /// Accepts the loss of every entry that none of the `survivors` has applied.
+    pub fn forget_after(&mut self, group: GroupId, survivors: [usize; 2]) {
+        let applied = survivors.map(|server| self.groups(server).status(group).unwrap().applied);
+        let kept = applied[0].max(applied[1]);
+        let history = self.histories.get_mut(&group).unwrap();
+        history.states.split_off(&(kept + 1));
+        history.settled = history.settled.min(kept);
+        history.settled_by_term.clear();
+    }
+
     pub fn settled(&self, group: GroupId) -> u64 {
         self.histories[&group].settled
     }

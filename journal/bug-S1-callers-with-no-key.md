@@ -19,8 +19,13 @@ everybody out. Taking one from the address that has the most picks a client with
 the server takes the most crowded *stage* (connected, in the handshake, secured, plain, known to have no key), then the narrowest range of
 addresses that has over an eighth of that stage, and then the oldest.
 
+A first version still let a flood of replayed TLS hellos delay a new client by 4.8 s. Each was answered before the next connection was
+accepted, so the kernel's queue filled. Now hellos from addresses that have never shown a key or a certificate wait in the server's own queue,
+where the rule above applies, and none is answered if its caller has left.
+
 **What cannot be told apart.** A flood that stalls at the very stage where a newcomer is, from the newcomer's own address or from everywhere,
-displaces it if it stays there while some hundreds of newer connections arrive. A client stays at each for about one round trip.
+displaces it if it stays there while some hundreds of newer connections arrive. A client stays at each for about one round trip. A flood of hellos
+from an address that has also shown a key can still fill the kernel's queue, and delay new connections.
 
 **Tests.** `hostile::strangers` in the tests of processes, and the tests of strangers in `server/src/connections/tests.rs`.
 

@@ -59,14 +59,12 @@ pub async fn accept_all(listener: TcpListener, handle: Arc<Handle>, connections:
 }
 
 async fn hand_over(socket: TcpStream, handle: &Handle, permit: ConnectionPermit) -> io::Result<()> {
-    let ConnectionPermit { connection, connections, .. } = &permit;
-    let reached = |stage| connections.note_stage(connection, stage);
-    let accepted = connection.unless_closed(handle.transport.accept(socket, reached)).await;
+    let accepted = permit.connection.unless_closed(handle.transport.accept(socket, &permit)).await;
     let Some(Accepted { stream, trust, first_byte }) = accepted.unwrap_or(Ok(None))? else {
         return Ok(());
     };
     if trust == Trust::Peer {
-        connections.note_stage(connection, Stage::Peer);
+        permit.note_stage(Stage::Peer);
     }
     match first_byte {
         PEER_PREFIX | BATON_PREFIX if trust != Trust::Peer => {

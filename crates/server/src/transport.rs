@@ -3,12 +3,14 @@
 //! Every connection to or from this server gets its TLS here, so that none can be left unprotected.
 
 use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::ClientConnection;
 use rustls::server::Acceptor;
+use socket2::SockRef;
 use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -17,7 +19,7 @@ use tokio_util::either::Either;
 use tonic::transport::Endpoint;
 use trellis_security::Identity;
 
-use crate::connections::Stage;
+use crate::connections::{ConnectionPermit, Stage};
 
 /// The first byte of every TLS connection.
 const TLS_HANDSHAKE: u8 = 0x16;
@@ -64,11 +66,11 @@ impl Transport {
     }
 
     /// Completes the TLS handshake, if any, and waits for the caller's first byte. Returns `None`
-    /// if the caller disconnects first. `reached` is told how far it has got.
+    /// if the caller disconnects first.
     pub async fn accept(
         &self,
         socket: TcpStream,
-        reached: impl Fn(Stage),
+        permit: &ConnectionPermit,
     ) -> io::Result<Option<Accepted>> {
         socket.set_nodelay(true)?;
         let mut first = [0];
@@ -81,18 +83,22 @@ impl Transport {
             (Some(identity), [TLS_HANDSHAKE]) => {
                 let handshake = async {
                     let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
-                    reached(Stage::Handshaking);
+                    permit.await_handshake().await;
+                    // Spend nothing on a caller that has already left.
+                    if has_left(&hello.io) {
+                        return Err(ErrorKind::UnexpectedEof.into());
+                    }
                     hello.into_stream(identity.accepting.clone()).await
                 };
                 let mut tls = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-                reached(Stage::Secured);
+                permit.note_stage(Stage::Secured);
                 let Ok(&[byte, ..]) = tls.fill_buf().await else { return Ok(None) };
                 let is_peer = identity.is_peer(tls.get_ref().1);
                 let trust = if is_peer { Trust::Peer } else { Trust::Anonymous };
                 (Either::Right(Box::new(tls.into())), trust, byte)
             }
             (Some(_), [byte]) => {
-                reached(Stage::Plain);
+                permit.note_stage(Stage::Plain);
                 (Either::Left(socket), Trust::Exposed, byte)
             }
         };
@@ -124,6 +130,15 @@ impl Transport {
         let endpoint = Endpoint::from_shared(url.to_owned())?;
         let Some(identity) = &self.0 else { return Ok(endpoint) };
         identity.protect_grpc(endpoint, HANDSHAKE_TIMEOUT)
+    }
+}
+
+/// Whether the other end has closed a socket that has nothing left to read. It asks the kernel,
+/// since the runtime may not have heard yet.
+fn has_left(socket: &TcpStream) -> bool {
+    match SockRef::from(socket).peek(&mut [MaybeUninit::uninit()]) {
+        Ok(bytes) => bytes == 0,
+        Err(error) => error.kind() != ErrorKind::WouldBlock,
     }
 }
 

@@ -31,7 +31,7 @@ use self::connection::Activity;
 pub use self::connection::{CallGuard, ClientTransfer, Connection, Direction, WorkGuard};
 pub use self::framing::HEAD_BYTES;
 pub use self::strangers::Stage;
-use self::strangers::{Pace, Stranger, Strangers};
+use self::strangers::{Handshakes, Pace, Stranger, Strangers};
 pub use self::watched::{MAX_CALLS, WINDOW_BYTES, Watched};
 use crate::clock::now;
 
@@ -69,6 +69,7 @@ pub struct Connections {
     /// Zero on a server that has no TLS, where nobody is a stranger.
     stranger_places: usize,
     pace: Pace,
+    handshakes: Handshakes,
     descriptors: Arc<Semaphore>,
     budget: Arc<Budget>,
     table: Mutex<ConnectionTable>,
@@ -102,7 +103,15 @@ impl Connections {
         let stranger_places = if has_tls { places } else { 0 };
         let descriptors = Arc::new(Semaphore::new(permits + stranger_places + CLOSING_PERMITS));
         let (budget, pace, table) = (Arc::new(budget), Pace::default(), Mutex::default());
-        Arc::new(Self { permits, stranger_places, pace, descriptors, budget, table })
+        Arc::new(Self {
+            permits,
+            stranger_places,
+            pace,
+            handshakes: Handshakes::default(),
+            descriptors,
+            budget,
+            table,
+        })
     }
 
     /// Admits a connection that has just been accepted, and closes another if there are too many.
@@ -129,6 +138,9 @@ impl Connections {
 
     /// Records how far a stranger has got.
     pub fn note_stage(&self, connection: &Connection, stage: Stage) {
+        if stage == Stage::Peer {
+            self.handshakes.note_familiar(connection.client.ip());
+        }
         if let Some(stranger) = self.table.lock().strangers.0.get_mut(&connection.number) {
             stranger.stage = stage;
         }
@@ -157,6 +169,7 @@ impl Connections {
     pub fn recognize(&self, connection: &Connection) {
         if connection.is_stranger() {
             connection.is_stranger.store(false, Relaxed);
+            self.handshakes.note_familiar(connection.client.ip());
             let mut table = self.table.lock();
             if let Some(stranger) = table.strangers.0.remove(&connection.number) {
                 table.seat(stranger.connection, self.permits);
@@ -249,6 +262,19 @@ impl ConnectionTable {
         if crowd.is_empty() {
             self.by_address.remove(&address);
         }
+    }
+}
+
+impl ConnectionPermit {
+    pub fn note_stage(&self, stage: Stage) {
+        self.connections.note_stage(&self.connection, stage);
+    }
+
+    /// Waits until the first message of this connection's handshake may be answered.
+    pub async fn await_handshake(&self) {
+        self.note_stage(Stage::Queued);
+        self.connections.handshakes.take_turn(self.connection.client.ip()).await;
+        self.note_stage(Stage::Handshaking);
     }
 }
 

@@ -4,7 +4,7 @@
 //! Every client is a stranger until its first request has arrived, so the stranger that gives way
 //! is the one that looks most like part of a flood. See journal/bug-S1-callers-with-no-key.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,12 +27,16 @@ const SAVED_TURNS: Duration = Duration::from_millis(50);
 /// The longest wait for a turn. Without it, those who take a turn and leave would add up a queue
 /// without end.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
+/// How many connections may be accepted for each handshake with an unfamiliar address.
+const ACCEPTS_PER_HANDSHAKE: usize = 16;
+const MAX_FAMILIAR: usize = 4096;
 
 /// How far a stranger has got. A flood that stalls at one stage displaces nobody at the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     Connected,
-    /// It has sent the whole of TLS's first message.
+    /// It has sent the whole of TLS's first message, which waits to be answered.
+    Queued,
     Handshaking,
     Secured,
     /// It has shown a server's certificate, and is on its way to the thread that will keep it.
@@ -105,6 +109,36 @@ fn octets(address: IpAddr) -> [u8; 16] {
     match address {
         IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
         IpAddr::V6(address) => address.octets(),
+    }
+}
+
+/// Keeps handshakes, which cost far more to answer than to ask for, from holding up the accepting of
+/// connections. A flood would then fill the kernel's queue, where a client cannot be told from it.
+#[derive(Default)]
+pub struct Handshakes {
+    /// Addresses from which a key or a server's certificate has been shown.
+    familiar: Mutex<BTreeSet<IpAddr>>,
+    pub(super) queue: tokio::sync::Mutex<()>,
+}
+
+impl Handshakes {
+    pub fn note_familiar(&self, address: IpAddr) {
+        let mut familiar = self.familiar.lock();
+        if familiar.len() >= MAX_FAMILIAR {
+            familiar.clear();
+        }
+        familiar.insert(address);
+    }
+
+    /// Waits until a handshake with `address` may be answered.
+    pub async fn take_turn(&self, address: IpAddr) {
+        if self.familiar.lock().contains(&address) {
+            return;
+        }
+        let _first = self.queue.lock().await;
+        for _ in 0..ACCEPTS_PER_HANDSHAKE {
+            tokio::task::yield_now().await;
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Which connections are closed, and when, and what they may hold. No time passes in these tests:
 //! the sweep is told what time it is.
 
+use futures::FutureExt;
 use futures::executor::block_on;
 
 use super::budget::ALLOWANCE_BYTES;
@@ -205,4 +206,16 @@ fn hanging_up_and_connecting_again_earns_no_end_of_allowances() {
     assert!(abandoned.len() * ALLOWANCE_BYTES < 256 * MIB, "{} were granted", abandoned.len());
     drop(abandoned);
     assert_eq!(connections.budget.abandoned_bytes.load(Relaxed), 0);
+}
+
+#[test]
+fn handshakes_queue_unless_their_address_has_shown_a_key_or_a_certificate() {
+    let connections = secured(400);
+    connections.recognize(&stranger(&connections, 1, Stage::Secured).connection);
+    stranger(&connections, 2, Stage::Peer);
+    let _flood = connections.handshakes.queue.try_lock().unwrap();
+    let is_answered = |address| {
+        stranger(&connections, address, Stage::Connected).await_handshake().now_or_never().is_some()
+    };
+    assert_eq!([1, 2, 3].map(is_answered), [true, true, false]);
 }

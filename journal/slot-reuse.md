@@ -75,3 +75,5 @@ all servers. `check` found no damage after any pass.
 - A round needs an answer from every partition. While one has no majority, no slot is freed anywhere: tombstones pile up, and
   searches walk through them. Writes go on.
 - Free slots are reused within their cell, whose memory is given back only when it is quite empty.
+
+Since [H3](bug-H3-full-memory.md), a round does not wait for a partition that has long been lost, and free slots give back their memory.

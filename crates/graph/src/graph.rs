@@ -208,6 +208,14 @@ impl Graph {
         self.set_state(address, SlotState::Free);
     }
 
+    /// Erases a slab's free slots, and gives back their memory. They can still be reused.
+    pub fn pack(&mut self, id: SlabId) {
+        if self.slab(id).is_some() {
+            self.slab_mut(id).pack();
+            self.note(id, |changes, _| changes.pack());
+        }
+    }
+
     /// A hash of all that replicas must agree on. It reads the whole graph.
     pub fn digest(&self) -> u64 {
         let mut hasher = Xxh3::with_seed(self.epoch);

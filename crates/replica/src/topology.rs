@@ -154,11 +154,28 @@ impl TopologyCache {
 
     /// Whether every replica of `partition` has the memory for another vector.
     pub fn has_memory(&self, partition: PartitionId) -> Result<(), Refusal> {
-        let is_full = |server: &ServerId| self.topology.memory_full.contains(server);
-        match self.live_replicas(partition).find(is_full) {
+        self.has_memory_to_move(None, partition)
+    }
+
+    /// Like [`Self::has_memory`], for a vector that may be reassigned `from` a partition. A server
+    /// that holds both partitions gets back what it gives, so it need have no memory to spare.
+    pub fn has_memory_to_move(
+        &self,
+        from: Option<PartitionId>,
+        to: PartitionId,
+    ) -> Result<(), Refusal> {
+        let is_full = |server: &ServerId| {
+            self.topology.memory_full.contains(server)
+                && from.is_none_or(|from| self.live_replicas(from).all(|other| other != *server))
+        };
+        match self.live_replicas(to).find(is_full) {
             Some(server) => Err(Refusal::MemoryFull(server)),
             None => Ok(()),
         }
+    }
+
+    pub fn is_any_memory_full(&self) -> bool {
+        !self.topology.memory_full.is_empty()
     }
 
     /// Whether `partition` looks able to commit a write.

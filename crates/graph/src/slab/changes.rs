@@ -31,6 +31,8 @@ const EXTEND_DICTIONARY: u16 = 7;
 const COMPACT_DICTIONARY: u16 = 8;
 /// The number of a clump's anchor, and its components.
 const SET_ANCHOR: u16 = 9;
+/// Erases the free slots. It is since format 4.
+const PACK: u16 = 10;
 
 /// If more edges than this are added or removed, the whole list is recorded, which is faster to
 /// replay.
@@ -80,6 +82,10 @@ impl SlabChanges {
 
     pub(crate) fn compact_dictionary(&mut self) {
         self.begin(COMPACT_DICTIONARY, 0);
+    }
+
+    pub(crate) fn pack(&mut self) {
+        self.begin(PACK, 0);
     }
 
     /// Records that a vertex's edges changed from `old` to `new`: as single edits if there are few,
@@ -155,6 +161,7 @@ impl Slab {
                 self.extend_dictionary(SlabId { cell: CellId(cell), number });
             }
             COMPACT_DICTIONARY => self.compact_dictionary(),
+            PACK => self.pack(),
             SET_ANCHOR => {
                 let number: u8 = take(rest)?;
                 let mut point = vec![0.0f32; self.dim()];

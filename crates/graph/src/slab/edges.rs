@@ -134,9 +134,11 @@ impl Slab {
     }
 
     pub(super) fn set_edges(&mut self, index: usize, edges: &[Edge]) {
-        assert!(index < self.slots());
-        let bytes = self.list_bytes();
-        let list = &mut self.lists.as_mut_bytes()[index * bytes..][..bytes];
+        if edges.is_empty() && self.is_blank(index) {
+            return;
+        }
+        let (position, bytes) = (self.own_position(index), self.list_bytes());
+        let list = &mut self.lists.as_mut_bytes()[position * bytes..][..bytes];
         list.fill(0);
         list[0] = edges.len() as u8;
         list[1..][..size_of_val(edges)].copy_from_slice(edges.as_bytes());
@@ -198,12 +200,7 @@ impl Slab {
     }
 
     #[inline]
-    pub(super) fn all_lists(&self) -> &[u8] {
-        &self.lists.as_bytes()[..self.slots() * self.list_bytes()]
-    }
-
-    #[inline]
     pub(super) fn list(&self, index: usize) -> &[u8] {
-        &self.all_lists()[index * self.list_bytes()..][..self.list_bytes()]
+        &self.lists.as_bytes()[self.position(index) * self.list_bytes()..][..self.list_bytes()]
     }
 }

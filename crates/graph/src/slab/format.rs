@@ -43,9 +43,9 @@ impl Slab {
             header.as_bytes(),
             self.anchors.as_bytes(),
             self.dictionary_words().as_bytes(),
-            self.all_rows(),
+            &self.rows_of(0..self.slots()),
             self.fingerprints.as_bytes(),
-            self.all_lists(),
+            &self.all_lists(),
         ]
         .concat()
     }
@@ -87,6 +87,7 @@ impl Slab {
             slab.check_slot(index)?;
             slab.enlist(index);
         }
+        slab.pack_blanks();
         Ok(slab)
     }
 
@@ -95,11 +96,11 @@ impl Slab {
         hasher.update([self.id.cell.0, self.id.number, self.slots() as u32].as_bytes());
         hasher.update(self.anchors.as_bytes());
         hasher.update(self.dictionary_words().as_bytes());
-        for row in self.all_rows().chunks_exact(self.row_bytes()) {
+        for row in self.rows_of(0..self.slots()).chunks_exact(self.row_bytes()) {
             hasher.update(&row[STATE_AT..]);
         }
         hasher.update(self.fingerprints.as_bytes());
-        hasher.update(self.all_lists());
+        hasher.update(&self.all_lists());
     }
 
     fn dictionary_words(&self) -> Vec<[u32; 2]> {

@@ -10,6 +10,7 @@ mod build;
 mod changes;
 mod edges;
 mod format;
+mod packing;
 
 use std::iter::Sum;
 use std::ops::Range;
@@ -17,7 +18,7 @@ use std::ops::Range;
 use aligned_vec::{AVec, ConstAlign};
 use trellis_types::{Address, CellId};
 use trellis_vector::{Scorer, Scoring, code_bytes, decode, encode, fingerprint, prefetch};
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub use build::{BuiltVertex, build_cell};
 pub use changes::SlabChanges;
@@ -143,7 +144,8 @@ pub struct Slab {
     rows: Vec<CacheLine>,
     row_bytes: u32,
     dim: u32,
-    slots: usize,
+    slots: u32,
+    is_packed: bool,
     /// For each slot, its degree in one byte and then room for `max_degree` edges.
     lists: Vec<CacheLine>,
     max_degree: usize,
@@ -151,6 +153,10 @@ pub struct Slab {
     dictionary: Aligned<SlabId>,
     id: SlabId,
     fingerprints: Vec<u16>,
+    /// How many rows there are, and as many lists. Unless the slab is packed, each slot has one.
+    stored: usize,
+    /// In a packed slab, where each slot's row and list are.
+    positions: Vec<u16>,
     // The remaining fields are derived from the rows. The three lists of indexes are sorted.
     fresh: Vec<u16>,
     free: Vec<u16>,
@@ -168,6 +174,9 @@ impl Slab {
             max_degree,
             rows: Vec::new(),
             slots: 0,
+            is_packed: false,
+            stored: 0,
+            positions: Vec::new(),
             fingerprints: Vec::new(),
             lists: Vec::new(),
             dictionary: Aligned::new(LINE_BYTES),
@@ -195,7 +204,7 @@ impl Slab {
     /// How many slots there are, free ones included. Every method panics at an index beyond them.
     #[inline]
     pub fn slots(&self) -> usize {
-        self.slots
+        self.slots as usize
     }
 
     pub fn counts(&self) -> SlotCounts {
@@ -238,10 +247,10 @@ impl Slab {
         prefetch(self.row(index));
     }
 
-    /// The estimated scores of these slots, whatever their states.
+    /// The estimated scores of these slots, whatever their states. An erased slot's is infinite.
     pub fn scan(&self, scoring: Scoring, point: &[f32], slots: Range<usize>) -> Vec<f32> {
         let row_bytes = self.row_bytes();
-        let rows = &self.all_rows()[slots.start * row_bytes..slots.end * row_bytes];
+        let rows = &*self.rows_of(slots.clone());
         let mut scores = Vec::new();
         if self.has_clumps() {
             let scorers: Vec<_> =
@@ -251,6 +260,10 @@ impl Slab {
             Scorer::score_each(&scorers, &codes, &mut scores);
         } else {
             Scorer::new(scoring, point, self.main_anchor()).scan(rows, row_bytes, &mut scores);
+        }
+        if self.is_packed {
+            let blanks = slots.zip(&mut scores).filter(|&(index, _)| self.is_blank(index));
+            blanks.for_each(|(_, score)| *score = f32::INFINITY);
         }
         scores
     }
@@ -298,6 +311,7 @@ impl Slab {
             allocated(&self.rows) + allocated(&self.fingerprints) + allocated(&self.lists);
         let dictionary = self.dictionary.capacity() * size_of::<SlabId>();
         let rest = dictionary
+            + allocated(&self.positions)
             + [&self.fresh, &self.free, &self.tombstones].map(allocated).iter().sum::<usize>();
         size_of::<Self>() + size_of_val(&*self.anchors) + columns + rest
     }
@@ -338,13 +352,16 @@ impl Slab {
 
     fn encode(&mut self, index: usize, point: &[f32], anchor: u8) {
         let (dim, row_bytes) = (self.dim(), self.row_bytes());
-        let row = &mut self.rows.as_mut_bytes()[index * row_bytes..][..row_bytes];
+        let position = self.own_position(index);
+        let row = &mut self.rows.as_mut_bytes()[position * row_bytes..][..row_bytes];
         row[ANCHOR_AT] = anchor;
         encode(point, &self.anchors[usize::from(anchor) * dim..][..dim], &mut row[CODE_AT..]);
     }
 
     pub(crate) fn set_place(&mut self, index: usize, place: u32) {
-        self.row_mut(index)[..STATE_AT].copy_from_slice(&place.to_le_bytes());
+        if !self.is_blank(index) {
+            self.row_mut(index)[..STATE_AT].copy_from_slice(&place.to_le_bytes());
+        }
     }
 
     pub(crate) fn set_state(&mut self, index: usize, state: SlotState) {
@@ -390,16 +407,15 @@ impl Slab {
 
     fn reserve(&mut self, slots: usize) {
         let slots = slots.next_multiple_of(GROWTH_SLOTS);
-        self.rows.reserve_exact(lines_for(slots * self.row_bytes()) - self.rows.len());
+        self.reserve_columns(slots);
         self.fingerprints.reserve_exact(slots - self.fingerprints.len());
-        self.lists.reserve_exact(lines_for(slots * self.list_bytes()) - self.lists.len());
     }
 
     fn resize(&mut self, slots: usize) {
-        self.slots = slots;
-        self.rows.resize(lines_for(slots * self.row_bytes()), CacheLine::new_zeroed());
+        assert!(!self.is_packed, "free slots are used before a new one is added");
+        self.slots = slots as u32;
+        self.store(slots);
         self.fingerprints.resize(slots, 0);
-        self.lists.resize(lines_for(slots * self.list_bytes()), CacheLine::new_zeroed());
     }
 
     #[inline]
@@ -408,20 +424,13 @@ impl Slab {
     }
 
     #[inline]
-    fn all_rows(&self) -> &[u8] {
-        &self.rows.as_bytes()[..self.slots() * self.row_bytes()]
-    }
-
-    #[inline]
     fn row(&self, index: usize) -> &[u8] {
-        assert!(index < self.slots);
-        let start = index * self.row_bytes();
+        let start = self.position(index) * self.row_bytes();
         &self.rows.as_bytes()[start..start + self.row_bytes()]
     }
 
     fn row_mut(&mut self, index: usize) -> &mut [u8] {
-        assert!(index < self.slots());
-        let row_bytes = self.row_bytes();
-        &mut self.rows.as_mut_bytes()[index * row_bytes..][..row_bytes]
+        let (position, row_bytes) = (self.own_position(index), self.row_bytes());
+        &mut self.rows.as_mut_bytes()[position * row_bytes..][..row_bytes]
     }
 }

@@ -94,3 +94,19 @@ fn golden_router_chooses_the_same_homes() {
         points(4, 1000).chunks(DIM).map(|point| router.home(point).0 as u16).collect::<Vec<_>>();
     pin("router-homes", [("homes", homes.into_iter().flat_map(u16::to_le_bytes).collect())]);
 }
+
+#[test]
+fn golden_packed_slab_is_unchanged() {
+    let mut graph = Graph::new(DIM, 8);
+    graph.rotate_journal();
+    let all = Vec::from_iter(points(2, 6).chunks(DIM).map(|point| graph.insert(CELL, point, 0)));
+    all[1..4].iter().for_each(|&address| _ = graph.tombstone(address));
+    reclaim(&mut graph);
+    let id = graph.slabs(CELL)[0].id();
+    graph.pack(id);
+    graph.insert(CELL, &points(3, 1), 0);
+    let changes = graph.rotate_journal().changes(id).to_vec();
+    let image = graph.slabs(CELL)[0].to_bytes();
+    assert_eq!(Slab::replay(&changes).unwrap().to_bytes(), image);
+    pin("graph-packed-slab", [("image", image), ("changes", changes)]);
+}

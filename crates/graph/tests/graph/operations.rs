@@ -25,6 +25,7 @@ enum Operation {
     AddRemoteEdge(Index, u32),
     Delete(Index),
     Reclaim,
+    Pack,
     Adopt,
     Restart,
 }
@@ -36,6 +37,7 @@ fn operation() -> impl Strategy<Value = Operation> {
         2 => (any::<Index>(), 0..9u32).prop_map(|(from, to)| Operation::AddRemoteEdge(from, to)),
         3 => any::<Index>().prop_map(Operation::Delete),
         1 => Just(Operation::Reclaim),
+        1 => Just(Operation::Pack),
         1 => Just(Operation::Adopt),
         1 => Just(Operation::Restart),
     ]
@@ -82,6 +84,10 @@ impl Replica {
             Operation::Reclaim => {
                 reclaim(graph);
                 model.retain(|_, (state, _)| state.is_live());
+            }
+            Operation::Pack => {
+                let slabs = Vec::from_iter(graph.all_slabs().map(|slab| slab.id()));
+                slabs.into_iter().for_each(|slab| graph.pack(slab));
             }
             Operation::Adopt => {
                 graph.clone().adopt_orphans().into_iter().for_each(|planned| graph.adopt(planned));

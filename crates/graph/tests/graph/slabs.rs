@@ -135,3 +135,29 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_packed_slab_takes_memory_only_for_its_vertices_and_scores_them_as_before() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut graph = Graph::new(256, DEFAULT_MAX_DEGREE);
+    let mut insert = |graph: &mut Graph| graph.insert(CELL, &near(&[0.0; 256], 1.0, rng), 7);
+    let all = Vec::from_iter((0..3000).map(|_| insert(&mut graph)));
+    let (full_bytes, slab) = (graph.memory_bytes(), graph.slabs(CELL)[1].id());
+    let scores = |graph: &Graph| {
+        let slab = graph.slab(slab).unwrap();
+        let scores = slab.scan(Scoring::L2, &[1.0; 256], 0..slab.slots());
+        Vec::from_iter(slab.fresh().map(|index| scores[index]))
+    };
+    all.iter().filter(|at| at.slot % 20 != 0).for_each(|&at| assert!(graph.tombstone(at)));
+    reclaim(&mut graph);
+    let before = scores(&graph);
+    graph.pack(slab);
+    assert_eq!(scores(&graph), before);
+    assert!(graph.memory_bytes() < full_bytes / 7, "{} of {full_bytes}", graph.memory_bytes());
+    let read = Slab::from_bytes(&graph.slab(slab).unwrap().to_bytes()).unwrap();
+    assert!(read.memory_bytes() < full_bytes / 7);
+
+    let free = graph.counts().free;
+    assert!((0..free).all(|_| all.contains(&insert(&mut graph))));
+    assert!(!all.contains(&insert(&mut graph)));
+}

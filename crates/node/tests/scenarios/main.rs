@@ -7,6 +7,7 @@ mod damaged_logs;
 mod golden;
 mod identity;
 mod long_logs;
+mod memory;
 mod revival;
 mod salvage;
 mod stalled_disks;

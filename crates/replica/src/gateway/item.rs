@@ -71,6 +71,12 @@ impl PendingItem {
         self.layout = layout;
     }
 
+    /// The partition that a reassigned vector is leaving.
+    pub fn reassigned_from(&self) -> Option<PartitionId> {
+        let ItemTask::Upsert { from: Some(from), .. } = &self.task else { return None };
+        self.layout.owners.get(from.address.cell.0 as usize).copied()
+    }
+
     pub fn is_reassignment(&self) -> bool {
         matches!(self.task, ItemTask::Upsert { from: Some(_), .. })
     }

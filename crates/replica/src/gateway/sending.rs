@@ -133,7 +133,8 @@ impl Gateway {
             let mut needed = home.into_iter().chain([partition]);
             let writable =
                 needed.try_for_each(|partition| cx.topology.accepts(partition, home.is_none()));
-            let has_memory = home.map_or(Ok(()), |home| cx.topology.has_memory(home));
+            let from = item.reassigned_from();
+            let has_memory = home.map_or(Ok(()), |to| cx.topology.has_memory_to_move(from, to));
             if let Err(why) = writable.and(has_memory) {
                 return self.refuse(cx, number, why);
             }

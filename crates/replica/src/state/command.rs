@@ -52,6 +52,10 @@ pub(crate) enum PartitionCommand {
     Resume { revivals: u32 },
     /// Never change again.
     Seal(Seal),
+    /// Give back the memory of the free slots on the slab of this address. Since format 4.
+    Pack(Address),
+    /// Stop waiting for a partition to sweep, until it answers again. Since format 4.
+    Excuse(PartitionId),
 }
 
 impl Format for PartitionCommand {
@@ -86,7 +90,7 @@ impl PartitionCommand {
             Self::Link { .. } | Self::PlaceBackEdges(_) | Self::Adopt(_) => "link",
             Self::Condemn => "condemn",
             Self::Sweep { .. } => "sweep",
-            Self::Free => "free",
+            Self::Free | Self::Pack(_) | Self::Excuse(_) => "free",
             Self::Advance(_) | Self::HandOver(_) => "growth",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",
         }

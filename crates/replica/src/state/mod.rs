@@ -152,6 +152,7 @@ impl PartitionState {
             && protocol.offers.is_empty()
             && !protocol.reclaim.is_in_round()
             && !protocol.reclaim.is_sweeping()
+            && !protocol.reclaim.has_arrears()
     }
 
     fn apply_command(&mut self, command: PartitionCommand) {
@@ -170,6 +171,8 @@ impl PartitionState {
             PartitionCommand::PlaceBackEdges(plan) => self.place_back_edges(plan),
             PartitionCommand::Condemn => self.condemn(),
             PartitionCommand::Free => self.free(),
+            PartitionCommand::Pack(slab) => self.pack(slab),
+            PartitionCommand::Excuse(partition) => self.excuse(partition),
             PartitionCommand::Sweep { slabs } => self.sweep(slabs),
             PartitionCommand::Adopt(plan) => plan.into_iter().for_each(|one| self.adopt(one)),
             PartitionCommand::Compare { with, revivals } => {

@@ -6,12 +6,18 @@
 //! once, to remove the edges that it already has to the condemned slots, and answers with `Swept`.
 //! After the last answer the slots are freed, a few at a time. One cursor serves all sweeps, so a
 //! pass costs the same however many partitions are waiting for it.
+//!
+//! A partition that has long been unable to answer is *excused*, since tombstones would otherwise
+//! fill the memory. Rounds go on without it, and record the slots that it has missed as its
+//! *arrears*. Once it answers, those are added to its next `Condemn`s. Until it has swept them, its
+//! edges to them lead nowhere, or to another vertex, which can cost a search only a wasted step.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{EdgeRef, SlabId};
+use trellis_types::format::Since;
 use trellis_types::{Address, CellId, PartitionId};
 
 use super::{OutboxMessage, PartitionState, StateEvent};
@@ -27,6 +33,41 @@ pub(crate) struct Reclaim {
     epochs: BTreeMap<PartitionId, u64>,
     sweeps: BTreeMap<PartitionId, Sweep>,
     cursor: SweepCursor,
+    #[serde(with = "Since::<4>")]
+    arrears: BTreeMap<PartitionId, Arrears>,
+}
+
+/// The slots that were freed without waiting for one partition, and that it has not been sent.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Arrears {
+    /// A bit for each slot, in words that are keyed by their first. Slots are reused, so this stays
+    /// small however long the partition is away.
+    words: BTreeMap<Address, u64>,
+    /// The partition has yet to answer the `Condemn` of a round that went on without it. It is sent
+    /// no other meanwhile, because it keeps only one sweep for each owner.
+    is_excused: bool,
+}
+
+impl Arrears {
+    fn add(&mut self, slots: &[Address]) {
+        for &Address { cell, slot } in slots {
+            *self.words.entry(Address { cell, slot: slot & !63 }).or_default() |= 1 << (slot & 63);
+        }
+    }
+
+    /// Removes about a round's worth of slots, and returns them with `others`, ascending.
+    fn take_with(&mut self, others: &[Address]) -> Arc<[Address]> {
+        let mut slots = others.to_vec();
+        while slots.len() < others.len() + MAX_ROUND_SLOTS
+            && let Some((first, word)) = self.words.pop_first()
+        {
+            let bits = (0..64).filter(|bit| word >> bit & 1 == 1);
+            slots.extend(bits.map(|bit| Address { slot: first.slot + bit, ..first }));
+        }
+        slots.sort_unstable();
+        slots.dedup();
+        slots.into()
+    }
 }
 
 /// This partition's own round: the slots that it has condemned, and the partitions that have yet to
@@ -70,6 +111,20 @@ impl Reclaim {
     pub fn is_sweeping(&self) -> bool {
         !self.sweeps.is_empty()
     }
+
+    /// The partitions that the present round waits for.
+    pub fn unanswered(&self) -> impl Iterator<Item = PartitionId> {
+        self.round.iter().flat_map(|round| &round.unanswered).copied()
+    }
+
+    pub fn has_arrears(&self) -> bool {
+        !self.arrears.is_empty()
+    }
+
+    /// Whether a partition is back, and needs a round to be sent what it has missed.
+    pub fn has_arrears_to_send(&self) -> bool {
+        self.arrears.values().any(|arrears| !arrears.is_excused)
+    }
 }
 
 impl PartitionState {
@@ -83,11 +138,33 @@ impl PartitionState {
             graph.epoch += 1;
             graph.epoch
         };
-        let unanswered: BTreeSet<_> = self.partitions().iter().copied().collect();
-        for &partition in &unanswered {
-            self.enqueue(partition, OutboxMessage::Condemn { epoch, slots: slots.clone() });
+        let mut unanswered = BTreeSet::new();
+        for partition in BTreeSet::from_iter(self.partitions().iter().copied()) {
+            let slots = match self.protocol.reclaim.arrears.get_mut(&partition) {
+                Some(arrears) if arrears.is_excused => {
+                    arrears.add(&slots);
+                    continue;
+                }
+                Some(arrears) => arrears.take_with(&slots),
+                None => slots.clone(),
+            };
+            unanswered.insert(partition);
+            self.enqueue(partition, OutboxMessage::Condemn { epoch, slots });
         }
-        self.protocol.reclaim.round = Some(ReclaimRound { slots, unanswered, freed: 0 });
+        let reclaim = &mut self.protocol.reclaim;
+        reclaim.arrears.retain(|_, arrears| *arrears != Arrears::default());
+        reclaim.round = Some(ReclaimRound { slots, unanswered, freed: 0 });
+    }
+
+    pub(super) fn excuse(&mut self, partition: PartitionId) {
+        let Reclaim { round, arrears, .. } = &mut self.protocol.reclaim;
+        if round.as_mut().is_some_and(|round| round.unanswered.remove(&partition)) {
+            arrears.entry(partition).or_default().is_excused = true;
+        }
+    }
+
+    pub(super) fn pack(&mut self, slab: Address) {
+        self.index.write().graph.pack(SlabId::of(slab).0);
     }
 
     pub(super) fn begin_sweep(&mut self, owner: PartitionId, epoch: u64, slots: &[Address]) {
@@ -166,6 +243,10 @@ impl PartitionState {
     }
 
     pub(super) fn count_swept(&mut self, by: PartitionId, epoch: u64) {
+        let arrears = self.protocol.reclaim.arrears.get_mut(&by);
+        if arrears.is_some_and(|arrears| std::mem::take(&mut arrears.is_excused)) {
+            return;
+        }
         assert_eq!(epoch, self.index.read().graph.epoch, "a round ends before the next begins");
         if let Some(round) = &mut self.protocol.reclaim.round {
             round.unanswered.remove(&by);

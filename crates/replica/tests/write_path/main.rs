@@ -5,6 +5,7 @@ mod faults;
 mod golden;
 mod hot_ids;
 mod linking;
+mod lost_partitions;
 mod server;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,55 @@
+//! Reclaiming goes on while a partition has no majority.
+
+use std::time::Duration;
+
+use trellis_replica::WriteOutcome;
+use trellis_types::format::FormatVersion;
+use trellis_types::{PartitionId, ServerId};
+
+use crate::cluster::Cluster;
+use crate::{assert_sound, deletes, insert, upserts};
+
+fn finalize(cluster: &mut Cluster) {
+    cluster.servers.values_mut().for_each(|s| s.partitions.set_format(FormatVersion::NEWEST));
+}
+
+#[test]
+fn slots_level_off_while_a_partition_is_lost_and_no_edge_dangles_after_it_returns() {
+    let mut cluster = Cluster::new(4);
+    finalize(&mut cluster);
+    insert(&mut cluster, 0..600);
+    assert_sound(&mut cluster, 600);
+    // Partitions 1 and 5 lose their majorities.
+    let dead = [0, 1].map(ServerId);
+    dead.into_iter().for_each(|server| cluster.crash(server));
+    cluster.run_for(Duration::from_secs(3));
+    let overwrite = |cluster: &mut Cluster| {
+        let mut saved = 0;
+        for first in (0..600).step_by(100) {
+            let writes = upserts(cluster, first..first + 100);
+            let written = cluster.write(writes);
+            saved += written.iter().filter(|one| one.outcome == WriteOutcome::Saved).count();
+            cluster.run_for(Duration::from_millis(200));
+        }
+        saved
+    };
+    let slots = |cluster: &Cluster| -> usize {
+        let index = |id| cluster.searchable(PartitionId(id)).next().unwrap();
+        (2..=4).map(|id| index(id).read().graph.counts().slots()).sum()
+    };
+    overwrite(&mut cluster);
+    cluster.run_for(Duration::from_secs(35));
+    let before = slots(&cluster);
+    let saved: usize = (0..8).map(|_| overwrite(&mut cluster)).sum();
+    let added = slots(&cluster).saturating_sub(before);
+    assert!(saved > 400 && added < saved / 4, "{saved} overwrites took {added} more slots");
+
+    // These leave free slots, which only the lost partitions still point at.
+    cluster.write(deletes(0..300));
+    cluster.run_for(Duration::from_secs(5));
+    dead.into_iter().for_each(|server| cluster.restart(server));
+    finalize(&mut cluster);
+    cluster.run_for(Duration::from_secs(10));
+    let live = cluster.list().unwrap().len();
+    assert_sound(&mut cluster, live);
+}

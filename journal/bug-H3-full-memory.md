@@ -1,0 +1,26 @@
+# H3: full memory was a deadlock
+
+**How it showed.** With a constant count at 70% of `--memory`, overwrites from another region ended with every upsert refused.
+Deleting 95% of a full server's vectors did not help. While one partition was lost, tombstones piled up in all the others.
+
+**Cause.** A free slot kept its memory until its whole cell was free. Only a change of cells emptied cells, and its reassignments were
+refused for lack of memory. And a round of reclaiming waited for every partition, for ever.
+
+**Fix.** Not counting free slots would have been wrong, since they did take memory. So they now give it back.
+- The command `Pack` erases a slab's free slots. The slab then keeps rows only for the others, and a table from slot to row. No address
+  changes. A leader packs a slab once a quarter of it is free, or 1% while one of the partition's servers is full.
+- While a server is full, its partitions begin a round a second after the last, and all partitions sweep at full speed.
+- A reassignment is accepted by a full server that also holds the partition which the vector is leaving.
+- The command `Excuse` lets a round go on without a partition that has been unable to commit for 30 s. The slots that it misses are
+  kept as one bit each, and are added to its next `Condemn`s once it answers. `check` waits for that.
+
+Between its return and its sweep, such a partition has edges that lead to a free slot, which a search ignores, or to another vertex,
+which is just a poor edge. It then loses any good edge that it has made to a reused slot meanwhile, and links again as after any sweep.
+
+**Tests.** `deleting_makes_room_on_a_server_whose_memory_is_full`, `a_change_of_cells_ends_even_though_memory_is_full`,
+`slots_level_off_while_a_partition_is_lost_and_no_edge_dangles_after_it_returns`, and
+`a_packed_slab_takes_memory_only_for_its_vertices_and_scores_them_as_before`. The graph's property test also packs.
+
+**Cost.** Format 4: two commands, a field of a partition's state, and a kind of entry in the graph's journal. Nothing is packed or excused
+before the upgrade is finalized. Reading a row costs a branch, and in a packed slab one more lookup. Scanning a packed slab first copies
+its rows. None of this was measured. An erased slot still takes 6 bytes of memory, and its full size in a checkpoint.

@@ -4,6 +4,9 @@
 vote twice, or form a majority with a replica that missed a saved write and so erase it. It must be kept out with no
 operator. Yet a restart of every server, or of a bare majority, must resume by itself.
 
+**Since then** the time-outs below have gone, because they lost saved writes: [L1](bug-L1-old-disk.md) has the present rule for whom
+a restart waits for, and what is assumed. This page keeps the reasoning that led there.
+
 ## An empty disk needs no detection
 Every log begins with a random number, its **incarnation**, and a group's membership names the incarnation of each member's server.
 A wiped server has a new incarnation, so it is not the member that it was, and no message, snapshot or repeated "create" can
@@ -21,7 +24,7 @@ told so. It then begins a new incarnation, which makes it the case above.
 | What moves the position? | Batches with Raft state | If recording a peer's position moved one's own, idle servers would sync for ever. They sync nothing. |
 | When do witnesses save? | With every batch, and once a second. An entry that some voter lacks settles only when the leader has saved what it knows of its followers, and a follower what it knows of the leader. | Waiting for that before every write would cost each a further sync. An entry that is on all three disks survives one's going back anyway. |
 | Who else? | Such an entry also waits for one of two **outside witnesses**, servers outside the group, to save the positions of the leader and its followers. After 0.1 to 0.2 s it does without. | Heartbeats tell them too, but are saved up to a second later, and a power cut may come first. To wait with no limit would make a write depend on servers that it does not use. |
-| Whom to wait for after a restart? | Every known server, or 0.8 s after the first has answered, or 30 s if most of the cluster is silent | Waiting for all lets one dead server keep a majority down. With most servers down, so are most partitions, and the rest may merely be slower to boot. |
+| Whom to wait for after a restart? | Until L1: every known server, or 0.8 s after the first has answered, or 30 s if most of the cluster is silent | Waiting for all lets one dead server keep a majority down. With most servers down, so are most partitions, and the rest may merely be slower to boot. |
 
 The wait starts at the first answer, not at the start, so a server that comes up cut off does not sit it out alone.
 With all servers up it takes one round trip. Bare majority or not, writes resume within 2 s of a restart of all
@@ -128,12 +131,11 @@ Now an append carries a checksum of the entry before it, and a replica that is c
    before its wait is over.** Every server of the cluster hears from it at least twice a second,
    and the leader of each of its groups hears of every entry that it acknowledges.
 
-With `require_witness`, 3 is enforced and not assumed. Otherwise, if 3 fails, a saved write is lost only if, besides, the group's third replica had missed it. A witness that turns up later is still believed, unless the server has been restarted again meanwhile.
+Since L1, 3 is enforced and not assumed. Before, if 3 failed, a saved write was lost only if, besides, the group's third replica had missed it. A witness that turns up later is still believed, unless the server has been restarted again meanwhile.
 
 ## Limits
 - A group whose majority is wiped or old stays down until an operator revives it.
-- A fork is not seen in the log if A is so far behind that it is sent a snapshot, or if it differs only in a last entry that
-  A did not know to be committed. A then gives its history up, and only the error in B's log tells.
+- A fork used to go unseen if A was sent a snapshot, or did not know its last entry to be committed. [L1](bug-L1-old-disk.md) mends both.
 - Partitions that did not fork may have taken outbox messages from the history that is given up. `trellis check` shows the damage, and
   nothing repairs it but an export and an import.
 - So restoring *all* servers from backups taken at different moments takes the cluster down, since each finds the others

@@ -153,8 +153,8 @@ func damageLive(s *strike) {
 func oldUnwitnessed(s *strike)        { unwitnessed(s, (*cluster.Disk).Restore) }
 func rolledBackUnwitnessed(s *strike) { unwitnessed(s, (*cluster.Disk).RollBack) }
 
-// unwitnessed is forgetfulWitness with every server down that could tell that the disk is old. A copy
-// gives itself away. A rollback is survived only if the others are back within 30 s.
+// unwitnessed is forgetfulWitness with every server down that could tell that the disk is old. The
+// server must wait until they are back.
 func unwitnessed(s *strike, forget func(*cluster.Disk) error) {
 	s.victims(s.Nodes...)
 	replicas := s.anyPartition()

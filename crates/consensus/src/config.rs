@@ -26,11 +26,6 @@ pub fn longest_heartbeat_period(peers: usize) -> Duration {
     TICK * distant_heartbeat_ticks(peers).into()
 }
 
-/// How long a restarted server waits for its witnesses while most of the cluster is silent.
-/// Most partitions are down then in any case, and after a power cut the servers that could tell an
-/// old disk may be slower to boot.
-pub(crate) const OUTAGE_WAIT_TICKS: u32 = 300;
-
 #[derive(Clone, Debug)]
 pub struct Config {
     pub server: ServerId,

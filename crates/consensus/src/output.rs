@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_types::format::Unreadable;
+use trellis_types::format::{Since, Unreadable};
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
 use crate::membership::{GroupMember, MemberId, Membership};
+use crate::terms::Terms;
 use crate::wire::{MAX_COUNTER, Packet};
 use crate::witness::Incarnation;
 
@@ -106,9 +107,18 @@ pub struct Checkpoint {
     pub(crate) term: u64,
     pub(crate) membership: Membership,
     pub manifest: Bytes,
+    #[serde(with = "Since::<4>")]
+    pub(crate) terms: Terms,
 }
 
 impl Checkpoint {
+    /// The terms up to and including the checkpoint's own, which an older format does not list.
+    pub(crate) fn terms_so_far(&self) -> Terms {
+        let mut terms = self.terms.clone();
+        terms.note(self.index, self.term);
+        terms
+    }
+
     /// Whether Raft can start from this checkpoint. Check any that comes from the network or the
     /// disk.
     pub(crate) fn is_valid(&self) -> bool {
@@ -134,6 +144,7 @@ pub struct Mark {
     pub(crate) member: MemberId,
     pub(crate) term: u64,
     pub(crate) membership: Membership,
+    pub(crate) terms: Terms,
     /// No entry after `index` is in an earlier batch.
     pub(crate) batch: u64,
     pub(crate) applied_bytes: u64,

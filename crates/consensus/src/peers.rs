@@ -1,6 +1,6 @@
 //! What heartbeats tell about the other servers: who is up or slow, who leads, and who may answer.
 //!
-//! All of this is only a hint. Nothing here decides what is committed, or whether an answer is up
+//! All of this is only a hint, apart from the list of servers. Nothing here decides what is committed, or whether an answer is up
 //! to date.
 
 use std::cmp::Reverse;
@@ -44,6 +44,8 @@ struct Peer {
     silent_ticks: u32,
     latency: PeerLatency,
     suspected: bool,
+    /// The connection has closed since the latest heartbeat.
+    has_hung_up: bool,
     /// This server's verdict on whether the peer's disk is old.
     verdict: Option<DiskVerdict>,
     shares_group: bool,
@@ -98,6 +100,26 @@ impl Peers {
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {
         self.peers.keys().copied()
+    }
+
+    /// The cluster's other servers, or every peer if the host has not listed them.
+    pub fn listed(&self) -> impl Iterator<Item = ServerId> {
+        self.servers().filter(|id| self.listed.as_ref().is_none_or(|listed| listed.contains(id)))
+    }
+
+    pub fn is_up(&self, server: ServerId) -> bool {
+        self.peers.get(&server).is_some_and(Peer::is_up)
+    }
+
+    /// Whether a server's heartbeats arrive, even if it does not get this one's.
+    pub fn is_heard(&self, server: ServerId) -> bool {
+        let peer = self.peers.get(&server);
+        peer.is_some_and(|peer| peer.recent_heartbeat().is_some() && !peer.has_hung_up)
+    }
+
+    /// Whether a server's connection has closed since it was last heard, or it is no peer any more.
+    pub fn has_hung_up(&self, server: ServerId) -> bool {
+        self.peers.get(&server).is_none_or(|peer| peer.has_hung_up)
     }
 
     pub fn add(&mut self, server: ServerId) {
@@ -173,6 +195,7 @@ impl Peers {
     }
 
     pub fn suspect(&mut self, server: ServerId) {
+        self.peers.entry(server).and_modify(|peer| peer.has_hung_up = true);
         if let Some(peer) = self.peers.get_mut(&server).filter(|peer| peer.is_up()) {
             peer.suspected = true;
             self.refresh();
@@ -219,6 +242,7 @@ impl Peers {
         peer.heard = Some((incarnation, heartbeat));
         peer.silent_ticks = 0;
         peer.suspected = false;
+        peer.has_hung_up = false;
         if !unchanged {
             self.refresh();
         }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
+use trellis_types::format::Since;
 
 use crate::GroupId;
 use crate::lease::{Grant, LeaseReport, Stamp};
@@ -104,6 +105,18 @@ pub(crate) enum GroupMessage {
     /// An operator has asked the sender to revive the group, and the addressee is the better
     /// replica to do so. Since format 4.
     Revive,
+    /// Asks whether the addressee has this membership. See `groups::clearance`.
+    Compare(#[serde(with = "Since::<4>")] Option<Comparison>),
+    /// A reply: it has, and no change of membership is under way.
+    Same(#[serde(with = "Since::<4>")] Option<Comparison>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Comparison {
+    /// The boot of the server that asked.
+    pub boot_id: BootId,
+    /// A digest of the membership.
+    pub membership: u64,
 }
 
 /// The index and term of a committed entry. Any log that holds this entry is committed up to it,

@@ -3,17 +3,21 @@
 //! Every packet says how far its sender's log is synced, and every receiver saves that on its own
 //! disk. A server that restarts with a shorter log has lost votes or acknowledgements that others
 //! rely on. Its peers ignore it and tell it so, and it begins a new [`Incarnation`] with no
-//! replicas. A restarted server takes no part in its groups until its peers have had the chance to
-//! object. journal/old-disks.md describes the cases that this cannot catch.
+//! replicas. A restarted server takes no part in its groups until every peer that could object has
+//! vouched for it. `witness_set` says which those are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
+use trellis_types::format::Since;
 use trellis_types::timing::SILENCE_TICKS;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::config::OUTAGE_WAIT_TICKS;
+use crate::GroupId;
+use crate::membership::MemberId;
+use crate::peers::Peers;
+use crate::witness_set::WitnessList;
 
 /// How many incarnations of each peer are remembered. Disks from earlier ones belong to members
 /// that were replaced long ago.
@@ -44,6 +48,24 @@ pub(crate) struct Claim {
     pub boot_id: BootId,
     pub started_at: u64,
     pub synced: u64,
+    #[serde(with = "Since::<4>")]
+    pub doubt: Option<Doubt>,
+}
+
+/// A boot that took part in some groups before all of its witnesses had vouched, and the position
+/// at which it started. Claims carry it until the end of the boot in which they all have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    pub boot_id: BootId,
+    pub position: u64,
+}
+
+impl Claim {
+    /// The position that must not be behind `known`, which is a claim of another boot.
+    fn position_since(&self, known: &Claim) -> u64 {
+        let doubt = self.doubt.filter(|_| self.doubt != known.doubt);
+        doubt.map_or(self.started_at, |doubt| doubt.position)
+    }
 }
 
 /// A witness's answer to the claims of one boot.
@@ -69,7 +91,9 @@ impl Witness {
         let incarnations = self.claims.entry(server).or_default();
         let mut old_disk = false;
         match incarnations.iter_mut().find(|known| known.incarnation == claim.incarnation) {
-            Some(known) if known.boot_id != claim.boot_id && claim.started_at < known.synced => {
+            Some(known)
+                if known.boot_id != claim.boot_id && claim.position_since(known) < known.synced =>
+            {
                 old_disk = true;
             }
             Some(known) if known.boot_id == claim.boot_id && claim.synced <= known.synced => {}
@@ -108,68 +132,110 @@ impl Witness {
     }
 }
 
-/// The witnesses that the host insists on before a restarted server takes part in its groups.
+/// What the host adds to a restarted server's wait for its witnesses, and takes from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RequiredWitnesses {
-    /// Each of these must vouch for the disk, however long that takes.
+    /// Each of these must vouch for the disk too.
     pub servers: BTreeSet<ServerId>,
-    /// The host has yet to learn the whole list, so the wait cannot end.
+    /// The host has yet to learn the whole of `servers`, so the wait cannot end.
     pub is_incomplete: bool,
+    /// A peer may know of servers that the host has not listed, so a wait for all cannot end.
+    pub may_lack_servers: bool,
+    /// An operator has said to do without these, at the risk that the disk is old.
+    pub waived: BTreeSet<ServerId>,
 }
 
 /// A restarted server's wait to hear that its disk is not old.
 ///
-/// The wait ends when every known peer has vouched for the disk. Waiting for ever would let one
-/// dead server keep a restarted majority down, so the wait also times out, counting from the first
-/// peer's reply. The time-out is much longer if most of the cluster is silent.
+/// Every witness in the logged set must vouch for the disk, however long that takes. If there is no
+/// such set, or one of its servers has forgotten what it saw, then every server of the cluster must.
 ///
-/// There is no time-out for the witnesses that the host requires. Nor is there for the servers that
-/// share a group with this one, if its data directory is known to be a copy, since a copy is likely
-/// to be old.
-#[derive(Debug)]
+/// The other peers are given a moment too, counting from the first reply, in case a second disk is
+/// bad.
+#[derive(Debug, Default)]
 pub(crate) struct Probation {
+    logged: Option<BTreeMap<ServerId, Incarnation>>,
+    /// A logged witness has been removed or has lost its disk. It may have been the only one to know
+    /// that the set has changed since this disk was written.
+    has_lost_a_witness: bool,
     /// If the directory is a copy, the servers that share a group with it.
     partners_of_copy: BTreeSet<ServerId>,
     pub required: RequiredWitnesses,
+    /// An operator has asked for a revival, and so expects witnesses to have lost their disks.
+    pub is_reviving: bool,
     vouched: BTreeSet<ServerId>,
     waited_ticks: u32,
+    /// The voters that have a group's membership, which is named by its digest.
+    pub agreeing: BTreeSet<(GroupId, u64, MemberId)>,
+    /// The groups that need wait no longer. See `groups::clearance`.
+    pub cleared: BTreeSet<GroupId>,
 }
 
 impl Probation {
-    pub fn new(partners_of_copy: BTreeSet<ServerId>) -> Self {
-        let (required, vouched) = Default::default();
-        Self { partners_of_copy, required, vouched, waited_ticks: 0 }
+    pub fn new(logged: Option<&WitnessList>, partners_of_copy: BTreeSet<ServerId>) -> Self {
+        let logged = logged.map(|list| list.all().collect());
+        Self { logged, partners_of_copy, ..Self::default() }
     }
 
-    /// The witnesses that must vouch for the disk, with no time-out, and have not yet done so.
-    pub fn awaited(&self) -> impl Iterator<Item = ServerId> {
-        let needed = self.partners_of_copy.union(&self.required.servers).copied();
-        needed.filter(|witness| !self.vouched.contains(witness))
+    fn waits_for_all(&self) -> bool {
+        self.logged.is_none() || self.has_lost_a_witness && !self.is_reviving
     }
 
-    pub fn excuse(&mut self, is_gone: impl Fn(ServerId) -> bool) {
-        self.partners_of_copy.retain(|&witness| !is_gone(witness));
-        self.required.servers.retain(|&witness| !is_gone(witness));
+    /// The servers that must vouch for the disk, with no time-out, and have not yet done so.
+    pub fn awaited(&self, peers: &Peers) -> BTreeSet<ServerId> {
+        let logged = self.logged.iter().flat_map(BTreeMap::keys);
+        let needed = logged.chain(&self.partners_of_copy).chain(&self.required.servers).copied();
+        let needed = needed.chain(peers.listed().filter(|_| self.waits_for_all()));
+        needed
+            .filter(|id| !self.vouched.contains(id) && !self.required.waived.contains(id))
+            .collect()
     }
 
-    pub fn vouch(&mut self, witness: ServerId) {
-        self.vouched.insert(witness);
+    pub fn forget_removed(&mut self, is_removed: impl Fn(ServerId) -> bool) {
+        self.partners_of_copy.retain(|&partner| !is_removed(partner));
+        if let Some(logged) = &mut self.logged {
+            self.has_lost_a_witness |= logged.extract_if(.., |&id, _| is_removed(id)).count() > 0;
+        }
     }
 
-    /// Counts a tick towards the time-out, once any peer has vouched or if the server is `alone`. A
-    /// server with no known peers waits too, since its disk may date from before it had any.
-    pub fn tick(&mut self, alone: bool) {
-        if alone || !self.vouched.is_empty() {
+    /// `incarnation` is that of the witness, or `None` if its own disk is old.
+    pub fn vouch(&mut self, witness: ServerId, incarnation: Option<Incarnation>) {
+        let known = self.logged.as_ref().and_then(|logged| logged.get(&witness));
+        if self.vouched.insert(witness) {
+            self.has_lost_a_witness |= known.is_some_and(|&known| Some(known) != incarnation);
+        }
+    }
+
+    /// Counts a tick of the moment that the other peers are given, once any peer has vouched or if
+    /// none is awaited. A server with no known peers waits too, since its disk may date from before
+    /// it had any.
+    pub fn tick(&mut self, peers: &Peers) {
+        if !self.vouched.is_empty() || self.awaited(peers).is_empty() {
             self.waited_ticks = self.waited_ticks.saturating_add(1);
         }
     }
 
-    pub fn is_over(&self, peers: impl Iterator<Item = ServerId>) -> bool {
-        let silent = peers.filter(|peer| !self.vouched.contains(peer)).count();
-        let unanimous = !self.vouched.is_empty() && silent == 0;
-        let is_outage = silent > self.vouched.len() + 1;
-        let wait_ticks = if is_outage { OUTAGE_WAIT_TICKS } else { SILENCE_TICKS };
-        let has_required = !self.required.is_incomplete && self.awaited().next().is_none();
-        has_required && (unanimous || self.waited_ticks > wait_ticks)
+    pub fn has_vouched(&self, witness: ServerId) -> bool {
+        self.vouched.contains(&witness)
+    }
+
+    /// Whether only logged witnesses are awaited, and the other peers have had their moment.
+    pub fn may_clear_groups(&self, peers: &Peers) -> bool {
+        let is_insisted_on =
+            |id| self.partners_of_copy.contains(id) || self.required.servers.contains(id);
+        self.logged.is_some()
+            && self.waited_ticks > SILENCE_TICKS
+            && !self.required.is_incomplete
+            && !self.awaited(peers).iter().any(is_insisted_on)
+    }
+
+    pub fn is_over(&self, peers: &Peers) -> bool {
+        let unanimous =
+            !self.vouched.is_empty() && peers.servers().all(|peer| self.vouched.contains(&peer));
+        let is_incomplete =
+            self.required.is_incomplete || self.required.may_lack_servers && self.waits_for_all();
+        (unanimous || self.waited_ticks > SILENCE_TICKS)
+            && !is_incomplete
+            && self.awaited(peers).is_empty()
     }
 }

@@ -88,7 +88,7 @@ impl Scenario {
             upgrades: seed % 8 == 5,
             zones: [Some(3), None, Some(3), None, Some(4), None, None][seed as usize % 7],
             require_witness: seed % 5 == 4,
-            unwitnessed_rollback: seed % 10 == 9 && !gentle,
+            unwitnessed_rollback: matches!(seed % 10, 3 | 9) && !gentle,
             life_cycle_gap: (seed % 2 == 1)
                 .then(|| Duration::from_millis(rng.pick(&[150, 600, 1500]))),
             growth: rng.chance(0.5).then(|| Growth {

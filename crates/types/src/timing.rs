@@ -38,7 +38,7 @@ pub const GRANT: Duration = despite_drift(LEASE);
 pub const LINGER_TICKS: u32 = (GRANT.as_millis() / TICK.as_millis()) as u32 + 3;
 
 /// A server that has been silent for this long is taken for dead, by its followers, by its peers
-/// and by a restarted server that waits for it as a witness. No lease lapses during a shorter
+/// and by a restarted server that does not need it as a witness. No lease lapses during a shorter
 /// stall.
 pub const SILENCE_TICKS: u32 = LEASE_TICKS - 2;
 /// A leader steps down when it has not heard from a majority for longer than this.

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use raft::StateRole;
+use trellis_types::format::FormatVersion;
 
 use super::{Group, start_raft};
 use crate::GroupId;
@@ -115,17 +116,20 @@ impl Group {
             member: self.me,
             term: self.node.raft.raft_log.term(index).expect("the tail keeps the applied term"),
             membership: self.membership.clone(),
+            terms: self.terms.clone(),
             batch: self.node.store().batch_of(index + 1).unwrap_or(next_batch),
             applied_bytes: self.applied_bytes,
         }
     }
 
     pub fn checkpointed(&mut self, mark: Mark, manifest: Bytes, effects: &mut Effects) -> bool {
-        let Mark { index, member, term, membership, batch, applied_bytes, .. } = mark;
+        let Mark { index, member, term, membership, terms, batch, applied_bytes, .. } = mark;
         if member != self.me || index < self.checkpoint().index {
             return false;
         }
-        self.saved.checkpoint = Checkpoint { index, term, membership, manifest };
+        let terms =
+            if effects.format >= FormatVersion::SAFEGUARDS { terms } else { Default::default() };
+        self.saved.checkpoint = Checkpoint { index, term, membership, manifest, terms };
         self.saved.applied_bytes = applied_bytes;
         // The entries may have been relogged.
         let batch = batch.max(self.saved.needs_batch.unwrap_or(0));
@@ -206,6 +210,7 @@ impl Group {
         self.leases.set_applied(checkpoint.index);
         self.membership = checkpoint.membership.clone();
         self.revival.unlogged = None;
+        self.terms = checkpoint.terms_so_far();
         self.saved.checkpoint = checkpoint.clone();
         self.saved.applied_bytes = self.applied_bytes;
         self.saved.needs_batch = None;

@@ -13,6 +13,7 @@ use super::tail::checksum;
 use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
 use crate::membership::MemberId;
+use crate::output::Checkpoint;
 use crate::witness::Incarnation;
 
 impl Group {
@@ -34,6 +35,12 @@ impl Group {
         append.term >= self.node.raft.term
             && (differs(append.index, append.log_term, &|| previous)
                 || append.entries.iter().any(entry_differs))
+    }
+
+    /// Whether a snapshot that would replace this replica's log has another history than that log.
+    pub(super) fn is_contradicted_by_snapshot(&self, checkpoint: &Checkpoint) -> bool {
+        let (committed, term) = self.node.raft.raft_log.commit_info();
+        committed < checkpoint.index && checkpoint.terms.at(committed).is_some_and(|t| t != term)
     }
 
     /// Marks the replica as forked, so that it takes no part in the group until its server

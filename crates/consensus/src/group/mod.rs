@@ -38,6 +38,7 @@ use crate::lease::Leases;
 use crate::log::{HardState, LogRecord, RecoveredGroup};
 use crate::membership::{GroupMember, MemberId, Membership};
 use crate::output::{GroupEvent, GroupStatus, Removal, ReplicaStatus};
+use crate::terms::Terms;
 use crate::wire::{Commit, GroupEnvelope, GroupMessage, RaftMessage};
 use crate::witness::{BootId, Incarnation};
 
@@ -55,6 +56,8 @@ pub(crate) struct Group {
     node: RawNode<LogTail>,
     /// The membership as of the last applied entry.
     membership: Membership,
+    /// The terms of the latest applied entries.
+    terms: Terms,
     /// The servers that the host wants as voters, if it has said.
     desired: Option<BTreeSet<ServerId>>,
     /// The servers that the host wants as read replicas, unless it wants them as voters.
@@ -133,6 +136,7 @@ impl Group {
             me: durable.member,
             boot_id,
             membership: durable.checkpoint.membership.clone(),
+            terms: durable.checkpoint.terms_so_far(),
             desired: None,
             slow: Vec::new(),
             outside_witnesses: Vec::new(),
@@ -295,7 +299,11 @@ impl Group {
             GroupMessage::WitnessFromOutside(..) => {
                 unreachable!("it is for a server, and not for a member")
             }
+            GroupMessage::Compare(_) | GroupMessage::Same(_) => {}
             GroupMessage::Witnessed(index) => self.handle_witnessed(from, index),
+            GroupMessage::Offer(offer) if self.is_contradicted_by_snapshot(&offer.checkpoint) => {
+                self.mark_forked(from, effects)
+            }
             GroupMessage::Offer(snapshot) => {
                 if self.needs(&snapshot.checkpoint) {
                     effects.tell(

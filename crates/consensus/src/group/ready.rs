@@ -85,6 +85,7 @@ impl Group {
         }
         let index = entry.index;
         let LogEntry { term, is_membership, data } = LogEntry::from_raft(entry);
+        self.terms.note(index, term);
         self.leases.set_applied(index);
         self.applied_bytes += entry_bytes(&data);
         if is_membership {

@@ -57,6 +57,12 @@ impl Group {
         }
     }
 
+    /// A digest of the membership, unless the log has a later one that has yet to be applied.
+    pub fn steady_membership(&self) -> Option<u64> {
+        let is_changing = self.node.store().after(self.applied()).any(|entry| entry.is_membership);
+        (!is_changing).then(|| xxhash_rust::xxh3::xxh3_64(&format::encode(&self.membership)))
+    }
+
     /// Proposes to close the group, if this replica leads. Returns whether that has settled.
     pub fn close(&mut self) -> bool {
         if self.leadership_free_to_change().is_none() {

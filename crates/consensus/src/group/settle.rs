@@ -65,6 +65,8 @@ pub(super) struct OwedReplies {
     /// Unanswered witness requests. Each has the batch that must be synced before the reply, the
     /// leader that asked, and the index.
     witness_replies: VecDeque<(u64, MemberId, u64)>,
+    /// The commit index is to be saved in the open batch, after any entries that it covers.
+    saves_commit: bool,
 }
 
 /// The state of `Settled` messages, which tell the other replicas at once that entries have
@@ -83,7 +85,7 @@ impl Group {
     pub(super) fn settle(&mut self, effects: &mut Effects) {
         let on_every_disk = self.membership.voters().map(|id| self.matched(id)).min().unwrap_or(0);
         let committed = self.node.raft.raft_log.committed;
-        let applied = self.applied();
+        let (applied, state) = (self.applied(), self.state_record());
         let Some(leadership) = &mut self.leadership else { return };
         let is_degraded =
             self.membership.voters().any(|id| id != self.me && !leadership.is_responsive(id));
@@ -102,7 +104,9 @@ impl Group {
             if self.outside_witnesses.is_empty() {
                 settlement.attested = wanted;
             }
-            settlement.saving.push_back((wanted, effects.log.await_witness()));
+            // A witness saves its commit index too, so that it never takes a settled entry for one
+            // that another history may replace.
+            settlement.saving.push_back((wanted, effects.log.push(state)));
         }
         let synced = |&mut (_, batch): &mut (u64, u64)| effects.log.is_synced(batch);
         while let Some((index, _)) = settlement.saving.pop_front_if(synced) {
@@ -205,6 +209,9 @@ impl Group {
     }
 
     pub(super) fn report_if_owed(&mut self, effects: &mut Effects) {
+        if std::mem::take(&mut self.owed.saves_commit) {
+            effects.log.push(self.state_record());
+        }
         let Some((leader, index)) = self.owed.report else { return };
         if self.owed.reported < index.min(self.applied()) {
             self.owed.reported = self.applied();
@@ -215,6 +222,7 @@ impl Group {
     pub(super) fn handle_witness(&mut self, leader: MemberId, index: u64, effects: &mut Effects) {
         if self.owed.witness_replies.len() < MAX_HELD_MESSAGES {
             self.owed.witness_replies.push_back((effects.log.await_witness(), leader, index));
+            self.owed.saves_commit = true;
         }
     }
 

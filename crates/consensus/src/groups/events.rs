@@ -10,6 +10,7 @@ use super::{Admission, Groups};
 use crate::group::{Group, MAX_HELD_MESSAGES, RevivalTerms};
 use crate::lease::Stamp;
 use crate::log::LogRecord;
+use crate::membership::MemberId;
 use crate::output::{GroupEvent, Output, Removal};
 use crate::wire::{GroupEnvelope, GroupMessage, Packet, Roles};
 use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
@@ -24,7 +25,7 @@ impl Groups {
         // The sender's verdict on this server's disk counts even if the sender's own disk is old.
         // An old disk lacks recent claims, but those that it has are true.
         if let Some(own) = packet.heartbeat.as_ref().and_then(|heartbeat| heartbeat.verdict) {
-            self.handle_verdict(from, own);
+            self.handle_verdict(from, (!verdict.old_disk).then_some(packet.claim.incarnation), own);
         }
         if verdict.old_disk {
             return;
@@ -33,15 +34,27 @@ impl Groups {
             let received = Stamp { boot_id: self.boot_id, at: now };
             self.peers.handle_heartbeat(from, packet.claim.incarnation, heartbeat, received);
         }
-        if self.is_admitted() {
-            let genuine = |envelope: &GroupEnvelope| envelope.from.server == from;
-            for envelope in packet.envelopes.into_iter().filter(genuine) {
+        for envelope in packet.envelopes.into_iter().filter(|e| e.from.server == from) {
+            // A server that is still waiting can help its peers to stop waiting.
+            let is_waiting = matches!(self.admission, Admission::Restarted(_));
+            let is_for_server = envelope.to == MemberId::outside_witness(self.config.server);
+            if let GroupMessage::Compare(Some(what)) | GroupMessage::Same(Some(what)) =
+                envelope.message
+            {
+                self.handle_comparison(&envelope, what);
+            } else if self.admission.covers(envelope.group) || is_waiting && is_for_server {
                 self.deliver(envelope, now);
             }
         }
     }
 
-    fn handle_verdict(&mut self, witness: ServerId, verdict: DiskVerdict) {
+    /// `incarnation` is that of the witness, or `None` if its own disk is old.
+    fn handle_verdict(
+        &mut self,
+        witness: ServerId,
+        incarnation: Option<Incarnation>,
+        verdict: DiskVerdict,
+    ) {
         if verdict.boot_id != self.boot_id {
             return;
         }
@@ -54,14 +67,13 @@ impl Groups {
             }
             self.begin_new_incarnation();
         } else if let Admission::Restarted(probation) = &mut self.admission {
-            probation.vouch(witness);
+            probation.vouch(witness, incarnation);
             self.admit_if_vouched_for();
         }
     }
 
     fn admit_if_vouched_for(&mut self) {
-        if matches!(&self.admission, Admission::Restarted(wait) if wait.is_over(self.peers.servers()))
-        {
+        if matches!(&self.admission, Admission::Restarted(wait) if wait.is_over(&self.peers)) {
             self.admit();
         }
     }
@@ -69,6 +81,9 @@ impl Groups {
     fn admit(&mut self) {
         tracing::info!(replicas = self.groups.len(), "taking part in the cluster");
         self.admission = Admission::Admitted;
+        if self.doubt.is_some() {
+            self.effects.log.push(LogRecord::Doubt(None));
+        }
         if self.directory.replace(self.config.directory) != self.directory {
             self.effects.log.push(LogRecord::Directory(self.config.directory));
         }
@@ -80,6 +95,8 @@ impl Groups {
             group.dissolve(Removal::OldDisk, &mut self.effects);
         }
         self.retired.clear();
+        self.witnesses.forget();
+        self.doubt = None;
         self.effects.outbox.clear();
         self.effects.log.discard_open_batch();
         self.boot_id = BootId(self.boot_id.draw("next run"));
@@ -95,6 +112,13 @@ impl Groups {
         if let GroupMessage::WitnessFromOutside(index, claims) = envelope.message {
             return self.act_as_outside_witness(claims, reply(GroupMessage::Witnessed(index)));
         }
+        if to == MemberId::outside_witness(self.config.server) {
+            if let GroupMessage::Witnessed(token) = envelope.message {
+                let early = self.witnesses.handle_saved(from.server, token);
+                early.into_iter().for_each(|envelope| self.deliver(envelope, now));
+            }
+            return;
+        }
         if let GroupMessage::Offer(snapshot) = &envelope.message
             && !(snapshot.checkpoint.is_valid() && (snapshot.group, snapshot.to.id) == (id, to))
         {
@@ -103,6 +127,7 @@ impl Groups {
         let hosted = self.groups.get_mut(&id);
         let hosted_serial = hosted.as_ref().map(|group| group.me().serial);
         if let Some(group) = hosted.filter(|group| group.me() == to) {
+            let Some(envelope) = self.witnesses.screen(envelope, &self.peers) else { return };
             return group.handle_envelope(envelope, now, &mut self.effects);
         }
 
@@ -173,25 +198,27 @@ impl Groups {
             self.save_witness();
         }
         if let Admission::Restarted(probation) = &mut self.admission {
-            probation.tick(self.peers.servers().next().is_none());
-            let awaited = Vec::from_iter(probation.awaited());
-            if !awaited.is_empty() && self.ticks % (10 * TICKS_PER_SECOND) == 20 {
-                tracing::warn!(
-                    servers = ?awaited,
-                    "this data directory may be old; start these servers, which can tell"
-                );
-            }
+            probation.tick(&self.peers);
             self.peers.heartbeat_all_soon();
             self.admit_if_vouched_for();
+            self.compare_memberships();
         }
-        if !self.is_admitted() {
+        if self.ticks % (10 * TICKS_PER_SECOND) == 20 {
+            self.report_awaited_witnesses();
+        }
+        if !self.admission.is_active() {
             return;
         }
+        // The set must keep the witnesses that are still awaited, as they were.
+        if self.is_admitted() {
+            self.witnesses.revise(&neighbours, &self.peers, self.effects.format);
+        }
+        self.witnesses.tick();
 
         let incarnation_of =
             |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.incarnation);
         let disk_wait = self.disk_wait(now);
-        for group in self.groups.values_mut() {
+        for group in self.groups.values_mut().filter(|group| self.admission.covers(group.id())) {
             let slow = self.peers.slow_in(group.membership(), disk_wait, now);
             group.tick(slow, now, &mut self.effects);
             group.outside_witnesses = self.peers.outside_witnesses(group.id(), group.membership());
@@ -223,6 +250,18 @@ impl Groups {
         }
     }
 
+    fn report_awaited_witnesses(&self) {
+        let servers = self.awaited_witnesses();
+        if servers.is_empty() {
+            return;
+        }
+        let what = match self.is_admitted() {
+            true => "this server can work with no further peer until one of these servers answers",
+            false => "this data directory may be old; start these servers, which can tell",
+        };
+        tracing::warn!(?servers, "{what}; see \"Requiring a witness\" in docs/operations.md");
+    }
+
     /// Returns the next output. New work is gathered only when all earlier outputs have been taken,
     /// so the more events the host handles between polls, the fewer packets and batches they cost.
     pub fn poll(&mut self, now: Moment) -> Option<Output> {
@@ -235,11 +274,13 @@ impl Groups {
     }
 
     fn advance_groups(&mut self, now: Moment) {
-        let admitted = self.is_admitted();
+        if self.admission.is_active() {
+            self.witnesses.advance(self.config.server, self.boot_id, &mut self.effects);
+        }
         let mut expelled = Vec::new();
         for group in self.groups.values_mut().filter(|group| group.needs_advance) {
             let had_lease = group.lease_until() > now;
-            group.advance(admitted, now, &mut self.effects);
+            group.advance(self.admission.covers(group.id()), now, &mut self.effects);
             self.roles_stale |= had_lease != (group.lease_until() > now);
             if group.is_expelled() {
                 expelled.push(group.id());
@@ -277,7 +318,8 @@ impl Groups {
         if self.effects.log.is_batch_due() {
             self.save_witness();
         }
-        self.effects.log.is_position_frozen = matches!(self.admission, Admission::Restarted(_));
+        self.effects.log.is_position_frozen =
+            matches!(self.admission, Admission::Restarted(_)) && !self.admission.is_active();
         // The write goes ahead of the other outputs, because the disk is the slowest step.
         if let Some(write) = self.effects.log.seal(self.incarnation, frees_before, now) {
             self.effects.outputs.push_front(write);
@@ -296,6 +338,16 @@ impl Groups {
         if let Some(identity) = self.directory {
             self.effects.log.push(LogRecord::Directory(identity));
         }
+        if let Some(list) = self.witnesses.list() {
+            self.effects.log.push(LogRecord::Witnesses(list.clone()));
+        }
+        let is_waiting = matches!(
+            self.admission,
+            Admission::Restarted(_) | Admission::Left { was_waiting: true }
+        );
+        if self.doubt.is_some() && is_waiting {
+            self.effects.log.push(LogRecord::Doubt(self.doubt));
+        }
         self.effects.witness.mark_all_unsaved();
         let batch = self.effects.log.await_witness();
         self.groups.values().filter_map(Group::needs_batch).fold(batch, u64::min)
@@ -305,12 +357,12 @@ impl Groups {
         if matches!(self.admission, Admission::New(_)) {
             return;
         }
-        let Self { incarnation, boot_id, started_at, .. } = *self;
+        let Self { incarnation, boot_id, started_at, doubt, .. } = *self;
         let synced = self.effects.log.synced_position();
-        let claim = Claim { incarnation, boot_id, started_at, synced };
+        let claim = Claim { incarnation, boot_id, started_at, synced, doubt };
         let disk_wait = self.disk_wait(now);
         let mut heartbeats = self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait);
-        if matches!(self.admission, Admission::Left) {
+        if matches!(self.admission, Admission::Left { .. }) {
             // Peers count a server as down if its heartbeats echo none of theirs. So leaving out
             // the echo tells them at once that this server has left.
             heartbeats.values_mut().for_each(|heartbeat| heartbeat.echo = None);

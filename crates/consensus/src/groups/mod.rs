@@ -1,5 +1,6 @@
 //! [`Groups`], and what its host may ask of it. How it reacts to events is in `events`.
 
+mod clearance;
 mod events;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,7 +20,8 @@ use crate::output::{
 };
 use crate::peers::{PeerStatus, Peers};
 use crate::wire::GroupEnvelope;
-use crate::witness::{BootId, Incarnation, Probation, RequiredWitnesses};
+use crate::witness::{BootId, Doubt, Incarnation, Probation, RequiredWitnesses};
+use crate::witness_set::WitnessSet;
 
 /// All of one server's Raft groups.
 ///
@@ -32,7 +34,9 @@ pub struct Groups {
     directory: Option<u64>,
     /// The log's position when this boot began.
     started_at: u64,
+    doubt: Option<Doubt>,
     admission: Admission,
+    witnesses: WitnessSet,
     groups: BTreeMap<GroupId, Group>,
     /// For each group, the serial of the last member that this incarnation has hosted and retired.
     retired: BTreeMap<GroupId, u32>,
@@ -55,9 +59,12 @@ pub struct Groups {
 enum Admission {
     /// A new incarnation, which sends nothing until this batch, its first, is synced.
     New(u64),
-    Restarted(Probation),
+    Restarted(Box<Probation>),
     Admitted,
-    Left,
+    /// It has stopped taking part, perhaps while it still waited for some witnesses.
+    Left {
+        was_waiting: bool,
+    },
 }
 
 impl Groups {
@@ -67,13 +74,15 @@ impl Groups {
         let mut log = recovery.resume_log(config.log_bytes);
         let Recovery { incarnation, directory, groups: fragments, retired, witness, .. } = recovery;
         let boot_id = BootId(config.seed);
-        let mut groups = BTreeMap::new();
+        let witnesses = WitnessSet::new(recovery.witnesses);
+        let (mut groups, mut partners) = (BTreeMap::new(), BTreeSet::new());
         for (id, fragments) in fragments {
-            groups.insert(id, Group::recover(id, fragments.finish()?, &config, now));
+            let durable = fragments.finish()?;
+            partners.extend(durable.servers());
+            groups.insert(id, Group::recover(id, durable, &config, now));
         }
+        partners.remove(&config.server);
         let mut peers = Peers::new(config.server);
-        let members = groups.values().flat_map(|group| group.membership().servers());
-        let partners: BTreeSet<_> = members.filter(|&server| server != config.server).collect();
         partners.iter().copied().chain(witness.servers()).for_each(|server| peers.add(server));
         let is_copy = directory.is_some_and(|known| known != config.directory);
         let partners_of_copy = if is_copy { partners } else { BTreeSet::new() };
@@ -82,10 +91,15 @@ impl Groups {
             boot_id,
             directory: incarnation.map_or(Some(config.directory), |_| directory),
             started_at: log.synced_position(),
+            doubt: recovery.doubt,
             admission: match incarnation {
-                Some(_) => Admission::Restarted(Probation::new(partners_of_copy)),
+                Some(_) => Admission::Restarted(Box::new(Probation::new(
+                    witnesses.list(),
+                    partners_of_copy,
+                ))),
                 None => Admission::New(log.push(LogRecord::Directory(config.directory))),
             },
+            witnesses,
             groups,
             retired,
             peers,
@@ -122,7 +136,8 @@ impl Groups {
     ) -> bool {
         let membership = Membership::founding(initial_members);
         let Some(to) = membership.on(self.config.server) else { return false };
-        let checkpoint = Checkpoint { index: 1, term: 1, membership, manifest };
+        let checkpoint =
+            Checkpoint { index: 1, term: 1, membership, manifest, terms: Default::default() };
         !self.groups.contains_key(&group) && self.install(Snapshot { group, to, checkpoint })
     }
 
@@ -287,12 +302,6 @@ impl Groups {
         groups.map(|(&id, group)| (id, group.applied(), group.membership().voter_sets()))
     }
 
-    /// Whether this server would tell `other` that its disk is old. It is for the simulator.
-    pub fn is_witness_against(&self, other: &Self) -> bool {
-        let known = self.effects.witness.claim_of(other.config.server, other.incarnation);
-        known.is_some_and(|known| other.started_at < known.synced)
-    }
-
     /// The local replicas that have no vote, or are in the middle of gaining or losing it.
     pub fn non_voting(&self) -> impl Iterator<Item = GroupId> {
         let groups = self.groups.values();
@@ -311,24 +320,28 @@ impl Groups {
         self.peers.set_listed(servers);
     }
 
-    /// Says which servers must vouch for this one's disk after a restart. This replaces the last
-    /// list. A server that `is_gone` for good is not waited for, on this list or for any other reason.
+    /// Changes which servers must vouch for this one's disk after a restart. Call it at the start,
+    /// and whenever a server is removed from the cluster. It replaces the last call.
     pub fn require_witnesses(
         &mut self,
         required: RequiredWitnesses,
-        is_gone: impl Fn(ServerId) -> bool,
+        is_removed: impl Fn(ServerId) -> bool,
     ) {
+        let logged = self.witnesses.list().into_iter().flat_map(|list| list.all());
+        let removed = logged.map(|(witness, _)| witness).filter(|&witness| is_removed(witness));
+        self.witnesses.gone = removed.chain(required.waived.iter().copied()).collect();
         if let Admission::Restarted(probation) = &mut self.admission {
             probation.required = required;
-            probation.excuse(is_gone);
+            probation.forget_removed(is_removed);
         }
     }
 
-    /// The servers that this one is waiting for, with no time-out, to vouch for its disk.
+    /// The servers that this one is waiting for, with no time-out: after a restart to vouch for its
+    /// disk, and later to let it take another witness.
     pub fn awaited_witnesses(&self) -> Vec<ServerId> {
         match &self.admission {
-            Admission::Restarted(probation) => probation.awaited().collect(),
-            _ => Vec::new(),
+            Admission::Restarted(probation) => Vec::from_iter(probation.awaited(&self.peers)),
+            _ => self.witnesses.awaited(),
         }
     }
 
@@ -339,6 +352,9 @@ impl Groups {
     /// only the group `even_uncounted` is revived then.
     pub fn allow_revival(&mut self, even_uncounted: GroupId) {
         (self.may_revive, self.revivable_uncounted) = (true, Some(even_uncounted));
+        if let Admission::Restarted(probation) = &mut self.admission {
+            probation.is_reviving = true;
+        }
     }
 
     /// How often a group has been revived. A replica that leads knows of every time.
@@ -368,8 +384,8 @@ impl Groups {
     /// Stops taking part in all groups and releases the leases, so that writes need not wait for
     /// them to lapse. Call it when the server is about to stop.
     pub fn leave(&mut self) {
-        if self.is_admitted() {
-            self.admission = Admission::Left;
+        if self.admission.is_active() {
+            self.admission = Admission::Left { was_waiting: !self.is_admitted() };
             self.groups.values_mut().for_each(|group| group.release_lease(&mut self.effects));
             self.peers.heartbeat_all_soon();
             self.roles_stale = true;
@@ -419,6 +435,12 @@ impl Groups {
     /// whether its disk is old.
     pub fn is_admitted(&self) -> bool {
         matches!(self.admission, Admission::Admitted)
+    }
+
+    /// Whether this server takes part in some groups. While a witness is down, it may do so in those
+    /// whose voters have all vouched for its disk, before it is admitted to the rest.
+    pub fn is_active(&self) -> bool {
+        self.admission.is_active()
     }
 
     /// Whether several servers keep stalling for a moment, as they do on a starved host.

@@ -11,14 +11,15 @@ pub(crate) use recovery::RecoveredGroup;
 pub use recovery::{BadLog, Recovery};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
-use trellis_types::format::Format;
+use trellis_types::format::{Format, Since};
 pub(crate) use writer::LogBatcher;
 
 use crate::GroupId;
 use crate::membership::MemberId;
 use crate::output::Checkpoint;
 use crate::wire::LogEntry;
-use crate::witness::{Claim, Incarnation};
+use crate::witness::{Claim, Doubt, Incarnation};
+use crate::witness_set::WitnessList;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct RecordBatch {
@@ -65,6 +66,10 @@ pub(crate) enum LogRecord {
     Directory(u64),
     /// How far a peer has claimed that its log is synced, in each of its recent incarnations.
     Witnessed { server: ServerId, incarnations: Vec<Claim> },
+    /// This replaces the set of servers that a restart must wait for.
+    Witnesses(#[serde(with = "Since::<4>")] WitnessList),
+    /// This begins or ends the time in which some witnesses have yet to judge the log.
+    Doubt(#[serde(with = "Since::<4>")] Option<Doubt>),
 }
 
 /// Raft's durable variables. The commit index is saved only along with something else.

@@ -1,15 +1,17 @@
 //! Rebuilds a server's durable state from the batches of its log.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use trellis_types::ServerId;
 use trellis_types::format::{self, Unreadable};
 
 use super::{BatchOpening, HardState, LogBatcher, LogRecord, RecordBatch};
 use crate::GroupId;
-use crate::membership::MemberId;
+use crate::membership::{MemberId, Membership};
 use crate::output::Checkpoint;
 use crate::wire::{LogEntry, MAX_COUNTER};
-use crate::witness::{Incarnation, Witness};
+use crate::witness::{Doubt, Incarnation, Witness};
+use crate::witness_set::WitnessList;
 
 /// Why a server cannot start from its log.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,6 +36,8 @@ pub struct Recovery {
     pub(crate) groups: BTreeMap<GroupId, Fragments>,
     pub(crate) retired: BTreeMap<GroupId, u32>,
     pub(crate) witness: Witness,
+    pub(crate) witnesses: Option<WitnessList>,
+    pub(crate) doubt: Option<Doubt>,
 }
 
 /// The records that have been read for one group. Its entries may come before its `Base` record, if
@@ -53,6 +57,23 @@ pub(crate) struct RecoveredGroup {
     pub state: HardState,
     /// The entries after the checkpoint, each with the batch that holds it.
     pub entries: VecDeque<(LogEntry, u64)>,
+}
+
+impl RecoveredGroup {
+    /// The servers of the last membership that is known to be committed, and of any after it.
+    pub fn servers(&self) -> BTreeSet<ServerId> {
+        let mut servers = self.checkpoint.membership.servers();
+        let entries = self.entries.iter().zip(self.checkpoint.index + 1..);
+        for ((entry, _), index) in entries.filter(|((entry, _), _)| entry.is_membership) {
+            // An entry that cannot be decoded halts the replica when it is applied.
+            let Ok(membership) = Membership::decode(&entry.data) else { break };
+            if index <= self.state.commit {
+                servers.clear();
+            }
+            servers.extend(membership.servers());
+        }
+        servers
+    }
 }
 
 impl Recovery {
@@ -75,6 +96,7 @@ impl Recovery {
         if self.incarnation.replace(batch.incarnation) != Some(batch.incarnation) {
             self.groups.clear();
             self.retired.clear();
+            (self.witnesses, self.doubt) = (None, None);
         }
         for record in batch.records {
             self.replay_record(record, batch.number)?;
@@ -111,6 +133,8 @@ impl Recovery {
             LogRecord::Dropped { group } => _ = self.groups.remove(&group),
             LogRecord::Retired { group, serial } => _ = self.retired.insert(group, serial),
             LogRecord::Directory(identity) => self.directory = Some(identity),
+            LogRecord::Witnesses(list) => self.witnesses = Some(list),
+            LogRecord::Doubt(doubt) => self.doubt = doubt,
             LogRecord::Witnessed { server, incarnations } => {
                 self.witness.restore(server, incarnations)
             }

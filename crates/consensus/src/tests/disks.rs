@@ -166,7 +166,8 @@ fn a_moved_directory_needs_all_its_partners_only_once() {
     cluster.wait_until("it answers", |c| c.answers(1));
     cluster.write();
 
-    cluster.kill(0);
+    cluster.hang_up(0);
+    cluster.run_for(ms(700));
     cluster.kill(1);
     cluster.start(1);
     cluster.write();
@@ -181,6 +182,7 @@ fn a_witness_that_comes_late_is_still_believed() {
     cluster.kill(0);
     cluster.restart_with(1, old);
     cluster.cuts.clear();
+    cluster.do_without(1, &[0]);
     cluster.wait_until("it stops waiting", |c| c.groups(1).is_admitted());
 
     cluster.start(0);
@@ -241,15 +243,13 @@ fn a_write_does_not_depend_on_an_outside_witness() {
 }
 
 #[test]
-fn while_most_of_the_cluster_is_silent_a_restarted_majority_waits_longer_but_not_for_ever() {
+fn a_restarted_majority_waits_for_the_third_replica_and_not_for_the_rest_of_the_cluster() {
     let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+    cluster.run_for(ms(13_000));
     (0..5).for_each(|server| cluster.kill(server));
     (1..3).for_each(|server| cluster.start(server));
-    cluster.keep("nobody serves", ms(25_000), nobody_serves);
-    cluster.write();
-
-    (1..3).for_each(|server| cluster.kill(server));
-    (1..4).for_each(|server| cluster.start(server));
+    cluster.keep("nobody serves", ms(40_000), nobody_serves);
+    cluster.start(0);
     assert!(cluster.write() < ms(2000));
 }
 
@@ -309,6 +309,7 @@ fn a_group_is_not_revived_without_a_voter_whose_disk_has_come_back() {
     cluster.restart_with(0, Disk::new());
     cluster.run_for(ms(2000));
     cluster.restart_with(0, original);
+    cluster.do_without(0, &[1]);
     cluster.write();
 
     cluster.kill(0);

@@ -296,22 +296,35 @@ fn a_follower_that_the_leader_cannot_hear_does_not_stop_writes() {
 
 #[test]
 fn a_minority_neither_settles_nor_answers_and_resumes_with_the_majority() {
-    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
-    cluster.kill(1);
-    cluster.kill(2);
-    assert_eq!(cluster.try_write(GROUP, GRACE), None);
-    assert!(cluster.leaders(GROUP).is_empty() && !cluster.answers(0));
+    for has_long_been_dead in [true, false] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.hang_up(2);
+        cluster.run_for(if has_long_been_dead { ms(700) } else { ms(0) });
+        cluster.kill(1);
+        assert_eq!(cluster.try_write(GROUP, GRACE), None);
+        assert!(cluster.leaders(GROUP).is_empty() && !cluster.answers(0));
 
-    cluster.start(1);
-    assert!(cluster.write() < GRACE);
+        cluster.start(1);
+        if !has_long_been_dead {
+            // For all that 0 and 1 can tell, 1 and 2 have saved writes that 1 has forgotten.
+            cluster.assert_waits(1, &[2]);
+            cluster.start(2);
+        }
+        assert!(cluster.write() < GRACE);
+    }
 }
 
 #[test]
 fn a_power_cut_to_all_loses_nothing_and_a_bare_majority_resumes() {
     for returning in [&[0, 1, 2][..], &[0, 1], &[1, 2]] {
         let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        // A bare majority resumes only if it was one before. Otherwise either disk could be old.
+        if let Some(dead) = (0..3).find(|server| !returning.contains(server)) {
+            cluster.kill(dead);
+            cluster.run_for(ms(13_000));
+        }
         cluster.write();
-        let before = cluster.state(0, GROUP);
+        let before = cluster.state(returning[0], GROUP);
         (0..3).for_each(|server| cluster.kill(server));
         returning.iter().for_each(|&server| cluster.start(server));
 

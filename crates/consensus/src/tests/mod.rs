@@ -11,3 +11,4 @@ mod membership;
 mod random;
 mod replication;
 mod revival;
+mod witnesses;

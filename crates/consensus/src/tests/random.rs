@@ -2,11 +2,12 @@
 //!
 //! `TRELLIS_SEEDS=0..5000` runs more seeds than the default.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
+use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use super::cluster::{Cluster, SYNC, ms};
@@ -127,7 +128,7 @@ impl Trial {
         let cluster = &mut self.cluster;
         cluster.cuts.clear();
         cluster.mishaps = 0.0;
-        for server in 0..SERVERS {
+        for server in 0..cluster.servers.len() {
             cluster.servers[server].sync_time = SYNC;
             if cluster.servers[server].process.is_none() {
                 cluster.start(server);
@@ -169,6 +170,78 @@ impl Trial {
         let disk = if self.cluster.rng.random() { old } else { Disk::new() };
         self.cluster.restart_with(server, disk);
     }
+}
+
+/// One server's volume goes back to any earlier moment, while any of the others are down or cut off,
+/// and they return in any order.
+fn roll_back_amid_faults(trial: &mut Trial) {
+    let size = trial.cluster.servers.len();
+    let victim = trial.cluster.rng.random_range(0..size);
+    let mut snapshots = Vec::new();
+    let rolls_back_at = trial.cluster.rng.random_range(3..12);
+    for step in 0..rolls_back_at + 6 {
+        let cluster = &mut trial.cluster;
+        snapshots.push(cluster.servers[victim].disk.clone());
+        if step == rolls_back_at {
+            let old = snapshots.swap_remove(cluster.rng.random_range(0..snapshots.len()));
+            cluster.restart_with(victim, old);
+        }
+        // Changes come together, so that one server leaves just as another returns.
+        let is_upheaval = step == rolls_back_at || cluster.rng.random_bool(0.3);
+        cluster.cuts.clear();
+        if cluster.rng.random_bool(0.3) {
+            let peer = cluster.rng.random_range(0..size);
+            cluster.cuts.extend([(victim, peer), (peer, victim)]);
+        }
+        if step > rolls_back_at && cluster.rng.random_bool(0.3) {
+            cluster.kill(victim);
+            cluster.start(victim);
+        }
+        for server in 0..size {
+            match cluster.rng.random_range(0..if is_upheaval { 6 } else { 14 }) {
+                0 if server != victim => cluster.hang_up(server),
+                1 if server != victim => cluster.kill(server),
+                2 => cluster.isolate(server),
+                3..9 if !cluster.is_running(server) => cluster.start(server),
+                _ => {}
+            }
+        }
+        if cluster.rng.random_bool(0.3) {
+            let mut servers = Vec::from_iter(0..size);
+            servers.shuffle(&mut cluster.rng);
+            servers.truncate(3);
+            trial.placement.insert(GROUPS[cluster.rng.random_range(0..GROUPS.len())], servers);
+        }
+        let steps = [3, 15, 100, 100, 200, 600][cluster.rng.random_range(0..6)];
+        trial.load(steps);
+    }
+    trial.recover();
+}
+
+#[test]
+fn a_volume_that_is_rolled_back_amid_random_faults_never_loses_a_write() {
+    let incarnations = |cluster: &Cluster| {
+        BTreeSet::from_iter((0..cluster.servers.len()).map(|s| cluster.groups(s).incarnation()))
+    };
+    let mut found_out = 0;
+    for seed in seeds() {
+        println!("seed {seed}");
+        let format = if seed % 5 == 4 { FormatVersion::OLDEST } else { FormatVersion::NEWEST };
+        let mut cluster = Cluster::in_format(3 + seed as usize % 4, seed, format);
+        let last = Vec::from_iter((0..cluster.servers.len()).rev().take(3));
+        let placement = BTreeMap::from([(GROUPS[0], vec![0, 1, 2]), (GROUPS[1], last)]);
+        placement.iter().for_each(|(&group, servers)| cluster.create(group, servers));
+        let mut trial = Trial { cluster, placement, has_read_replicas: false };
+        for _ in 0..2 {
+            trial.recover();
+            let before = incarnations(&trial.cluster);
+            roll_back_amid_faults(&mut trial);
+            let renewed = incarnations(&trial.cluster).difference(&before).count();
+            assert!(renewed <= 1, "a current disk was taken for an old one");
+            found_out += renewed;
+        }
+    }
+    assert!(found_out > 0, "the trial did too little");
 }
 
 /// `has_read_replicas` is asked before each fault.

@@ -140,7 +140,8 @@ fn a_replica_that_missed_its_own_removal_revives_nothing() {
     cluster.keep("nobody serves", ms(6000), is_idle);
     cluster.start(3);
     cluster.keep("nobody serves", ms(6000), is_idle);
-    cluster.start(4);
+    // The three failed together, so none can be sure of its disk without the others.
+    (4..6).for_each(|server| cluster.start(server));
     cluster.write();
     assert_eq!(cluster.groups(3).revivals(GROUP), 0);
 }

@@ -58,7 +58,7 @@ impl Member {
                 && visible().flatten().all(|open| self.has_long_vectors(open))
                 && (votes || !cx.metadata.voters.contains(&cx.me))
         };
-        cx.groups.is_admitted()
+        cx.groups.is_active()
             && !self.departure.has_begun()
             && cx.liveness.heartbeats().count() >= cx.metadata.servers.len().min(2)
             && (was_ever_ready || has_settled_in())

@@ -1,11 +1,12 @@
-//! Which servers must confirm that a restarted server's disk is not old, before it takes part.
+//! What the metadata adds to a restarted server's wait for the witnesses of its disk.
 //!
-//! With the cluster setting `require_witness`, every other server must. It is not enough to ask the
-//! servers that share a partition with this one, because an old disk has an outdated list of them.
+//! A server normally waits for the witnesses that its log names. It waits for every other server if
+//! its log names none, if one of them has been removed or has lost its disk, or if the cluster
+//! setting `require_witness` is on.
 //!
-//! An old disk may also be from before the setting was turned on, or before a server joined. So
-//! every envelope says whether its sender has the setting. A restarted server that sees this first
-//! fetches metadata as new as the sender's, and takes its list of witnesses from that.
+//! An old disk may be from before a server joined, or before the setting was turned on. So every
+//! envelope has the version of its sender's metadata, and says whether that has the setting. A server
+//! that waits for all others first fetches metadata as new as its peers', and takes its list from that.
 
 use std::collections::BTreeMap;
 
@@ -17,33 +18,33 @@ use crate::wire::Header;
 
 #[derive(Default)]
 pub struct Witnesses {
-    /// The version of the metadata at each peer that has `require_witness` set.
-    versions: BTreeMap<ServerId, u64>,
+    /// The version of the metadata at each peer, and whether it has `require_witness` set.
+    versions: BTreeMap<ServerId, (u64, bool)>,
 }
 
 impl Witnesses {
-    /// Notes whether a peer requires witnesses. This must be called before the messages that follow
-    /// `header` are handled, since one of them may vouch for the disk.
+    /// Notes a peer's metadata. This must be called before the messages that follow `header` are
+    /// handled, since one of them may vouch for the disk.
     pub fn hear(&mut self, cx: &mut MemberContext, header: &Header) {
         // Each peer's latest version counts, and not the highest ever heard. A peer may itself come
         // back with an old disk, and then no server may have the higher version.
-        if header.requires_witness && !cx.groups.is_admitted() {
-            self.versions.insert(header.from, header.metadata_version);
+        let heard = (header.metadata_version, header.requires_witness);
+        if !cx.groups.is_admitted() && self.versions.insert(header.from, heard) != Some(heard) {
             self.require(cx);
         }
     }
 
-    /// Tells Raft which witnesses to wait for. This has no effect once the server has been
-    /// admitted.
+    /// Tells Raft which servers to wait for, and which are gone.
     pub fn require(&self, cx: &mut MemberContext) {
         let MemberContext { me, metadata, config, groups, .. } = cx;
         let others = metadata.servers.keys().copied().filter(|server| server != me);
+        let newer = || self.versions.values().filter(|(version, _)| *version > metadata.version);
         let required = RequiredWitnesses {
             servers: others.filter(|_| metadata.settings.require_witness).collect(),
-            is_incomplete: self.versions.values().any(|&of_peer| of_peer > metadata.version),
+            is_incomplete: newer().any(|&(_, requires_witness)| requires_witness),
+            may_lack_servers: newer().next().is_some(),
+            waived: config.without_witnesses.iter().copied().collect(),
         };
-        let is_gone =
-            |server| metadata.has_removed(server) || config.without_witnesses.contains(&server);
-        groups.require_witnesses(required, is_gone);
+        groups.require_witnesses(required, |server| metadata.has_removed(server));
     }
 }

@@ -15,6 +15,8 @@ use trellis_store::MemoryDisk;
 use trellis_types::{CollectionId, Moment, Schema};
 
 const DIM: usize = 64;
+/// After this long, a restart no longer waits for a server that has fallen silent.
+pub const LONG_DEAD_S: u64 = 13;
 const STEP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]

@@ -26,7 +26,7 @@ use trellis_node::{
 use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES};
 use trellis_types::{Moment, ServerId};
 
-use self::cluster::{Cluster, config, settings, upsert};
+use self::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
 
 #[test]
 fn a_server_that_cannot_be_reached_at_the_address_it_gives_is_not_admitted() {
@@ -179,7 +179,7 @@ fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead(
         };
         save(&mut cluster, 0..100);
         let third = cluster.kill("c");
-        cluster.run_for(3);
+        cluster.run_for(LONG_DEAD_S);
 
         let blobs = |disk: &MemoryDisk| {
             Vec::from_iter(
@@ -198,8 +198,11 @@ fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead(
 
         let disk = cluster.kill("b");
         cluster.kill("a");
-        cluster.start("b", config("b"), disk);
-        cluster.start("c", config("c"), third);
+        // Only a could confirm that b's disk is current, and the test is that b alone has the data.
+        let without_a =
+            |address| Config { without_witnesses: vec![ServerId(0)], ..config(address) };
+        cluster.start("b", without_a("b"), disk);
+        cluster.start("c", without_a("c"), third);
         cluster.run_for(10);
         let get = Request::Operate(
             collection,
@@ -373,10 +376,15 @@ fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
             assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
             cluster.run_for(1);
 
-            // To b and the laggard, b's old disk looks just like a restart after a power cut.
+            // An operator tells b and the laggard to do without the only one that knows b's disk is old.
+            let without_witnesses = vec![cluster.metadata("b").server_at(witness).unwrap()];
+            let rash = |address| Config {
+                without_witnesses: without_witnesses.clone(),
+                ..config(address)
+            };
             let (ahead, _) = (cluster.kill(witness), cluster.kill("b"));
-            cluster.start("b", config("b"), Arc::new(old));
-            cluster.start(laggard, config(laggard), behind);
+            cluster.start("b", rash("b"), Arc::new(old));
+            cluster.start(laggard, rash(laggard), behind);
             cluster.run_for(3);
             assert_eq!(cluster.write("b", collection, upsert(2)), WriteOutcome::Saved);
 

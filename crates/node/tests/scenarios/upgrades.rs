@@ -10,7 +10,7 @@ use trellis_store::{Disk, Faults, MemoryDisk};
 use trellis_types::ServerId;
 use trellis_types::format::FormatVersion;
 
-use crate::cluster::{Cluster, config, upsert};
+use crate::cluster::{Cluster, LONG_DEAD_S, config, upsert};
 
 const OLD: RangeInclusive<u16> = 10..=10;
 const NEW: RangeInclusive<u16> = 10..=11;
@@ -91,6 +91,7 @@ fn a_server_that_is_down_holds_the_format_back_until_it_returns_or_is_drained() 
         cluster.roll(&["d"], last_build);
         cluster.run_for(2);
         let disk = cluster.kill("d");
+        cluster.run_for(LONG_DEAD_S);
         cluster.roll(&ALL[..3], NEW);
         assert_eq!(cluster.format_after_long_enough(), 10);
         match is_drained {

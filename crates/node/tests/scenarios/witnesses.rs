@@ -1,4 +1,4 @@
-//! The cluster setting `require_witness`.
+//! A restarted server's wait for its witnesses, with and without the setting `require_witness`.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use trellis_cluster::{ClusterSettings, MetadataCommand, Settings};
 use trellis_node::{Config, Input, Reply, Request, WriteOutcome};
 use trellis_types::ServerId;
 
-use crate::cluster::{Cluster, config, settings, upsert};
+use crate::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
 
 fn require_witness(cluster: &mut Cluster, require_witness: bool) {
     let command = MetadataCommand::Configure(ClusterSettings { require_witness });
@@ -74,6 +74,7 @@ fn a_restarted_server_names_a_dead_witness_and_waits_until_an_operator_does_with
         cluster.create();
         require_witness(&mut cluster, true);
         cluster.kill("e");
+        cluster.run_for(LONG_DEAD_S);
         restart(&mut cluster, "d", config("d"));
         cluster.run_for(40);
         assert!(!is_ready(&cluster, "d"));
@@ -117,4 +118,59 @@ fn a_restarted_server_does_not_wait_for_metadata_that_its_only_holder_has_lost()
     cluster.run_for(10);
     // A change needs b's vote, since b has taken a's disk for an old one.
     require_witness(&mut cluster, true);
+}
+
+/// Server a shares no group with f, so it can be emptied without a partition's losing two disks.
+#[test]
+fn an_emptied_server_that_rejoins_through_an_old_disk_does_not_let_it_take_part() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    cluster.create();
+    let create = Request::Create(Settings { name: "on-d-e-f".into(), ..settings() });
+    let Reply::Changed { collection: Some(collection), .. } = cluster.ask("a", create) else {
+        panic!("not created")
+    };
+    cluster.run_for(5);
+    let old = cluster.hosts["f"].disk.image();
+
+    let others = ["a", "b", "c", "d", "f"];
+    cluster.cuts = others.iter().flat_map(|&other| [("e", other), (other, "e")]).collect();
+    cluster.run_for(3);
+    assert_eq!(cluster.write("f", collection, upsert(1)), WriteOutcome::Saved);
+    let disks = others.map(|address| cluster.kill(address));
+    cluster.start("f", config("f"), Arc::new(old));
+    cluster.start("a", Config { join: vec!["f".into()], ..config("a") }, Arc::default());
+    cluster.run_for(40);
+    cluster.cuts.clear();
+    cluster.run_for(5);
+    assert_ne!(cluster.write("f", collection, upsert(2)), WriteOutcome::Saved);
+
+    for (address, disk) in others.into_iter().zip(disks).skip(1).take(3) {
+        cluster.start(address, config(address), disk);
+    }
+    cluster.until_ready("f");
+    assert!(cluster.stored("f", collection).contains(&1));
+}
+
+#[test]
+fn by_default_a_restart_waits_for_a_server_that_has_just_died_and_not_for_one_long_dead() {
+    for dead_for_s in [0, LONG_DEAD_S] {
+        let mut cluster = Cluster::of(&["a", "b", "c"]);
+        let collection = cluster.create();
+        cluster.kill("c");
+        cluster.run_for(dead_for_s);
+        restart(&mut cluster, "b", config("b"));
+        if dead_for_s == 0 {
+            cluster.run_for(40);
+            let warnings = cluster.warnings("a");
+            let names_both = |text: &String| text.contains("server 1 takes no part until server 2");
+            assert!(!is_ready(&cluster, "b") && warnings.iter().any(names_both), "{warnings:?}");
+            restart(
+                &mut cluster,
+                "b",
+                Config { without_witnesses: vec![ServerId(2)], ..config("b") },
+            );
+        }
+        cluster.run_for(2);
+        assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
+    }
 }

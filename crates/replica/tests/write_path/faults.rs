@@ -111,7 +111,11 @@ fn a_list_of_ids_agrees_with_the_saved_writes_while_messages_are_lost_and_leader
     cluster.loss = 0.02;
     let mut registers: BTreeMap<_, _> = (0..IDS).map(|id| (id, Register::default())).collect();
     let mut lists = 0;
-    for _ in 0..1000 {
+    for round in 0..3000 {
+        // No list is answered while two servers are down, or one of them waits for the other.
+        if round >= 1000 && lists > 500 {
+            break;
+        }
         let id = cluster.rng.random_range(0..IDS / 10);
         let register = registers.get_mut(&id).unwrap();
         register.begin(&mut cluster, id);

@@ -176,9 +176,8 @@ impl Nemesis {
             Fault::OldDisk => {
                 world.crash(server);
                 let backup = world.rng.pick(&self.backups[server]);
-                self.is_old_disk_a_copy = world.rng.chance(0.5);
                 world.machines[server].disk =
-                    if self.is_old_disk_a_copy { backup.copy() } else { backup.image() };
+                    if world.rng.chance(0.5) { backup.copy() } else { backup.image() };
             }
             Fault::Rot => {
                 self.rotten = Some(server);

@@ -31,9 +31,6 @@ pub struct Nemesis {
     /// The server whose disk has bit rot. Rot can lie unnoticed, so once a disk has some, no other
     /// disk may lose data.
     rotten: Option<usize>,
-    /// Whether the latest roll-back restored a copy of the files, which a server recognises by
-    /// itself, and not an image of the volume.
-    is_old_disk_a_copy: bool,
     pub faults: u64,
 }
 
@@ -86,54 +83,19 @@ impl Nemesis {
         }
         steps.sort_by_key(|&(at, ends, ..)| (at, ends));
         let start = world.now();
-        let (mut is_unwitnessed, mut held_back) = (false, None);
         for (at, ends, fault, server) in steps {
             world.run_for((start + at).saturating_sub(world.now()));
             move_read_replicas(world);
-            if matches!(fault, Fault::OldDisk) && !world.scenario.require_witness {
-                // If no other server was taking part when the volume was rolled back, its only
-                // witness may be among those that are still down. Should most servers be up, it
-                // would not wait for that one, which is the documented limit of the default.
-                let servers = world.scenario.servers;
-                let others = (0..servers).filter(|&other| other != server);
-                let up = others.filter_map(|other| world.machines[other].process.as_ref());
-                if !ends {
-                    let mut groups = up.filter_map(|process| process.node.inspect());
-                    is_unwitnessed = !groups.any(|(groups, _)| groups.is_admitted());
-                } else if is_unwitnessed
-                    && !self.is_old_disk_a_copy
-                    && (servers / 2..servers - 1).contains(&up.count())
-                    && world.machines[server].process.is_none()
-                {
-                    // The server is stopped again before its first turn, unless a witness is up.
-                    relieve(world, fault, server)?;
-                    if lacks_witness(world, server) {
-                        world.crash(server);
-                        held_back = Some(server);
-                    }
-                    continue;
-                }
-            }
             match ends {
                 false => self.inflict(world, fault, server),
                 true => relieve(world, fault, server)?,
             }
-        }
-        if let Some(server) = held_back {
-            relieve(world, Fault::OldDisk, server)?;
         }
         if loser.is_some() {
             wait_until_whole(world)?;
         }
         Ok(())
     }
-}
-
-/// Whether no running server can tell that the disk of `server`, which has just started, is old.
-fn lacks_witness(world: &World, server: usize) -> bool {
-    let groups = |server: usize| Some(world.machines[server].process.as_ref()?.node.inspect()?.0);
-    let mut running = (0..world.scenario.servers).filter_map(groups);
-    groups(server).is_some_and(|old| !running.any(|peer| peer.is_witness_against(old)))
 }
 
 /// Adds a read replica to some partitions and retires one from others, without waiting for either.

@@ -1,5 +1,5 @@
-//! The one disk fault that loses saved writes by default, but none with `require_witness`: a whole
-//! volume is rolled back while all of its witnesses are down and the third replica is behind.
+//! The hardest case of an old disk: a whole volume is rolled back while all of its witnesses are down
+//! and the third replica is behind.
 
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use crate::world::World;
 
 /// Long enough for a dead replica's lease to lapse, and for many writes to be saved without it.
 const WRITING: Duration = Duration::from_secs(4);
-/// How long the two restarted servers run alone. By default they serve after 0.8 s, or after 30 s
-/// if most of the cluster is silent.
+/// How long the two restarted servers run alone. Earlier builds served after 0.8 s, or after 30 s
+/// if most of the cluster was silent.
 const UNWITNESSED: Duration = Duration::from_secs(4);
 const UNWITNESSED_IN_LARGE_CLUSTER: Duration = Duration::from_secs(35);
 
@@ -60,12 +60,8 @@ mod tests {
     }
 
     #[test]
-    fn an_unwitnessed_rollback_loses_saved_writes_by_default() {
-        let is_loss = |rule: &Option<Rule>| {
-            matches!(rule, Some(Rule::Linearizable | Rule::DeletedStaysOut | Rule::SavedIsFound))
-        };
-        let broken = rules_broken(false);
-        assert!(broken.iter().any(is_loss), "{broken:?}");
+    fn an_unwitnessed_rollback_loses_nothing_by_default() {
+        assert_eq!(rules_broken(false), [None; 6]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The cluster setting `require_witness`, from the command line and over HTTP.
+//! A restarted server's wait for its witnesses, and the cluster setting `require_witness`.
 
 use std::fs;
 use std::path::Path;
@@ -31,15 +31,26 @@ fn await_warning(cluster: &Cluster, via: usize, warning: &str) {
 }
 
 #[test]
+fn a_rolled_back_volume_loses_nothing() {
+    roll_back_a_volume(false);
+}
+
+#[test]
 fn with_a_witness_required_a_rolled_back_volume_loses_nothing() {
+    roll_back_a_volume(true);
+}
+
+fn roll_back_a_volume(requires_witness: bool) {
     let mut cluster = Cluster::up(3);
     cluster.http(0).create("c", json!({"dim": 1})).ok();
     let settings = |cluster: &Cluster, via, flags: &[&str]| {
         succeed(trellis(["settings", "--url", cluster.url(via)]).args(flags))
     };
     assert_eq!(settings(&cluster, 0, &[]), "require_witness = false\nhold_format = false\n");
-    settings(&cluster, 0, &["--require-witness", "true"]);
-    assert_eq!(settings(&cluster, 2, &[]), "require_witness = true\nhold_format = false\n");
+    if requires_witness {
+        settings(&cluster, 0, &["--require-witness", "true"]);
+        assert_eq!(settings(&cluster, 2, &[]), "require_witness = true\nhold_format = false\n");
+    }
 
     let (dir, snapshot) = (cluster.servers()[1].data_dir.clone(), cluster.path("snapshot"));
     // Server 2 goes before the snapshot is taken, so it will be no witness.

@@ -140,6 +140,9 @@ impl Cluster {
             GroupEvent::Apply { data, .. } if self.servers[server].cannot_decode == data => {
                 self.process(server).groups.halt(group)
             }
+            GroupEvent::Apply { index, data } if self.ignores == Some(server) => {
+                self.process(server).replica(group).state.apply(index, &data)
+            }
             GroupEvent::Apply { index, data } => {
                 let state = &mut self.process(server).replica(group).state;
                 state.apply(index, &data);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use self::events::Event;
@@ -81,6 +82,9 @@ pub struct Cluster {
     pub counts: Counts,
     /// If set, every packet sent is added to it, with its sender and addressee.
     pub wiretap: Option<Vec<(usize, usize, Vec<u8>)>>,
+    /// A server that has another history than the rest, and whose entries are not checked.
+    pub ignores: Option<usize>,
+    format: FormatVersion,
     histories: BTreeMap<GroupId, History>,
     /// Pending events, by time and serial. Each has its server and, unless it is a packet, the seed
     /// of the boot that it is for.
@@ -94,6 +98,10 @@ pub fn ids(servers: &[usize]) -> Vec<ServerId> {
 
 impl Cluster {
     pub fn new(size: usize, seed: u64) -> Self {
+        Self::in_format(size, seed, FormatVersion::NEWEST)
+    }
+
+    pub fn in_format(size: usize, seed: u64, format: FormatVersion) -> Self {
         let server = |_| Server {
             disk: Disk::new(),
             directory: 0,
@@ -113,6 +121,8 @@ impl Cluster {
             fetch_time: ms(300),
             counts: Counts::default(),
             wiretap: None,
+            ignores: None,
+            format,
             histories: BTreeMap::new(),
             events: BTreeMap::new(),
             serial: 0,
@@ -127,12 +137,21 @@ impl Cluster {
     /// A cluster in which `GROUP` runs on `initial_members`, the first leading and all holding
     /// leases.
     pub fn with_group(size: usize, initial_members: &[usize]) -> Self {
-        let mut cluster = Self::new(size, 1);
-        cluster.create(GROUP, initial_members);
-        cluster.write();
-        cluster
-            .wait_until("all answer", |c| initial_members.iter().all(|&server| c.answers(server)));
-        cluster
+        Self::new(size, 1).and_group(initial_members)
+    }
+
+    pub fn and_group(mut self, initial_members: &[usize]) -> Self {
+        self.create(GROUP, initial_members);
+        self.write();
+        self.wait_until("all answer", |c| initial_members.iter().all(|&server| c.answers(server)));
+        self
+    }
+
+    /// Lets a group go on from a history that lacks some of what had happened.
+    pub fn forget_history(&mut self, group: GroupId) {
+        let history = self.histories.get_mut(&group).unwrap();
+        let initial_members = std::mem::take(&mut history.initial_members);
+        *history = History { initial_members, ..History::default() };
     }
 
     pub fn create(&mut self, group: GroupId, servers: &[usize]) {
@@ -163,6 +182,7 @@ impl Cluster {
         let (id, now) = (ServerId(server as u32), self.clock(server));
         let Server { disk, directory, .. } = &self.servers[server];
         let mut process = Process::start(id, self.rng.random(), disk, *directory, now);
+        process.groups.set_format(self.format);
         process.groups.set_servers(&ids(&Vec::from_iter(0..self.servers.len())));
         self.servers[server].process = Some(process);
         let phase = ms(self.rng.random_range(0..100));

@@ -1,0 +1,300 @@
+//! Whom a restarted server waits for, and how that set follows the servers that come and go.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use trellis_types::format::FormatVersion;
+use trellis_types::{PartitionId, ServerId};
+
+use super::cluster::{Cluster, GROUP, ids, ms};
+use super::host::Disk;
+use crate::RequiredWitnesses;
+
+const GRACE: Duration = ms(2000);
+/// Longer than a silent witness is kept.
+const LONG: Duration = ms(13_000);
+
+impl Cluster {
+    /// Kills a server, and closes its connections as an operating system would.
+    pub fn hang_up(&mut self, server: usize) {
+        self.kill(server);
+        for peer in
+            (0..self.servers.len()).filter(|&peer| self.is_running(peer)).collect::<Vec<_>>()
+        {
+            self.act(peer, |process| process.groups.suspect(ServerId(server as u32)));
+        }
+    }
+
+    pub fn do_without(&mut self, server: usize, witnesses: &[usize]) {
+        let required =
+            RequiredWitnesses { waived: BTreeSet::from_iter(ids(witnesses)), ..Default::default() };
+        self.act(server, |process| process.groups.require_witnesses(required, |_| false));
+    }
+
+    /// Checks that `server` goes on waiting, for longer than any time-out, for exactly `witnesses`.
+    pub fn assert_waits(&mut self, server: usize, witnesses: &[usize]) {
+        self.keep("it waits", ms(40_000), |c| {
+            !c.groups(server).is_admitted() && !c.answers(server)
+        });
+        assert_eq!(self.groups(server).awaited_witnesses(), ids(witnesses));
+    }
+
+    fn assert_found_out(&mut self, server: usize, witness: usize) {
+        let incarnation = self.groups(server).incarnation();
+        self.start(witness);
+        self.wait_until("it is found out", |c| c.groups(server).incarnation() != incarnation);
+    }
+}
+
+#[test]
+fn a_rolled_back_volume_waits_for_its_only_witness_however_long() {
+    for (victim, witness) in [(0, 1), (1, 0)] {
+        for (format, is_laggard_cut_off) in [
+            (FormatVersion::NEWEST, false),
+            (FormatVersion::NEWEST, true),
+            (FormatVersion::OLDEST, false),
+            (FormatVersion::OLDEST, true),
+        ] {
+            let mut cluster = Cluster::in_format(3, 1, format).and_group(&[0, 1, 2]);
+            let old = cluster.servers[victim].disk.clone();
+            if is_laggard_cut_off {
+                cluster.isolate(2)
+            } else {
+                cluster.kill(2)
+            }
+            cluster.write();
+            cluster.kill(witness);
+            cluster.restart_with(victim, old);
+            cluster.cuts.clear();
+            if !is_laggard_cut_off {
+                cluster.start(2);
+            }
+            cluster.assert_waits(victim, &[witness]);
+            cluster.assert_found_out(victim, witness);
+            cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+        }
+    }
+}
+
+#[test]
+fn servers_restart_singly_or_together_beside_one_that_has_long_been_dead() {
+    for size in [3, 5] {
+        for has_hung_up in [false, true] {
+            let mut cluster = Cluster::with_group(size, &[0, 1, 2]);
+            if has_hung_up {
+                cluster.hang_up(2)
+            } else {
+                cluster.kill(2)
+            }
+            cluster.run_for(if has_hung_up { ms(700) } else { LONG });
+            for restarted in [&[0][..], &[1], &[0, 1]] {
+                restarted.iter().for_each(|&server| cluster.kill(server));
+                restarted.iter().for_each(|&server| cluster.start(server));
+                assert!(cluster.write() < GRACE);
+            }
+            cluster.start(2);
+            cluster.wait_until("it answers", |c| c.answers(2));
+            cluster.kill(0);
+            assert!(cluster.write() < GRACE);
+        }
+    }
+}
+
+#[test]
+fn a_restart_does_not_wait_for_a_server_that_shares_no_group() {
+    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+    cluster.run_for(LONG);
+    (0..5).for_each(|server| cluster.kill(server));
+    (0..3).for_each(|server| cluster.start(server));
+    assert!(cluster.write() < GRACE);
+}
+
+#[test]
+fn a_server_that_was_cut_off_has_dropped_no_witness() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.isolate(1);
+    cluster.isolate(2);
+    cluster.run_for(LONG);
+    cluster.kill(0);
+    cluster.cuts.clear();
+    assert!(cluster.write() < GRACE);
+}
+
+/// Were 1 and 2 to save a write, and 1 to be rolled back, 0 and 1 would resume without it.
+#[test]
+fn a_dropped_server_makes_no_majority_until_a_witness_knows_of_its_return() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.isolate(2);
+    cluster.run_for(LONG);
+    cluster.kill(0);
+    cluster.cuts.clear();
+    assert_eq!(cluster.try_write(GROUP, LONG), None);
+    assert_eq!(cluster.groups(1).awaited_witnesses(), ids(&[0]));
+
+    cluster.do_without(1, &[0]);
+    assert!(cluster.write() < GRACE);
+}
+
+#[test]
+fn a_disk_that_lacks_a_later_witness_is_found_out_by_an_earlier_one_even_after_a_power_cut() {
+    for delay_ms in 0..30 {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.hang_up(2);
+        cluster.run_for(ms(2000));
+        let old = cluster.servers[1].disk.clone();
+        let incarnation = cluster.groups(1).incarnation();
+        cluster.start(2);
+        cluster.wait_until("it is back", |c| c.groups(2).is_admitted());
+        cluster.run_for(ms(delay_ms * 4));
+        cluster.kill(0);
+        let is_saved = cluster.try_write(GROUP, ms(3000)).is_some();
+
+        cluster.kill(2);
+        cluster.restart_with(1, old);
+        cluster.start(0);
+        cluster.run_for(ms(3000));
+        assert!(!is_saved || cluster.groups(1).incarnation() != incarnation);
+    }
+}
+
+#[test]
+fn a_disk_from_before_a_group_was_founded_does_not_found_it_again() {
+    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+    cluster.run_for(LONG);
+    let old = cluster.servers[2].disk.clone();
+    cluster.isolate(4);
+    let group = PartitionId(1);
+    cluster.create(group, &[2, 3, 4]);
+    cluster.try_write(group, LONG).unwrap();
+
+    (0..4).for_each(|server| cluster.kill(server));
+    cluster.restart_with(2, old);
+    cluster.cuts.clear();
+    cluster.assert_waits(2, &[0, 1]);
+    cluster.start(1);
+    cluster.start(0);
+    cluster.run_for(ms(1000));
+    assert_eq!(cluster.try_write(group, LONG), None);
+    cluster.start(3);
+    cluster.try_write(group, LONG).unwrap();
+}
+
+#[test]
+fn a_disk_whose_witnesses_were_emptied_or_removed_waits_for_every_server() {
+    for is_removed in [false, true] {
+        let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+        cluster.run_for(LONG);
+        let old = cluster.servers[2].disk.clone();
+        cluster.isolate(4);
+        cluster.create(PartitionId(1), &[2, 3, 4]);
+        cluster.try_write(PartitionId(1), LONG).unwrap();
+
+        (0..4).for_each(|server| cluster.kill(server));
+        cluster.restart_with(2, old);
+        cluster.cuts.clear();
+        match is_removed {
+            true => cluster.act(2, |process| {
+                process.groups.set_servers(&ids(&[2, 3, 4]));
+                process.groups.require_witnesses(Default::default(), |server| server.0 < 2)
+            }),
+            false => (0..2).for_each(|server| cluster.restart_with(server, Disk::new())),
+        }
+        cluster.assert_waits(2, &[3]);
+        cluster.assert_found_out(2, 3);
+    }
+}
+
+#[test]
+fn a_group_whose_voters_are_all_back_resumes_while_an_old_disk_keeps_another_waiting() {
+    let other = PartitionId(1);
+    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+    cluster.create(other, &[2, 3, 4]);
+    cluster.try_write(other, LONG).unwrap();
+    cluster.run_for(LONG);
+
+    // Only server 0 hears from server 2 after this copy.
+    cluster.cuts.extend([1, 3, 4].into_iter().flat_map(|peer| [(2, peer), (peer, 2)]));
+    cluster.isolate(1);
+    [3, 4].into_iter().for_each(|server| cluster.kill(server));
+    let old = cluster.servers[2].disk.clone();
+    cluster.write();
+    (0..3).for_each(|server| cluster.kill(server));
+    cluster.run_for(ms(100));
+    cluster.cuts.clear();
+    cluster.servers[2].disk = old;
+    (1..5).for_each(|server| cluster.start(server));
+    assert!(cluster.try_write(other, LONG).unwrap() < GRACE);
+    (0..100).for_each(|_| _ = cluster.try_write(other, LONG).unwrap());
+    cluster.assert_waits(2, &[0]);
+
+    // Its position has long since passed the one that the witness remembers.
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.assert_found_out(2, 0);
+    cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+}
+
+#[test]
+fn a_current_disk_that_took_part_in_some_groups_is_not_taken_for_an_old_one() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.create(PartitionId(1), &[1, 2, 3]);
+    cluster.run_for(LONG);
+    let incarnation = cluster.groups(1).incarnation();
+    (0..4).for_each(|server| cluster.kill(server));
+    (0..3).for_each(|server| cluster.start(server));
+    assert!(cluster.write() < GRACE);
+    // Server 3 hears the first boot, but its verdict is lost.
+    cluster.cuts.insert((3, 1));
+    cluster.start(3);
+    for _ in 0..3 {
+        cluster.write();
+        cluster.run_for(GRACE);
+        cluster.kill(1);
+        cluster.start(1);
+        cluster.cuts.clear();
+        cluster.wait_until("it is admitted", |c| c.groups(1).is_admitted());
+    }
+    assert_eq!(cluster.groups(1).incarnation(), incarnation);
+}
+
+#[test]
+fn a_copy_waits_for_the_partners_in_its_log_and_not_those_of_its_checkpoint() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.set_replicas(GROUP, &[0, 1, 3]);
+    cluster.wait_until("the group has moved", |c| c.state(2, GROUP).is_none());
+    cluster.write();
+    [2, 3].into_iter().for_each(|server| cluster.kill(server));
+    cluster.run_for(LONG);
+    cluster.kill(1);
+    cluster.servers[1].directory += 1;
+    cluster.start(1);
+    cluster.assert_waits(1, &[3]);
+}
+
+#[test]
+fn a_replica_keeps_its_history_from_a_leader_that_would_replace_it_with_a_snapshot() {
+    for (victim, witness) in [(0, 1), (1, 0)] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.isolate(2);
+        let old = cluster.servers[victim].disk.clone();
+        cluster.write();
+        cluster.kill(witness);
+        let kept = std::mem::take(&mut cluster.servers[witness].disk);
+
+        cluster.forget_history(GROUP);
+        cluster.restart_with(victim, old);
+        cluster.do_without(victim, &[witness]);
+        cluster.cuts.clear();
+        (0..2000).for_each(|_| _ = cluster.write());
+        // After this restart the witness can no longer tell that the disk was old.
+        cluster.kill(victim);
+        cluster.start(victim);
+        cluster.do_without(victim, &[witness]);
+        cluster.write();
+
+        cluster.ignores = Some(witness);
+        cluster.restart_with(witness, kept);
+        cluster.run_for(ms(5000));
+        assert_eq!(Vec::from_iter(cluster.groups(witness).forked()), [GROUP]);
+    }
+}

@@ -1,0 +1,88 @@
+# L1: an old disk lost saved writes
+
+**How it showed.** C is away while A and B save writes. A stops, and B returns with its volume rolled back. B waited 0.8 s for A, and
+then made a majority with C: 100 of 100 saved writes were lost, and a delete came back. A recognised copy did the same after its group
+had moved. So did a disk from before `require_witness`, once an emptied server had rejoined through it and vouched for it.
+
+**Causes.** The wait had a time-out. A copy took its partners from its checkpoint and not from its log. And the setting, which had no
+time-out, could only be learned from a peer.
+
+## The fix
+No time-out lets a server past a witness that it needs. What is left to choose is whom it needs.
+
+Each server logs a **set of witnesses** (`consensus/src/witness_set.rs`), and its replicas listen to no server outside that set. After
+a restart it waits for exactly the set on its disk.
+
+| | Rule |
+|---|---|
+| Who is in it | The servers that share a group with it and are heard. Others make the running ones up to two. |
+| Dropping one | After 0.3 s if its connection has closed, and otherwise after 10 s of silence. Only while another is running, so a server that is cut off drops nobody. |
+| Adding one | It is logged as pending. It counts once a present member has saved the position of that record. |
+| No set on the disk | Wait for every server, with metadata as new as any peer's. This is the rule until format 4 is finalized. |
+| A member was removed, or has lost its disk | The same, since it may have been the only one to know of an addition. `--revive` expects lost disks, and skips this. |
+
+**Why it is safe.** Let B's disk be from time *t*, with the set *W*. Suppose that an entry settled after *t*, and that B's going back
+could lose it. Then some voter lacks it, so before it settled a server *X* that B's replica listened to had saved a position of B from
+after *t* (`group/settle.rs`): the leader if B followed, and a follower if B led.
+
+- If B added nobody after *t*, its set only shrank, so *X* is in *W*.
+- Otherwise take the first addition. The member that confirmed it was in *W*, and saved a position from after *t*.
+
+Either way a member of *W* tells B that its disk is old, and B waits for all of *W*. This covers groups that were founded or joined
+after *t*, since their members had to be added.
+
+**Groups that need not wait** (`groups/clearance.rs`). While a member of *W* is down, B still takes part in a group if every other voter
+has vouched, and has the same membership with no change under way. A committed change would be in one of their logs, so they have been
+the voters since *t*, and *X* would be among them. B's position then moves on, so its claims carry a *doubt*: the position at which
+it stood. The absent witness judges that one, even after B has restarted again.
+
+**Forks that stayed silent.** A fork now takes `--without-witness`, two bad disks or an older build. A replica that was far behind used to
+take the other history's snapshot without a word. A checkpoint now lists its last 64 terms, and a replica whose last committed entry
+has another term keeps its log and reports the fork. A witness also saves its commit index, so it never takes a settled entry for one
+that may be replaced. Still unseen is a snapshot from over 64 terms later, or one whose term there is the same by a double vote.
+
+## What cannot be had
+In each row the servers that are up have the same disks, and hear the same, in both runs. So they must wait in both.
+
+| They wait when | Because it looks like |
+|---|---|
+| A, B and C lose power together, and B and C return | C lost power first. A and B saved a write, and B was rolled back. |
+| A and B die together, and B returns to C | C was cut off. A and B saved a write, and B was rolled back. |
+| C has long been away, A dies, and C returns to B | This one is a choice. If B and C went on, then A and B could never restart without C: B might have saved writes with C and been rolled back. A restart beside a dead server is far more common. |
+
+More servers do not help, since two replicas must go on saving writes when all others fail at once (promises 8 and 9).
+
+Two cases are beyond any rule. A disk from when the cluster had one server, if it hears nobody, is that server's honest disk. And if B is
+rolled back while A is emptied, two of the partition's three disks are lost, and nobody is left who knows.
+
+## Tests
+- `consensus/src/tests/witnesses.rs` has a test for each rule. `a_rolled_back_volume_waits_for_its_only_witness_however_long` is the first
+  way, in formats 3 and 4, and `a_copy_waits_for_the_partners_in_its_log_and_not_those_of_its_checkpoint` is the second.
+- `an_emptied_server_that_rejoins_through_an_old_disk_does_not_let_it_take_part` is the third.
+- `a_volume_that_is_rolled_back_amid_random_faults_never_loses_a_write` rolls a volume back to any earlier moment, among three to six
+  servers that die, are cut off and return in any order, while groups move.
+- The simulator no longer holds a rolled-back server down until a witness is up, and stages the worst case with the setting off too.
+
+These tests asserted the loss, or a resumption from the table above, and were replaced.
+
+| Test | Now |
+|---|---|
+| `an_unwitnessed_rollback_loses_saved_writes_by_default` | It loses nothing, on the same seeds. |
+| `a_power_cut_to_all_loses_nothing_and_a_bare_majority_resumes` | The third server has long been dead. The limits are the same. |
+| `a_minority_neither_settles_nor_answers_and_resumes_with_the_majority` | It resumes in the same time if the third died earlier, and must wait for it if not. |
+| `while_most_of_the_cluster_is_silent_…_but_not_for_ever` | It waits for ever for the third replica, and for nobody else. |
+| `a_moved_directory_needs_all_its_partners_only_once`, `a_server_that_is_down_holds_the_format_back_…`, `a_restarted_server_names_a_dead_witness_…` | Time passes between one server's death and another's restart. |
+| `a_witness_that_comes_late_is_still_believed`, `a_group_is_not_revived_without_a_voter_…`, `two_histories_are_reported_…`, `a_replica_with_lost_blobs_…` | Their set-up uses `--without-witness` where it used the time-out. |
+| `a_replica_that_missed_its_own_removal_revives_nothing` | All three servers that failed together return at its end. |
+| `a_list_of_ids_agrees_with_the_saved_writes_…` | It goes on past its 1,000 rounds until it has checked its 500 lists. It had only 460 by then, with two servers down for much of the time. |
+
+## Cost
+- **Availability.** The three rows above wait for the missing server or for an operator. `status` and the log name it.
+- A server that waits has no part in any group that has a voter down, nor in new moves. If it restarts again meanwhile, it waits in all
+  of its groups.
+- Until format 4 is finalized a restart waits for every server, so a dead one must be drained before an upgrade, or be named with
+  `--without-witness`. Servers of an older build keep their time-out, and can still lose writes.
+- A restart no longer waits 30 s when most of the cluster is silent.
+- **Speed.** The first message from a new partner waits for two syncs and a round trip. A write with a replica down logs its commit index
+  in syncs that it already needed. Neither was measured.
+- **Format 4:** two log records, two messages, a field of a claim and a field of a checkpoint.

@@ -34,7 +34,7 @@ The third row is not a nicety. With that rule taken out,
 `the_leader_is_a_witness_even_after_a_power_cut_straight_after_the_write` loses a settled write.
 
 ## An entry that is committed but not settled
-It has no witness yet, and nobody has been told that it is saved. But replicas have applied it, and its outbox messages may have left.
+It has no witness yet, and nobody has been told that it is saved. But replicas have applied it, and until [W1](bug-W1-unsettled-outbox.md) its outbox messages may have left.
 In one seed of 6,000 a volume went back by 70 ms, just before a power cut to all. The leader had not synced the entry
 itself, and the two elected it again while the third replica, which had applied the entry, was up. The log forked.
 

@@ -27,6 +27,8 @@ pub(super) struct Settlement {
     pub settled: u64,
     /// The indexes of uncommitted entries that someone is waiting to see settled.
     pub prompt: VecDeque<u64>,
+    /// The last index that the followers were asked to apply and report at once.
+    hastened: u64,
     /// The last index for which witnesses were sought.
     sought: u64,
     /// Indexes for which this leader is saving its followers' log positions, each with the batch
@@ -120,10 +122,20 @@ impl Group {
             effects.tell(self.id, GroupEvent::Settled { index });
         }
         if newly_committed > 0 {
+            settlement.hastened = committed;
             self.broadcast(GroupMessage::Settle(self.commit()), effects);
         }
         if seeks_witnesses {
             self.ask_for_witnesses(effects);
+        }
+    }
+
+    pub fn settle_promptly(&mut self) {
+        let committed = self.node.raft.raft_log.committed;
+        let Some(Leadership { settlement, .. }) = &mut self.leadership else { return };
+        if settlement.hastened < committed {
+            settlement.prompt.push_front(committed);
+            self.needs_advance = true;
         }
     }
 

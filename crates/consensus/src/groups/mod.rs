@@ -202,6 +202,14 @@ impl Groups {
         group.propose(data, urgency)
     }
 
+    /// Makes all that is committed settle as if it had been proposed with [`Urgency::Prompt`], if the
+    /// local replica leads.
+    pub fn settle_promptly(&mut self, group: GroupId) {
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.settle_promptly();
+        }
+    }
+
     /// Makes every replica emit [`GroupEvent::SeenSettled`] as soon as `index` has settled, at the
     /// cost of one more message to each. Any replica may become the leader, so call this on all of
     /// them.

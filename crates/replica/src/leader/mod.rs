@@ -237,6 +237,9 @@ impl Leader {
         self.donor.poll(turn, &mut self.directory_owner);
         self.directory_owner.poll(turn, groups);
         self.outbox_sender.poll(turn.cx, state, self.settled);
+        if std::mem::take(&mut self.outbox_sender.has_urgent_held) {
+            groups.settle_promptly(state.partition);
+        }
         self.linking.poll(turn.cx, state);
         self.back_edges.poll(turn);
         self.reclaim_scheduler.poll(turn);

@@ -1,5 +1,8 @@
 //! The leader's side of the outboxes. It sends this partition's messages until they are acked, and
 //! acks the messages of other partitions.
+//!
+//! Neither a message nor an ack leaves before its entry has settled. Until then an old disk could
+//! undo the entry, and a replica that lacks it may still be answering searches.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -29,6 +32,10 @@ struct SendState {
     /// The messages before this one have been acked, and those before `sent` are on their way.
     acked: u64,
     sent: u64,
+    /// The messages before this one were enqueued by entries that have settled.
+    released: u64,
+    /// Those before this one are released, or wait for their entries in `held`.
+    noted: u64,
     /// The clients of the messages before this one have been told that their writes are stalled.
     stalled_end: u64,
     server: Option<ServerId>,
@@ -43,8 +50,18 @@ struct Owed {
     next: u64,
 }
 
+/// The messages to `to` before number `end` may be sent once the entry at `index` has settled.
+struct Held {
+    index: u64,
+    to: PartitionId,
+    end: u64,
+}
+
 #[derive(Default)]
 pub(super) struct OutboxSender {
+    held: VecDeque<Held>,
+    /// A client is waiting for messages that are held, so their entry should settle promptly.
+    pub has_urgent_held: bool,
     routes: BTreeMap<PartitionId, SendState>,
     /// The destinations to look at in the next poll, because they may have urgent messages to send.
     /// Most turns concern very few.
@@ -173,6 +190,22 @@ impl OutboxSender {
             let unacked = outboxes.iter().filter(|(_, outbox)| outbox.len() > 0);
             self.to_visit.extend(unacked.map(|(&to, _)| to));
         }
+        for &to in &self.to_visit {
+            let (outbox, route) = (&outboxes[&to], self.routes.entry(to).or_default());
+            let noted = std::mem::replace(&mut route.noted, outbox.end());
+            if to == from {
+                // These go into the same log, after their entry.
+                route.released = outbox.end();
+            } else if noted < outbox.end() {
+                self.held.push_back(Held { index: state.applied, to, end: outbox.end() });
+                self.has_urgent_held |= outbox.has_urgent_from(noted.max(outbox.first()));
+            }
+        }
+        while let Some(Held { to, end, .. }) = self.held.pop_front_if(|held| held.index <= settled)
+        {
+            self.routes.entry(to).or_default().released = end;
+            self.to_visit.push(to);
+        }
         for to in self.to_visit.drain(..) {
             let outbox = &outboxes[&to];
             let route = self.routes.entry(to).or_default();
@@ -181,7 +214,9 @@ impl OutboxSender {
             if is_round && !cx.topology.has_majority(to) {
                 route.report_stalled(cx, state, outbox);
             }
-            if route.acked < outbox.end() && (is_round || outbox.has_urgent_from(route.sent)) {
+            // An urgent message that is still held is no reason to send the ones before it again.
+            let is_urgent = route.sent < route.released && outbox.has_urgent_from(route.sent);
+            if route.acked < route.released && (is_round || is_urgent) {
                 route.send(cx, outbox, from, to);
             }
         }
@@ -211,7 +246,7 @@ impl SendState {
         if self.sent == self.acked {
             self.waiting_since = cx.now;
         }
-        let end = outbox.end().min(self.acked + WINDOW);
+        let end = self.released.min(self.acked + WINDOW);
         while self.sent < end {
             let mut bytes = 0;
             let fits = |message: &&OutboxMessage| {

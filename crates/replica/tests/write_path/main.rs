@@ -273,6 +273,26 @@ fn a_partition_without_a_majority_refuses_only_the_writes_that_need_it() {
 }
 
 #[test]
+fn no_partition_acts_on_another_partitions_entry_until_that_has_settled() {
+    let mut cluster = Cluster::new(3);
+    let (directory, owner) = (PartitionId(1), PartitionId(4));
+    let id = (0..).find(|&id| cluster.layout.directory_owner(id) == directory).unwrap();
+    let vectors = Vec::from_iter(std::iter::repeat_with(|| cluster.vector()).take(100));
+    let vector = vectors.into_iter().find(|vector| cluster.owner(vector) == owner).unwrap();
+    let is_stored = |cluster: &Cluster| {
+        cluster.searchable(owner).any(|index| index.read().graph.all_slabs().next().is_some())
+    };
+
+    // The directory's entries commit without this replica, but settle only when its lease lapses.
+    cluster.crash(ServerId(2));
+    let request = cluster.begin_write(ServerId(0), vec![Write::Upsert { id, vector }]);
+    cluster.run_for(Duration::from_millis(500));
+    assert!(!is_stored(&cluster));
+    let Ok(WritePathReply::Written(written)) = cluster.wait(request) else { panic!("it failed") };
+    assert!(written[0].outcome == WriteOutcome::Saved && is_stored(&cluster));
+}
+
+#[test]
 fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
     let mut cluster = Cluster::new(12);
     insert(&mut cluster, 1000..3000);

@@ -54,7 +54,10 @@ mod tests {
             let mut world = World::new(seed);
             world.scenario.unwitnessed_rollback = true;
             world.scenario.require_witness = require_witness;
-            run_world(world).err().map(|breach| breach.rule)
+            run_world(world)
+                .err()
+                .inspect(|breach| eprintln!("seed {seed}: {breach}"))
+                .map(|breach| breach.rule)
         };
         (0..6).into_par_iter().map(run).collect()
     }

@@ -35,7 +35,8 @@ The guide's steps were followed once each on four, five and nine real servers un
 lost and the collection went on. With one down for 3 s, the export lacked 40 and 146 saved writes, all from those seconds.
 
 **Cost.**
-- Format 4 has the count, three commands and their messages. Until an upgrade is finalized, no partition is revived.
+- Format 4 has the count, three commands and their messages. No partition is revived in format 3, so a revival ends the ten
+  minutes in which an upgrade can be rolled back. While the format is held, it waits.
 - A sealed collection takes no writes until it has been exported and imported, however little was lost.
 - A revived partition takes no writes or gets until every other partition of its collection has a leader. A sealed collection
   answers no gets while any of its partitions is down.

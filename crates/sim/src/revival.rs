@@ -28,15 +28,21 @@ pub enum Revived {
     ReadOnly,
 }
 
-pub(crate) fn lose_two_disks(world: &mut World) -> Result<Revived, Breach> {
+/// A `rotten` disk may have damage that has yet to be noticed, so it is one of the two.
+pub(crate) fn lose_two_disks(world: &mut World, rotten: Option<usize>) -> Result<Revived, Breach> {
     let has_laggards = world.rng.chance(0.5);
-    lose_disks_and_revive(world, has_laggards)
+    lose_disks_and_revive(world, rotten, has_laggards)
 }
 
 /// With `has_laggards`, some of the survivors are down for a while before the disks are lost.
-fn lose_disks_and_revive(world: &mut World, has_laggards: bool) -> Result<Revived, Breach> {
+fn lose_disks_and_revive(
+    world: &mut World,
+    rotten: Option<usize>,
+    has_laggards: bool,
+) -> Result<Revived, Breach> {
     let mut machines = Vec::from_iter(0..world.scenario.servers);
     world.rng.shuffle(&mut machines);
+    machines.sort_by_key(|&machine| Some(machine) != rotten);
     let (lost, survivors) = machines.split_at(2);
     world.start_clients();
     if world.rng.chance(0.3) {
@@ -195,7 +201,7 @@ mod tests {
             wait_until_whole(&mut world)?;
             world.create_lasting_collection()?;
             wait_until_whole(&mut world)?;
-            lose_disks_and_revive(&mut world, has_laggards)
+            lose_disks_and_revive(&mut world, None, has_laggards)
         };
         play().unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
     }

@@ -72,8 +72,8 @@ pub(crate) fn run_world(mut world: World) -> Result<RunSummary, Breach> {
         bound_to_find,
         ..summarise(&world)
     };
-    let revived =
-        world.scenario.revival.then(|| without_panic(&mut world, revival::lose_two_disks));
+    let revive = |world: &mut World| revival::lose_two_disks(world, nemesis.rotten);
+    let revived = world.scenario.revival.then(|| without_panic(&mut world, revive));
     Ok(RunSummary { revived: revived.transpose()?, fingerprint: world.fingerprint, ..summary })
 }
 

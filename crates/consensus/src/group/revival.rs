@@ -79,7 +79,10 @@ enum Declined {
     HasQuorum,
     #[error("server {0} has a later replica; restart that server with --revive")]
     Later(ServerId),
-    #[error("the cluster's upgrade must be finalized first")]
+    #[error(
+        "the cluster's upgrade must be finalized first, \
+         which waits only for every server to run the new build, and for any hold to end"
+    )]
     OldFormat,
 }
 
@@ -107,6 +110,10 @@ impl Group {
         self.revival.unlogged.is_some_and(|end| (term, index) <= end)
     }
 
+    pub fn awaits_format_to_revive(&self) -> bool {
+        self.revival.declined == Some(Declined::OldFormat)
+    }
+
     /// Revives the group if that is wanted and safe. If it is only wanted, logs why not.
     pub fn tick_revival(&mut self, terms: RevivalTerms, effects: &mut Effects) {
         let Revival { answers, asked_ticks, .. } = &mut self.revival;
@@ -116,6 +123,7 @@ impl Group {
         });
         *asked_ticks = asked_ticks.saturating_sub(1);
         if !terms.is_wanted && *asked_ticks == 0 {
+            self.revival.declined = None;
             return;
         }
         let outcome = if self.is_forked || self.is_halted {

@@ -370,6 +370,11 @@ impl Groups {
         self.groups.get(&group).map_or(0, |group| group.membership().revivals())
     }
 
+    /// Whether all that keeps some group from being revived is the cluster's format.
+    pub fn awaits_format_to_revive(&self) -> bool {
+        self.groups.values().any(Group::awaits_format_to_revive)
+    }
+
     /// Says which servers have left the cluster for good. A revival does not wait for them.
     pub fn set_removed_servers(
         &mut self,

@@ -21,14 +21,17 @@ impl Upgrade {
         self.next = cx.metadata.next_format().map(since);
         let Some((next, since)) = self.next else { return };
 
+        let is_due = cx.now - since >= cx.config.finalize_after && cx.leads(METADATA_GROUP);
+        // The time for a roll-back is not worth keeping a partition down for.
+        let is_urgent = cx.groups.awaits_format_to_revive();
+
         // Every server must be up to confirm the format, since one that is down may be in the
         // middle of a roll-back.
         let confirming =
             cx.liveness.heartbeats().filter(|(_, heartbeat)| heartbeat.newest_format >= next);
         if confirming.count() == cx.metadata.servers.len()
-            && cx.now - since >= cx.config.finalize_after
+            && (is_due || is_urgent)
             && !cx.metadata.is_format_held
-            && cx.leads(METADATA_GROUP)
         {
             changes.propose_unasked(cx, MetadataCommand::Finalize(next));
         }

@@ -1,4 +1,4 @@
-//! Reviving the metadata, after a majority of its voters have lost their disks.
+//! Reviving the metadata and partitions, after a majority of their voters have lost their disks.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use trellis_cluster::Settings;
 use trellis_node::{Config, Reply, Request, WriteOutcome};
 use trellis_store::MemoryDisk;
 use trellis_types::CollectionId;
+use trellis_types::format::FormatVersion;
 
 use crate::cluster::{Cluster, config, settings, upsert};
 
@@ -39,6 +40,26 @@ fn the_metadata_is_revived_from_two_survivors_of_four() {
     ["a", "b", "c", "d"].iter().for_each(|address| cluster.until_ready(address));
     create(&mut cluster, "b", "new");
     assert_eq!(cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
+    assert_eq!(cluster.stored("c", collection), [1, 2]);
+}
+
+#[test]
+fn a_revival_in_the_oldest_format_does_not_wait_out_the_time_for_a_roll_back() {
+    let mut cluster = Cluster::default();
+    for address in ["a", "b", "c"] {
+        let mut config = config(address);
+        config.server.build.formats = FormatVersion::OLDEST..=FormatVersion::OLDEST;
+        cluster.start(address, config, Arc::default());
+        cluster.until_ready(address);
+    }
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    let disk = cluster.kill("a");
+    cluster.hosts.clear();
+    start_reviving(&mut cluster, "a", "b", disk);
+    ["b", "c"].iter().for_each(|at| start_reviving(&mut cluster, at, "a", Arc::default()));
+    ["a", "b", "c"].iter().for_each(|address| cluster.until_ready(address));
+    assert_eq!(cluster.write("b", collection, upsert(2)), WriteOutcome::Saved);
     assert_eq!(cluster.stored("c", collection), [1, 2]);
 }
 

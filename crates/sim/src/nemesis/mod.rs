@@ -30,7 +30,7 @@ pub struct Nemesis {
     backups: Vec<Vec<MemoryDisk>>,
     /// The server whose disk has bit rot. Rot can lie unnoticed, so once a disk has some, no other
     /// disk may lose data.
-    rotten: Option<usize>,
+    pub rotten: Option<usize>,
     pub faults: u64,
 }
 

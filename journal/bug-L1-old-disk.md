@@ -50,7 +50,10 @@ In each row the servers that are up have the same disks, and hear the same, in b
 | A and B die together, and B returns to C | C was cut off. A and B saved a write, and B was rolled back. |
 | C has long been away, A dies, and C returns to B | This one is a choice. If B and C went on, then A and B could never restart without C: B might have saved writes with C and been rolled back. A restart beside a dead server is far more common. |
 
-More servers do not help, since two replicas must go on saving writes when all others fail at once (promises 8 and 9).
+More servers do not help in the first two rows, since two replicas must go on saving writes when all others fail at once (promises 8
+and 9). In the third they do. With a fourth server to confirm it, B takes back a C that was only cut off. A C that has restarted still
+waits for A. That might be avoided too, if A, on dropping C, handed what it knows of C to its own witnesses, and they could then all
+attest that it never took C back. That is not built.
 
 Two cases are beyond any rule. A disk from when the cluster had one server, if it hears nobody, is that server's honest disk. And if B is
 rolled back while A is emptied, two of the partition's three disks are lost, and nobody is left who knows.

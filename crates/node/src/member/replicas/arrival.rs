@@ -90,6 +90,41 @@ impl Replicas {
         transfer::fetch(cx, id, wanted, sources, purpose, then);
     }
 
+    /// Starts an initial member of an imported partition without the first checkpoint's blobs, if
+    /// the group may need its vote and it cannot count on getting them. Returns whether it did.
+    ///
+    /// The member was away when the partition began, so the others may have deleted those blobs, and
+    /// with no leader they cannot send a snapshot. Like any damaged replica it votes and keeps the
+    /// log, and gets its state by a repair.
+    pub(super) fn begin_without_files(
+        &mut self,
+        cx: &mut MemberContext,
+        id: PartitionId,
+        origin: &PartitionOrigin,
+    ) -> bool {
+        let collection = cx.metadata.partitions[&id].collection;
+        let has_failed = self.retry_at.contains_key(&id);
+        if origin.manifest.is_empty()
+            || cx.metadata.placement(id).contains(&cx.me) && !has_failed
+            || cx.metadata.collections[&collection].importer.is_some()
+            || !cx.groups.is_active()
+            || cx.groups.leader(id).is_some()
+            || self.file_tasks.contains_key(&id)
+        {
+            return false;
+        }
+        self.founded.insert(id);
+        if cx.groups.create(id, &origin.initial_members, origin.manifest.clone()) {
+            tracing::info!(partition = %id, "starting the replica without its files, to vote");
+            let first = cx.groups.checkpoints().filter(|&(group, _)| group == id);
+            self.all.extend(first.map(|(_, at)| (id, LocalReplica::on_disk(id, at))));
+            self.abandoned.remove(&id);
+            cx.follow_placement(id);
+            cx.is_stale = true;
+        }
+        true
+    }
+
     /// Starts to remove what failed arrivals have left, and returns whether there is any. The blobs
     /// that `next` has too are kept, unless the disk is too full for it to begin.
     fn remove_abandoned(

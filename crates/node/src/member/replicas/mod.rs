@@ -201,7 +201,9 @@ impl Replicas {
                 (None, Some(origin))
                     if origin.initial_members.contains(&me) && !self.founded.contains(&id) =>
                 {
-                    self.receive(cx, id, origin.builder, Arrival::First(origin.clone()))
+                    if !self.begin_without_files(cx, id, origin) {
+                        self.receive(cx, id, origin.builder, Arrival::First(origin.clone()))
+                    }
                 }
                 _ => {}
             }

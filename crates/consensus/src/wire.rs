@@ -19,7 +19,11 @@ use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
 /// arithmetic below it cannot overflow.
 pub(crate) const MAX_COUNTER: u64 = 1 << 60;
 
-/// Everything that one server sends to another at one moment, for all of their groups.
+/// A message of entries, or a packet of such messages, is closed once it is this large. A heartbeat
+/// cannot overtake a packet that has begun to leave.
+pub(crate) const PACKET_BYTES: usize = 64 << 10;
+
+/// What one server sends to another at one moment, for all of their groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
     pub(crate) claim: Claim,
@@ -28,6 +32,35 @@ pub struct Packet {
 }
 
 impl Packet {
+    /// Whether this keeps leaders and leases alive, and so should go ahead of any data that is queued.
+    pub fn is_urgent(&self) -> bool {
+        let any = |test: fn(&GroupEnvelope) -> bool| self.envelopes.iter().any(test);
+        (self.heartbeat.is_some() || any(GroupEnvelope::is_urgent))
+            && !any(GroupEnvelope::is_append)
+    }
+
+    /// Splits the packet so that no part is large, and so that no entries go with what is urgent.
+    pub(crate) fn split(mut self, mut emit: impl FnMut(Self)) {
+        let claim = self.claim;
+        let is_mixed = self.heartbeat.is_some() || self.envelopes.iter().any(|e| e.is_urgent());
+        let data = self.envelopes.extract_if(.., |envelope| !is_mixed || envelope.is_append());
+        let (mut envelopes, mut bytes) = (Vec::new(), 0);
+        for envelope in data {
+            if bytes >= PACKET_BYTES {
+                emit(Self { claim, heartbeat: None, envelopes: std::mem::take(&mut envelopes) });
+                bytes = 0;
+            }
+            bytes += envelope.bytes();
+            envelopes.push(envelope);
+        }
+        if !envelopes.is_empty() {
+            emit(Self { claim, heartbeat: None, envelopes });
+        }
+        if is_mixed {
+            emit(self);
+        }
+    }
+
     /// The groups that the sender leads, if this carries a heartbeat.
     pub fn led_groups(&self) -> impl Iterator<Item = GroupId> {
         self.heartbeat.iter().flat_map(|beat| &beat.roles.leads).map(|&(group, _)| group)
@@ -154,6 +187,31 @@ pub(crate) enum SenderRole {
 }
 
 impl GroupEnvelope {
+    fn raft_kind(&self) -> Option<MessageType> {
+        let GroupMessage::Raft(message) = &self.message else { return None };
+        KINDS.get(usize::from(message.kind)).copied()
+    }
+
+    /// An append must keep its place even if it is empty, or it would be rejected.
+    fn is_append(&self) -> bool {
+        self.raft_kind() == Some(MessageType::MsgAppend)
+    }
+
+    /// Whether this is a heartbeat, or part of an election.
+    fn is_urgent(&self) -> bool {
+        use MessageType::*;
+        matches!(self.message, GroupMessage::Heartbeat(_))
+            || self.raft_kind().is_some_and(|kind| {
+                !matches!(kind, MsgAppend | MsgAppendResponse | MsgHeartbeat | MsgHeartbeatResponse)
+            })
+    }
+
+    /// About how large this is once encoded.
+    fn bytes(&self) -> usize {
+        let GroupMessage::Raft(message) = &self.message else { return 32 };
+        32 + message.entries.iter().map(|entry| 8 + entry.data.len()).sum::<usize>()
+    }
+
     /// The member that a heartbeat or an offer is meant for, if this is one.
     pub fn addressee(&self) -> Option<GroupMember> {
         match &self.message {

@@ -34,8 +34,9 @@ pub enum Input {
 }
 
 pub enum Output {
-    /// A message for another node. The host need not guarantee its delivery.
-    Send { to: Endpoint, channel: Channel, message: Bytes },
+    /// A message for another node. The host need not guarantee its delivery. One that
+    /// `is_urgent` is small, and should overtake those that are queued.
+    Send { to: Endpoint, channel: Channel, message: Bytes, is_urgent: bool },
     /// A job to run on any thread, and to answer with [`Input::Done`]. Jobs may end in any order.
     Job(Job),
     /// A linking search to run, and to answer with [`Input::Linked`].

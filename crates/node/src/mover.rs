@@ -69,7 +69,12 @@ impl Mover {
             let is_other = |to: &&Endpoint| **to != self.from && **to != config.server.endpoint;
             for to in peers.chain(config.join.iter().take(MAX_RELAYS)).filter(is_other) {
                 let (to, message) = (to.clone(), message.clone().into());
-                outputs.push(Output::Send { to, channel: Channel::Control, message });
+                outputs.push(Output::Send {
+                    to,
+                    channel: Channel::Control,
+                    message,
+                    is_urgent: true,
+                });
             }
         }
         now >= self.until

@@ -47,7 +47,7 @@ impl Format for Envelope {
 
 impl Envelope {
     pub fn send_to(&self, to: Endpoint) -> Output {
-        Output::Send { to, channel: Channel::Control, message: encode(self) }
+        Output::Send { to, channel: Channel::Control, message: encode(self), is_urgent: false }
     }
 }
 
@@ -70,6 +70,7 @@ pub struct Header {
     pub boot_id: u64,
     /// The receiver's boot, as the sender last heard it.
     pub to_boot_id: u64,
+    /// Zero in an envelope that may overtake others. Its messages are safe to repeat.
     pub sequence: u64,
     /// The sender's version of the metadata. A receiver whose own is older asks for a copy, which
     /// is the only way that gossip spreads it.

@@ -14,10 +14,11 @@ use crate::job::{Lane, Product};
 use crate::leader::ReassignBatch;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::topology::TopologyCache;
+use crate::window::ServerWindows;
 use crate::{Error, LinkingTicket, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
 
 /// Messages for one server are packed into packets of about this size.
-const PACKET_BYTES: usize = 256 << 10;
+const PACKET_BYTES: usize = 64 << 10;
 
 /// How often leaders do the background work that no client waits for.
 pub(crate) const ROUND: Duration = Duration::from_millis(100);
@@ -48,6 +49,8 @@ pub(crate) struct WriteContext {
     pub gate: Arc<dyn Gate>,
     /// Messages from this server to itself, which are handled within the turn.
     pub loopback: VecDeque<ReplicaMessage>,
+    /// What the outboxes of this server's leaders have on its way.
+    pub outbox_windows: ServerWindows,
     /// How many vertices this server's leaders have to link.
     pub linking_backlog: usize,
     /// The reassignments that this server's leaders have prepared, which the gateway sends at the
@@ -73,6 +76,7 @@ impl WriteContext {
             topology: TopologyCache::default(),
             gate,
             loopback: VecDeque::new(),
+            outbox_windows: ServerWindows::default(),
             linking_backlog: 0,
             reassign_batches: Vec::new(),
             reassign_interval: Duration::ZERO,

@@ -39,6 +39,7 @@ mod request;
 mod salvage;
 mod state;
 mod topology;
+mod window;
 
 pub use checkpoint::{
     IMPORTED_VERSION, ReplicaCapture, ReplicaCheckpoint, Stored, complete_first_checkpoint,

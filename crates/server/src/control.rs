@@ -178,7 +178,9 @@ impl Control {
 
     fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Send { to, channel, message } => self.peers.send(to, channel, &message),
+            Output::Send { to, channel, message, is_urgent } => {
+                self.peers.send(to, channel, message, is_urgent)
+            }
             Output::Job(job) => self.jobs.run(job),
             Output::Link(ticket, request) => {
                 let inbox = self.handle.inbox.clone();

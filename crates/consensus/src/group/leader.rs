@@ -10,6 +10,7 @@ use trellis_types::ServerId;
 use trellis_types::timing::QUORUM_SILENCE_TICKS;
 
 use super::Group;
+use super::flow::AppendWindow;
 use super::settle::Settlement;
 use crate::effects::Effects;
 use crate::membership::MemberId;
@@ -35,6 +36,7 @@ pub(super) struct Leadership {
     /// The tick at which each follower was last heard.
     heard_at: BTreeMap<MemberId, u32>,
     pub settlement: Settlement,
+    pub windows: BTreeMap<MemberId, AppendWindow>,
     read_wanted: bool,
     /// Reads that a majority has confirmed, each with the index that must be applied first.
     reads: VecDeque<(u64, ReadId)>,
@@ -133,14 +135,15 @@ impl Group {
             self.node.read_index([self.boot_id.0, self.next_read].map(u64::to_le_bytes).concat());
             self.next_read += 1;
         }
-        let raft = &mut self.node.raft;
+        let raft = &self.node.raft;
         if raft.raft_log.unstable_entries().is_empty() {
             return;
         }
-        for id in self.membership.ids().filter(|&id| id != self.me).map(MemberId::to_raft) {
-            if raft.prs().get(id).is_some_and(|peer| peer.next_idx <= raft.raft_log.last_index()) {
-                raft.send_append(id);
-            }
+        let lacks_entries = |id: &MemberId| {
+            raft.prs().get(id.to_raft()).is_some_and(|peer| peer.next_idx <= self.last_index())
+        };
+        for id in Vec::from_iter(self.others().filter(lacks_entries)) {
+            self.send_append_within_window(id);
         }
     }
 

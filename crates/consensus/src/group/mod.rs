@@ -5,6 +5,7 @@
 //! randomness.
 
 mod checkpoints;
+mod flow;
 mod fork;
 mod halt;
 mod heartbeats;
@@ -39,7 +40,7 @@ use crate::log::{HardState, LogRecord, RecoveredGroup};
 use crate::membership::{GroupMember, MemberId, Membership};
 use crate::output::{GroupEvent, GroupStatus, Removal, ReplicaStatus};
 use crate::terms::Terms;
-use crate::wire::{Commit, GroupEnvelope, GroupMessage, RaftMessage};
+use crate::wire::{Commit, GroupEnvelope, GroupMessage, PACKET_BYTES, RaftMessage};
 use crate::witness::{BootId, Incarnation};
 
 /// The most messages that may wait for the log to sync. If the disk stalls, further ones are
@@ -80,6 +81,8 @@ pub(crate) struct Group {
     /// The size of all entries applied in this boot.
     applied_bytes: u64,
     tail_bytes: u64,
+    /// How much may be on its way to each follower.
+    window_bytes: u64,
     /// The batch that holds the replica's new snapshot. Until it is synced, the replica ignores all
     /// messages and sends none.
     paused_until_batch: Option<u64>,
@@ -119,7 +122,7 @@ fn start_raft(durable: RecoveredGroup) -> RawNode<LogTail> {
         // Makes a follower that has a leader ignore candidates.
         check_quorum: true,
         skip_bcast_commit: true,
-        max_size_per_msg: 1 << 20,
+        max_size_per_msg: PACKET_BYTES as u64,
         max_inflight_msgs: 256,
         max_uncommitted_size: 8 << 20,
         ..Default::default()
@@ -152,6 +155,7 @@ impl Group {
             saved: SavedCheckpoint::new(&durable),
             applied_bytes: 0,
             tail_bytes,
+            window_bytes: flow::MAX_WINDOW_BYTES,
             paused_until_batch: None,
             unsynced: VecDeque::new(),
             vote_batch: None,
@@ -352,8 +356,7 @@ impl Group {
     fn step(&mut self, mut message: Message) {
         message.to = self.me.to_raft();
         let (from, term) = (message.from, message.term);
-        // The only error is an answer from a former member, which is rightly ignored.
-        let _ = self.node.step(message);
+        self.step_within_window(message);
         if (from, term) == (self.node.raft.leader_id, self.node.raft.term) {
             self.heard_leader();
         }

@@ -1,5 +1,6 @@
 //! The end of a group's log, in RAM. Raft reads entries from here and never from the disk.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use raft::eraftpb::{self, Snapshot};
@@ -16,6 +17,8 @@ pub(super) struct LogTail {
     /// The entries, each with the log batch that holds it.
     entries: VecDeque<(LogEntry, u64)>,
     bytes: u64,
+    /// How much more Raft may read in order to send it. See `flow`.
+    pub sendable_bytes: Cell<u64>,
 }
 
 /// What an entry with this data costs in RAM.
@@ -33,7 +36,7 @@ pub(super) fn checksum(data: &[u8]) -> u32 {
 impl LogTail {
     pub fn new(initial: RaftState, before: (u64, u64), entries: VecDeque<(LogEntry, u64)>) -> Self {
         let bytes = entries.iter().map(|(entry, _)| entry_bytes(&entry.data)).sum();
-        Self { initial, before, entries, bytes }
+        Self { initial, before, entries, bytes, sendable_bytes: Cell::new(u64::MAX) }
     }
 
     fn first(&self) -> u64 {
@@ -94,16 +97,24 @@ impl Storage for LogTail {
         low: u64,
         high: u64,
         max_bytes: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         if low < self.first() {
             return Err(StorageError::Compacted.into());
         }
         let mut room_bytes = max_bytes.into().unwrap_or(u64::MAX);
+        // Only a read for a follower may be put off.
+        let is_for_follower = context.can_async();
+        if is_for_follower && self.sendable_bytes.get() == 0 {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        }
         let mut entries = Vec::new();
         for index in low..high {
             let (entry, _) = self.get(index).ok_or(StorageError::Unavailable)?;
             entries.push(entry.clone().into_raft(index));
+            if is_for_follower {
+                self.sendable_bytes.update(|left| left.saturating_sub(entry_bytes(&entry.data)));
+            }
             match room_bytes.checked_sub(entry_bytes(&entry.data)) {
                 Some(left) => room_bytes = left,
                 None => break,

@@ -218,7 +218,9 @@ impl Groups {
         let incarnation_of =
             |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.incarnation);
         let disk_wait = self.disk_wait(now);
+        let senders = self.groups.values().filter(|group| group.is_sending()).count();
         for group in self.groups.values_mut().filter(|group| self.admission.covers(group.id())) {
+            group.tick_windows(senders);
             let slow = self.peers.slow_in(group.membership(), disk_wait, now);
             group.tick(slow, now, &mut self.effects);
             group.outside_witnesses = self.peers.outside_witnesses(group.id(), group.membership());
@@ -369,7 +371,7 @@ impl Groups {
         }
         while let Some((to, envelopes)) = self.effects.outbox.pop_first() {
             let packet = Packet { claim, heartbeat: heartbeats.remove(&to), envelopes };
-            self.effects.emit(Output::Send { to, packet });
+            packet.split(|packet| self.effects.emit(Output::Send { to, packet }));
         }
         for (to, heartbeat) in heartbeats {
             let packet = Packet { claim, heartbeat: Some(heartbeat), envelopes: Vec::new() };

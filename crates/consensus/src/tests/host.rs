@@ -55,13 +55,20 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn start(server: ServerId, seed: u64, disk: &Disk, directory: u64, now: Moment) -> Self {
+    pub fn start(
+        server: ServerId,
+        seed: u64,
+        disk: &Disk,
+        directory: u64,
+        tail_bytes: u64,
+        now: Moment,
+    ) -> Self {
         let mut recovery = Recovery::default();
         for (batch, record) in disk {
             assert_eq!(recovery.replay(record), Ok(*batch));
         }
-        // Small enough that tests outgrow the tail and the log.
-        let config = Config { tail_bytes: 16 << 10, log_bytes: 64 << 10, server, seed, directory };
+        // Small enough that tests outgrow the log.
+        let config = Config { tail_bytes, log_bytes: 64 << 10, server, seed, directory };
         let groups = Groups::new(config, recovery, now).unwrap();
         let replicas = groups.checkpoints().map(|(group, checkpoint)| {
             let state = State::from_manifest(&checkpoint.manifest);

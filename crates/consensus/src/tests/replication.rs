@@ -22,6 +22,40 @@ fn a_new_group_does_not_wait_for_an_initial_leader_that_is_cut_off() {
     assert!(cluster.write() < ms(1000));
 }
 
+/// The follower holds its answers until its disk is back. An append to it is lost meanwhile, so the
+/// first of them are rejections, and after those come hundreds of confirmations of reads.
+#[test]
+fn a_follower_whose_disk_has_hung_is_sent_what_it_lacks_about_once_and_in_small_packets() {
+    const ENTRY_BYTES: usize = 20_000;
+    const ENTRIES: usize = 500;
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    (0..3).for_each(|server| cluster.servers[server].tail_bytes = 16 << 20);
+    (0..3).for_each(|server| cluster.restart_with(server, cluster.servers[server].disk.clone()));
+    cluster.write();
+    cluster.run_for(ms(2000));
+    let leader = cluster.leaders(GROUP)[0];
+    let follower = (leader + 1) % 3;
+    cluster.wiretap = Some(Vec::new());
+    cluster.servers[follower].sync_time = ms(5100);
+    for entry in 0..ENTRIES {
+        cluster.cuts.extend((entry == 3).then_some((leader, follower)));
+        let data = vec![1; ENTRY_BYTES].into();
+        cluster
+            .act(leader, |process| process.groups.propose(GROUP, data, Urgency::Prompt))
+            .unwrap();
+        cluster.cuts.clear();
+        cluster.read(leader, GROUP);
+        cluster.run_for(ms(10));
+    }
+    cluster.servers[follower].sync_time = SYNC;
+    cluster.wait_until("it has caught up", |c| c.state(follower, GROUP) == c.state(leader, GROUP));
+
+    let packets = cluster.wiretap.iter().flatten().filter(|packet| packet.1 == follower);
+    let lengths = Vec::from_iter(packets.map(|packet| packet.2.len()));
+    let (total, longest) = (lengths.iter().sum::<usize>(), *lengths.iter().max().unwrap());
+    assert!(total < 2 * ENTRIES * ENTRY_BYTES && longest < 256 << 10, "{total}, {longest}");
+}
+
 #[test]
 fn a_write_settles_one_round_trip_after_it_commits() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);

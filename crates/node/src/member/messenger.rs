@@ -1,5 +1,9 @@
 //! Sends and receives a member's messages. All that one turn sends to a peer on one channel leaves
-//! in one envelope. Envelopes are numbered, so that one that the network duplicates is recognised.
+//! in one envelope, unless it is large. Envelopes are numbered, so that one that the network
+//! duplicates is recognised.
+//!
+//! Heartbeats and votes have an urgent envelope of their own, which overtakes queued data. It has no
+//! number, since many numbers that arrived early would make that data look like old duplicates.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,7 +18,7 @@ use crate::wire::{self, Envelope, Header, Message};
 use crate::{Channel, Output};
 
 /// An envelope is closed once it is this large.
-const ENVELOPE_BYTES: usize = 1 << 20;
+const ENVELOPE_BYTES: usize = 64 << 10;
 /// How many of a peer's boots are remembered. A message would have to be delayed across that many
 /// restarts to be accepted twice.
 const REMEMBERED_BOOTS: usize = 16;
@@ -27,9 +31,22 @@ pub struct Messenger {
     boot_id: u64,
     metadata: Arc<Metadata>,
     peers: BTreeMap<ServerId, PeerChannel>,
-    open: BTreeMap<(ServerId, Channel), Vec<u8>>,
+    open: BTreeMap<Destination, Vec<u8>>,
     closed: Vec<Output>,
     pub relay_routes: RelayRoutes,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Destination {
+    server: ServerId,
+    channel: Channel,
+    is_urgent: bool,
+}
+
+impl Destination {
+    fn ordinary(server: ServerId) -> Self {
+        Self { server, channel: Channel::Control, is_urgent: false }
+    }
 }
 
 #[derive(Default)]
@@ -72,17 +89,19 @@ impl Messenger {
     }
 
     pub fn send(&mut self, to: ServerId, channel: Channel, message: &Message) {
-        let envelope = self.envelope(to, channel);
+        let is_urgent = matches!(message, Message::Consensus(packet) if packet.is_urgent());
+        let to = Destination { server: to, channel, is_urgent };
+        let envelope = self.envelope(to);
         format::append(message, envelope);
         if envelope.len() >= ENVELOPE_BYTES {
-            let envelope = self.open.remove(&(to, channel)).unwrap_or_default();
-            self.close(to, channel, envelope);
+            let envelope = self.open.remove(&to).unwrap_or_default();
+            self.close(to, envelope);
         }
     }
 
     /// Sends a header, even if there is nothing else to send.
     pub fn greet(&mut self, to: ServerId) {
-        self.envelope(to, Channel::Control);
+        self.envelope(Destination::ordinary(to));
     }
 
     /// Chooses again which peers to reach through a relay, and probes the direct link to each of
@@ -90,15 +109,19 @@ impl Messenger {
     pub fn revise_relay_routes(&mut self, now: Moment) -> bool {
         let has_changed = self.relay_routes.revise(self.metadata.servers.keys().copied(), now);
         for to in self.relay_routes.relays().clone().into_keys() {
+            let to = Destination { is_urgent: true, ..Destination::ordinary(to) };
             let greeting = self.new_envelope(to);
-            self.send_directly(to, Channel::Control, greeting);
+            self.send_directly(to, greeting);
         }
         has_changed
     }
 
     /// Passes on messages between two servers that cannot reach each other.
     pub fn relay(&mut self, to: ServerId, channel: Channel, messages: &[u8]) {
-        self.send_directly(to, channel, [&wire::encode(&Envelope::Relayed), messages].concat());
+        let envelope = format::take(&mut { messages });
+        let is_urgent = matches!(envelope, Ok(Envelope::Messages(header)) if header.sequence == 0);
+        let to = Destination { server: to, channel, is_urgent };
+        self.send_directly(to, [&wire::encode(&Envelope::Relayed), messages].concat());
     }
 
     /// Whether an envelope may be from a copy of a server that is still running.
@@ -127,8 +150,9 @@ impl Messenger {
 
     /// Greets a server at an address where it may be. Any other member there answers too.
     pub fn greet_at(&mut self, to: ServerId, address: Endpoint) {
+        let to @ Destination { channel, is_urgent, .. } = Destination::ordinary(to);
         let message = self.new_envelope(to).into();
-        self.closed.push(Output::Send { to: address, channel: Channel::Control, message });
+        self.closed.push(Output::Send { to: address, channel, message, is_urgent });
     }
 
     /// Notes an envelope, and says whether it is certain not to have been seen before.
@@ -152,23 +176,23 @@ impl Messenger {
     }
 
     pub fn flush(&mut self, outputs: &mut Vec<Output>) {
-        for ((to, channel), envelope) in std::mem::take(&mut self.open) {
-            self.close(to, channel, envelope);
+        for (to, envelope) in std::mem::take(&mut self.open) {
+            self.close(to, envelope);
         }
         outputs.append(&mut self.closed);
     }
 
-    fn envelope(&mut self, to: ServerId, channel: Channel) -> &mut Vec<u8> {
-        if !self.open.contains_key(&(to, channel)) {
+    fn envelope(&mut self, to: Destination) -> &mut Vec<u8> {
+        if !self.open.contains_key(&to) {
             let envelope = self.new_envelope(to);
-            self.open.insert((to, channel), envelope);
+            self.open.insert(to, envelope);
         }
-        self.open.entry((to, channel)).or_default()
+        self.open.entry(to).or_default()
     }
 
-    fn new_envelope(&mut self, to: ServerId) -> Vec<u8> {
+    fn new_envelope(&mut self, Destination { server: to, is_urgent, .. }: Destination) -> Vec<u8> {
         let peer = self.peers.entry(to).or_default();
-        peer.sent += 1;
+        peer.sent += u64::from(!is_urgent);
         let header = Header {
             cluster: self.metadata.cluster,
             from: self.me,
@@ -176,7 +200,7 @@ impl Messenger {
             endpoint: self.endpoint.clone(),
             boot_id: self.boot_id,
             to_boot_id: peer.boot_ids.front().map_or(0, |&(boot_id, _)| boot_id),
-            sequence: peer.sent,
+            sequence: if is_urgent { 0 } else { peer.sent },
             metadata_version: self.metadata.version,
             format: self.metadata.format,
             requires_witness: self.metadata.settings.require_witness,
@@ -187,19 +211,23 @@ impl Messenger {
         envelope
     }
 
-    fn close(&mut self, to: ServerId, channel: Channel, envelope: Vec<u8>) {
-        match self.relay_routes.relay_for(to) {
+    fn close(&mut self, to: Destination, envelope: Vec<u8>) {
+        match self.relay_routes.relay_for(to.server) {
             Some(relay) => {
-                let wrapper = wire::encode(&Envelope::Relay(to, channel));
-                self.send_directly(relay, channel, [&wrapper[..], &envelope].concat());
+                let wrapper = wire::encode(&Envelope::Relay(to.server, to.channel));
+                self.send_directly(
+                    Destination { server: relay, ..to },
+                    [&wrapper[..], &envelope].concat(),
+                );
             }
-            None => self.send_directly(to, channel, envelope),
+            None => self.send_directly(to, envelope),
         }
     }
 
-    fn send_directly(&mut self, to: ServerId, channel: Channel, envelope: Vec<u8>) {
-        if let Some(to) = self.endpoint_of(to).cloned() {
-            self.closed.push(Output::Send { to, channel, message: envelope.into() });
+    fn send_directly(&mut self, to: Destination, envelope: Vec<u8>) {
+        let Destination { server, channel, is_urgent } = to;
+        if let Some(to) = self.endpoint_of(server).cloned() {
+            self.closed.push(Output::Send { to, channel, message: envelope.into(), is_urgent });
         }
     }
 }

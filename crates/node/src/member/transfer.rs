@@ -21,6 +21,9 @@ use crate::{Channel, Lane};
 
 const CHUNK_BYTES: usize = 256 * BLOCK_PAYLOAD_BYTES;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time-out doubles, up to this, each time that a source which is up has missed it. On a slow
+/// link the chunk is probably still on its way, and asking again would only add another.
+const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
 /// A fetch fails when every source has failed this often in a row.
 const TRIES_PER_SOURCE: usize = 2;
 /// The most chunks that a source reads at once. Further requests are ignored, and their senders
@@ -95,6 +98,7 @@ pub struct Fetch {
     /// The servers to fetch from. The first is the one being asked.
     sources: Vec<ServerId>,
     failures: usize,
+    patience: Duration,
     may_link: bool,
     /// The blobs that are still to be copied. The last is the one being copied.
     missing: Vec<BlobId>,
@@ -144,6 +148,7 @@ pub fn fetch(
             purpose,
             sources,
             failures: 0,
+            patience: ANSWER_TIMEOUT,
             may_link,
             missing,
             copied: Vec::new(),
@@ -245,6 +250,9 @@ impl Transfers {
         let mut ended = Vec::new();
         for (&owner, fetch) in &mut self.fetches {
             if matches!(fetch.step, FetchStep::Asked { until } if cx.now >= until) {
+                if cx.liveness.is_up(fetch.sources[0]) {
+                    fetch.patience = (2 * fetch.patience).min(MAX_ANSWER_TIMEOUT);
+                }
                 fetch.turn_to_next_source();
             }
             let is_paced = fetch.purpose != TransferPurpose::Start;
@@ -274,7 +282,7 @@ impl Transfers {
                     }
                     let want = TransferMessage::Want { blob, offset, may_link };
                     cx.send(fetch.sources[0], Message::Transfer(want));
-                    fetch.step = FetchStep::Asked { until: cx.now + ANSWER_TIMEOUT };
+                    fetch.step = FetchStep::Asked { until: cx.now + fetch.patience };
                     fetch.renew_pin_at = cx.now + RENEW_PIN_AFTER;
                 }
             }
@@ -344,6 +352,7 @@ impl Fetch {
         }
         self.writer = writer;
         self.failures = 0;
+        self.patience = (self.patience * 7 / 8).max(ANSWER_TIMEOUT);
     }
 
     fn write(&mut self, cx: &mut MemberContext, blob: BlobId, bytes: Bytes) {

@@ -1,6 +1,6 @@
 //! A cluster of nodes on one thread and in virtual time. Messages and jobs take no time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +38,41 @@ pub struct Cluster {
     pub hung_log: Option<&'static str>,
     /// How many log syncs the servers have finished.
     pub syncs: u64,
+    /// If set, each server sends only so many bytes a second to each other.
+    pub link_bytes_per_s: Option<usize>,
+    pub links: BTreeMap<(String, String), SlowLink>,
+    /// The length of the collection's vectors, if it is not `DIM`.
+    pub dim: Option<usize>,
+}
+
+/// One direction of a connection. It never drops a message, so a test can see how much it must hold.
+#[derive(Default)]
+pub struct SlowLink {
+    waiting: VecDeque<Bytes>,
+    /// How much of the first message has left.
+    credit_bytes: usize,
+    pub peak_bytes: usize,
+}
+
+impl SlowLink {
+    fn push(&mut self, message: Bytes, is_urgent: bool) {
+        let overtakes = if is_urgent { self.waiting.len().saturating_sub(1) } else { 0 };
+        self.waiting.insert(self.waiting.len() - overtakes, message);
+        self.peak_bytes = self.peak_bytes.max(self.waiting.iter().map(Bytes::len).sum());
+    }
+
+    fn carry(&mut self, bytes: usize) -> Vec<Bytes> {
+        let mut arrived = Vec::new();
+        self.credit_bytes += bytes;
+        while let Some(next) = self.waiting.pop_front_if(|next| next.len() <= self.credit_bytes) {
+            self.credit_bytes -= next.len();
+            arrived.push(next);
+        }
+        if self.waiting.is_empty() {
+            self.credit_bytes = 0;
+        }
+        arrived
+    }
 }
 
 pub struct Host {
@@ -80,6 +115,11 @@ impl Cluster {
 
     pub fn step(&mut self) {
         self.now += STEP;
+        let bytes = self.link_bytes_per_s.unwrap_or(0) * STEP.as_millis() as usize / 1000;
+        let arrived = self.links.iter_mut().map(|((_, to), link)| (to.clone(), link.carry(bytes)));
+        for (to, messages) in Vec::from_iter(arrived) {
+            messages.into_iter().for_each(|message| self.give(&to, Input::Message(message)));
+        }
         for address in Vec::from_iter(self.hosts.keys().cloned()) {
             for output in self.hosts.get_mut(&address).unwrap().node.poll(self.now) {
                 match output {
@@ -88,6 +128,13 @@ impl Cluster {
                         if self.lost_text.is_some_and(|text| {
                             String::from_utf8_lossy(&message).contains(text)
                         }) => {}
+                    Output::Send { to, message, is_urgent, .. }
+                        if self.link_bytes_per_s.is_some() =>
+                    {
+                        self.sent.push(message.clone());
+                        let link = self.links.entry((address.clone(), to.to_string())).or_default();
+                        link.push(message, is_urgent);
+                    }
                     Output::Send { to, message, .. } => {
                         self.sent.push(message.clone());
                         self.give(&to, Input::Message(message));
@@ -147,7 +194,9 @@ impl Cluster {
     }
 
     pub fn create(&mut self) -> CollectionId {
-        let Reply::Changed { collection, .. } = self.ask("a", Request::Create(settings())) else {
+        let mut settings = settings();
+        settings.schema.dim = self.dim.unwrap_or(DIM);
+        let Reply::Changed { collection, .. } = self.ask("a", Request::Create(settings)) else {
             panic!("not created")
         };
         self.run_for(2);

@@ -10,6 +10,7 @@ mod long_logs;
 mod memory;
 mod revival;
 mod salvage;
+mod slow_links;
 mod stalled_disks;
 mod unreadable;
 mod upgrades;

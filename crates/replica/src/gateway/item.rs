@@ -28,6 +28,8 @@ pub(super) struct PendingItem {
     /// The last refusal that was retried because another leader might not repeat it. It is reported
     /// if the write runs out of time.
     pub setback: Option<Refusal>,
+    /// How often a read has had no answer in time.
+    pub timeouts: u32,
 }
 
 pub(super) enum ItemTask {
@@ -90,6 +92,14 @@ impl PendingItem {
         match &self.task {
             ItemTask::Upsert { vector, .. } => size_of::<Self>() + vector.len(),
             _ => size_of::<Self>(),
+        }
+    }
+
+    /// About how much the item puts on a link, either in its request or in the answer.
+    pub fn traffic_bytes(&self) -> usize {
+        64 + match self.task {
+            ItemTask::Upsert { .. } | ItemTask::Get => self.layout.space.schema().vector_bytes(),
+            ItemTask::Delete | ItemTask::List { .. } => 0,
         }
     }
 

@@ -13,7 +13,7 @@ mod ending;
 mod item;
 mod sending;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ use crate::context::WriteContext;
 use crate::leader::{Misplaced, ReassignBatch};
 use crate::message::ItemResponse;
 use crate::request::AcceptedRequest;
+use crate::window::ServerWindows;
 use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout, WriteOutcome};
 
 /// Once the items of one class take this much memory, new requests of that class are refused.
@@ -49,7 +50,9 @@ pub(crate) struct Gateway {
     congestion: BTreeMap<PartitionId, Congestion>,
     deadlines: BTreeSet<(Moment, RequestId)>,
     /// When each read that has been sent is to be retried if it has no answer, soonest first.
-    repeats: VecDeque<(Moment, u64)>,
+    repeats: BTreeSet<(Moment, u64)>,
+    /// The items that each server holds, counted by the vectors that go to it or may come back.
+    windows: ServerWindows,
     /// The reassignment batches that have ended, each with the ids whose reassignments were not
     /// saved.
     ended_reassignments: Vec<(RequestId, Vec<u64>)>,
@@ -156,6 +159,7 @@ impl Gateway {
                 held_by: None,
                 awaited,
                 setback: None,
+                timeouts: 0,
             };
             self.waiting_bytes[item.class() as usize] += item.bytes();
             let queue = self.queues.entry(item.directory_owner).or_default();

@@ -1,8 +1,8 @@
 //! Sends items to the leaders of their directories. Each leader has a bounded window of outstanding
-//! items. An upsert is held back while the partition that would store it is congested, and an item
-//! that was not taken is sent again.
+//! items, and the leaders on one server share a window of bytes. An upsert is held back while the
+//! partition that would store it is congested, and an item that was not taken is sent again.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use trellis_types::{Moment, PartitionId, ServerId};
@@ -11,16 +11,22 @@ use super::Gateway;
 use super::item::Class;
 use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ItemRequest, ItemTicket, ReplicaMessage};
+use crate::window::Charge;
 
 /// How many requests one directory's leader may hold from this gateway.
 const WINDOW: usize = 128;
+/// How many bytes of vectors it may hold. This is a part of its server's window, so that one
+/// directory that is held up leaves room for the others.
+const WINDOW_BYTES: usize = 256 << 10;
 /// How many items one turn may send. Routing a vector takes some microseconds, and other work waits
 /// for the turn to end.
 const ITEMS_PER_TURN: usize = 256;
 /// The pause before trying again a partition that is between leaders.
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// A read that has had no answer for this long is retried.
+/// A read that has had no answer for this long is retried. The wait doubles each time, up to
+/// `MAX_GET_PATIENCE`.
 const GET_PATIENCE: Duration = Duration::from_millis(500);
+const MAX_GET_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a report of congestion lasts unless it is repeated. Reports expire because the one that
 /// ends the congestion may be lost.
 const CONGESTION_LAPSES: Duration = Duration::from_secs(1);
@@ -36,7 +42,7 @@ pub(super) struct DirectoryQueue {
     /// of writes.
     last_list: u64,
     /// The items that the present leader holds.
-    pub window: BTreeSet<u64>,
+    pub window: BTreeMap<u64, Charge>,
     leader: Option<ServerId>,
     paused_until: Moment,
 }
@@ -58,6 +64,14 @@ impl DirectoryQueue {
         }
     }
 
+    /// Whether another item may be sent. One always may, however full the server's window is, so
+    /// that no directory starves.
+    fn has_room(&self, server_room: usize) -> bool {
+        let bytes = || self.window.values().map(Charge::bytes).sum::<usize>();
+        self.window.is_empty()
+            || self.window.len() < WINDOW && server_room > 0 && bytes() < WINDOW_BYTES
+    }
+
     /// Takes the item whose turn it is.
     fn pop(&mut self) -> Option<u64> {
         Class::ALL.iter().find_map(|_| {
@@ -65,7 +79,7 @@ impl DirectoryQueue {
             if Class::ALL[self.last_served] != Class::List {
                 return self.waiting[self.last_served].pop_front();
             }
-            let is_listing = self.window.contains(&self.last_list);
+            let is_listing = self.window.contains_key(&self.last_list);
             self.last_list = self.of_class(Class::List).pop_front_if(|_| !is_listing)?;
             Some(self.last_list)
         })
@@ -93,7 +107,9 @@ impl Gateway {
     }
 
     pub(super) fn send_items(&mut self, cx: &mut WriteContext) {
-        while let Some((_, number)) = self.repeats.pop_front_if(|(at, _)| cx.due(*at)) {
+        while let Some(&(_, number)) = self.repeats.first().filter(|(at, _)| cx.due(*at)) {
+            self.repeats.pop_first();
+            self.items.entry(number).and_modify(|item| item.timeouts += 1);
             self.retry(cx, number);
         }
         for (_, ended) in self.congestion.extract_if(.., |_, congestion| cx.due(congestion.until)) {
@@ -116,7 +132,8 @@ impl Gateway {
         self.queues.entry(partition).or_default().follow_leader(cx.topology.leader(partition));
         for _ in 0..most {
             let queue = self.queues.entry(partition).or_default();
-            if queue.window.len() >= WINDOW || !cx.due(queue.paused_until) {
+            let server_room = queue.leader.map_or(0, |leader| self.windows.room(leader));
+            if !queue.has_room(server_room) || !cx.due(queue.paused_until) {
                 return;
             }
             let Some(number) = queue.pop() else { return };
@@ -152,11 +169,12 @@ impl Gateway {
         item.held_by = Some(queue.leader.unwrap_or(cx.me));
         item.awaited = partition;
         if item.is_read() {
-            self.repeats.push_back((cx.now + GET_PATIENCE, number));
-            cx.wake_at(cx.now + GET_PATIENCE);
+            let patience = (GET_PATIENCE * (1 << item.timeouts.min(8))).min(MAX_GET_PATIENCE);
+            self.repeats.insert((cx.now + patience, number));
+            cx.wake_at(cx.now + patience);
         }
         let Some(leader) = queue.leader else { return };
-        queue.window.insert(number);
+        queue.window.insert(number, self.windows.charge(leader, item.traffic_bytes()));
         let ticket = ItemTicket { gateway: cx.me, number };
         let request = ItemRequest { ticket, id: item.id, action: item.action() };
         let patience = item.take_by - cx.now;

@@ -22,6 +22,7 @@ mod directory_owner;
 mod donor;
 mod linking;
 mod orphans;
+mod outbox_flow;
 mod outbox_sender;
 mod proposals;
 mod reassign_throttle;

@@ -11,6 +11,7 @@ use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::LeaderTurn;
 use super::directory_owner::DirectoryOwner;
+use super::outbox_flow::OutboxFlow;
 use crate::context::WriteContext;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::state::{
@@ -41,6 +42,7 @@ struct SendState {
     server: Option<ServerId>,
     /// When the wait for the next ack began.
     waiting_since: Moment,
+    flow: OutboxFlow,
 }
 
 /// An ack that may be sent once the entry at `index` has settled.
@@ -100,6 +102,7 @@ impl OutboxSender {
     /// to its former leader are probably lost.
     pub fn handle_elected(&mut self, partition: PartitionId) {
         if let Some(route) = self.routes.get_mut(&partition) {
+            route.flow.handle_moved(route.sent > route.acked);
             route.sent = route.acked;
             self.to_visit.push(partition);
         }
@@ -167,6 +170,7 @@ impl OutboxSender {
             }
             awaited |= !intent.is_last_step(message) || directory_owner.is_awaited(id);
         }
+        route.sent = route.flow.handle_ack(ack.next, route.sent);
         route.acked = ack.next;
         route.waiting_since = cx.now;
         self.to_visit.push(from);
@@ -240,13 +244,20 @@ impl SendState {
         let has_moved = self.server.replace(server) != Some(server);
         let is_urgent = outbox.has_urgent_from(self.acked);
         let patience = if is_urgent { RESEND_URGENT_AFTER } else { RESEND_AFTER };
-        if has_moved || cx.now >= self.waiting_since + patience {
+        if has_moved {
+            self.flow.handle_moved(self.sent > self.acked);
+            self.sent = self.acked;
+        } else if self.sent > self.acked
+            && cx.now >= self.waiting_since + self.flow.patience(patience)
+        {
+            self.flow.handle_timeout(self.sent);
             self.sent = self.acked;
         }
         if self.sent == self.acked {
             self.waiting_since = cx.now;
         }
-        let end = self.released.min(self.acked + WINDOW);
+        let numbers = [self.acked, self.sent, self.released.min(self.acked + WINDOW)];
+        let end = self.flow.admit(&mut cx.outbox_windows, server, outbox, numbers);
         while self.sent < end {
             let mut bytes = 0;
             let fits = |message: &&OutboxMessage| {

@@ -37,6 +37,11 @@ pub fn check_greeting(received: [u8; 4], expected: [u8; 4]) -> Result<(), Violat
     }
 }
 
+/// Whether a peer would accept a frame with this message.
+pub fn fits(message: &[u8]) -> bool {
+    message.len() + CHECKSUM_BYTES <= MAX_FRAME_BYTES
+}
+
 pub fn encode(message: &[u8], into: &mut BytesMut) {
     into.extend_from_slice(&((message.len() + CHECKSUM_BYTES) as u32).to_le_bytes());
     into.extend_from_slice(message);

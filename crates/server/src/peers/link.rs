@@ -1,23 +1,23 @@
-//! One connection to a peer, whichever end dialled it, and its bounded queue.
+//! One connection to a peer, whichever end dialled it.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use mio::event::Event as Readiness;
 use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::Socket;
 use super::frame::{self, Decoder};
+use super::queue::SendQueue;
 use crate::refusals;
 use crate::transport::Transport;
 
-/// Messages are dropped while this much is queued. The protocols above retransmit whatever matters.
-const MAX_QUEUED_BYTES: usize = 4 << 20;
-/// A buffer larger than this is given back once it is empty.
-const KEPT_BUFFER_BYTES: usize = 64 << 10;
+/// `TCP_NOTSENT_LOWAT`: how much the kernel may hold that it has yet to send. By default it holds
+/// megabytes, which no heartbeat could overtake.
+const UNSENT_BYTES: u32 = 128 << 10;
 /// Shorter than the second after which the kernel first retransmits a SYN, so that redialling
 /// notices a healed network sooner than the kernel would.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(800);
@@ -34,7 +34,7 @@ pub type Nonce = u64;
 pub struct PeerLink {
     /// `None` while the connection is being dialled.
     socket: Option<Socket>,
-    queue: BytesMut,
+    pub queue: SendQueue,
     decoder: Decoder,
     /// `None` until the other end's first frame has arrived, and then the nonce in that frame, if
     /// it had one.
@@ -47,7 +47,12 @@ impl PeerLink {
     pub fn new(nonce: Option<Nonce>) -> Self {
         let mut queue = BytesMut::from(&frame::GREETING[..]);
         frame::encode(nonce.map(Nonce::to_le_bytes).as_slice().as_flattened(), &mut queue);
-        Self { socket: None, queue, decoder: Decoder::default(), introduction: None }
+        Self {
+            socket: None,
+            queue: SendQueue::new(queue),
+            decoder: Decoder::default(),
+            introduction: None,
+        }
     }
 
     /// The nonce that the other end has sent.
@@ -55,16 +60,10 @@ impl PeerLink {
         self.introduction?
     }
 
-    /// Queues a message, or drops it if the queue is full.
-    pub fn push(&mut self, message: &[u8]) {
-        if self.queue.len() < MAX_QUEUED_BYTES {
-            frame::encode(message, &mut self.queue);
-        }
-    }
-
     pub fn open(&mut self, mut socket: Socket, poll: &Registry, token: Token) -> io::Result<()> {
         let options = SockRef::from(&socket.tcp);
         options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+        options.set_tcp_notsent_lowat(UNSENT_BYTES)?;
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
         poll.register(&mut socket.tcp, token, Interest::READABLE | Interest::WRITABLE)?;
         self.socket = Some(socket);
@@ -74,16 +73,12 @@ impl PeerLink {
     /// Writes as much as the socket takes. Returns whether the connection is still good.
     pub fn flush(&mut self) -> bool {
         let Some(socket) = &mut self.socket else { return true };
-        let was_large = self.queue.capacity() > KEPT_BUFFER_BYTES;
-        while !self.queue.is_empty() {
-            match socket.write(&self.queue) {
+        while let bytes @ [_, ..] = self.queue.front(Instant::now) {
+            match socket.write(bytes) {
                 Ok(written) => self.queue.advance(written),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return error.kind() == ErrorKind::WouldBlock,
             }
-        }
-        if was_large {
-            self.queue = BytesMut::new();
         }
         !socket.flush().is_err_and(|error| error.kind() != ErrorKind::WouldBlock)
     }

@@ -8,6 +8,7 @@
 
 pub mod frame;
 mod link;
+mod queue;
 mod socket;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -95,11 +96,15 @@ impl PeerConnections {
     }
 
     /// Queues a message for the next [`Self::flush`]. Delivery is not guaranteed.
-    pub fn send(&mut self, to: Endpoint, channel: Channel, message: &[u8]) {
+    pub fn send(&mut self, to: Endpoint, channel: Channel, message: Bytes, is_urgent: bool) {
         let Some(own) = self.route(to, channel) else { return };
         let peer = self.links[&own].peer().filter(|_| channel == Channel::Control);
         let token = *peer.and_then(|peer| self.shared.get(&peer)).unwrap_or(&own);
-        self.links.get_mut(&token).expect("a closed link is forgotten").push(message);
+        self.links
+            .get_mut(&token)
+            .expect("a closed link is forgotten")
+            .queue
+            .push(message, is_urgent);
         self.unflushed.insert(token);
     }
 

@@ -59,8 +59,8 @@ fn talk_until(low: &mut End, high: &mut End, channel: Channel, on_own: bool) {
     high.heard.clear();
     while low.heard_on_own() != Some(on_own) || high.heard_on_own() != Some(false) {
         assert!(Instant::now() < deadline, "the two did not settle on a connection");
-        low.peers.send(high.address(), channel, b"up");
-        high.peers.send(low.address(), channel, b"down");
+        low.peers.send(high.address(), channel, "up".into(), false);
+        high.peers.send(low.address(), channel, "down".into(), false);
         low.turn();
         high.turn();
     }

@@ -32,6 +32,8 @@ pub struct Server {
     pub directory: u64,
     pub process: Option<Process>,
     pub sync_time: Duration,
+    /// It takes effect at the next start. By default it is so small that tests outgrow it.
+    pub tail_bytes: u64,
     /// Added to every packet that it sends or is sent.
     pub link_delay: Duration,
     /// Its clock's speed, in hundredths of the true one.
@@ -107,6 +109,7 @@ impl Cluster {
             directory: 0,
             process: None,
             sync_time: SYNC,
+            tail_bytes: 16 << 10,
             link_delay: Duration::ZERO,
             clock_rate: 100,
             cannot_decode: b"",
@@ -180,8 +183,8 @@ impl Cluster {
 
     pub fn start(&mut self, server: usize) {
         let (id, now) = (ServerId(server as u32), self.clock(server));
-        let Server { disk, directory, .. } = &self.servers[server];
-        let mut process = Process::start(id, self.rng.random(), disk, *directory, now);
+        let Server { disk, directory, tail_bytes, .. } = &self.servers[server];
+        let mut process = Process::start(id, self.rng.random(), disk, *directory, *tail_bytes, now);
         process.groups.set_format(self.format);
         process.groups.set_servers(&ids(&Vec::from_iter(0..self.servers.len())));
         self.servers[server].process = Some(process);

@@ -127,7 +127,9 @@ impl Draft {
             return None;
         };
         let leader = cx.groups.leader(partition).filter(|_| cx.now >= sampling.ask_at)?;
-        sampling.ask_at = cx.now + ASK_AGAIN_AFTER;
+        // A sample is large, and may still be on its way. So each wait is as long as all before it.
+        let waited = GIVE_UP_AFTER.saturating_sub(self.deadline - cx.now);
+        sampling.ask_at = cx.now + ASK_AGAIN_AFTER.max(waited);
         Some((leader, GrowthMessage::WantSample { partition, one_in: sampling.one_in }))
     }
 

@@ -18,6 +18,9 @@ use crate::state::{ObservedNeighbour, PartitionCommand, PartitionState};
 /// proportion to their backlogs, because writers wait for the partition that is furthest behind.
 const MAX_SEARCHES: usize = 192;
 const MIN_SEARCHES: usize = 4;
+/// A search that takes this long, which is half the time that it is allowed, has been queueing.
+/// While cells are changing, the searches of all servers may start on the same three.
+const SLOW_SEARCH: Duration = Duration::from_millis(500);
 /// How many vertices may be between the start of their search and their `Link` command's effect.
 const MAX_UNDER_WAY: usize = 512;
 /// Linking pauses while this many back-edges wait to be placed. Otherwise it would search a graph
@@ -40,6 +43,31 @@ pub struct LinkingTicket {
     number: u64,
 }
 
+/// How many searches a leader may run, given how long they take. As in TCP, it grows by one for each
+/// round of quick searches, and shrinks to a fraction after a slow one.
+struct SearchWindow {
+    size: f32,
+    shrunk_at: Moment,
+}
+
+impl Default for SearchWindow {
+    fn default() -> Self {
+        Self { size: 4.0 * MIN_SEARCHES as f32, shrunk_at: Moment::ZERO }
+    }
+}
+
+impl SearchWindow {
+    fn record(&mut self, began: Moment, is_found: bool, now: Moment) {
+        if now - began < SLOW_SEARCH {
+            self.size = (self.size + f32::from(is_found) / self.size).min(MAX_SEARCHES as f32);
+        } else if began >= self.shrunk_at {
+            // Searches that began earlier say nothing about the present size.
+            self.size = (self.size / if is_found { 2.0 } else { 4.0 }).max(1.0);
+            self.shrunk_at = now;
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Linking {
     /// `fresh` and `under_linked` are served alternately, so that neither inserts nor the repairs
@@ -47,7 +75,9 @@ pub(super) struct Linking {
     fresh: VecDeque<Address>,
     under_linked: VecDeque<Address>,
     under_linked_next: bool,
-    searches: BTreeMap<LinkingTicket, (Address, Vec<f32>)>,
+    /// Each has its vertex, that vertex's point, and when it began.
+    searches: BTreeMap<LinkingTicket, (Address, Vec<f32>, Moment)>,
+    window: SearchWindow,
     proposed: BTreeSet<Address>,
     paused_until: Moment,
     /// The backlog level that was last reported to all servers. `reminder` is when to repeat it.
@@ -80,7 +110,8 @@ impl Linking {
         ticket: LinkingTicket,
         found: Option<Vec<LinkCandidate>>,
     ) {
-        let Some((vertex, point)) = self.searches.remove(&ticket) else { return };
+        let Some((vertex, point, began)) = self.searches.remove(&ticket) else { return };
+        self.window.record(began, found.is_some(), turn.cx.now);
         let state = turn.state;
         let graph = &state.index.read().graph;
         if !graph.state(vertex).is_live() || graph.point(vertex).as_ref() != Some(&point) {
@@ -116,7 +147,7 @@ impl Linking {
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
         let share = MAX_SEARCHES * self.backlog() / cx.linking_backlog.max(1);
-        while self.searches.len() < share.clamp(MIN_SEARCHES, MAX_SEARCHES)
+        while self.searches.len() < share.max(MIN_SEARCHES).min(self.window.size as usize)
             && self.searches.len() + self.proposed.len() < MAX_UNDER_WAY
             && state.protocol.offers.len() < MAX_WAITING_OFFERS
             && cx.due(self.paused_until)
@@ -140,7 +171,7 @@ impl Linking {
             graph.state(vertex) == Slot::Fresh || state.protocol.under_linked.contains(&vertex);
         let Some(point) = graph.point(vertex).filter(|_| wanted) else { return };
         let ticket = LinkingTicket { partition: state.partition, number: cx.number() };
-        self.searches.insert(ticket, (vertex, point.clone()));
+        self.searches.insert(ticket, (vertex, point.clone(), cx.now));
         let collection = state.layout.collection;
         let request = LinkingRequest { collection, vertex, point, count: LINKING_CANDIDATES };
         cx.output(Output::Link(ticket, request));

@@ -45,6 +45,11 @@ pub struct Cluster {
     /// A linking search answers with what it saw up to this long ago.
     pub search_time: Duration,
     pub searches_fail: bool,
+    /// If set, all linking searches queue for one thread, which takes this long over each. Those
+    /// that would wait for longer than a second expire, and are counted.
+    pub search_cost: Option<Duration>,
+    pub expired_searches: usize,
+    searcher_busy_until: Moment,
     /// Whether linking searches miss fresh vertices, as real ones may, since no edge leads to them.
     pub searches_miss_fresh: bool,
     pub replies: BTreeMap<RequestId, Result<WritePathReply, Error>>,
@@ -96,6 +101,9 @@ impl Cluster {
             disk_full: BTreeSet::new(),
             search_time: STEP,
             searches_fail: false,
+            search_cost: None,
+            expired_searches: 0,
+            searcher_busy_until: Moment::ZERO,
             searches_miss_fresh: false,
             replies: BTreeMap::new(),
             arrivals: BTreeMap::new(),
@@ -286,6 +294,19 @@ impl Cluster {
                 }
             }
             Item::Other(Output::Job(job)) => self.schedule(id, 3 * STEP, Arrival::Done(job.run())),
+            Item::Other(Output::Link(ticket, request)) if self.search_cost.is_some() => {
+                let cost = self.search_cost.unwrap_or_default();
+                let ends = self.searcher_busy_until.max(self.now) + cost;
+                let expires = self.now + Duration::from_secs(1);
+                let found = (ends <= expires).then(|| self.nearest(&request));
+                match found {
+                    Some(_) => self.searcher_busy_until = ends,
+                    None => self.expired_searches += 1,
+                }
+                self.counter += 1;
+                let arrival = Arrival::Neighbours(ticket, found);
+                self.arrivals.insert((ends.min(expires), self.counter), (id, arrival));
+            }
             Item::Other(Output::Link(ticket, request)) => {
                 let found = (!self.searches_fail).then(|| self.nearest(&request));
                 self.schedule(id, self.search_time, Arrival::Neighbours(ticket, found));

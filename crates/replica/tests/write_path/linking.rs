@@ -50,6 +50,21 @@ fn a_vertex_is_linked_again_if_all_of_its_neighbours_were_deleted_during_its_sea
 }
 
 #[test]
+fn leaders_whose_searches_all_queue_for_one_thread_run_no_more_than_it_can_finish() {
+    const COUNT: usize = 600;
+    let mut cluster = Cluster::new(14);
+    cluster.search_cost = Some(Duration::from_millis(20));
+    insert(&mut cluster, 0..COUNT as u64);
+    // The thread is kept busy, too.
+    cluster.run_for(Duration::from_millis(22 * COUNT as u64));
+    for &partition in cluster.placement.keys() {
+        let graph = &cluster.searchable(partition).next().unwrap().read().graph;
+        assert_eq!(graph.addresses(SlotState::Fresh).count(), 0);
+    }
+    assert!(cluster.expired_searches < COUNT / 5, "{}", cluster.expired_searches);
+}
+
+#[test]
 fn the_only_vertex_of_a_collection_is_not_linked_for_ever() {
     let mut cluster = Cluster::new(13);
     insert(&mut cluster, 0..1);

@@ -10,8 +10,14 @@ the blur out, so the search took them for equal vectors and read a few. One minu
 **Fix.**
 
 - **A frame** (`vector/src/frame.rs`). An import looks at its sample. If the blur would be a few thousandths of what the finer axes vary
-  by, it subtracts each axis's median. Axes that are still large, and have few values, are left out of the rotation. The frame is part
-  of the router, so it reaches servers and clients as that does, and later generations keep it. Ordinary data gets none.
+  by, it subtracts each axis's median. Up to eight axes that are still large, or have had just one large value, are left out of the
+  rotation. The frame is part of the router, so it reaches servers and clients as that does, and later generations keep it. Ordinary data
+  gets none.
+- **A collection that is created empty** has one cell, so at first only its one partition depends on the frame. Its leader chooses one from
+  the first upserts and proposes it ahead of them (`replica/src/state/frame.rs`). The first router takes it from that partition's sample,
+  and new partitions from the command that gives them their cells, since their servers' layouts may be old.
+- **A code that has clipped a component** counts its error three times. On an axis that is not rotated the error is not spread evenly,
+  and with 5,000 tenant numbers recall was 0.946 without that.
 - **Sifting** (`search/src/sifting.rs`), for what has no frame or has outgrown it. A score's error now includes the blur. If that is as
   large as the gaps among the best vertices, or if more vertices have the query's fingerprint than a shortlist takes, the walk stops.
   The search then goes through every cell that can hold a result, and reads each record that its code does not rule out. It is partial if
@@ -30,12 +36,14 @@ In one process, at k = 10, on cases of `tests/hard/magnitudes.py`. "No frame" wa
 | `far-offset`, 60,000 | 0.365 | 1.000 | 58,250 | 1.000 | 20 |
 | `dates`, 100,000 | 0.018 | 1.000 | 62,186 | 1.000 | 16 |
 
-**Tests.** `search/tests/searches/magnitudes.rs`, and `only_a_vector_whose_distances_would_underflow_is_too_short`.
+**Tests.** `search/tests/searches/magnitudes.rs`, `trellis/tests/processes/magnitudes.rs`, and `only_a_vector_whose_distances_would_underflow_is_too_short`.
 
-**Cost.** Format 4: the router's frame, the baton's place in a sifting, and a hit's precise distance, which travels only if f32 cannot
+**Cost.** Format 4: the frame in the router, in a partition's log and state and in its sample, the baton's place in a sifting, and a hit's precise distance, which travels only if f32 cannot
 order the hits. An older Rust client cannot read a router that has a frame. Until an upgrade is finalized no search can sift, and one that
 should is partial. A backup that holds a vector shorter than 1e-20 is refused by `import`. Every walk makes two more checks, whose time
 was not measured.
 
-**What is left.** Sifting takes about a microsecond for each cached record. So with no frame, and tens of thousands of vectors within
-the blur, a search is partial at the default deadline. Exporting and importing gives the collection a frame.
+**What is left.** Sifting takes about a microsecond for each cached record. So with no frame that suits it, and tens of thousands of
+vectors within the blur, a search is partial at the default deadline (`known_issue_w2_...`). That is so if an older build made the collection,
+or if its first vectors were unlike the rest. A frame cannot change, since every code and home depends on it. Exporting and importing
+gives the collection a new one.

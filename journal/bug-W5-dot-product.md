@@ -4,7 +4,7 @@
 was 1.6 times as long.
 
 **Unequal scales.** A code's error is a share of the whole offset, which the widest features make up, and the rotation spreads it over
-all axes. A query that weighs the narrow features sees mostly that error. An import now gives such data a
+all axes. A query that weighs the narrow features sees mostly that error. An import, or a first batch of upserts, now gives such data a
 [frame](bug-W2-large-coordinates.md) that scales each axis by a power of two, and queries inversely. With no frame, the walk sees that the
 error is near half of the deviation of the scores on a slab, where a tenth is usual, and the search sifts. On `raw-features-dot`, 100,000
 rows, that reads nearly every record, and the frame brings it to 31.

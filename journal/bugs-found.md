@@ -94,7 +94,7 @@ panic of the last row above: libFuzzer stops at any panic, even one that is caug
 | Writes were refused seconds after files were damaged | Each was the first to read a bad block of a directory. | It waits the tick that the leadership takes to move. |
 | A search could name a healthy partition as missing (found by reading) | A server that could do nothing about one partition was passed over for all. | It is passed over for that one. |
 | A count that was called current was up to a sixth short, just after a restart | A replica that was replaying its log spoke for the partition, because Raft had handed it the most entries. | Only a replica that holds a lease is current. |
-| A count that was called current was 9% short, while a server stuttered | Probably vectors that moved between one server's figures and another's, 0.8 s later. | A slow status poll of a changing collection is not current. |
+| A count that was called current was 9% short, while a server stuttered | Probably vectors that moved between one server's figures and another's, 0.8 s later. | No count of a changing collection is current ([W9](bug-W9-admitted.md)). |
 | A search for an id's old vector missed the new one, right beside it, once in 68,545 | The old vertex's tombstone kept its neighbours from taking edges to the new one, and the search ignored a forwarding pointer that was older than itself. | Tombstones keep no edge out, and forwarding pointers count for their whole second: [overwrites.md](overwrites.md). The guarantee was at first weakened instead, and has been restored. |
 
 The test of real processes that loses every disk in turn found one that the audit had not. A metadata voter that was being rebuilt saw its former self

@@ -35,3 +35,4 @@ pub use sweep::EdgeRef;
 /// The maximum degree in a new collection. That many edges and their one-byte count fill one cache
 /// line.
 pub const DEFAULT_MAX_DEGREE: usize = 21;
+pub use trellis_vector::Frame;

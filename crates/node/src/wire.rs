@@ -12,7 +12,7 @@ use trellis_cluster::{
     ClusterId, CommandOutcome, Endpoint, Metadata, MetadataCommand, ProposalTicket, ServerMetadata,
 };
 use trellis_consensus::Packet;
-use trellis_graph::LongVectors;
+use trellis_graph::{Frame, LongVectors};
 use trellis_replica::{GrowthProgress, ReplicaFigures};
 use trellis_store::BlobId;
 use trellis_types::format::{self, Format, FormatVersion, Since};
@@ -171,7 +171,14 @@ pub enum GrowthMessage {
     /// Asks a partition's leader for one in so many of its points.
     WantSample { partition: PartitionId, one_in: u32 },
     /// The answer to `WantSample`, with the points laid end to end.
-    Sample { partition: PartitionId, one_in: u32, points: Vec<f32> },
+    Sample {
+        partition: PartitionId,
+        one_in: u32,
+        points: Vec<f32>,
+        /// The frame of the points. A collection that has yet to grow has no router to hold it.
+        #[serde(with = "Since::<4>")]
+        frame: Frame,
+    },
 }
 
 /// About one partition's list of its longest vectors.
@@ -252,6 +259,9 @@ pub struct ReplicaSummary {
     pub lag: u64,
     pub disk_bytes: u64,
     pub figures: ReplicaFigures,
+    /// The layout version that the replica has applied.
+    #[serde(with = "Since::<4>")]
+    pub layout_version: LayoutVersion,
 }
 
 pub fn encode(value: &impl Format) -> Bytes {

@@ -58,12 +58,17 @@ impl Replica {
         let Stored { mut index, directory, protocol } = stored;
         index.last_removal = applied;
         let index = Arc::new(SharedIndex::new(index).behind(cx.gate.clone()));
+        // Pointers are not saved, so those of the removals that a checkpoint covers are gone.
+        if protocol.totals.deletes > 0 {
+            index.forwarding_pointers.forget_until(cx.now);
+        }
         for (&id, &mark) in &protocol.provisional {
             index.set_provisional(id, Some(mark));
         }
         let events = Vec::new();
-        let state =
+        let mut state =
             PartitionState { partition, layout, index, directory, protocol, applied, events };
+        state.set_frame(state.protocol.frame.clone());
         state.index.write().generation = state.layout_version().generation;
         let saver = Saver::new(cx.number(), &state);
         Self {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use trellis_routing::{Diagnosis, FailureDetector, Hedger, OWN_PAUSE};
+use trellis_types::timing::despite_drift;
 use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
@@ -154,7 +155,7 @@ impl Coordinator {
     pub fn finish(
         &mut self,
         ticket: SearchTicket,
-        outcome: &Result<ResultSet, SearchError>,
+        outcome: &mut Result<ResultSet, SearchError>,
         now: Moment,
     ) -> Option<Baton> {
         let search = self.searches.get_mut(&ticket)?;
@@ -165,6 +166,11 @@ impl Coordinator {
         }
         let search = self.searches.remove(&ticket)?;
         self.alarms.remove(&(search.alarm, ticket));
+        if let Ok(result_set) = outcome {
+            let age = despite_drift(now - search.started);
+            result_set.partial |=
+                result_set.pointers_go_back_ms.is_some_and(|ms| u128::from(ms) <= age.as_millis());
+        }
         if let (Ok(result_set), true) = (outcome, search.baton.is_for_client()) {
             const WEIGHT: f32 = 1.0 / 64.0;
             let error = (now - search.started).as_secs_f32() - self.mean_s;

@@ -336,7 +336,9 @@ impl Engine {
         };
         baton.result_set.lighten(view.format);
         let is_here = |partition| collection.local.contains_key(&partition);
-        sifting::narrow(&mut baton, &collection.layout, view.format, is_here);
+        if baton.sifting.is_some() {
+            sifting::narrow(&mut baton, &collection.in_frame().layout, view.format, is_here);
+        }
         match self.next_step(view, &collection.layout, &mut baton, now) {
             Some(BatonStep::Stay) => self.hold(view, baton, now),
             Some(BatonStep::Pause) => self.paused.push_back((now, baton)),
@@ -407,9 +409,10 @@ impl Engine {
             return;
         }
         let collection = match self.accept(view, &baton, now) {
-            Ok(collection) => collection,
+            Ok(collection) => collection.in_frame(),
             Err(error) => return self.reject(view, &baton, error, now),
         };
+        let collection = &*collection;
         // A hedge that has been accepted is an ordinary baton from now on.
         baton.is_spare = false;
         // This server cannot walk cells of a generation that it has yet to load.
@@ -458,7 +461,7 @@ impl Engine {
                 (saved.baton, Cow::Owned(saved.collection), Some(*saved.progress))
             }
             None => match view.collections.get(&sliced.original.collection) {
-                Some(collection) => (sliced.original.clone(), Cow::Borrowed(collection), None),
+                Some(collection) => (sliced.original.clone(), collection.in_frame(), None),
                 None => {
                     return self.reject(
                         view,
@@ -640,8 +643,8 @@ impl Engine {
         match news {
             News::HandedOff(server) => self.coordinator.record_hand_off(ticket, server),
             News::Abandoned(server) => self.coordinator.record_abandoned(ticket, server, now),
-            News::Finished(outcome) => {
-                if let Some(baton) = self.coordinator.finish(ticket, &outcome, now) {
+            News::Finished(mut outcome) => {
+                if let Some(baton) = self.coordinator.finish(ticket, &mut outcome, now) {
                     self.answer(&baton, outcome, now);
                 }
             }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
-use trellis_store::{ForwardingPointer, SharedIndex};
+use trellis_store::{ForwardingPointer, ForwardingPointers, SharedIndex};
 use trellis_types::{Address, Moment, ServerId};
 use trellis_vector::Space;
 
@@ -83,6 +83,8 @@ pub(crate) struct PointerSources {
     /// Each replica, with the age of the oldest of its forwarding pointers that may matter.
     replicas: Vec<(Arc<SharedIndex>, Duration)>,
     query_point: Vec<f32>,
+    /// Whether no earlier visit has looked anywhere.
+    is_first: bool,
 }
 
 impl PointerSources {
@@ -92,6 +94,7 @@ impl PointerSources {
         baton: &mut Baton,
         collection: &CollectionView,
         point: &[f32],
+        now: Moment,
     ) -> Option<Self> {
         if baton.purpose != Purpose::Hits {
             return None;
@@ -108,11 +111,19 @@ impl PointerSources {
             Some(_) => Some(Duration::MAX),
             None => None,
         };
+        let may_matter = |pointers: &ForwardingPointers| {
+            let is_recent = |until| now - until < baton.lifetime;
+            !pointers.is_empty() || pointers.forgotten_until().is_some_and(is_recent)
+        };
         let replicas =
-            collection.local.iter().filter(|(_, replica)| !replica.forwarding_pointers.is_empty());
+            collection.local.iter().filter(|(_, replica)| may_matter(&replica.forwarding_pointers));
         let replicas = replicas.filter_map(|(&id, replica)| Some((replica.clone(), span_of(id)?)));
         let replicas: Vec<_> = replicas.collect();
-        (!replicas.is_empty()).then(|| Self { replicas, query_point: point.to_vec() })
+        (!replicas.is_empty()).then(|| Self {
+            replicas,
+            query_point: point.to_vec(),
+            is_first: seen_before == 0,
+        })
     }
 
     /// Records a forwarded hit for each forwarding pointer whose new vector would be a result.
@@ -156,6 +167,20 @@ impl PointerSources {
             } else {
                 replica.forwarding_pointers.for_each(&mut collect);
             }
+        }
+    }
+
+    /// Records how far back these replicas' pointers go, if the search may be older than that. Call
+    /// this after [`Self::collect_hits`], once the baton has been charged for its visit.
+    pub fn note_forgotten(&self, baton: &mut Baton, now: Moment) {
+        let forgotten =
+            self.replicas.iter().map(|(at, _)| at.forwarding_pointers.forgotten_until());
+        let Some(memory) = forgotten.flatten().max().map(|until| now - until) else { return };
+        baton.result_set.partial |= memory <= baton.age();
+        // A baton is not charged for its time on the network, so only its coordinator knows its age.
+        if !self.is_first && memory < baton.lifetime {
+            let known = baton.result_set.pointers_go_back_ms.get_or_insert(u32::MAX);
+            *known = memory.as_millis().min((*known).into()) as u32;
         }
     }
 }

@@ -67,7 +67,7 @@ impl Reranking {
             space: collection.layout.space.clone(),
             shortlist,
             filter: ProvisionalFilter::after_walk(&baton, collection, point),
-            pointer_sources: PointerSources::after_walk(&mut baton, collection, point),
+            pointer_sources: PointerSources::after_walk(&mut baton, collection, point, now),
             round: VecDeque::new(),
             reads_asked: if baton.sifting.as_ref().is_some_and(Sifting::has_read) {
                 LONG_READS
@@ -146,6 +146,9 @@ impl Reranking {
             pointer_sources.collect_hits(&mut self.baton, &self.space, self.arrived);
         }
         self.baton.time_left = self.time_left(now);
+        if let Some(pointer_sources) = &self.pointer_sources {
+            pointer_sources.note_forgotten(&mut self.baton, now);
+        }
         self.baton
     }
 

@@ -29,6 +29,10 @@ pub(crate) struct ResultSet {
     pub partial: bool,
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,
+    /// The shortest time for which a replica that the search visited had kept all forwarding
+    /// pointers. A search that has taken longer may have lost an id that was overwritten meanwhile.
+    #[serde(with = "Since::<4>")]
+    pub pointers_go_back_ms: Option<u32>,
 }
 
 /// A hit, and which write of its id it comes from.
@@ -96,8 +100,9 @@ impl ResultSet {
     }
 
     /// Drops the precise distances before the hits travel, unless f32 cannot order the hits and the
-    /// cluster's `format` has room for them.
+    /// cluster's `format` has room for them. Drops anything else that the format has no room for.
     pub fn lighten(&mut self, format: FormatVersion) {
+        self.pointers_go_back_ms.take_if(|_| format < FormatVersion::SAFEGUARDS);
         let has_ties =
             self.hits.windows(2).any(|pair| pair[0].hit.distance == pair[1].hit.distance);
         let is_tiny = self.hits.iter().any(|found| found.hit.distance.is_subnormal());

@@ -1,5 +1,6 @@
 //! What a search thread knows of the cluster: an immutable snapshot, replaced when anything changes.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -38,6 +39,18 @@ pub struct CollectionView {
 }
 
 impl CollectionView {
+    /// This view, in the space of its replicas' points. A collection that was created empty gets
+    /// its frame from its first partition's log, and no layout has it until the collection grows.
+    pub(crate) fn in_frame(&self) -> Cow<'_, Self> {
+        let is_new = self.layout.router.cell_count() == 1 && self.layout.space.frame().is_none();
+        let first = self.local.values().next().filter(|_| is_new);
+        let Some(space) = first.and_then(|replica| replica.space()) else {
+            return Cow::Borrowed(self);
+        };
+        let layout = RoutingLayout { space: space.clone(), ..self.layout.clone() };
+        Cow::Owned(Self { layout, ..self.clone() })
+    }
+
     /// This server's replica of a cell's partition, if the replica holds a read lease.
     pub(crate) fn leased(&self, cell: CellId, now: Moment) -> Option<(PartitionId, &SharedIndex)> {
         let partition = self.layout.partition_of(cell)?;

@@ -9,7 +9,7 @@
 //! array.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -51,6 +51,8 @@ impl ForwardingPointer {
 pub struct ForwardingPointers {
     kept: RwLock<Kept>,
     has_any: AtomicBool,
+    /// See [`Self::forgotten_until`].
+    forgotten_until_nanos: AtomicU64,
     /// The anchor of all codes.
     origin: Vec<f32>,
 }
@@ -68,7 +70,12 @@ struct Kept {
 
 impl ForwardingPointers {
     pub fn new(dim: usize) -> Self {
-        Self { kept: RwLock::default(), has_any: AtomicBool::new(false), origin: vec![0.0; dim] }
+        Self {
+            kept: RwLock::default(),
+            has_any: AtomicBool::new(false),
+            forgotten_until_nanos: AtomicU64::new(0),
+            origin: vec![0.0; dim],
+        }
     }
 
     /// Adds a pointer. Call this before the old vertex is removed. The pointer does not begin to
@@ -92,7 +99,22 @@ impl ForwardingPointers {
         let mut kept = self.kept.write();
         let undated = kept.pointers.iter_mut().rev().take_while(|(at, _)| *at == Moment::NEVER);
         undated.for_each(|(at, _)| *at = now);
+        if self.forgotten_until() == Some(Moment::NEVER) {
+            self.forget_until(now);
+        }
         self.forget_while(&mut kept, |at, _| at + KEPT_FOR < now);
+    }
+
+    /// If any pointer is missing, a time that is no earlier than the last removal that has none. A
+    /// search that began before it may have lost an id.
+    pub fn forgotten_until(&self) -> Option<Moment> {
+        let nanos = self.forgotten_until_nanos.load(Ordering::SeqCst);
+        (nanos > 0).then(|| Moment::from_nanos(nanos))
+    }
+
+    /// Records that removals until `moment` may have no pointers.
+    pub fn forget_until(&self, moment: Moment) {
+        self.forgotten_until_nanos.store(moment.as_nanos(), Ordering::SeqCst);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -138,7 +160,8 @@ impl ForwardingPointers {
     /// the total size of all pointers.
     fn forget_while(&self, kept: &mut Kept, is_due: impl Fn(Moment, usize) -> bool) {
         let Kept { pointers, codes, bytes } = kept;
-        while let Some((_, oldest)) = pointers.pop_front_if(|(at, _)| is_due(*at, *bytes)) {
+        while let Some((at, oldest)) = pointers.pop_front_if(|(at, _)| is_due(*at, *bytes)) {
+            self.forget_until(at);
             *bytes -= oldest.bytes();
         }
         let needed = pointers.len() * self.code_bytes();

@@ -1,13 +1,14 @@
 //! One replica's searchable state, and how it is shared with the search threads.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use trellis_graph::Graph;
 use trellis_types::{Address, Moment, Schema};
+use trellis_vector::Space;
 
 use crate::checkpoint::SavedLayers;
 use crate::{ForwardingPointers, Gate, Located, NoGate, Records};
@@ -68,6 +69,8 @@ pub struct SharedIndex {
     /// tell so without taking a lock.
     provisional: RwLock<BTreeMap<u64, Provisional>>,
     has_provisional: AtomicBool,
+    /// The space of the points, if the partition's log has given it a frame.
+    space: OnceLock<Arc<Space>>,
     pub forwarding_pointers: ForwardingPointers,
 }
 
@@ -84,6 +87,7 @@ impl SharedIndex {
             visits: AtomicU32::new(0),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
+            space: OnceLock::new(),
         }
     }
 
@@ -114,6 +118,16 @@ impl SharedIndex {
     /// See [`Gate::begin_activity`].
     pub fn begin_activity(&self, activity: &'static str) {
         self.gate.begin_activity(activity);
+    }
+
+    /// The space of the points, if it may differ from that of the server's layout.
+    pub fn space(&self) -> Option<&Arc<Space>> {
+        self.space.get()
+    }
+
+    /// Only the first call has any effect.
+    pub fn set_space(&self, space: Space) {
+        self.space.get_or_init(|| Arc::new(space));
     }
 
     /// Marks an id's new vertex as provisional, before it is inserted, or confirms it with `None`.

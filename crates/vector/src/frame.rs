@@ -2,10 +2,8 @@
 //!
 //! The rotation mixes all components, so the largest sets the rounding of all the others, and under
 //! the dot product the error of their codes too. A frame takes that size out and keeps every
-//! ranking. An import chooses it from its sample, and it is then fixed for the life of the
-//! collection. Ordinary data gets the empty frame, which does nothing.
-
-use std::collections::BTreeMap;
+//! ranking. It is chosen from an import's sample or from a new collection's first upserts, and is
+//! then fixed for the life of the collection. Ordinary data gets the empty frame, which does nothing.
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Metric;
@@ -13,6 +11,12 @@ use trellis_types::Metric;
 /// A component is large if it is this many times the length of what the finer axes vary by. The
 /// rotation's rounding is then a few thousandths of that length.
 const LARGE: f64 = 1e4;
+/// The most axes that are left out of the rotation.
+const MOST_APART: usize = 8;
+/// Fewer rows than this say too little about the axes' scales.
+const FEWEST_ROWS: usize = 8;
+/// With this many rows, their spreads are taken to be those of the whole collection.
+const FAIR_ROWS: usize = 1024;
 /// Under the dot product, axes are rescaled if that can make the codes' error this many times
 /// smaller.
 const UNEQUAL: f64 = 4.0;
@@ -26,8 +30,8 @@ const MOST_HALVINGS: u8 = 44;
 pub struct Frame {
     /// Subtracted from vectors and queries, under L2 and cosine.
     origin: Vec<f64>,
-    /// Whether the axis is left out of the rotation. Such an axis has a few large values, each of
-    /// which fills cells of its own, so it is seldom any part of a code.
+    /// Whether the axis is left out of the rotation. Such an axis has large values, and those that
+    /// many vectors share get cells or anchors of their own, so that they are no part of a code.
     is_apart: Vec<bool>,
     /// Under the dot product, how often a vector's component is halved. A query's is halved the
     /// less, so that every product shrinks alike and nothing can overflow.
@@ -45,52 +49,49 @@ struct Axis {
 }
 
 impl Frame {
-    /// The frame for a collection of `cells` cells. `rows` is a sample, normalised under cosine.
-    pub(crate) fn choose(metric: Metric, rows: &[Vec<f64>], cells: usize) -> Self {
+    /// The frame for a collection of which `rows` is a sample, normalised under cosine.
+    pub(crate) fn choose(metric: Metric, rows: &[Vec<f64>]) -> Self {
         let Some(first) = rows.first() else { return Self::default() };
         let axes = Vec::from_iter((0..first.len()).map(|at| Axis::of(rows, at)));
-        let mut spreads = Vec::from_iter(axes.iter().map(|a| a.spread).filter(|&s| s > 0.0));
+        // If all rows are equal, the sizes of their components are the only guide.
+        let are_equal = axes.iter().all(|axis| axis.spread == 0.0);
+        let spread = |axis: &Axis| if are_equal { axis.median.abs() } else { axis.spread };
+        let mut spreads = Vec::from_iter(axes.iter().map(spread).filter(|&spread| spread > 0.0));
         spreads.sort_by(f64::total_cmp);
         match metric {
             _ if spreads.is_empty() => Self::default(),
-            Metric::Dot => Self::rescaling(&axes, spreads[(spreads.len() - 1) / 2]),
+            Metric::Dot if are_equal || rows.len() < FEWEST_ROWS => Self::default(),
+            Metric::Dot => {
+                Self::rescaling(&axes, spreads[(spreads.len() - 1) / 2], rows.len() >= FAIR_ROWS)
+            }
             Metric::L2 | Metric::Cosine => {
                 let fine = spreads[(spreads.len() - 1) / 4] * (spreads.len() as f64).sqrt();
-                Self::shifting(&axes, rows, LARGE * fine, cells)
+                Self::shifting(metric, &axes, LARGE * fine)
             }
         }
     }
 
-    fn shifting(axes: &[Axis], rows: &[Vec<f64>], large: f64, cells: usize) -> Self {
-        let farthest = axes.iter().map(|axis| (axis.median.abs() + axis.reach).powi(2));
-        if farthest.sum::<f64>().sqrt() < large {
+    fn shifting(metric: Metric, axes: &[Axis], large: f64) -> Self {
+        let farthest = |axis: &Axis| axis.median.abs() + axis.reach;
+        if axes.iter().map(|axis| farthest(axis).powi(2)).sum::<f64>().sqrt() < large {
             return Self::default();
         }
-        let mut is_apart = Vec::from_iter(axes.iter().map(|axis| axis.reach >= large));
-        // Rows that agree on all the large axes are told apart only by the rest. If they are few,
-        // a search can simply read them all.
-        let mut alike = BTreeMap::<Vec<u64>, usize>::new();
-        for row in rows {
-            let tags = row.iter().zip(&is_apart).filter(|&(_, &is_apart)| is_apart);
-            let rounded = tags.map(|(x, _)| (x / large).round().to_bits());
-            *alike.entry(rounded.collect()).or_default() += 1;
-        }
-        let pairs: usize = alike.values().map(|count| count * (count - 1)).sum();
-        let are_few = 2 * pairs * cells < rows.len() * rows.len();
-        let repeats = |at: usize| {
-            let mut values = Vec::from_iter(rows.iter().map(|row| (row[at] as f32).to_bits()));
-            values.sort_unstable();
-            values.dedup();
-            values.len() <= 4 * cells && 2 * values.len() <= rows.len()
+        // An axis that is large and has had one value so far may well have others later.
+        let later_reach = |axis: &Axis| if axis.reach == 0.0 { farthest(axis) } else { axis.reach };
+        let sizes: [&dyn Fn(&Axis) -> f64; 2] = [&later_reach, &|axis| axis.reach];
+        let choices = sizes.map(|size| Vec::from_iter(axes.iter().map(|axis| size(axis) >= large)));
+        let is_few = |is_apart: &Vec<bool>| {
+            let count = is_apart.iter().filter(|&&is_apart| is_apart).count();
+            count > 0 && count <= MOST_APART && count < axes.len()
         };
-        let mut apart = (0..axes.len()).filter(|&at| is_apart[at]).peekable();
-        if are_few || apart.peek().is_none() || !apart.all(repeats) || !is_apart.contains(&false) {
-            is_apart.clear();
-        }
-        Self { origin: axes.iter().map(|axis| axis.median).collect(), is_apart, ..Self::default() }
+        let is_apart = choices.into_iter().find(is_few).unwrap_or_default();
+        // Subtracting would round a component that is otherwise exact.
+        let is_exact = |at: usize| metric == Metric::L2 && is_apart.get(at) == Some(&true);
+        let origin = |(at, axis): (usize, &Axis)| if is_exact(at) { 0.0 } else { axis.median };
+        Self { origin: axes.iter().enumerate().map(origin).collect(), is_apart, ..Self::default() }
     }
 
-    fn rescaling(axes: &[Axis], usual_spread: f64) -> Self {
+    fn rescaling(axes: &[Axis], usual_spread: f64, is_fair: bool) -> Self {
         // The spread of a sparse axis says little about the values that it does have.
         let unit = |axis: &Axis| {
             let least = if axis.is_sparse { usual_spread } else { 0.0 };
@@ -98,8 +99,15 @@ impl Frame {
         };
         let units = Vec::from_iter(axes.iter().map(unit));
         // A query that gives each axis an equal say sees the codes' error grow by this factor.
-        let mean = |power| units.iter().map(|u| u.powi(power)).sum::<f64>() / units.len() as f64;
-        if (mean(2) * mean(-2)).sqrt() < UNEQUAL {
+        let growth = |units: &[f64]| {
+            let mean =
+                |power| units.iter().map(|u| u.powi(power)).sum::<f64>() / units.len() as f64;
+            (mean(2) * mean(-2)).sqrt()
+        };
+        // First upserts may be much alike, and then the sizes of their components say more.
+        let size = |(unit, axis): (&f64, &Axis)| unit.max(axis.median.abs());
+        let sizes = Vec::from_iter(units.iter().zip(axes).map(size));
+        if growth(&units) < UNEQUAL || !is_fair && growth(&sizes) < UNEQUAL {
             return Self::default();
         }
         let greatest = units.iter().copied().fold(0.0, f64::max);

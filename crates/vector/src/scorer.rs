@@ -14,6 +14,11 @@ use crate::simd::{prefetch_beyond, widest};
 /// How far ahead a scan prefetches its rows. The hardware's own prefetcher stops at each page
 /// boundary.
 const SCAN_AHEAD_BYTES: usize = 2048;
+/// A code whose squared error is over this share of its residual's has clipped one large component,
+/// as happens on an axis that a frame leaves out of the rotation. Such an error does not point in a
+/// random direction, and counts this many times.
+const CLIPPED: f32 = 0.05;
+const CLIPPED_FACTOR: f32 = 3.0;
 /// Rounding changes the dot product of two points by about this share of their lengths multiplied.
 const DOT_ROUNDING: f64 = 1e-7;
 /// That is ignored if it is under this share of the score, so that equal vectors tie.
@@ -160,6 +165,8 @@ impl Scorer {
             Scoring::L2 => 2.0 * estimate.max(error * error * self.inverse_root_dim).sqrt(),
             Scoring::Dot => self.query_length,
         };
+        let is_clipped = error * error > CLIPPED * squared_length;
+        let error = if is_clipped { CLIPPED_FACTOR * error } else { error };
         let from_code = f64::from(lever * self.inverse_root_dim * error);
         let from_weights = f64::from(self.unit).powi(2) * f64::from(squared_length) / 12.0;
         let from_points = match self.scoring {

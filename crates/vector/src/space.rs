@@ -66,18 +66,22 @@ impl Space {
         Self { schema, frame: (!frame.is_empty()).then(|| frame.clone()), rotation }
     }
 
-    /// The frame that suits a collection of `cells` cells, of which `sample` has some rows. Rows
+    /// The frame that suits a collection of which `sample` has some rows. Rows
     /// that cannot be stored are ignored.
-    pub fn choose_frame(&self, sample: &[f32], cells: usize) -> Frame {
+    pub fn choose_frame(&self, sample: &[f32]) -> Frame {
         let rows = sample.chunks_exact(self.schema.dim);
         let stride = rows.len().div_ceil(FRAME_ROWS).max(1);
         let stored = rows.step_by(stride).filter_map(|row| self.store(row).ok());
         let rows = Vec::from_iter(stored.map(|stored| self.widened(&self.components(&stored))));
-        Frame::choose(self.schema.metric, &rows, cells)
+        Frame::choose(self.schema.metric, &rows)
     }
 
     pub fn schema(&self) -> Schema {
         self.schema
+    }
+
+    pub fn frame(&self) -> Option<&Frame> {
+        self.frame.as_ref()
     }
 
     /// How a query's point is compared with other points.
@@ -170,8 +174,10 @@ impl Space {
     /// About how far rounding has moved a point. Vectors that differ by less than this may have
     /// the same point, or points that are farther apart than they are.
     pub fn blur(&self, point: &[f32]) -> f64 {
-        let rotated = &point[..self.rotation.dim()];
-        ROUNDING * length(rotated) + UNDERFLOW * (point.len() as f64).sqrt()
+        let (rotated, apart) = point.split_at(self.rotation.dim());
+        let normalised = if self.schema.metric == Metric::Cosine { apart } else { &[] };
+        ROUNDING * (length(rotated) + length(normalised) / 4.0)
+            + UNDERFLOW * (point.len() as f64).sqrt()
     }
 
     /// The least score that the vectors of these two points can have, given their rounding.

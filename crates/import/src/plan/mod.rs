@@ -105,7 +105,7 @@ impl Plan {
             return Err(Error::NoRows);
         }
         let frame = match format >= FormatVersion::SAFEGUARDS {
-            true => Space::new(schema).choose_frame(vectors, shape.cells),
+            true => Space::new(schema).choose_frame(vectors),
             false => Frame::default(),
         };
         let space = Space::in_frame(schema, &frame);

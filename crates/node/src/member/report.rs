@@ -85,6 +85,9 @@ impl Member {
                 lag: status.replicas.iter().map(|replica| replica.lag).max().unwrap_or(0),
                 disk_bytes: blobs.iter().flatten().map(|blob| blob.len).sum(),
                 figures: cx.partitions.figures(partition)?,
+                layout_version: (cx.partitions.layout_version(partition))
+                    .filter(|_| cx.format >= FormatVersion::SAFEGUARDS)
+                    .unwrap_or_default(),
             })
         };
         ServerSummary {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId};
 
 use super::MemberContext;
 use super::status::status;
@@ -12,11 +12,6 @@ use crate::wire::{Message, ServerSummary};
 use crate::{Error, Reply, RequestId};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// If a status poll takes longer than this, the count of a collection whose cells are changing is
-/// marked as not current. Vectors that are reassigned between two servers' answers are counted
-/// twice or not at all.
-const BRIEF: Duration = Duration::from_millis(50);
 
 pub struct StatusPolls {
     round: u64,
@@ -67,15 +62,13 @@ impl StatusPolls {
     }
 
     pub fn answer(&mut self, cx: &mut MemberContext, status_poll: StatusPoll, own: ServerSummary) {
-        let StatusPoll { requests, began, mut summaries, .. } = status_poll;
+        let StatusPoll { requests, mut summaries, .. } = status_poll;
         summaries.insert(cx.me, own);
         let mut status = status(cx, &summaries, &self.counts);
-        let is_slow = cx.now > began + BRIEF;
         let is_behind = lacks_partitions_of(cx, &summaries);
+        let moving = may_have_moved(cx, &summaries);
         for partition in &mut status.partitions {
-            let open = cx.collections.get(&partition.collection);
-            let is_reassigning = open.is_some_and(|open| !open.layout.version.is_stable());
-            partition.count_is_current &= !(is_behind || (is_slow && is_reassigning));
+            partition.count_is_current &= !is_behind && !moving.contains(&partition.collection);
         }
         self.counts = status.partitions.iter().map(|p| (p.id, p.count)).collect();
         requests.into_iter().for_each(|request| cx.reply(request, Reply::Status(status.clone())));
@@ -95,4 +88,30 @@ fn lacks_partitions_of(cx: &MemberContext, summaries: &BTreeMap<ServerId, Server
     let is_new = |id| !cx.metadata.partitions.contains_key(&id) && !cx.metadata.is_dropped(id);
     let mut replicas = summaries.values().flat_map(|summary| &summary.replicas);
     replicas.any(|replica| replica.figures.live > 0 && is_new(replica.partition))
+}
+
+/// The collections whose vectors may have been reassigned between two servers' answers. Those are
+/// counted twice or not at all, however quick the poll was.
+///
+/// Vectors move only while some partition is in the phase for that, and no partition is two phases
+/// ahead of another. So none moved if every replica that serves is at one stable version, or if none
+/// has got as far as the phase before it.
+fn may_have_moved(
+    cx: &MemberContext,
+    summaries: &BTreeMap<ServerId, ServerSummary>,
+) -> BTreeSet<CollectionId> {
+    let is_moving = |phase| matches!(phase, Phase::Switched | Phase::Reassigning);
+    // Servers of an older format report no versions, so this server's own counts too.
+    let own = cx.collections.iter().filter(|(_, open)| is_moving(open.layout.version.phase));
+    let mut moving: BTreeSet<_> = own.map(|(&id, _)| id).collect();
+    let mut generations = BTreeMap::new();
+    for replica in summaries.values().flat_map(|summary| &summary.replicas).filter(|r| r.serves) {
+        let Some(partition) = cx.metadata.partitions.get(&replica.partition) else { continue };
+        let (id, version) = (partition.collection, replica.layout_version);
+        let finished = version.generation.saturating_sub(u32::from(!version.is_stable()));
+        if is_moving(version.phase) || *generations.entry(id).or_insert(finished) != finished {
+            moving.insert(id);
+        }
+    }
+    moving
 }

@@ -136,6 +136,31 @@ fn a_server_that_has_not_heard_of_new_partitions_does_not_call_its_count_current
 }
 
 #[test]
+fn a_count_that_is_called_current_is_exact_however_vectors_move() {
+    let mut cluster = Cluster::default();
+    let growth = Some(Growth { min_writes: 100, reassignments_per_s: 2000, magnification: 100 });
+    for address in ["a", "b", "c", "d"] {
+        cluster.start(address, Config { growth, ..config(address) }, Arc::default());
+        cluster.until_ready(address);
+    }
+    let collection = cluster.create();
+    (0..100)
+        .for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), WriteOutcome::Saved));
+    let give_up = cluster.now + std::time::Duration::from_secs(60);
+    loop {
+        let Reply::Status(status) = cluster.ask("d", Request::Status) else { panic!("no status") };
+        let count: u64 = status.partitions.iter().map(|partition| partition.count).sum();
+        let is_current = status.partitions.iter().all(|partition| partition.count_is_current);
+        assert!(count == 100 || !is_current, "{count} is called current");
+        let layout = cluster.metadata("d").collections[&collection].layout.as_ref().unwrap();
+        if is_current && layout.partitions.len() > 1 && layout.version.is_stable() {
+            return;
+        }
+        assert!(cluster.now < give_up, "the count never became current");
+    }
+}
+
+#[test]
 fn no_vector_moves_to_a_partition_in_fewer_zones_because_a_zone_is_down() {
     let mut cluster = Cluster::default();
     let zoned = |address: &str| {

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_store::Result;
+use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, Moment, PartitionId};
 
 use super::{LeaderEvent, LeaderTurn};
@@ -33,6 +34,8 @@ const MAX_WAITING_REQUESTS: usize = 8192;
 const MAX_OWED_WRITES: usize = 2048;
 /// Lookups are split into jobs of this many, so that several threads can wait on the disk.
 const LOOKUPS_PER_JOB: usize = 8;
+/// The most upserts that a frame is chosen from. That is done on the control thread.
+const FRAME_ROWS: usize = 256;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An id, and what the directory's table on disk has for it.
@@ -104,6 +107,8 @@ pub(super) struct DirectoryOwner {
     /// The range of ids that is being handed over. Requests for the ids in it that are leaving for
     /// other directories wait.
     held: Option<RangeInclusive<u64>>,
+    /// Whether [`Self::propose_frame`] has made its choice.
+    has_seen_upserts: bool,
 }
 
 impl DirectoryOwner {
@@ -185,6 +190,7 @@ impl DirectoryOwner {
         if self.waiting_requests > 0 && turn.cx.due(self.next_expiry) {
             self.expire(turn.cx, turn.state);
         }
+        self.propose_frame(turn);
         let mut lookups = Vec::new();
         for id in std::mem::take(&mut self.ready) {
             lookups.extend(self.advance(turn, id).map(|table| (id, table)));
@@ -194,6 +200,32 @@ impl DirectoryOwner {
             turn.spawn(Lane::Quick, move || LeaderEvent::LookedUp(found.collect()));
         }
         self.confirm_leadership(turn.cx, groups, turn.state.partition);
+    }
+
+    /// Proposes a frame ahead of a new collection's first upserts, if they need one.
+    fn propose_frame(&mut self, turn: &mut LeaderTurn) {
+        let (state, layout) = (turn.state, &turn.state.layout);
+        if self.ready.is_empty()
+            || self.has_seen_upserts
+            || turn.cx.format < FormatVersion::SAFEGUARDS
+            || layout.owners != [state.partition]
+            || !layout.router.frame().is_empty()
+            || !state.is_blank()
+        {
+            return;
+        }
+        let waiting = self.queues.values().flat_map(|queue| &queue.waiting);
+        let upserts = waiting.filter_map(|waiting| match &waiting.request.action {
+            Action::Upsert(upsert) => Some(&upsert.vector),
+            _ => None,
+        });
+        let whole = upserts.filter(|vector| vector.len() == layout.space.schema().vector_bytes());
+        let rows = Vec::from_iter(whole.take(FRAME_ROWS).flat_map(|row| layout.space.load(row)));
+        self.has_seen_upserts = !rows.is_empty();
+        let frame = layout.space.choose_frame(&rows);
+        if !frame.is_empty() {
+            turn.proposals.push(PartitionCommand::SetFrame(frame));
+        }
     }
 
     /// The requests that this replica holds and has not decided to take.

@@ -12,7 +12,7 @@ use trellis_graph::LongVectors;
 use trellis_search::LinkCandidate;
 use trellis_store::{Gate, SharedIndex};
 use trellis_types::format::{FormatVersion, Unreadable};
-use trellis_types::{CollectionId, Moment, PartitionId, ServerId, misfit};
+use trellis_types::{CollectionId, LayoutVersion, Moment, PartitionId, ServerId, misfit};
 
 use crate::check::Check;
 use crate::context::WriteContext;
@@ -125,6 +125,11 @@ impl Partitions {
     /// The replica's index, which searches read. Each [`start`](Self::start) makes a new one.
     pub fn index(&self, partition: PartitionId) -> Option<&Arc<SharedIndex>> {
         self.replicas.get(&partition).map(|replica| &replica.state.index)
+    }
+
+    /// The layout version that a replica has applied.
+    pub fn layout_version(&self, partition: PartitionId) -> Option<LayoutVersion> {
+        Some(self.replicas.get(&partition)?.state.layout_version())
     }
 
     pub fn figures(&self, partition: PartitionId) -> Option<ReplicaFigures> {

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trellis_types::format::Since;
 use trellis_types::{CellId, LayoutVersion, PartitionId, Phase};
+use trellis_vector::Frame;
 
 use super::{Handover, PartitionState};
 use crate::WriteLayout;
@@ -28,6 +30,9 @@ pub(crate) struct Advance {
     applied_layout: AppliedLayout,
     /// The partition's new cells, with their centroids.
     opened: Vec<(CellId, Vec<f32>)>,
+    /// The collection's frame, which a server's own layout may be too old to have.
+    #[serde(with = "Since::<4>")]
+    frame: Frame,
 }
 
 impl Advance {
@@ -43,15 +48,17 @@ impl Advance {
         Self {
             applied_layout: AppliedLayout { version: *version, owners, partitions, new_partitions },
             opened: own.map(|cell| (cell, router.centroid(cell).to_vec())).collect(),
+            frame: router.frame().clone(),
         }
     }
 }
 
 impl PartitionState {
-    pub(super) fn advance(&mut self, Advance { applied_layout, opened }: Advance) {
+    pub(super) fn advance(&mut self, Advance { applied_layout, opened, frame }: Advance) {
         if applied_layout.version <= self.layout_version() {
             return;
         }
+        self.set_frame(frame);
         if applied_layout.version.phase == Phase::Announced {
             self.protocol.writes_in_generation = 0;
             self.protocol.handover = Handover::default();

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::{Adoption, Neighbour, Splice};
 use trellis_types::format::{self, Format, Unreadable};
 use trellis_types::{Address, PartitionId};
+use trellis_vector::Frame;
 
 use super::{Advance, DirectoryEntry, IdRange, OutboxAck, OutboxBatch, Seal};
 use crate::message::{ItemTicket, Upsert};
@@ -56,6 +57,9 @@ pub(crate) enum PartitionCommand {
     Pack(Address),
     /// Stop waiting for a partition to sweep, until it answers again. Since format 4.
     Excuse(PartitionId),
+    /// Give a new collection this frame, unless its one partition has ever stored a vector. Since
+    /// format 4.
+    SetFrame(Frame),
 }
 
 impl Format for PartitionCommand {
@@ -91,7 +95,7 @@ impl PartitionCommand {
             Self::Condemn => "condemn",
             Self::Sweep { .. } => "sweep",
             Self::Free | Self::Pack(_) | Self::Excuse(_) => "free",
-            Self::Advance(_) | Self::HandOver(_) => "growth",
+            Self::Advance(_) | Self::HandOver(_) | Self::SetFrame(_) => "growth",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",
         }
     }

@@ -9,6 +9,7 @@ mod applied_layout;
 mod command;
 mod directory;
 mod edges;
+mod frame;
 mod handover;
 mod outbox;
 mod reclaim;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use trellis_store::{Provisional, SharedIndex};
 use trellis_types::format::{self, Format, Since, Unreadable};
 use trellis_types::{Address, PartitionId};
+use trellis_vector::Frame;
 
 pub(crate) use self::applied_layout::Advance;
 use self::applied_layout::AppliedLayout;
@@ -77,6 +79,9 @@ pub(crate) struct ProtocolState {
     handover: Handover,
     /// How many writes by clients this directory has begun since the generation was announced.
     pub writes_in_generation: u64,
+    /// The frame that the log has given. If it is empty, the layout's is used.
+    #[serde(with = "Since::<4>")]
+    pub frame: Frame,
     #[serde(with = "Since::<4>")]
     pub revivals: Revivals,
 }
@@ -170,6 +175,7 @@ impl PartitionState {
             PartitionCommand::HandOver(id_range) => self.hand_over(id_range),
             PartitionCommand::PlaceBackEdges(plan) => self.place_back_edges(plan),
             PartitionCommand::Condemn => self.condemn(),
+            PartitionCommand::SetFrame(frame) => self.set_first_frame(frame),
             PartitionCommand::Free => self.free(),
             PartitionCommand::Pack(slab) => self.pack(slab),
             PartitionCommand::Excuse(partition) => self.excuse(partition),

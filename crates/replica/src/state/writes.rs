@@ -175,7 +175,7 @@ impl PartitionState {
     pub(super) fn put(&mut self, put: Put) -> Address {
         let Put { id, version, cell, vector, replaces, is_provisional } = put;
         assert_eq!(self.owner(cell), self.partition);
-        let point = self.layout.space.point_of_stored(&vector);
+        let point = self.space().point_of_stored(&vector);
         if let Some(replaces) = replaces.filter(|_| is_provisional) {
             let mark = Provisional { version, fingerprint: fingerprint(&point), replaces };
             self.protocol.provisional.insert(id, mark);
@@ -210,7 +210,7 @@ impl PartitionState {
         new: DirectoryEntry,
         vector: &[u8],
     ) -> ForwardingPointer {
-        let point = (!vector.is_empty()).then(|| self.layout.space.point_of_stored(vector).into());
+        let point = (!vector.is_empty()).then(|| self.space().point_of_stored(vector).into());
         ForwardingPointer { id, version: new.version, point, to: new.address, there_by: 0 }
     }
 

@@ -142,6 +142,16 @@ fn a_search_that_cannot_sift_all_that_it_should_is_partial() {
 }
 
 #[test]
+#[should_panic(expected = "known issue W2")]
+fn known_issue_w2_a_large_collection_with_no_frame_is_searched_within_the_default_deadline() {
+    let rows = rows_of(12_000, 1, |noise| noise.tagged(&TIMES[..1]));
+    let Collection { mut rig, .. } = Collection::old(&rows, Metric::L2);
+    // This stands for five times as many records, at a microsecond each.
+    rig.read_time = Duration::from_micros(5);
+    assert!(!rig.search(request(&rows[0], 10)).unwrap().partial, "known issue W2");
+}
+
+#[test]
 fn tiny_vectors_that_an_older_build_stored_are_found_and_ranked() {
     let schema = Schema { dim: 16, metric: Metric::L2, datatype: Datatype::F32 };
     let (space, mut index) = (Space::new(schema), VectorIndex::new(schema, Graph::new(16, 8)));

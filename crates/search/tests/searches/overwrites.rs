@@ -5,7 +5,7 @@ use std::time::Duration;
 use trellis_search::{Answer, EngineRequest};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::{ForwardingPointer, Provisional};
-use trellis_types::{Address, Metric, PartitionId, ServerId};
+use trellis_types::{Address, Metric, Moment, PartitionId, ServerId};
 use trellis_vector::fingerprint;
 
 use crate::rig::{COLLECTION, Rig, request};
@@ -134,6 +134,50 @@ fn a_search_keeps_an_id_that_goes_from_where_it_has_yet_to_look_to_where_it_has_
             assert_eq!((answer.partial, answer.hits[0].id), (false, ROWS), "{overwrites}");
         }
     }
+}
+
+#[test]
+fn a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial() {
+    let second = Duration::from_secs(1);
+    for (query, first, old) in searches_of_two_places() {
+        let mut rig = rig_of(&BUILT);
+        let (address, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
+        let patient = || EngineRequest { deadline: 20 * second, ..request(query, 10) };
+        let ticket = rig.begin(first, patient());
+        overwrite(&rig, ROWS, 2, address, query);
+        // The baton spends this time on the network, where it is not charged.
+        for _ in 0..2 {
+            rig.now += 2 * second;
+            replicas(&rig, old_home).for_each(|shared| shared.forwarding_pointers.date(rig.now));
+        }
+        let answer = rig.finish(first, ticket).unwrap();
+        assert!(answer.partial || answer.hits[0].id == ROWS, "{answer:?}");
+
+        let home = home_partition(&rig, query);
+        replicas(&rig, home).for_each(|shared| shared.set_provisional(ROWS, None));
+        let later = rig.search_via(first, patient()).unwrap();
+        assert_eq!((later.partial, later.hits[0].id), (false, ROWS));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue W9")]
+fn known_issue_w9_a_machine_that_was_paused_with_its_clock_returns_no_deleted_vector() {
+    let mut rig = rig_of(&BUILT);
+    let (vector, lease) = (&QUERIES[..DIM], Moment::ZERO + Duration::from_secs(1));
+    let (address, home) = (insert(&rig, ROWS, 1, vector), home_partition(&rig, vector));
+    // The others wait out its lease by their own clocks, and save a delete. Its clock stands still.
+    let paused = rig.layout.servers_of(home)[0];
+    for server in rig.layout.servers_of(home) {
+        let replica = &rig.views[server].collections[&COLLECTION].local[&home];
+        match *server == paused {
+            true => replica.set_lease_until(lease),
+            false => assert!(replica.write().graph.tombstone(address)),
+        }
+    }
+    rig.views.get_mut(&paused).unwrap().loads.retain(|&server, _| server == paused);
+    let answer = rig.search_via(paused, request(vector, 1)).unwrap();
+    assert!(!ids(&answer).contains(&ROWS), "known issue W9");
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod import;
 mod import_failures;
 mod life_cycle;
 mod long_vectors;
+mod magnitudes;
 mod operate;
 mod recovery;
 mod resize;

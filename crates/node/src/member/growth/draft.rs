@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{Generation, Metadata, MetadataCommand, REPLICAS};
+use trellis_graph::{Frame, Router};
 use trellis_import::{Plan, Shape, Tolerance};
 use trellis_replica::GrowthProgress;
 use trellis_store::BlobId;
@@ -135,13 +136,25 @@ impl Draft {
 
     /// Adds a partition's sample if it is valid and the one that was asked for. Returns whether it
     /// was.
-    pub fn add_sample(&mut self, now: Moment, of: PartitionId, one_in: u32, new: Vec<f32>) -> bool {
+    pub fn add_sample(
+        &mut self,
+        now: Moment,
+        of: PartitionId,
+        one_in: u32,
+        new: Vec<f32>,
+        frame: Frame,
+    ) -> bool {
         let DraftStep::Sampling(sampling) = &mut self.step else { return false };
         let is_awaited = one_in == sampling.one_in
             && new.len().is_multiple_of(sampling.plan.router.dim())
             && new.iter().all(|x| x.is_finite())
+            && frame.is_well_formed(sampling.plan.router.dim())
             && sampling.unsampled.pop_if(|asked| *asked == of).is_some();
         if is_awaited {
+            let router = &mut sampling.plan.router;
+            if router.frame().is_empty() && !frame.is_empty() {
+                *router = Router::clone(router).in_frame(frame).into();
+            }
             sampling.points.extend(new);
             sampling.ask_at = now;
             self.deadline = now + GIVE_UP_AFTER;

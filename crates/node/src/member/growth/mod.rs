@@ -169,9 +169,9 @@ impl Grower {
             GrowthMessage::WantSample { partition, one_in } => {
                 self.sample(cx, from, partition, one_in)
             }
-            GrowthMessage::Sample { partition, one_in, points } => {
+            GrowthMessage::Sample { partition, one_in, points, frame } => {
                 if let Some(draft) = &mut self.draft
-                    && draft.add_sample(cx.now, partition, one_in, points)
+                    && draft.add_sample(cx.now, partition, one_in, points, frame)
                 {
                     self.advance_draft(cx);
                 }
@@ -199,11 +199,12 @@ impl Grower {
         let Some(index) = cx.partitions.index(of).filter(|_| !self.is_sampling) else { return };
         self.is_sampling = true;
         let graph = index.read().graph.clone();
+        let frame = index.space().and_then(|space| space.frame()).cloned().unwrap_or_default();
         cx.spawn(Lane::Transfer, move || {
             let live = graph.addresses(SlotState::Linked).chain(graph.addresses(SlotState::Fresh));
             let chosen = live.step_by(one_in.max(1) as usize);
             let points = chosen.filter_map(|address| graph.point(address)).flatten().collect();
-            let sample = GrowthMessage::Sample { partition: of, one_in, points };
+            let sample = GrowthMessage::Sample { partition: of, one_in, points, frame };
             JobResult::Growth(Done::Sampled(asker, sample))
         });
     }

@@ -1,0 +1,44 @@
+//! The frame of a collection that was created empty.
+//!
+//! Such a collection has one cell, so nothing but its one partition depends on the frame until it
+//! grows. That partition's log sets the frame ahead of the first vector. Later routers have it too,
+//! and new partitions get it with their first cells.
+
+use std::sync::Arc;
+
+use trellis_types::LayoutVersion;
+use trellis_vector::{Frame, Space};
+
+use super::PartitionState;
+
+impl PartitionState {
+    /// The space of this partition's points. It is the same on every replica.
+    pub fn space(&self) -> &Arc<Space> {
+        self.index.space().unwrap_or(&self.layout.space)
+    }
+
+    /// Whether the partition has no frame from its log, and has never stored a vector.
+    pub fn is_blank(&self) -> bool {
+        self.protocol.totals.inserts == 0
+            && self.protocol.frame.is_empty()
+            && self.layout_version() == LayoutVersion::default()
+            && self.index.read().graph.counts().slots() == 0
+    }
+
+    pub(super) fn set_first_frame(&mut self, frame: Frame) {
+        if self.is_blank() {
+            self.set_frame(frame);
+        }
+    }
+
+    /// Records the collection's frame, unless the log has given one already.
+    pub fn set_frame(&mut self, frame: Frame) {
+        let schema = self.layout.space.schema();
+        if !frame.is_empty() && frame.is_well_formed(schema.dim) && self.index.space().is_none() {
+            // No walk may be under way, since it has the query's point in the old space.
+            let _closed = self.index.write();
+            self.index.set_space(Space::in_frame(schema, &frame));
+            self.protocol.frame = frame;
+        }
+    }
+}

@@ -1,0 +1,35 @@
+# W9: three wrong answers that the documents admitted
+
+## A search that outlasts a forwarding pointer
+**Cause.** A pointer is dropped after a second, or when 4 MiB of later vectors have pointers, and none is saved. A search that passed the
+new place before the overwrite, and reached the old one after that, lost the id and was still full.
+
+**Fix.** A replica notes the time of the latest removal that has no pointer: when it drops one, and when it loads a checkpoint. A search
+that is older than that is partial. A baton is not charged for time on the network, so the holder also reports how far back its pointers
+go, and the coordinator compares that with the search's age by its own clock.
+
+**Test.** `a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial`. Only expiry is tested.
+
+**Cost.** A search that takes over a second while ids are overwritten is partial, even if none of them was near it. So is one that began
+before a replica that it uses was loaded. The report is new in format 4. Until then only the baton's own age is used.
+
+## A count that was called current
+**Cause.** Servers answer a status poll at different moments, and a vector that is reassigned in between is counted twice or not at all.
+The earlier fix distrusted a poll only if it took over 50 ms, and only if the answering server knew that the cells were changing. Neither
+bounds the error.
+
+**Fix.** Each replica reports the layout version that it has applied. A count is current only if those versions show that no vector can
+have been reassigned during the poll. No clock is involved.
+
+**Test.** `a_count_that_is_called_current_is_exact_however_vectors_move`.
+
+**Cost.** `count_is_current` is false for as long as a generation reassigns vectors. The version in a report is new in format 4.
+
+## A machine that is paused with its clock: still open
+It wakes with a lease that its own clock says is good, while the others have waited it out and saved a delete. Nothing on that machine
+differs from a run with no pause, and a search can reach it before any other message does. So no rule that answers from local state alone
+can be right in both runs. Every search would have to hear from a majority of each partition that it uses, or writes would have to wait
+for a silent replica without limit, so that one dead server would stop them.
+
+The first of those was built and measured earlier ([read-leases.md](read-leases.md)): it took 1.6 times the CPU, and missed the rated
+load. It was not tried again. `known_issue_w9_...` shows the stale answer.

@@ -201,7 +201,8 @@ impl Replicas {
                 (None, Some(origin))
                     if origin.initial_members.contains(&me) && !self.founded.contains(&id) =>
                 {
-                    if !self.begin_without_files(cx, id, origin) {
+                    let has_begun = self.begin_without_files(cx, id, origin);
+                    if !has_begun {
                         self.receive(cx, id, origin.builder, Arrival::First(origin.clone()))
                     }
                 }

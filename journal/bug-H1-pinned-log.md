@@ -15,10 +15,13 @@ full disk refuses writes. A start gathered every record in memory before it look
 - While its disk is short of room, a server asks for checkpoints of all but the newest sixteenth of a log, cuts the log as soon
   as that helps, and removes all spare files but one.
 - A server whose disk counts as full tells its peers whether it still has 1 MiB free, and deletes are accepted while it has.
+- A later review found that one bad block that nobody could repair, as on a lone server, still stopped every checkpoint, so that
+  the log grew with each write. A replica that knows of its damage now leaves a bad segment or table as it is, and saves the rest.
 - On the way: a replica that halted between receiving entries and logging them went on restating a commit index beyond its log,
   which the next start took for damage.
 
-**Limits.** A replica that cannot take checkpoints and *still receives* writes needs its own entries. Once those exceed the log's
+**Limits.** A replica that cannot take checkpoints even so (it has over 16 bad segments, or cannot write) and *still receives*
+writes needs its own entries. Once those exceed the log's
 target size (or 16 MiB, if that is more) they are not written again, and the log grows until the replica is repaired. A disk
 with no free byte, no spare file and no reserve left cannot record that its log is shorter: something else must be removed.
 
@@ -27,5 +30,6 @@ with no free byte, no spare file and no reserve left cannot record that its log 
 
 ## Cost
 A stuck replica's entries are written once more for each log's worth of other writes. For a halted one the log may also be read
-once more in that time. A server that has been short of room must zero new log files, and has taken early checkpoints. None of
-this was timed. Deletes on a full disk need a new field in heartbeats, and so format 4.
+once more in that time. A server that has been short of room must zero new log files, and has taken early checkpoints. A replica
+with a bad table keeps all later changes of its directory in RAM, and saves them with each checkpoint. None of this was timed.
+Deletes on a full disk need a new field in heartbeats, and so format 4.

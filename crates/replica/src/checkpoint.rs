@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
-use trellis_store::{BlobId, Blobs, CheckpointOptions, Manifest, Result, VectorIndex};
+use trellis_store::{BlobId, Blobs, CheckpointOptions, Error, Manifest, Result, VectorIndex};
 use trellis_types::format::{self, Format, FormatVersion, Unreadable};
 use trellis_types::{Address, Moment};
 use xxhash_rust::xxh3::xxh3_64;
@@ -94,6 +94,7 @@ impl Stored {
 pub struct ReplicaCapture {
     saver_id: u64,
     patience: f64,
+    afresh: bool,
     index: trellis_store::IndexCapture,
     directory: Directory,
     protocol: ProtocolState,
@@ -111,9 +112,15 @@ pub struct ReplicaCheckpoint {
 impl ReplicaCapture {
     /// Blocks on the disk.
     pub fn write(self, blobs: &Blobs) -> Result<ReplicaCheckpoint> {
-        let Self { saver_id, patience, index, directory: captured, protocol } = self;
+        let Self { saver_id, patience, afresh, index, directory: captured, protocol } = self;
         let mut index = index.write(blobs)?;
-        let written = captured.write(blobs, patience)?;
+        let written = match captured.write(blobs, patience) {
+            // The damage is known. If it stopped every checkpoint, the log could never be cut.
+            Err(error @ Error::BadBlob { .. }) if afresh => {
+                captured.keeping_table().ok_or(error)?
+            }
+            written => written?,
+        };
         let totals = protocol.totals;
         index.manifest.attachments = attach(blobs, &written, protocol)?;
         Ok(ReplicaCheckpoint { saver_id, index, captured, written, totals })
@@ -186,6 +193,7 @@ impl Saver {
         Some(ReplicaCapture {
             saver_id: self.saver_id,
             patience,
+            afresh,
             index: state.index.capture(CheckpointOptions { afresh, patience, format }),
             directory: state.directory.clone(),
             protocol: state.protocol.clone(),

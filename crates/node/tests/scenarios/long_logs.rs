@@ -145,3 +145,29 @@ fn disks_that_are_too_full_for_upserts_still_take_deletes() {
     assert_eq!(cluster.write("b", collection, Write::Delete { id: 1 }), WriteOutcome::Saved);
     assert_eq!(cluster.stored("c", collection), [2]);
 }
+
+#[test]
+fn a_damaged_replica_that_nobody_can_repair_does_not_keep_the_log_long() {
+    let mut cluster = start(&["a"], short_log);
+    let (collection, _) = create(&mut cluster, "c");
+    let first = Operation::Write((0..400).map(upsert).collect());
+    cluster.ask("a", Request::Operate(collection, first, Duration::from_secs(5)));
+    overwrite(&mut cluster, "a", collection, 10);
+    // This is the third block of the directory's table, and of the segment that has the other ids.
+    let disk = cluster.hosts["a"].disk.clone();
+    for (name, _) in disk.files().iter().filter(|(_, bytes)| bytes.len() > 2 * PAGE_BYTES) {
+        if name.starts_with("blob-") {
+            disk.flip_bit(name, 8 * 2 * PAGE_BYTES as u64);
+        }
+    }
+    let more = Operation::Write((1000..1400).map(upsert).collect());
+    cluster.ask("a", Request::Operate(collection, more, Duration::from_secs(5)));
+    overwrite(&mut cluster, "a", collection, 150);
+    assert!(log_bytes(&disk) < MOST_LOG_BYTES, "{}", log_bytes(&disk));
+
+    cluster.kill("a");
+    cluster.start("a", short_log("a"), disk);
+    cluster.run_for(10);
+    assert!(cluster.warnings("a").concat().contains("damaged"));
+    assert_eq!(cluster.stored("a", collection), Vec::from_iter(0..10));
+}

@@ -26,6 +26,8 @@ use crate::{BlobId, Blobs, Error, Records, Result, SharedIndex, VectorIndex};
 /// How many records' places one call of [`SharedIndex::install`] rewrites. It bounds how long the
 /// index is locked.
 const MOVES_PER_HOLD: usize = 4096;
+/// How many bad segments a checkpoint may keep. There are only so many numbers for segments.
+const MAX_SPARED: usize = 16;
 /// All layers are folded into one when the upper ones together reach this share of the lowest's
 /// size, or sooner with less [`CheckpointOptions::patience`].
 const MAX_UPPER_SHARE: f64 = 0.25;
@@ -147,20 +149,38 @@ impl VectorIndex {
 impl IndexCapture {
     pub fn write(self, blobs: &Blobs) -> Result<IndexCheckpoint> {
         let Self { options, outline, saved, records, vertices } = self;
-        let (plan, image) = match vertices {
-            Vertices::New(new) => (Merge::plan_flush(&records, new), None),
-            Vertices::All(graph) => (
-                Merge::plan(&records, || live_vertices(&graph), options.patience),
-                options.afresh.then_some(graph),
-            ),
+        let (merge, image) = match vertices {
+            Vertices::New(new) => (Merge::plan_flush(&records, new).write(blobs, &records)?, None),
+            Vertices::All(graph) => {
+                (write_merge(blobs, &records, &graph, options)?, options.afresh.then_some(graph))
+            }
         };
-        let merge = plan.write(blobs, &records)?;
         let layers = match image {
             Some(graph) => vec![write_image(blobs, &graph, &merge.moves)?],
             None => write_changes(blobs, &outline, &saved, &merge.moves, options.patience)?,
         };
         let manifest = Manifest { layers, segments: merge.entries(), attachments: Vec::new() };
         Ok(IndexCheckpoint { manifest, merge, installed_moves: 0 })
+    }
+}
+
+/// Merges the segments that are due. A checkpoint that is taken afresh is of a replica that knows of
+/// its damage. It leaves a segment that it cannot read as it is, or the log could never be cut.
+fn write_merge(
+    blobs: &Blobs,
+    records: &Records,
+    graph: &Graph,
+    options: CheckpointOptions,
+) -> Result<Merge> {
+    let mut spared = Vec::new();
+    loop {
+        let plan = Merge::plan(records, || live_vertices(graph), options.patience, &spared);
+        match plan.write(blobs, records) {
+            Err(Error::BadBlob { blob, .. }) if options.afresh && spared.len() < MAX_SPARED => {
+                spared.push(blob)
+            }
+            merge => return merge,
+        }
     }
 }
 

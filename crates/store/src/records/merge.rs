@@ -12,7 +12,7 @@ use super::segment::Segment;
 use super::{Record, Records, SegmentEntry, SegmentWriter, TAIL, split};
 use crate::blob::CHUNK_BYTES;
 use crate::tiers::how_many_to_merge;
-use crate::{Blobs, Error, Result};
+use crate::{BlobId, Blobs, Error, Result};
 
 /// A segment is rewritten by the time that this share of its rows is garbage.
 const MAX_GARBAGE_SHARE: f64 = 0.2;
@@ -64,22 +64,26 @@ impl Merge {
     }
 
     /// Plans to merge the tail with the segments that are small or have too much garbage. `live`
-    /// yields the addresses and places of all live vertices, in address order.
+    /// yields the addresses and places of all live vertices, in address order. The `spared`
+    /// segments are kept in any case.
     pub fn plan<I: Iterator<Item = (Address, u32)>>(
         records: &Records,
         live: impl Fn() -> I,
         patience: f64,
+        spared: &[BlobId],
     ) -> MergePlan {
         let mut live_rows = [0u64; 1 << u8::BITS];
         live().for_each(|(_, place)| live_rows[usize::from(split(place).0)] += 1);
         let live_in = |segment: &Segment| live_rows[usize::from(segment.entry.number)];
 
-        let mut kept = records.segments.clone();
+        let (spared, mut kept): (Vec<_>, Vec<_>) =
+            records.segments.iter().cloned().partition(|s| spared.contains(&s.entry.blob));
         kept.sort_by_key(|segment| segment.entry.rows);
         let rows: Vec<u64> = kept.iter().map(|segment| segment.entry.rows.into()).collect();
         kept.drain(..how_many_to_merge(live_rows[usize::from(TAIL)], &rows));
         kept.retain(|segment| !is_wasteful(live_in(segment), segment.entry.rows.into(), patience));
         kept.retain(|segment| !records.abandoned.contains(&segment.entry.blob));
+        kept.extend(spared);
         Self::keeping(records, kept, live())
     }
 

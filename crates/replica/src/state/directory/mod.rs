@@ -278,6 +278,12 @@ impl Directory {
         Ok(Self::new(table))
     }
 
+    /// Like [`Self::write`], but keeps the table however large the patch is. It needs a table.
+    pub fn keeping_table(&self) -> Option<Self> {
+        let (table, patch) = (self.table.clone()?, self.changes_in(&(0..=u64::MAX)).collect());
+        Some(Self { table: Some(table), patch, summary: self.summary, ..Self::default() })
+    }
+
     /// Switches to the table and patch of `written`, and keeps only the changes made since.
     /// `written` must come from writing `captured`, an earlier clone of this directory.
     pub fn install(&mut self, captured: &Directory, written: Directory) {

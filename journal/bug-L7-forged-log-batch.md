@@ -19,15 +19,19 @@ with the magic and is not the first of its batch.
 - A damaged log is renamed to `set-aside-N-*`, and removed once the server votes everywhere again and every group has a leader.
 - A write that reported a full disk may have landed, and was then repeated in the next file, which looked like damage. The first
   batch of a file may now take the place of the batch before it.
+- A later review found that a log that was set aside could keep its disk too full for the rebuild, and so stay for ever. On a disk
+  that is short of room it is now removed once every group has had a leader for five seconds.
 
 **What is left** concerns only files that an older build wrote, at the first start of this one. A decoy is still believed if it
 guesses the file, the very page at which the log ends, and the exact number of records, or if its author knows the incarnation.
 The founder's first incarnation can be worked out from the cluster's id. Nothing in those files tells such a decoy from a batch.
 
 **Tests.** In `store/tests/log.rs`: `a_record_cannot_forge_a_batch_for_the_next_use_of_its_file` and the three after it. In
-`node/tests/scenarios/damaged_logs.rs`: `a_damaged_log_is_kept_until_the_server_has_been_rebuilt`.
+`node/tests/scenarios/damaged_logs.rs`: `a_damaged_log_is_kept_until_the_server_has_been_rebuilt` and
+`a_log_that_was_set_aside_does_not_keep_its_server_too_full_to_be_rebuilt`. What is left is shown by
+`known_issue_l7_a_decoy_that_an_older_build_left_just_where_the_log_ends_is_believed`.
 
 ## Cost
 No format changes. Each append compares eight bytes of each page. A batch with a decoy takes two syncs, and its file must be
 replaced by a new one. A start reads the needed files twice. None of this was timed. A log that is set aside keeps its room on
-the disk during the rebuild.
+the disk during the rebuild, unless that room is needed.

@@ -65,7 +65,7 @@ of them were not measurably cheaper.
 - The name of another file says how far the log has got: see [L11](bug-L11-lost-log-tail.md).
 
 **What it cannot see:** after a crash, damage to the very last batch looks like a log that ends earlier.
-That is an old disk, which only the server's peers can notice.
+That is an old disk, which only the server's peers can notice. A server with too few peers moves the marker after every batch.
 
 A full disk fails while the zeroes are written, before the batch is, so the log stays usable. A failed
 sync ends the log for good: the kernel reports a lost write once, and a retry would seem to succeed.

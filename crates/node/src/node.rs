@@ -6,7 +6,7 @@ use std::time::Duration;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{ClusterId, Endpoint};
 use trellis_consensus::Groups;
-use trellis_store::Disk;
+use trellis_store::{Disk, Log};
 use trellis_types::Moment;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -57,6 +57,8 @@ pub struct Node {
     failure: Option<Failure>,
     /// Present while the log gives read errors.
     unread_log: Option<UnreadLog>,
+    /// How long the log was when it was last read.
+    log_position: Option<u64>,
 }
 
 enum NodeState {
@@ -93,6 +95,7 @@ impl Node {
             shutting_down: false,
             failure: None,
             unread_log: None,
+            log_position: None,
         };
         let seed = node.next_seed();
         let recovered = match read_disk(&node.config, &node.disk, false, seed, now) {
@@ -231,6 +234,7 @@ impl Node {
 
     fn start(&mut self, recovered: Option<Recovered>, now: Moment) {
         self.unread_log = None;
+        self.log_position = recovered.as_ref().map(|recovered| recovered.log.next_position());
         self.may_found &= recovered.is_none();
         let config = self.config.clone();
         self.state = match recovered {
@@ -264,17 +268,32 @@ impl Node {
         let disk = self.disk.clone();
         let seed = self.next_seed();
         let may_give_up_log = self.unread_log.as_ref().is_some_and(|log| log.may_give_up(now));
+        let log_position = self.log_position;
         self.state = NodeState::Recovering;
         self.outputs.push(Output::Job(Job::new(Lane::Log, move || {
             let begun = enrolment.map_or(Ok(()), |enrolment| enrolment.begin(&disk));
             let recover = |()| read_disk(&config, &disk, may_give_up_log, seed, now);
-            JobResult::Recovered(begun.map_err(OpenError::from).and_then(recover))
+            let recovered = begun.map_err(OpenError::from).and_then(recover);
+            JobResult::Recovered(recovered.and_then(|found| avoid_bad_sector(found, log_position)))
         })));
     }
 
     fn next_seed(&mut self) -> u64 {
         self.seed = xxh3_64(&self.seed.to_le_bytes());
         self.seed
+    }
+}
+
+/// Moves a log to a new file if it has failed again without getting any further. If that fails too
+/// the server stays silent, so that its peers replace it.
+fn avoid_bad_sector(
+    mut recovered: Option<Recovered>,
+    last_position: Option<u64>,
+) -> Result<Option<Recovered>, OpenError> {
+    let log = recovered.as_mut().map(|recovered| &mut recovered.log);
+    match log.filter(|log| Some(log.next_position()) == last_position).map(Log::leave_file) {
+        None | Some(Ok(()) | Err(trellis_store::Error::Full)) => Ok(recovered),
+        Some(Err(error)) => Err(error.into()),
     }
 }
 

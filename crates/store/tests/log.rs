@@ -309,3 +309,11 @@ fn damage_or_a_read_error_among_obsolete_records_is_harmless() {
     disk.set_unreadable("log-000000000002", true);
     assert!(matches!(open(&disk), Err(Error::ReadFailed { .. })));
 }
+
+#[test]
+#[should_panic(expected = "known issue L7")]
+fn known_issue_l7_a_decoy_that_an_older_build_left_just_where_the_log_ends_is_believed() {
+    let disk = ten_batches();
+    overwrite(&disk, "log-000000000002", 2, &forged(2, 2, 10, b"forged"));
+    assert_eq!(open(&disk).unwrap().1.records.len(), 10, "known issue L7");
+}

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use trellis_cluster::REPLICAS;
 use trellis_consensus::Recovery;
 use trellis_store::{Error, Log, PAGE_BYTES};
 use trellis_types::Moment;
@@ -86,6 +87,7 @@ impl LogWriter {
         self.paced_until = self.paced_until.clamp(earliest, cx.now) + SYNC_SPACING;
         let records = std::mem::take(&mut self.waiting);
         log.release_before(self.obsolete_before_batch);
+        log.set_marks_every_batch(cx.metadata.servers.len() < REPLICAS);
         cx.spawn(Lane::Log, move || {
             if gives_back {
                 log.give_back_room();

@@ -1,10 +1,12 @@
 //! Watches the free disk space and memory, and finds replicas and blobs that this server no longer
 //! has to keep.
 
+use std::time::Duration;
+
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_store::{Blobs, Log};
-use trellis_types::PartitionId;
+use trellis_types::{Moment, PartitionId};
 
 use super::MemberContext;
 use super::gossip::Gossip;
@@ -19,6 +21,8 @@ const MAX_HEADROOM_BYTES: u64 = 256 << 20;
 /// Deletes may use the reserved room, since they are how an operator makes more, but not the last
 /// of it.
 const MIN_FREE_BYTES_FOR_DELETES: u64 = 1 << 20;
+/// This is much longer than a leader takes to notice that it has no majority.
+const KEEP_OLD_LOGS_ON_FULL_DISK: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct ResourceMonitor {
@@ -28,6 +32,8 @@ pub struct ResourceMonitor {
     is_measuring: bool,
     is_inspecting: bool,
     has_removed_old_logs: bool,
+    /// Since when the disk has been short of room while every group had a leader.
+    cramped_since: Option<Moment>,
 }
 
 impl ResourceMonitor {
@@ -76,10 +82,11 @@ impl ResourceMonitor {
         let disk = cx.disk.clone();
         let reserve_bytes = cx.config.log_file_bytes / 4;
         let wants_reserve = !replicas.all().is_empty() && !self.is_short_of_room;
-        let is_rebuilt = !self.has_removed_old_logs && is_rebuilt(cx, gossip);
-        self.has_removed_old_logs |= is_rebuilt;
+        let removes_old_logs = !self.has_removed_old_logs
+            && (self.needs_room_of_old_logs(cx, gossip) || is_rebuilt(cx, gossip));
+        self.has_removed_old_logs |= removes_old_logs;
         cx.spawn(Lane::Quick, move || {
-            if is_rebuilt && let Err(error) = Log::remove_set_aside(&*disk) {
+            if removes_old_logs && let Err(error) = Log::remove_set_aside(&*disk) {
                 tracing::warn!("cannot remove a log that was set aside: {error}");
             }
             if wants_reserve && let Err(error) = Log::lay_reserve(&disk, reserve_bytes) {
@@ -96,6 +103,16 @@ impl ResourceMonitor {
                 cx.groups.retire(id);
             }
         }
+    }
+
+    /// Whether a log that was set aside must go before the rebuild, which a full disk would never
+    /// begin. Every group must have gone on without it for a while.
+    fn needs_room_of_old_logs(&mut self, cx: &MemberContext, gossip: &Gossip) -> bool {
+        let is_cramped = self.is_short_of_room
+            && gossip.is_current(cx)
+            && cx.metadata.groups().all(|group| cx.has_leader(group));
+        self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or(cx.now));
+        self.cramped_since.is_some_and(|since| cx.now >= since + KEEP_OLD_LOGS_ON_FULL_DISK)
     }
 
     /// Reduces `owners` to the partitions whose blobs may all be removed from this server.

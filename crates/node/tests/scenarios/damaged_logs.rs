@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use trellis_node::{Input, Node, WriteOutcome};
-use trellis_store::{Disk, MemoryDisk, PAGE_BYTES};
+use trellis_node::{Config, Input, Node, WriteOutcome};
+use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES, Pages};
 use trellis_types::{CollectionId, Moment};
 
 use crate::cluster::{Cluster, config, upsert};
@@ -138,4 +139,73 @@ fn read_errors_in_most_servers_logs_are_waited_out() {
     disks.iter().for_each(|disk| disk.set_unreadable(FIRST_FILE, false));
     cluster.until_ready("b");
     assert_eq!(cluster.stored("b", collection), [1]);
+}
+
+#[test]
+fn a_log_file_that_takes_no_more_writes_is_left_for_a_new_one() {
+    let (mut cluster, collection) = with_a_write(&["a"]);
+    let disk = cluster.hosts["a"].disk.clone();
+    names(&disk, "log-0").iter().for_each(|name| disk.set_unwritable(name));
+    cluster.write("a", collection, upsert(1));
+    cluster.run_for(10);
+    cluster.until_ready("a");
+    assert_eq!(cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
+
+    cluster.kill("a");
+    cluster.start("a", config("a"), disk);
+    cluster.until_ready("a");
+    assert_eq!(cluster.stored("a", collection), [1, 2]);
+}
+
+#[test]
+fn a_server_whose_disk_takes_no_more_writes_is_replaced() {
+    let mut cluster = Cluster::default();
+    for address in ["a", "b", "c", "d"] {
+        let config = Config { rebuild_after: Duration::from_secs(10), ..config(address) };
+        cluster.start(address, config, Arc::default());
+        cluster.until_ready(address);
+    }
+    let collection = cluster.create();
+    let holders = |cluster: &Cluster| {
+        let metadata = cluster.metadata("a");
+        let placement = &metadata.partitions.values().last().unwrap().placement;
+        Vec::from_iter(placement.iter().map(|id| metadata.servers[id].endpoint.to_string()))
+    };
+    let victim = holders(&cluster).into_iter().find(|address| address != "a").unwrap();
+    let disk = cluster.hosts[&victim].disk.clone();
+    let files = disk.list().unwrap();
+    disk.set_faults(Faults { fail_writes: true, ..Faults::default() });
+    cluster.write("a", collection, upsert(1));
+    cluster.until("it is replaced", |cluster| !holders(cluster).contains(&victim));
+    assert_eq!(disk.list().unwrap(), files);
+}
+
+#[test]
+fn a_log_that_was_set_aside_does_not_keep_its_server_too_full_to_be_rebuilt() {
+    let (mut cluster, collection) = with_a_write(&["a", "b", "c"]);
+    let disk = cluster.kill("c");
+    disk.flip_bit(FIRST_FILE, 200);
+    disk.open(FIRST_FILE).unwrap().write_at(&Pages::zeroed(4 << 20), 1 << 20).unwrap();
+    disk.set_capacity(disk.used_bytes() + config("c").reserved_disk_bytes - (1 << 20));
+    cluster.start("c", config("c"), disk);
+    cluster.run_for(30);
+    cluster.kill("a");
+    cluster.run_for(3);
+    assert_eq!(cluster.write("c", collection, upsert(2)), WriteOutcome::Saved);
+    assert_eq!(cluster.stored("c", collection), [1, 2]);
+}
+
+#[test]
+fn a_lone_server_that_was_killed_notices_that_its_last_batch_is_gone() {
+    let (mut cluster, collection) = with_a_write(&["a"]);
+    for id in 2..5 {
+        assert_eq!(cluster.write("a", collection, upsert(id)), WriteOutcome::Saved);
+        let disk = cluster.hosts["a"].disk.image();
+        let newest = names(&disk, "log-0").pop().unwrap();
+        let pages = disk.files()[&newest].chunks(PAGE_BYTES).rposition(|page| page[0] == b'T');
+        let end = (pages.unwrap() * PAGE_BYTES) as u64;
+        disk.open(&newest).unwrap().write_at(&Pages::zeroed(PAGE_BYTES), end).unwrap();
+        let error = Node::open(config("a"), Arc::new(disk), 0, Moment::ZERO).err();
+        assert!(error.expect("a refusal").to_string().contains("restore its data directory"));
+    }
 }

@@ -31,6 +31,7 @@ pub struct Faults {
     /// No file can grow beyond this.
     pub max_file_bytes: Option<usize>,
     pub fail_reads: bool,
+    pub fail_writes: bool,
     /// Syncs fail, and what they should have saved is lost.
     pub fail_syncs: bool,
     /// The disk stops answering after this many more changes: a crash in the middle of a job.
@@ -80,6 +81,7 @@ struct Contents {
     bytes: Vec<u8>,
     synced_len: usize,
     is_unreadable: bool,
+    is_unwritable: bool,
     /// The same as `overwritten`, for the last few writes that were synced.
     replaced: Vec<(usize, Vec<u8>)>,
     /// The offset of each unsynced write and the bytes that it replaced, oldest first.
@@ -228,6 +230,11 @@ impl MemoryDisk {
         self.directory.lock().names[name].contents.lock().is_unreadable = is_unreadable;
     }
 
+    /// Makes every write to one file fail, as with a bad sector.
+    pub fn set_unwritable(&self, name: &str) {
+        self.directory.lock().names[name].contents.lock().is_unwritable = true;
+    }
+
     /// Sets the size from which the free room is reckoned. Writes beyond it are not refused.
     pub fn set_capacity(&self, bytes: u64) {
         self.directory.lock().capacity_bytes = Some(bytes);
@@ -345,6 +352,9 @@ impl File for MemoryFile {
         let contents = &mut *self.contents.lock();
         let range = offset as usize..offset as usize + buffer.len();
         let (faults, grows) = (*self.faults.lock(), range.end > contents.bytes.len());
+        if faults.fail_writes || contents.is_unwritable {
+            return Err(Error::io("file", "write failed"));
+        }
         let is_too_long = grows && faults.max_file_bytes.is_some_and(|most| range.end > most);
         if is_too_long || faults.full && (grows || faults.copy_on_write) {
             return Err(Error::Full);

@@ -37,10 +37,11 @@ pub(super) fn reached(names: &[String]) -> Option<u64> {
     names.iter().filter_map(|name| marked_position(name)).max()
 }
 
-/// Moves the marker from the position that it has, if it exists, to a later one.
+/// Moves the marker from the position that it has, if it exists, to a later one. The caller syncs
+/// the names.
 pub(super) fn mark(disk: &Arc<dyn Disk>, from: Option<u64>, to: u64) -> Result<()> {
     match from.map(|from| disk.rename(&marker_name(from), &marker_name(to))) {
-        Some(Ok(())) => disk.sync_names(),
+        Some(Ok(())) => Ok(()),
         None | Some(Err(crate::Error::Missing(_))) => {
             TemporaryFile::new(disk)?.publish(&marker_name(to)).map(drop)
         }

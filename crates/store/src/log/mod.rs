@@ -18,7 +18,7 @@ use bytes::Bytes;
 use self::batch::BatchPosition;
 use self::files::file_name;
 use crate::disk::{TemporaryFile, whole_pages, write_file};
-use crate::{Disk, Error, File, Pages, Result};
+use crate::{Disk, Error, File, PAGE_BYTES, Pages, Result};
 
 const RESERVE_FILE: &str = "log-reserve";
 /// How far a file grows at a time. The append that makes it grow waits for the zeroes.
@@ -59,6 +59,7 @@ pub struct Log {
     marked: Option<u64>,
     /// Whether the marker is known to cover the first batch of the present file.
     is_file_marked: bool,
+    marks_every_batch: bool,
     /// Set by a failure that leaves the end of the log unknown.
     broken: Option<Error>,
     buffer: Pages,
@@ -123,6 +124,7 @@ impl Log {
         let mut log = Self {
             marked: files::reached(&disk.list()?),
             is_file_marked: false,
+            marks_every_batch: false,
             disk,
             file_bytes,
             spares: VecDeque::new(),
@@ -170,8 +172,32 @@ impl Log {
     pub fn mark(&mut self) -> Result<()> {
         if self.marked != Some(self.next_position) {
             files::mark(&self.disk, self.marked, self.next_position)?;
+            self.marked = Some(self.next_position);
         }
-        (self.marked, self.is_file_marked) = (Some(self.next_position), true);
+        self.disk.sync_names()?;
+        self.is_file_marked = true;
+        Ok(())
+    }
+
+    /// Says whether every append moves the marker, for a server whose peers could not tell it that
+    /// its log has lost its end. That is not synced, so after a power cut the marker may lag.
+    pub fn set_marks_every_batch(&mut self, marks_every_batch: bool) {
+        self.marks_every_batch = marks_every_batch;
+    }
+
+    /// Goes on in a new file, because the present one may have a bad sector. Fails, and changes
+    /// nothing, if a new file cannot be written either.
+    pub fn leave_file(&mut self) -> Result<()> {
+        // A file with no batch is replaced, so that files do not pile up.
+        let is_kept = self.position.offset > 0;
+        let name = file_name(self.position.file_number + u64::from(is_kept));
+        write_file(&self.disk, &name, &[0; PAGE_BYTES])?;
+        let file = self.disk.open(&name)?;
+        if is_kept {
+            self.is_file_reusable = false;
+            return self.go_on_in(file);
+        }
+        (self.file, self.allocated_bytes) = (file, PAGE_BYTES);
         Ok(())
     }
 
@@ -244,6 +270,10 @@ impl Log {
         if !self.is_file_marked {
             // The batch is safe, whatever happens to the marker. The next append tries again.
             let _ = self.mark();
+        } else if self.marks_every_batch
+            && files::mark(&self.disk, self.marked, next_position).is_ok()
+        {
+            self.marked = Some(next_position);
         }
         self.retire_obsolete_files();
         Ok(())
@@ -273,19 +303,22 @@ impl Log {
 
     /// Switches to the next file, which is `reused` under a new name, or else a new file.
     fn start_next_file(&mut self, reused: Option<String>) -> Result<()> {
-        let file_number = self.position.file_number + 1;
-        let name = file_name(file_number);
+        let name = file_name(self.position.file_number + 1);
         let file = match reused.map(|reused| self.disk.rename(&reused, &name)) {
             Some(Ok(())) => self.disk.sync_names().and_then(|()| self.disk.open(&name)),
             None | Some(Err(Error::Missing(_))) => TemporaryFile::new(&self.disk)?.publish(&name),
             Some(Err(error)) => Err(error),
         }?;
+        self.go_on_in(file)
+    }
+
+    fn go_on_in(&mut self, file: Arc<dyn File>) -> Result<()> {
         self.allocated_bytes = whole_pages(&*file)?;
         self.file = file;
         let (number, end) = (self.position.file_number, self.next_position);
         self.sealed.push_back(LogFile { number, end, is_reusable: self.is_file_reusable });
         (self.is_file_reusable, self.is_file_marked) = (true, false);
-        self.position = BatchPosition { file_number, offset: 0 };
+        self.position = BatchPosition { file_number: number + 1, offset: 0 };
         Ok(())
     }
 

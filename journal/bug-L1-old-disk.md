@@ -66,6 +66,9 @@ rolled back while A is emptied, two of the partition's three disks are lost, and
   servers that die, are cut off and return in any order, while groups move.
 - The simulator no longer holds a rolled-back server down until a witness is up, and stages the worst case with the setting off too.
 
+With the time-out put back, five of the first group and the random test fail. With the fix, 1,800 fresh seeds of the random test passed, and
+900 of the simulator.
+
 These tests asserted the loss, or a resumption from the table above, and were replaced.
 
 | Test | Now |

@@ -47,3 +47,6 @@ was not measured.
 vectors within the blur, a search is partial at the default deadline (`known_issue_w2_...`). That is so if an older build made the collection,
 or if its first vectors were unlike the rest. A frame cannot change, since every code and home depends on it. Exporting and importing
 gives the collection a new one.
+
+Upserts into `tenants-and-months`, which has twelve large groups, were linked very slowly on a busy host, and that load was not finished.
+Most of the time went on linking searches that took a group's vertices for copies of each other. Its searches were full meanwhile.

@@ -24,8 +24,9 @@ vector. The likeliest cells, up to 160, must be scanned (`search/src/walk/doubts
 
 The weight of the long vectors in that estimate was chosen on such data.
 
-**Tests.** `features_of_unequal_scale_are_ranked_by_dot_product_and_cheaply_in_a_frame` and
-`vectors_that_are_results_by_their_length_are_found`.
+**Tests.** `features_of_unequal_scale_are_ranked_by_dot_product_and_cheaply_in_a_frame`,
+`more_long_vectors_than_the_lists_hold_are_found` and `a_large_common_mean_does_not_end_a_search_by_dot_product_early`.
 
-**Cost.** Searches by dot product among vectors of unequal length scan more, as above, and hand off more often. Beyond 160 cells the search
+**Cost.** Searches by dot product among vectors of unequal length scan more, as above, and hand off more often. Three older cases that
+already reached the target scan 1.1 to 4 times as many codes (`varied-norms-dot`, `weighted-ranking` and `social-graph`). Beyond 160 cells the search
 relies on edges as before. Nothing was measured above 400,000 rows.

@@ -18,6 +18,7 @@ from harness import PATIENCE_S
     [
         pytest.param("far-region", id="upserted-far-region"),
         pytest.param("long-100-later", id="long-vectors-under-dot"),
+        pytest.param("three-times-ms", id="a-unix-time-beside-each-vector"),
         pytest.param("tight-blobs", id="queries-between-clusters"),
     ],
 )

@@ -204,24 +204,30 @@ fn features_of_unequal_scale_are_ranked_by_dot_product_and_cheaply_in_a_frame() 
 }
 
 #[test]
-fn vectors_that_are_results_by_their_length_are_found() {
-    let groups = rows_of(3000, 1, |noise| noise.vector(32));
+fn more_long_vectors_than_the_lists_hold_are_found() {
+    let groups = rows_of(4000, 1, |noise| noise.vector(32));
     let unit = |noise: &mut Noise| {
         let (group, offset) = (&groups[noise.below(groups.len())], noise.vector(32));
         let row = Vec::from_iter(group.iter().zip(offset).map(|(x, offset)| x + 0.2 * offset));
         let length = row.iter().map(|x| x * x).sum::<f32>().sqrt();
         Vec::from_iter(row.iter().map(|x| x / length))
     };
-    let mut rows = rows_of(150_000, 2, unit);
-    rows[..9000].iter_mut().flatten().for_each(|x| *x *= 1.6);
+    let mut rows = rows_of(200_000, 2, unit);
+    rows[..14_000].iter_mut().flatten().for_each(|x| *x *= 2.1);
     Collection::old(&rows, Metric::Dot).assert_recall(&rows_of(100, 3, unit), "longer rows");
+}
 
-    for seed in 0..3 {
-        let mean = Noise(seed).vector(32);
+#[test]
+fn a_large_common_mean_does_not_end_a_search_by_dot_product_early() {
+    let topics = rows_of(800, 1, |noise| noise.vector(24));
+    // All queries have nearly the same results, so each collection is one draw.
+    for seed in 2..4 {
+        let mean = Noise(seed).vector(24);
         let shifted = |noise: &mut Noise| {
-            unit(noise).iter().zip(&mean).map(|(x, mean)| x + 10.0 * mean).collect()
+            let (topic, offset) = (&topics[noise.below(topics.len())], noise.vector(24));
+            (0..24).map(|at| (topic[at] + 0.4 * offset[at]).tanh() + 100.0 * mean[at]).collect()
         };
-        let mut collection = Collection::old(&rows_of(50_000, seed, shifted), Metric::Dot);
+        let mut collection = Collection::old(&rows_of(80_000, seed, shifted), Metric::Dot);
         collection.assert_recall(&rows_of(QUERIES, 9, shifted), "a common mean");
     }
 }

@@ -39,8 +39,8 @@ In one process, at k = 10, on cases of `tests/hard/magnitudes.py`. "No frame" wa
 **Tests.** `search/tests/searches/magnitudes.rs`, `trellis/tests/processes/magnitudes.rs`, and `only_a_vector_whose_distances_would_underflow_is_too_short`.
 
 **Cost.** Format 4: the frame in the router, in a partition's log and state and in its sample, the baton's place in a sifting, and a hit's precise distance, which travels only if f32 cannot
-order the hits. An older Rust client cannot read a router that has a frame. Until an upgrade is finalized no search can sift, and one that
-should is partial. A backup that holds a vector shorter than 1e-20 is refused by `import`. Every walk makes two more checks, whose time
+order the hits. An older Rust client cannot read a router that has a frame. Until an upgrade is finalized a sifting travels as a list of
+partitions, which an older build ignores, so its answers are as wrong as before. A backup that holds a vector shorter than 1e-20 is refused by `import`. Every walk makes two more checks, whose time
 was not measured.
 
 **What is left.** Sifting takes about a microsecond for each cached record. So with no frame that suits it, and tens of thousands of

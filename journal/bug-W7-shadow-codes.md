@@ -12,4 +12,4 @@ though the figure may then be too high, since other cells are ruled out by their
 **Test.** `a_shadow_search_shows_what_wrong_codes_hide` gives every vertex another's code.
 
 **Cost.** Each shadow search reads about one cell. The pause before the next one grows by 0.5 ms for each read from disk. The effect on
-clients' searches was not measured. Until an upgrade is finalized, shadow searches work as before.
+clients' searches was not measured.

@@ -72,6 +72,9 @@ pub struct Engine {
     /// The batons that are waiting to ask again about an overwrite, each with the time when it
     /// began to wait, oldest first.
     paused: VecDeque<(Moment, Box<Baton>)>,
+    /// The batons that wait to sift another batch here, each with the time when it began to wait.
+    /// They are kept here only while the cluster's format has no room for their place in a message.
+    sifting_here: VecDeque<(Moment, Box<Baton>)>,
     suspended: Suspended,
     next_walk: u64,
     next_shadow_slice: Moment,
@@ -110,6 +113,7 @@ impl Engine {
             alarms: BTreeSet::new(),
             shortlist_room: SHORTLIST_ROOM,
             paused: VecDeque::new(),
+            sifting_here: VecDeque::new(),
             suspended: Suspended::default(),
             next_walk: 0,
             next_shadow_slice: Moment::ZERO,
@@ -207,7 +211,7 @@ impl Engine {
 
     /// Whether the host should call [`Self::resume_walk`], once it has served what else is waiting.
     pub fn has_suspended_walk(&self) -> bool {
-        self.suspended.len() + self.resting.len() > 0
+        self.suspended.len() + self.resting.len() + self.sifting_here.len() > 0
     }
 
     /// Runs one more slice of the most urgent suspended walk. `guard` is the host's guard against
@@ -215,6 +219,10 @@ impl Engine {
     /// dropped before the walk's results are ranked, because that takes long if there are many.
     /// The most urgent long reranking also asks for another batch of records.
     pub fn resume_walk<P>(&mut self, view: &View, guard: P, now: Moment) {
+        if let Some((since, mut baton)) = self.sifting_here.pop_front() {
+            baton.time_left = baton.time_left.saturating_sub(now - since);
+            self.hold(view, baton, now);
+        }
         let must_wait =
             self.suspended.is_shadow_next() && self.queue_len > 0 && now < self.next_shadow_slice;
         let walk = if must_wait { None } else { self.suspended.pop(now) };
@@ -337,12 +345,18 @@ impl Engine {
         baton.result_set.lighten(view.format);
         let is_here = |partition| collection.local.contains_key(&partition);
         if baton.sifting.is_some() {
-            sifting::narrow(&mut baton, &collection.in_frame().layout, view.format, is_here);
+            sifting::narrow(&mut baton, &collection.in_frame().layout, is_here);
         }
         match self.next_step(view, &collection.layout, &mut baton, now) {
             Some(BatonStep::Stay) => self.hold(view, baton, now),
             Some(BatonStep::Pause) => self.paused.push_back((now, baton)),
             Some(BatonStep::Go(server)) if baton.time_left > baton.reserve_before_visit() => {
+                if view.format < FormatVersion::SAFEGUARDS {
+                    if sifting::can_go_on_at(&baton, collection, self.me.server, now) {
+                        return self.sifting_here.push_back((now, baton));
+                    }
+                    sifting::pack_for_older_builds(&mut baton, &collection.layout);
+                }
                 if server == self.me.server && local == LocalVisit::AtOnce {
                     self.hold(view, baton, now);
                 } else {
@@ -424,6 +438,7 @@ impl Engine {
             let shortlist = provisional::resolve(&mut baton, collection, self.me.server, now);
             return self.begin_rerank(view, baton, &point, shortlist, collection, now);
         }
+        sifting::unpack(&mut baton, &collection.layout);
         if baton.sifting.is_some() {
             let point = baton.point(&collection.layout);
             let holder = (self.me.server, self.shortlist_room);
@@ -480,8 +495,7 @@ impl Engine {
             self.next_shadow_slice = now + SHADOW_PAUSE;
         }
         let (time_left, shortlist_room) = (sliced.deadline() - now, self.shortlist_room);
-        let can_sift = view.format >= FormatVersion::SAFEGUARDS;
-        let tools = Tools { scratch, slice_edges, time_left, shortlist_room, recorder, can_sift };
+        let tools = Tools { scratch, slice_edges, time_left, shortlist_room, recorder };
         let walked = walk(&mut baton, &point, &collection, progress, tools, now);
         let is_first_slice = guard.is_none();
         drop(guard);

@@ -16,11 +16,10 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::{SLAB_SLOTS, Slab};
 use trellis_routing::{RoutingLayout, add};
 use trellis_store::VectorIndex;
-use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, Metric, Moment, PartitionId, ServerId};
 use trellis_vector::{Scorer, Scoring, fingerprint};
 
-use crate::baton::{Baton, MOST_NEAR_CELLS};
+use crate::baton::{Baton, MOST_NEAR_CELLS, Purpose};
 use crate::gain::CERTAIN;
 use crate::shortlist::{Shortlist, usual_length};
 use crate::view::CollectionView;
@@ -44,6 +43,8 @@ const LIKELY_HOMES: usize = 6;
 /// A shadow search reads this many records of its home whatever their codes say, so that a fault in
 /// points or codes shows in the recall that it measures.
 const SHADOW_RECORDS: usize = 2048;
+/// See [`pack_for_older_builds`].
+const NO_SERVER: ServerId = ServerId(u32::MAX);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Sifting {
@@ -123,7 +124,6 @@ impl Sifting {
 pub(crate) fn narrow(
     baton: &mut Baton,
     layout: &RoutingLayout,
-    format: FormatVersion,
     is_here: impl Fn(PartitionId) -> bool,
 ) {
     let Some(mut sifting) = baton.sifting.take() else { return };
@@ -133,11 +133,6 @@ pub(crate) fn narrow(
     let radius = kth.map_or(f32::INFINITY, |kth| space.to_score(kth).abs().sqrt());
     let radius = 2.0 * radius + 4.0 * space.blur(&point) as f32;
     sifting.cells.retain(|cell| !is_perfect && cell.gap <= radius);
-    // Older builds could not read the baton. The walk has then gone on as they would have.
-    if format < FormatVersion::SAFEGUARDS {
-        baton.result_set.partial |= !is_perfect;
-        return;
-    }
     let is_late = baton.time_left < baton.lifetime / REPLY_PARTS;
     if sifting.cells.is_empty() || sifting.listed >= MOST_RECORDS || is_late {
         let is_cut = sifting.nearest_left_out.is_some_and(|gap| !is_perfect && gap <= radius);
@@ -158,6 +153,42 @@ pub(crate) fn narrow(
         }
     }
     baton.gains.sort_by_key(|&(partition, _)| !is_here(partition));
+    baton.sifting = Some(sifting);
+}
+
+/// Whether the search is sifting, and this server has a cell that it can go on with.
+pub(crate) fn can_go_on_at(
+    baton: &Baton,
+    collection: &CollectionView,
+    me: ServerId,
+    now: Moment,
+) -> bool {
+    let ready = baton.sifting.iter().flat_map(|sifting| sifting.ready(&collection.layout));
+    let mut here = ready.filter_map(|cell| collection.leased(cell.cell, now));
+    baton.resolution.is_none()
+        && here.any(|(partition, _)| !baton.fruitless.contains(&(me, partition)))
+}
+
+/// Puts what is left of a sifting in a form that older builds can read, and ignore: the partitions
+/// that still have cells, each listed as fruitless for a server that does not exist.
+pub(crate) fn pack_for_older_builds(baton: &mut Baton, layout: &RoutingLayout) {
+    let cells = baton.sifting.take().into_iter().flat_map(|sifting| sifting.cells);
+    for partition in cells.filter_map(|cell| layout.partition_of(cell.cell)) {
+        if !baton.fruitless.contains(&(NO_SERVER, partition)) {
+            baton.fruitless.push((NO_SERVER, partition));
+        }
+    }
+}
+
+/// Takes up a sifting that [`pack_for_older_builds`] has packed, if there is one.
+pub(crate) fn unpack(baton: &mut Baton, layout: &RoutingLayout) {
+    let left = Vec::from_iter(baton.fruitless.extract_if(.., |&mut (at, _)| at == NO_SERVER));
+    if left.is_empty() || baton.purpose != Purpose::Hits {
+        return;
+    }
+    let mut sifting = Sifting::new(baton, layout, &baton.point(layout));
+    let is_left = |id| left.contains(&(NO_SERVER, id));
+    sifting.cells.retain(|cell| layout.partition_of(cell.cell).is_some_and(is_left));
     baton.sifting = Some(sifting);
 }
 

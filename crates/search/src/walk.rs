@@ -131,8 +131,6 @@ pub(crate) struct Tools<'a> {
     /// How many vertices the thread has room for on a long shortlist.
     pub shortlist_room: usize,
     pub recorder: Option<&'a mut Recorder>,
-    /// Whether the cluster's format lets a search [sift](crate::sifting).
-    pub can_sift: bool,
 }
 
 /// The walk has done a slice's worth of work.
@@ -150,7 +148,7 @@ pub(crate) fn walk(
     point: &[f32],
     collection: &CollectionView,
     progress: Option<WalkProgress>,
-    Tools { scratch, slice_edges, time_left, shortlist_room, mut recorder, can_sift }: Tools,
+    Tools { scratch, slice_edges, time_left, shortlist_room, mut recorder }: Tools,
     now: Moment,
 ) -> Walked {
     let layout = &collection.layout;
@@ -168,7 +166,7 @@ pub(crate) fn walk(
     let is_last = time_left <= baton.reserve() && progress.is_some();
     let slice_edges = if is_last { 1 } else { slice_edges };
     let mut walk = Walk::resume(baton, local_graph, progress, slice_edges, time_left);
-    let assessment = match walk.explore(&replicas, collection, can_sift, &mut recorder) {
+    let assessment = match walk.explore(&replicas, collection, &mut recorder) {
         Ok(assessment) => assessment,
         Err(OutOfSlice) if is_last => {
             walk.baton.result_set.partial |= !walk.progress.may_stop;
@@ -181,7 +179,7 @@ pub(crate) fn walk(
         }
     };
     // A search that goes on to sift reads its records then.
-    match walk.baton.sifting.is_some() && can_sift && !is_last {
+    match walk.baton.sifting.is_some() && !is_last {
         true => walk.pack(),
         false => walk.finish(&assessment, shortlist_room),
     }
@@ -261,11 +259,10 @@ impl<'a> Walk<'a> {
         &mut self,
         replicas: &LockedReplicas,
         collection: &CollectionView,
-        can_sift: bool,
         recorder: &mut Option<&mut Recorder>,
     ) -> Result<Assessment, OutOfSlice> {
         self.start(replicas)?;
-        if self.baton.is_shadow && self.doubt_codes(can_sift) {
+        if self.baton.is_shadow && self.doubt_codes() {
             return Ok(self.assess());
         }
         // A replica that has got its lease since the last slice was no part of that decision.
@@ -276,7 +273,7 @@ impl<'a> Walk<'a> {
                 self.check_slice()?;
             }
             self.expand_beam()?;
-            if self.doubt_codes(can_sift) {
+            if self.doubt_codes() {
                 return Ok(self.assess());
             }
             if self.scan_next_cell(replicas) || self.list_crowded_slabs() {

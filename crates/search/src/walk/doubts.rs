@@ -38,11 +38,11 @@ const MOST_CELLS_SCANNED: usize = 160;
 impl Walk<'_> {
     /// Begins to [sift](crate::sifting) if the scores so far show that codes cannot rank the results.
     /// A shadow search always does. Returns whether the walk should stop for that.
-    pub(super) fn doubt_codes(&mut self, can_sift: bool) -> bool {
+    pub(super) fn doubt_codes(&mut self) -> bool {
         if self.baton.purpose == Purpose::Linking || self.baton.sifting.is_some() {
             return false;
         }
-        let has_doubts = self.baton.is_shadow && can_sift
+        let has_doubts = self.baton.is_shadow
             || self.progress.has_more_duplicates
             || self.are_points_blurred()
             || !self.baton.effort.is_fixed
@@ -52,7 +52,7 @@ impl Walk<'_> {
             let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
             self.baton.sifting = Some(Sifting::new(self.baton, layout, point));
         }
-        has_doubts && can_sift
+        has_doubts
     }
 
     /// Whether the rotation's rounding is as large as the differences between the best vertices.

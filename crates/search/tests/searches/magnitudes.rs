@@ -7,7 +7,7 @@ use trellis_graph::{Graph, Longest, Router};
 use trellis_import::{BuildOptions, Plan, build_in_process};
 use trellis_search::{Answer, EngineRequest, recall};
 use trellis_store::VectorIndex;
-use trellis_types::format::FormatVersion;
+use trellis_types::format::{FormatVersion, newest_encoded_by};
 use trellis_types::{CellId, Datatype, Metric, Schema, ServerId};
 use trellis_vector::Space;
 
@@ -137,8 +137,20 @@ fn a_search_that_cannot_sift_all_that_it_should_is_partial() {
     let hurried = EngineRequest { deadline: Duration::from_millis(10), ..request(&rows[2999], 10) };
     let answers = rig.search_through_stall([hurried].into_iter(), Duration::from_micros(9500));
     assert!(answers[0].as_ref().unwrap().partial);
-    rig.views.values_mut().for_each(|view| view.format = FormatVersion::OLDEST);
-    assert!(rig.search(patient(&rows[2999], 10)).unwrap().partial);
+}
+
+#[test]
+fn a_search_sifts_before_an_upgrade_is_finalized_in_messages_that_older_builds_can_read() {
+    let tags = [3e6, 3e6 + 1.0, 3e7];
+    let rows = rows_of(6000, 1, |noise| noise.tagged(&tags));
+    let mut collection = Collection::old(&rows, Metric::L2);
+    collection.rig.views.values_mut().for_each(|view| view.format = FormatVersion::OLDEST);
+    let ((), newest) = newest_encoded_by(|| {
+        collection.assert_found(&rows, "an old format");
+        collection
+            .assert_recall(&rows_of(QUERIES, 2, |noise| noise.tagged(&tags)), "an old format");
+    });
+    assert!(newest == FormatVersion::OLDEST && collection.rig.bytes_sent > 0);
 }
 
 #[test]

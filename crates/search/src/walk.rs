@@ -106,8 +106,9 @@ pub(crate) struct WalkProgress {
     /// State that [`stopping::assess`] keeps from one call to the next.
     sure_since: Option<usize>,
     history: History,
-    /// Whether the stopping rule was satisfied when it was last asked. Any work since is a bonus.
-    may_stop: bool,
+    /// Whether the stopping rule was satisfied when it was last asked, if it has been. Any work
+    /// since is then a bonus.
+    may_stop: Option<bool>,
 }
 
 /// How one slice of a walk ended.
@@ -169,8 +170,11 @@ pub(crate) fn walk(
     let assessment = match walk.explore(&replicas, collection, &mut recorder) {
         Ok(assessment) => assessment,
         Err(OutOfSlice) if is_last => {
-            walk.baton.result_set.partial |= !walk.progress.may_stop;
-            walk.assess()
+            // The work since the last assessment may have been enough.
+            let (may_stop, assessment) = (walk.progress.may_stop, walk.assess());
+            let is_enough = may_stop.is_some_and(|could| could || walk.is_satisfied(&assessment));
+            walk.baton.result_set.partial |= !is_enough;
+            assessment
         }
         Err(OutOfSlice) => {
             // The next slice assumes that every slab which this one has looked up has a scorer.
@@ -237,7 +241,7 @@ impl<'a> Walk<'a> {
                 scanned_by_choice: 0,
                 edges: EdgeCounts::default(),
                 sure_since: None,
-                may_stop: false,
+                may_stop: None,
             }
         });
         Self {
@@ -283,7 +287,7 @@ impl<'a> Walk<'a> {
             if self.progress.scans_all.is_some() {
                 assessment.missed = 0.0;
             }
-            self.progress.may_stop = !self.baton.effort.is_fixed && self.excess(&assessment) <= 1.0;
+            self.progress.may_stop = Some(self.is_satisfied(&assessment));
             if self.progress.scans_all.is_none() && self.should_scan_the_rest(replicas) {
                 self.progress.scans_all = Some(replicas.partitions().collect());
                 self.progress.last_scanned_cell = None;
@@ -333,6 +337,10 @@ impl<'a> Walk<'a> {
         stopping::assess(&seen, sure_since)
     }
 
+    fn is_satisfied(&self, assessment: &Assessment) -> bool {
+        !self.baton.effort.is_fixed && self.excess(assessment) <= 1.0
+    }
+
     /// The walk's expected misses, as a multiple of what it is allowed.
     fn excess(&self, assessment: &Assessment) -> f32 {
         let allowed =
@@ -349,7 +357,7 @@ impl<'a> Walk<'a> {
             return false;
         }
         let in_time = self.time_left.div_duration_f32(self.baton.time_for(2.0));
-        let is_bonus = self.progress.may_stop && !self.baton.is_shadow;
+        let is_bonus = self.progress.may_stop == Some(true) && !self.baton.is_shadow;
         let wanted = if is_bonus { CHEAP_REST } else { f32::INFINITY };
         let steps = self.baton.walked().min(in_time).min(wanted);
         let affordable = (steps * slots_per_step(self.local_graph.point().len())) as usize;
@@ -363,7 +371,7 @@ impl<'a> Walk<'a> {
     /// if the walk should stop instead.
     fn try_harder(&mut self, assessment: &Assessment) -> bool {
         let (effort, layout, work) = (self.baton.effort, self.local_graph.layout(), self.work());
-        let (excess, may_stop) = (self.excess(assessment), self.progress.may_stop);
+        let (excess, may_stop) = (self.excess(assessment), self.is_satisfied(assessment));
         // A linking search only follows edges. The rule below would make it spend longer scanning
         // than walking, on every insert.
         if self.baton.purpose == Purpose::Linking || self.baton.result_set.trace.steps >= MAX_STEPS
@@ -543,27 +551,29 @@ impl<'a> Walk<'a> {
     /// copies among the results. Copies are not expanded, so edges alone would not lead to all of
     /// them. A slab of [equal vectors](equals) counts only if they would improve the results.
     fn list_crowded_slabs(&mut self) -> bool {
-        let WalkProgress { beam, copies, near, .. } = &self.progress;
         if self.baton.purpose == Purpose::Hits {
-            let k = self.baton.judged();
-            let last_result = beam.score_at(k);
-            let copies = copies.all.iter().filter(|&&(_, score)| score <= last_result);
-            let shows_crowd = stopping::crowd_test(beam, k);
-            let sampled = near.iter().filter(|slab| slab.samples.is_some_and(&shows_crowd));
-            let crowded = copies
-                .map(|(copy, _)| copy.slab_number())
-                .chain(sampled.map(|near| near.slab_number));
-            let crowded = Vec::from_iter(crowded.filter(|&at| !self.local_graph.is_scanned(at)));
-            let mut last_listed = None;
-            let first = crowded.into_iter().find(|&slab_number| {
-                self.equals_on(slab_number).is_none_or(|equals| {
-                    equals.best_sample
-                        < *last_listed.get_or_insert_with(|| self.last_listed_score())
-                })
-            });
+            let mut first = self.crowded_slabs().next();
+            if first.is_some_and(|slab_number| self.equals_on(slab_number).is_some()) {
+                let last_listed = self.last_listed_score();
+                first = Vec::from_iter(self.crowded_slabs()).into_iter().find(|&slab_number| {
+                    self.equals_on(slab_number)
+                        .is_none_or(|equals| equals.best_sample < last_listed)
+                });
+            }
             self.progress.to_scan.extend(first);
         }
         !self.progress.to_scan.is_empty()
+    }
+
+    fn crowded_slabs(&self) -> impl Iterator<Item = usize> {
+        let (WalkProgress { beam, copies, near, .. }, k) = (&self.progress, self.baton.judged());
+        let last_result = beam.score_at(k);
+        let copies = copies.all.iter().filter(move |&&(_, score)| score <= last_result);
+        let shows_crowd = stopping::crowd_test(beam, k);
+        let sampled = near.iter().filter(move |slab| slab.samples.is_some_and(&shows_crowd));
+        let crowded =
+            copies.map(|(copy, _)| copy.slab_number()).chain(sampled.map(|near| near.slab_number));
+        crowded.filter(|&slab_number| !self.local_graph.is_scanned(slab_number))
     }
 
     /// How many of the beam's best vertices it takes to make up the results, if each counts

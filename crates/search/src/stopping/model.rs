@@ -21,7 +21,7 @@ const CAUTION: f32 = 3.0;
 /// disagree more, and their margin sent walks on long after they had found everything.
 const THRIFTY_FACTOR: f32 = 2.5;
 /// Such a search still expects to have missed this share of its [yield](super::history).
-const MISSED_PER_YIELD: f32 = 0.25;
+const MISSED_PER_YIELD: f32 = 0.17;
 /// A long walk with a low yield divides the estimate by up to this. On some data the estimate never
 /// falls below a few percent. A high one is still believed, since results may hide in a few cells.
 const MOST_OVERRULED: f32 = 4.0;

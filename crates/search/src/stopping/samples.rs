@@ -44,10 +44,7 @@ impl SampleScores {
 /// Returns a test of whether a slab's samples show it to be crowded with good vertices, in a search
 /// for `k` results. A tight cell can be crowded although its centroid is far away and few edges
 /// enter it, so that the walk would not find it otherwise.
-pub(crate) fn crowd_test(
-    beam: &Beam,
-    k: usize,
-) -> impl Fn([f32; SAMPLES_PER_SLAB]) -> bool + use<> {
+pub(crate) fn crowd_test(beam: &Beam, k: usize) -> impl Fn([f32; SAMPLES_PER_SLAB]) -> bool {
     let ranks = [2, 3, 4].map(|quarters| depth_for(k) * quarters / 4);
     let last = beam.score_at(ranks[2]);
     // Measure the scale over two ranges of ranks and take the smaller, because a gap between two

@@ -186,7 +186,7 @@ impl Walk<'_> {
             }
         }
         self.scan_or_sample_near_cells();
-        self.progress.may_stop &= self.progress.to_scan.is_empty();
+        self.progress.may_stop.take_if(|_| !self.progress.to_scan.is_empty());
         true
     }
 

@@ -6,6 +6,9 @@
 //! later searches are made stricter. None is ever made less strict than its target asks, since easy
 //! queries say nothing about hard ones.
 //!
+//! The recall is that of all replies: a partial one scores what it holds, and an error scores zero.
+//! Only full replies make searches stricter, since more work is no cure for a lack of time.
+//!
 //! Each server monitors the searches that it coordinates, so this needs no agreement.
 
 use std::time::Duration;
@@ -23,6 +26,9 @@ const PAUSE_PER_COMPONENT: Duration = Duration::from_nanos(4);
 const PAUSE_PER_HOLDER: Duration = Duration::from_millis(20);
 /// It grows by this much for each block that was read from disk.
 const PAUSE_PER_READ: Duration = Duration::from_micros(500);
+/// An error needs no shadow search. It has about the usual pause all the same, or a moment in
+/// which many searches fail would be sampled more than others.
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(200);
 /// Below this load the pause shrinks in proportion to the load, down to `LEAST_PAUSE_SHARE` of it.
 const BUSY_LOAD: f32 = 0.5;
 const LEAST_PAUSE_SHARE: f32 = 0.05;
@@ -85,17 +91,33 @@ impl RecallMonitor {
         let reading = PAUSE_PER_READ.saturating_mul(shadow.trace.reads);
         self.pause =
             Some(scanning + reading + PAUSE_PER_HOLDER * shadow.trace.servers.len() as u32);
-        if usual.partial || shadow.partial {
+        // A partial shadow search cannot vouch for a full reply. But leaving out a partial reply
+        // would flatter the mean, so that is scored against whatever the shadow search has found.
+        if shadow.partial && (!usual.partial || shadow.hits.is_empty() && !usual.hits.is_empty()) {
             return;
         }
         let truth: Vec<f32> = shadow.hits.iter().map(|hit| hit.distance).collect();
-        let recall = recall(&usual.hits, &truth);
-        self.shadows = self.shadows.saturating_add(1);
-        self.recall += (recall - self.recall) / self.shadows.min(SHADOWS_REMEMBERED) as f32;
+        let is_empty_handed = usual.partial && usual.hits.is_empty();
+        let recall = if is_empty_handed { 0.0 } else { recall(&usual.hits, &truth) };
+        self.add_to_mean(recall);
+        if usual.partial {
+            return;
+        }
 
         let misses = (1.0 - recall) / (1.0 - target_recall).max(1e-3);
         self.log_strictness += (misses - MISSES_AIMED_AT) / SHADOWS_PER_FOLD;
         self.log_strictness = self.log_strictness.clamp(0.0, MOST_STRICTNESS.ln());
+    }
+
+    /// Counts a search that was to have a shadow search, and has ended in an error.
+    pub fn record_error(&mut self) {
+        self.pause = Some(PAUSE_AFTER_ERROR);
+        self.add_to_mean(0.0);
+    }
+
+    fn add_to_mean(&mut self, recall: f32) {
+        self.shadows = self.shadows.saturating_add(1);
+        self.recall += (recall - self.recall) / self.shadows.min(SHADOWS_REMEMBERED) as f32;
     }
 
     /// The recall of recent searches that had shadow searches.
@@ -176,6 +198,19 @@ mod tests {
         (0..20).for_each(|_| monitor.record(&answer(&[1.0, 3.0], 0), &truth, 1, 0.95));
         assert!(monitor.strictness() > 2.0 && monitor.recall() == Some(0.5));
         (0..1000).for_each(|_| monitor.record(&truth, &truth, 1, 0.95));
+        assert_eq!(monitor.strictness(), 1.0);
+    }
+
+    #[test]
+    fn partial_replies_and_errors_lower_the_recall_but_make_no_search_stricter() {
+        let (mut monitor, truth) = (RecallMonitor::default(), answer(&[1.0, 2.0], 0));
+        let partial = Answer { partial: true, ..answer(&[1.0, 3.0], 0) };
+        for _ in 0..10 {
+            monitor.record(&truth, &truth, 1, 0.95);
+            monitor.record(&partial, &truth, 1, 0.95);
+            monitor.record_error();
+        }
+        assert!((monitor.recall().unwrap() - 0.5).abs() < 1e-3);
         assert_eq!(monitor.strictness(), 1.0);
     }
 

@@ -22,6 +22,10 @@ impl RecallMonitors {
         self.0.lock().get(&collection).map(|monitor| (monitor.recall(), monitor.strictness()))
     }
 
+    fn record_error(&self, id: CollectionId) {
+        self.0.lock().entry(id).and_modify(RecallMonitor::record_error);
+    }
+
     fn record(&self, view: &View, id: CollectionId, usual: &Answer, shadow: Option<Answer>) {
         let mut monitors = self.0.lock();
         monitors.retain(|id, _| view.collections.contains_key(id));
@@ -53,10 +57,11 @@ impl Handle {
         let Some(shadow) = shadow else { return reply };
         let (handle, searcher) = (self.clone(), searcher.clone());
         Box::new(move |result| {
-            if let Some(usual) = result.as_ref().ok().filter(|usual| !usual.partial).cloned() {
-                searcher.submit(shadow, move |shadow| {
+            match result.clone() {
+                Ok(usual) => searcher.submit(shadow, move |shadow| {
                     handle.recall_monitors.record(&handle.view.load(), id, &usual, shadow.ok())
-                });
+                }),
+                Err(_) => handle.recall_monitors.record_error(id),
             }
             reply(result);
         })

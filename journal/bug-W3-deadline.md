@@ -9,13 +9,13 @@ was 0.62 to 0.80. `tests/hard` had been run with a deadline of 1 s, which hid it
 disagree for ever, so the estimate stayed at 6% to 9% when nothing was missing, until the walk had earned a scan of its whole server.
 
 We recorded walks of over 1,000 steps, counting scans as the steps that they take the time of. There the ensemble's mean was never more
-than about 2.5 times too low. The *yield*, the share of the best vertices that the later half of the work found, was four or more times
+than about 2.5 times too low. The *yield*, the share of the best vertices that the later half of the work found, was five or more times
 the true misses. So margins now go as work grows (`budget.rs`). The model was not fitted again.
 
 | Work | What changes |
 |---|---|
 | Under 400 steps | Nothing. |
-| 400 to 2,000 in the whole search | The margin shrinks to a factor of 2.5, and a quarter of the yield becomes a floor. A search for one result comes to be judged as one for ten. A walk that has the results to itself gets more of the allowance. |
+| 400 to 2,000 in the whole search | The margin shrinks to a factor of 2.5, and a sixth of the yield becomes a floor. A search for one result comes to be judged as one for ten. A walk that has the results to itself gets more of the allowance. |
 | 1,500 to 5,000 in one walk | A low yield may overrule the model by up to four times. |
 | 30% of the deadline gone | Work counts twice. |
 | 45% gone | A costly walk may use the whole allowance. |
@@ -48,12 +48,12 @@ In one process, at k = 10, as steps and codes scanned:
 | Kind | Before | Recall | After | Recall |
 |---|---|---|---|---|
 | `edited-sentences`, two topics | 1,260 and 133,000 | 0.999 | 620 and 41,000 | 0.999 |
-| `word-sums-with-copies` | 2,300 and 302,000 | 0.998 | 1,000 and 73,000 | 0.986 |
-| `other-modality`, foreign | 1,200 and 265,000 | 0.986 | 960 and 122,000 | 0.987 |
+| `word-sums-with-copies` | 2,300 and 302,000 | 0.998 | 980 and 60,000 | 0.984 |
+| `other-modality`, foreign | 1,200 and 265,000 | 0.986 | 870 and 102,000 | 0.985 |
 | `few-wide-clusters`, central | 6,900 and 1,291,000 | 1.000 | 1,800 and 102,000 | 1.000 |
 | `mostly-equal`, near | 1,100 and 1,000,000 | 1.000 | 370 and 21,000 | 1.000 |
-| 2M Gaussian rows of 48 dimensions | 4,000 and 1,450,000 | 0.981 | 4,600 and 987,000 | 0.968 |
+| 2M Gaussian rows of 48 dimensions | 4,000 and 1,450,000 | 0.981 | 3,900 and 834,000 | 0.969 |
 
-We also compared 600 rows of 33 other cases, at k of 1, 10 and 100, with 200 queries each. None fell under 0.95, and their mean went from
-0.9974 to 0.9971. The other cases were not run again. **Costly searches for one result lose most**: the worst row went from 1.0 to 0.96, and
+We also compared 600 rows of 33 other cases, at k of 1, 10 and 100, with 200 queries each. None that had reached 0.95 fell under it, and their mean went from
+0.9974 to 0.9970. The other cases were not run again. **Costly searches for one result lose most**: the worst row went from 1.0 to 0.96, and
 so misses the aim of `tests/hard` that at most 0.5% be poor. No format has changed.

@@ -167,7 +167,7 @@ impl Baton {
         let is_written = |partition: &&PartitionId| collection.layout.is_written(**partition);
         baton.unlisted = collection.unlisted.iter().filter(is_written).copied().collect();
         if is_shadow {
-            baton.near_cells_for_shadow(&collection.layout);
+            baton.scan_all_near_cells(&collection.layout);
         }
         baton
     }
@@ -213,9 +213,9 @@ impl Baton {
         }
     }
 
-    /// Adds all of the nearest cells to a shadow search, and marks them to be scanned. Scanning
-    /// does not depend on edges, so the shadow search finds what an ordinary walk would miss.
-    fn near_cells_for_shadow(&mut self, layout: &RoutingLayout) {
+    /// Adds all of the nearest cells to the search, and marks them to be scanned. Scanning does not
+    /// depend on edges, so it finds what an ordinary walk would miss.
+    pub fn scan_all_near_cells(&mut self, layout: &RoutingLayout) {
         let (scoring, point) = (self.scoring(layout), self.point(layout));
         // While cells are changing, vectors may be in the cells of either router. The new router is
         // used only once its generation is searched, because until then its partitions may not be

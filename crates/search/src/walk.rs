@@ -11,6 +11,7 @@
 
 mod doubts;
 mod equals;
+mod groups;
 mod results;
 mod start;
 
@@ -288,6 +289,9 @@ impl<'a> Walk<'a> {
                 assessment.missed = 0.0;
             }
             self.progress.may_stop = Some(self.is_satisfied(&assessment));
+            if self.scan_for_groups(&assessment.evidence, replicas) {
+                continue;
+            }
             if self.progress.scans_all.is_none() && self.should_scan_the_rest(replicas) {
                 self.progress.scans_all = Some(replicas.partitions().collect());
                 self.progress.last_scanned_cell = None;

@@ -13,7 +13,7 @@ use trellis_vector::Scoring;
 
 use crate::rig::{COLLECTION, Rig, request};
 use crate::{
-    BASE, BUILT, QUERIES, ROWS, SCHEMA, build, ids, insert, recall, replicas,
+    BASE, BUILT, QUERIES, ROWS, SCHEMA, build, ids, insert, partition_of, recall, replicas,
     rig_between_generations, rig_of,
 };
 
@@ -147,6 +147,44 @@ fn copies_of_every_vector_do_not_hide_the_nearest_original() {
     let rows = perturbed(&BASE[..1500 * DIM].repeat(20), 0.02, 0);
     let found = answers(&mut rig_of(&build(&rows)), &QUERIES, |request| request);
     assert!(recall_among(Metric::L2, &rows, &QUERIES, &found) >= 0.98);
+}
+
+/// Imports 24 tight groups of 200 rows, and then saves `later` groups of `size`. Returns the lowest
+/// share, for any of `ks`, of faint likenesses of later groups that find the nearest group.
+fn share_of_later_groups_found(servers: u32, later: u64, size: usize, ks: &[usize]) -> f32 {
+    let centres = noise(0..24 + later);
+    let groups = |centres: &[f32], size| {
+        perturbed(&Vec::from_iter(centres.chunks(DIM).flat_map(|at| at.repeat(size))), 0.03, 1000)
+    };
+    let (first, later) = centres.split_at(24 * DIM);
+    let options = BuildOptions::new(SCHEMA, servers);
+    let built = build_in_process(&options, &Vec::from_iter(0..4800), &groups(first, 200));
+    let mut rig = rig_of(&built.unwrap());
+    // A group's edges stay within it, and at worst no other leads to it.
+    for (id, row) in (4800..).zip(groups(later, size).chunks(DIM)) {
+        let vertex = insert(&rig, id, 1, row);
+        for shared in replicas(&rig, partition_of(&rig, vertex.cell)) {
+            assert!(shared.write().graph.link(vertex, &[]));
+        }
+    }
+    let group_of = |id: u64| if id < 4800 { id / 200 } else { 24 + (id - 4800) / size as u64 };
+    let faint = Vec::from_iter(later.iter().cycle().take(192 * DIM).map(|x| 0.25 * x));
+    let queries = perturbed(&faint, 2.8, 900_000);
+    let nearest = exact_neighbours(Metric::L2, DIM, &centres, &queries, 1);
+    let share = |&k: &usize| {
+        let found = queries.chunks(DIM).zip(&nearest).filter(|(query, nearest)| {
+            let answer = rig.search(request(query, k)).unwrap();
+            !answer.partial && group_of(answer.hits[0].id) == nearest[0].id
+        });
+        found.count() as f32 / nearest.len() as f32
+    };
+    ks.iter().map(share).fold(1.0, f32::min)
+}
+
+#[test]
+fn tight_groups_that_came_after_the_cells_were_made_are_found() {
+    let share = share_of_later_groups_found(8, 24, 200, &[1, 10, 100]);
+    assert!(share >= 0.98, "{share}");
 }
 
 #[test]

@@ -43,6 +43,9 @@ deviations are what makes its estimate right, and later holders need even more. 
 changed. `cd tests; python -m hard run --set costly` has these kinds of data, and real sentences with near duplicates.
 
 ## Cost
+On real servers on an idle host, at the default deadline, none of 6,000 searches of `edited-sentences` was partial or an error, and its worst kind
+had a recall of 0.996.
+
 In one process, at k = 10, as steps and codes scanned:
 
 | Kind | Before | Recall | After | Recall |
@@ -56,4 +59,5 @@ In one process, at k = 10, as steps and codes scanned:
 
 We also compared 600 rows of 33 other cases, at k of 1, 10 and 100, with 200 queries each. None that had reached 0.95 fell under it, and their mean went from
 0.9974 to 0.9970. The other cases were not run again. **Costly searches for one result lose most**: the worst row went from 1.0 to 0.96, and
-so misses the aim of `tests/hard` that at most 0.5% be poor. No format has changed.
+so misses the aim of `tests/hard` that at most 0.5% be poor. The Gaussian rows are at the limit of what 50 ms can do: on a simulated slow machine, 7% of their
+searches were partial. No format has changed.

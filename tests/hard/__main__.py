@@ -2,7 +2,7 @@
 
 It needs the Python client, and a release binary or the path of one in $TRELLIS. Some cases read
 Debian's dataset-fashion-mnist, wordnet-base, asterisk-core-sounds-en-wav,
-asterisk-core-sounds-fr-wav and asterisk-moh-opsound-wav.
+asterisk-core-sounds-fr-wav and asterisk-moh-opsound-wav. One needs PyPI's wordllama.
 """
 
 import argparse
@@ -21,7 +21,8 @@ from .trial import WAYS, Trial
 RUN_HELP = """Loads each case into a new cluster, and searches it over HTTP at default settings from
 the moment that the last write is acknowledged. Prints a Markdown table, in which ± and SE mean the
 standard error of the sample of queries. Exits 1 unless every row has a recall of 0.95, at most 0.5%
-of its searches under 0.5, and 99% of its saved vectors found."""
+of its searches under 0.5, and 99% of its saved vectors found. At the default deadline, at most 0.1%
+of the searches for ten may be partial or errors, and none of the others may be errors."""
 
 
 def case_name(name):
@@ -107,7 +108,7 @@ def run(args):
         for way in args.ways:
             for score in scores_on_new_cluster(args, name, case, way):
                 cells = [*score.cells(), *(cell(score) for cell in extras.values())]
-                misses = score.misses()
+                misses = score.misses() + ([] if args.deadline_ms else score.deadline_misses())
                 print_row(name, way, score.kind, score.k, score.traffic, *cells, ", ".join(misses))
                 passed, failed = passed + (not misses), failed + bool(misses)
     print(f"\n{passed} passed, {failed} failed")

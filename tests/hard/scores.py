@@ -9,6 +9,7 @@ MIN_RECALL = 0.95
 POOR_RECALL = 0.5
 MAX_POOR_SHARE = 0.005
 MIN_FOUND_SHARE = 0.99
+MAX_CUT_SHORT_SHARE = 0.001
 MAX_STEPS_OVER_FIXED = 2
 MAX_REPORTING_ERROR = 0.01
 # A saved vector must be found among this many hits. The service reports recall at this k too.
@@ -90,6 +91,14 @@ class Score:
         ):
             misses.append("reported")
         return misses
+
+    def deadline_misses(self):
+        """As `misses`, for the targets that only an idle host can meet."""
+        cut_short = [outcome.is_partial or outcome.trace is None for outcome in self.outcomes]
+        # No code can rank unit rows for a zero query, so its replies are rightly partial.
+        if self.k == USUAL_K and self.kind != "zero":
+            return ["partial or errors"] if np.mean(cut_short) > MAX_CUT_SHORT_SHARE else []
+        return ["errors"] if any(outcome.trace is None for outcome in self.outcomes) else []
 
     def cells(self):
         """The values for COLUMNS."""

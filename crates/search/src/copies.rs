@@ -80,10 +80,16 @@ impl Copies {
         let buckets = [bucket(signs & 0xffff), bucket(signs >> 16)];
         for (half, bucket) in buckets.into_iter().enumerate() {
             let (original, its_signs) = self.originals[bucket][half];
+            // Decoding is dear, and two vertices that are very close to one anchor need none.
+            let are_at_one_anchor = || {
+                slab.anchor_number(original.index()) == anchor
+                    && 4.0 * offset.max(squared_offset(slab.code(original.index()))) < reach
+            };
             if original.slab_number() == vertex.slab_number()
                 && (signs ^ its_signs).count_ones() <= DIFFERING_SIGNS
-                && squared_distance(&slab.point(vertex.index()), &slab.point(original.index()))
-                    <= reach
+                && (are_at_one_anchor()
+                    || squared_distance(&slab.point(vertex.index()), &slab.point(original.index()))
+                        <= reach)
             {
                 // An original can meet itself here, if it was pushed out of the beam and returns
                 // when the beam widens.

@@ -12,8 +12,10 @@ use crate::budget::slots_per_step;
 use crate::local_graph::LockedReplicas;
 use crate::stopping::Evidence;
 
-/// The most steps that the scan of a whole collection may take the time of.
-const MOST_STEPS: f32 = 2500.0;
+/// The most steps that the scan of a whole collection may take the time of, and the most slots.
+/// Short codes are quick to scan, but copies are slow to admit.
+const MOST_STEPS: f32 = 1200.0;
+const MOST_SLOTS: f32 = 250_000.0;
 /// The results are one group if the query's squared distance is this many times that between them.
 const FAR_OUTSIDE: f32 = 20.0;
 /// A search for one or two results is among groups if it has met this many copies.
@@ -69,7 +71,7 @@ impl Walk<'_> {
     fn is_collection_small(&self, replicas: &LockedReplicas) -> bool {
         let layout = self.local_graph.layout();
         let share = replicas.partitions().count() as f32 / layout.partitions_in_use().len() as f32;
-        let affordable = MOST_STEPS * slots_per_step(layout.router.dim()) * share;
+        let affordable = (MOST_STEPS * slots_per_step(layout.router.dim())).min(MOST_SLOTS) * share;
         let slots = |id| replicas.get(id).expect("a leased replica").graph.counts().slots();
         replicas.partitions().map(slots).try_fold(affordable as usize, usize::checked_sub).is_some()
     }

@@ -1,6 +1,6 @@
 //! Under the dot product, a few long vectors are the results of queries that lie far from them.
 
-use crate::harness::{Cluster, Vectors};
+use crate::harness::{Cluster, Vectors, eventually, json};
 
 const SERVERS: usize = 5;
 const ROWS: u64 = 20_000;
@@ -40,4 +40,42 @@ fn every_server_finds_long_vectors_after_upserts_deletes_a_restart_and_an_import
 
     cluster.import("imported", &vectors, &["--metric", "dot"]);
     assert_recall(&cluster, "imported", &rows, &all);
+}
+
+#[test]
+#[should_panic(expected = "known issue A3")]
+fn known_issue_a3_searches_far_from_a_lost_partition_stay_full_after_a_restart_of_all() {
+    let (mut cluster, vectors) = (Cluster::up(SERVERS), Vectors::base(ROWS, DIM));
+    cluster.import("c", &vectors, &["--metric", "dot"]);
+    let status = cluster.http(0).get("/v1/cluster").ok();
+    let shared = |pair: &[usize; 2]| {
+        let ids = pair.map(|at| serde_json::json!(cluster.servers()[at].id));
+        let has_both = |partition: &&serde_json::Value| {
+            ids.iter().all(|id| partition["replicas"].as_array().unwrap().contains(id))
+        };
+        status["partitions"].as_array().unwrap().iter().filter(has_both).count()
+    };
+    let pairs = (0..SERVERS).flat_map(|a| (0..a).map(move |b| [a, b]));
+    let lost = pairs.filter(|pair| shared(pair) > 0).min_by_key(shared).unwrap();
+    let others = Vec::from_iter((0..SERVERS).filter(|server| !lost.contains(server)));
+    // How many searches are full, and how many have hits.
+    let outcomes = |cluster: &Cluster| {
+        let (http, mut full, mut answered) = (cluster.http(others[0]), 0, 0);
+        for (_, row) in vectors.rows().take(200) {
+            let search = serde_json::json!({"vector": row, "deadline_ms": 1000});
+            let reply = json(&http.post("c", "search", search).text);
+            full += usize::from(reply["partial"] == false);
+            answered += usize::from(reply["hits"][0].is_object());
+        }
+        (full, answered)
+    };
+    lost.iter().for_each(|&server| cluster.kill(server).unwrap());
+    eventually("a partition is lost", || outcomes(&cluster).0 < 200);
+    println!("{} of 200 searches are full before the restart", outcomes(&cluster).0);
+
+    others.iter().for_each(|&server| cluster.kill(server).unwrap());
+    others.iter().for_each(|&server| cluster.launch(server).unwrap());
+    eventually("the server is back", || cluster.http(others[0]).is_member());
+    eventually("searches have hits", || outcomes(&cluster).1 == 200);
+    assert!(outcomes(&cluster).0 > 0, "known issue A3: every search is partial");
 }

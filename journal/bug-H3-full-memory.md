@@ -24,3 +24,8 @@ which is just a poor edge. It then loses any good edge that it has made to a reu
 **Cost.** Format 4: two commands, a field of a partition's state, and a kind of entry in the graph's journal. Nothing is packed or excused
 before the upgrade is finalized. Reading a row costs a branch, and in a packed slab one more lookup. Scanning a packed slab first copies
 its rows. None of this was measured. An erased slot still takes 6 bytes of memory, and its full size in a checkpoint.
+
+**On real processes.** Five servers of 128 MiB held 30,000 vectors. Two were killed, which lost 5 of the 20 partitions, and 63,000
+overwrites and deletes were saved in the next 210 s. Tombstones reached 13,000 at 30 s, and then stayed under 700. From 60 s on, each
+disk stayed at 70 to 72 MiB, and no process ever took over 88 MiB. All five then restarted within 65 MiB, `check` found nothing wrong, and
+every id read back as saved. No run of 20 minutes was made.

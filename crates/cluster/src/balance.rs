@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_types::{PartitionId, ServerId};
 
+use crate::memory::Room;
 use crate::planner::{ClusterHealth, replica_counts, tally};
 use crate::{Metadata, REPLICAS};
 
@@ -25,14 +26,15 @@ pub struct TargetPlacement {
 
 pub type Placements = BTreeMap<PartitionId, Vec<ServerId>>;
 
-/// The servers that should share the replicas: those that are up and not draining. Returns `None`
-/// while a server that has replicas, and is not draining, is down. That server will either return
-/// or be replaced, and moving other replicas meanwhile would only add to the risk.
+/// The servers that should share the replicas: those that are up, not draining, and large enough.
+/// Returns `None` while a server that has replicas, and is not draining, is down. That server will
+/// either return or be replaced, and moving other replicas meanwhile would only add to the risk.
 pub fn sharers(metadata: &Metadata, health: &impl ClusterHealth) -> Option<Vec<ServerId>> {
     let counts = replica_counts(metadata);
     let (up, down): (Vec<_>, Vec<_>) =
         metadata.staying_servers().partition(|&server| health.down_for(server).is_none());
-    (!down.iter().any(|server| counts.contains_key(server))).then_some(up)
+    (!down.iter().any(|server| counts.contains_key(server)))
+        .then(|| Room::of(metadata, health).large_enough(metadata, up))
 }
 
 /// Whether moving some replica to another of `servers` would improve the balance. It is `false`

@@ -85,6 +85,8 @@ pub enum MetadataCommand {
     HoldFormat(bool),
     /// The first command after the metadata's group has been revived. Since format 4.
     Resume(Resumption),
+    /// Sets memory aside for the replicas of partitions that are being imported. Since format 4.
+    Expect(Vec<(PartitionId, u64)>),
 }
 
 /// The result of a command. On success it names the collection that the command concerned, if any.
@@ -172,6 +174,12 @@ impl Metadata {
                     return Err(Rejection::OutOfOrder);
                 }
                 self.servers.remove(&server);
+            }
+            Expect(sizes) => {
+                sizes.iter().try_for_each(|&(id, _)| self.partition_mut(id).map(drop))?;
+                for (id, bytes) in sizes {
+                    self.partition_mut(id)?.expected_bytes = bytes;
+                }
             }
             Finalize(format) => self.finalize(format)?,
             HoldFormat(is_held) => self.is_format_held = is_held,
@@ -367,8 +375,10 @@ impl Metadata {
     ) -> PartitionId {
         let id = PartitionId(self.take_id());
         let read_replicas = Vec::new();
-        self.partitions
-            .insert(id, PartitionMetadata { collection, placement, read_replicas, origin });
+        self.partitions.insert(
+            id,
+            PartitionMetadata { collection, placement, read_replicas, origin, expected_bytes: 0 },
+        );
         id
     }
 

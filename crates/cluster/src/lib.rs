@@ -7,6 +7,7 @@
 pub mod balance;
 mod command;
 mod generation;
+pub mod memory;
 mod metadata;
 mod moves;
 pub mod planner;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_consensus::Incarnation;
 use trellis_store::BlobId;
-use trellis_types::format::FormatVersion;
+use trellis_types::format::{FormatVersion, Since};
 use trellis_types::{CollectionId, LayoutVersion, PartitionId, Schema, ServerId};
 
 use crate::balance::TargetPlacement;
@@ -159,6 +159,10 @@ pub struct PartitionMetadata {
     pub read_replicas: Vec<ServerId>,
     /// Absent until an import has built the partition.
     pub origin: Option<Arc<PartitionOrigin>>,
+    /// The memory that an import expects each replica to take. It stands for the partition's size
+    /// until a server reports that.
+    #[serde(with = "Since::<4>")]
+    pub expected_bytes: u64,
 }
 
 impl PartitionMetadata {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use trellis_types::{PartitionId, ServerId};
 
 use crate::balance::{TargetPlacement, sharers};
+use crate::memory::Room;
 use crate::planner::{ClusterHealth, can_receive, catching_up, replica_counts, tally};
 use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS};
 
@@ -108,7 +109,7 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
     let most = counts.values().copied().max().unwrap_or(0);
     let is_free = |&server: &ServerId| {
         // A receiver's copies share one pace, so a second costs no more and hides the first's
-        // waits. But its memory is known to suffice for both only while it has few replicas.
+        // waits. That matters only while it has few replicas, and so many to receive.
         let has_few = 4 * counts.get(&server).unwrap_or(&0) < 3 * most;
         can_receive(health, server)
             && health.has_memory(server)
@@ -126,10 +127,12 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
     waiting.sort_by_key(|&(&id, _)| metadata.voters(id).iter().all(|s| servers.contains(s)));
     let sender = |id| metadata.placement(id)[0];
     let mut sending = tally(metadata.moving_partitions().map(sender));
+    let room = Room::of(metadata, health);
     let begin = |receiver| {
         let next = waiting.iter().position(|&(&id, wanted)| {
             sending.get(&sender(id)).is_none_or(|&moves| moves < MOVES_PER_SENDER)
                 && is_step_towards(metadata, id, wanted, receiver)
+                && room.fits(id, receiver)
                 && is_at_rest(metadata, health, id, awaited(metadata, id, receiver))
         })?;
         let group = *waiting.remove(next).0;
@@ -156,7 +159,7 @@ fn awaited(
 
 /// Whether `receiver` is one of the `wanted` servers, has no vote yet, and may replace a voter that
 /// is not wanted.
-fn is_step_towards(
+pub(crate) fn is_step_towards(
     metadata: &Metadata,
     id: PartitionId,
     wanted: &[ServerId],

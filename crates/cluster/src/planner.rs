@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
 
+use crate::memory::{REPLICA_BYTES, Room};
 use crate::{
     METADATA_GROUP, Metadata, MetadataCommand, PartitionMetadata, REPLICAS, moves, voters,
 };
@@ -24,6 +25,8 @@ pub trait ClusterHealth {
     fn has_room(&self, server: ServerId) -> bool;
     /// Whether the server has enough free memory to take more vectors.
     fn has_memory(&self, server: ServerId) -> bool;
+    /// The memory that a replica of the partition takes, if any of its servers has reported that.
+    fn replica_bytes(&self, partition: PartitionId) -> Option<u64>;
     /// Whether the server is up, and reports that it has no replica of any partition.
     fn is_empty(&self, server: ServerId) -> bool;
     /// Whether the server's replica of the group has caught up.
@@ -33,14 +36,21 @@ pub trait ClusterHealth {
     fn has_leader(&self, group: PartitionId) -> bool;
 }
 
-/// The servers for a new partition. One that is down or draining is chosen only if there is no other.
+/// The servers for a new partition. One that is down, draining or short of memory is chosen only if
+/// there is no other.
 pub fn place_new(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<ServerId> {
     let counts = replica_counts(metadata);
+    let room = Room::of(metadata, health);
+    let large = room.large_enough(metadata, metadata.staying_servers().collect());
     let mut placement = Vec::new();
     while placement.len() < REPLICAS {
         let others = metadata.servers.keys().copied().filter(|server| !placement.contains(server));
         let best = others.min_by_key(|&server| {
-            let reluctance = (!can_receive(health, server), metadata.draining.contains(&server));
+            let reluctance = (
+                !can_receive(health, server),
+                room.free_bytes(server) < REPLICA_BYTES as i64,
+                !large.contains(&server),
+            );
             (reluctance, preference(metadata, &counts, &placement, server))
         });
         let Some(server) = best else { break };
@@ -82,6 +92,7 @@ fn repairs(
     rebuild_after: Duration,
 ) -> Vec<MetadataCommand> {
     let counts = replica_counts(metadata);
+    let room = Room::of(metadata, health);
     let able = || metadata.servers.keys().copied().filter(|&server| can_receive(health, server));
     let mut busy: Vec<_> =
         able().filter(|&server| catching_up(metadata, health, server) > 0).collect();
@@ -103,6 +114,7 @@ fn repairs(
             |server| has_all_zones || gone.is_some_and(|gone| metadata.share_zone(gone, server));
         let others = able().filter(|server| !from.contains(server));
         let others = others.filter(|&s| !is_draining(s) || (is_partition && could_leave(s)));
+        let others = others.filter(|&s| !is_partition || room.fits(group, s));
         let weakens = |server| gone.is_some_and(|gone| !metadata.may_move(&from, gone, server));
         let best = others.min_by_key(|&server| {
             let (in_same_zone, replicas) = preference(metadata, &counts, &to, server);

@@ -12,6 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_types::{PartitionId, ServerId};
 
+use crate::memory::Room;
 use crate::planner::{ClusterHealth, can_receive};
 use crate::{Metadata, MetadataCommand, PartitionMetadata};
 
@@ -190,12 +191,14 @@ impl Heat {
         };
         let mut due: Vec<_> = self.periods.iter().filter(is_due).collect();
         due.sort_by(|(_, a), (_, b)| b.urgency.total_cmp(&a.urgency));
+        let free = Room::of(metadata, health);
         let add = |(&id, _)| {
             let partition = &metadata.partitions[&id];
             let size_bytes = self.size_bytes(id, partition);
             let at = receivers.iter().position(|&(&server, usage)| {
                 let room_bytes = MEMORY_SHARE * metadata.servers[&server].memory_bytes as f64;
                 usage.memory_bytes().saturating_add(size_bytes) <= room_bytes as u64
+                    && free.free_bytes(server) as f64 >= size_bytes as f64
                     && partition.holders().all(|holder| holder != server)
             })?;
             Some(MetadataCommand::AddReadReplica(id, *receivers.remove(at).0))

@@ -28,7 +28,7 @@ pub use reach::{Adoption, OrphanSearch};
 pub use router::Router;
 pub use slab::{
     BadSlab, BuiltVertex, Edge, SLAB_SLOTS, Slab, SlabChanges, SlabId, SlotCounts, SlotState,
-    build_cell,
+    build_cell, build_slab,
 };
 pub use sweep::EdgeRef;
 

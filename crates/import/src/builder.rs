@@ -113,6 +113,7 @@ pub(crate) struct CellBuild<'a> {
 pub struct Builder {
     pub(crate) plan: Arc<Plan>,
     pub(crate) space: Space,
+    pub(crate) disk: Arc<dyn Disk>,
     pub(crate) memory_bytes: usize,
     /// Each cell's position among those of its partition.
     pub(crate) positions: Vec<u32>,
@@ -161,6 +162,7 @@ impl Builder {
         let own_cells: usize = builds.values().map(|build| build.cells.len()).sum();
         Ok(Self {
             space: plan.router.space(schema),
+            disk: disk.clone(),
             memory_bytes,
             positions,
             builds: Mutex::new(builds),
@@ -177,7 +179,7 @@ impl Builder {
     /// several forms.
     pub fn most_threads(dim: usize, memory_bytes: usize) -> usize {
         let cell_bytes = 2 * ROWS_PER_CELL as usize * (12 * dim + 500);
-        (memory_bytes / 3 / cell_bytes).max(2)
+        (memory_bytes / 3 / cell_bytes).max(1)
     }
 
     /// The partitions that this builder has yet to assemble, as positions in the plan.

@@ -4,10 +4,12 @@
 //! one vector would fill each other's candidate lists, and those of their neighbours too, and a
 //! thousand copies would cost a million comparisons.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashMap;
 use trellis_vector::squared_distance;
 
-use crate::codes::code_bytes;
+use crate::codes::{code_bytes, encode};
 use crate::dense::{Lists, Points, Targets};
 
 /// A row is a duplicate of another if their squared distance is under this share of the squared
@@ -23,17 +25,59 @@ pub struct DuplicateGroup {
     pub duplicates: Vec<u32>,
 }
 
-/// Groups a cell's rows with their duplicates. `points` and `codes` have one entry for each row. A
-/// group's original is its first row in `order`.
-pub fn group(order: &[u32], points: &[f32], codes: &[u8], centroid: &[f32]) -> Vec<DuplicateGroup> {
-    let (dim, size) = (centroid.len(), code_bytes(centroid.len()));
-    let code = |row: u32| &codes[row as usize * size..][..size];
-    let point = |group: &DuplicateGroup| &points[group.original as usize * dim..][..dim];
+/// A cell's rows, numbered as they are added. Rows with equal codes are of one *kind*, and only
+/// one code and one point are kept for a kind, because any number of equal rows may share a cell.
+#[derive(Default)]
+pub struct CellRows {
+    pub ids: Vec<u64>,
+    kind_of_row: Vec<u32>,
+    kind_of_code: FxHashMap<Arc<[u8]>, u32>,
+    kinds: Vec<Kind>,
+}
 
+struct Kind {
+    code: Arc<[u8]>,
+    /// The lowest id of the kind, and that row's point.
+    id: u64,
+    point: Vec<f32>,
+}
+
+impl CellRows {
+    pub fn add(&mut self, id: u64, point: Vec<f32>, centroid: &[f32]) {
+        let mut code = Vec::with_capacity(code_bytes(centroid.len()));
+        encode(&point, centroid, &mut code);
+        let (code, next) = (Arc::<[u8]>::from(code), self.kinds.len() as u32);
+        let kind = *self.kind_of_code.entry(code.clone()).or_insert(next);
+        match self.kinds.get_mut(kind as usize) {
+            Some(known) if id < known.id => (known.id, known.point) = (id, point),
+            Some(_) => {}
+            None => self.kinds.push(Kind { code, id, point }),
+        }
+        self.ids.push(id);
+        self.kind_of_row.push(kind);
+    }
+
+    pub fn code(&self, row: u32) -> &[u8] {
+        &self.kind(row).code
+    }
+
+    fn kind(&self, row: u32) -> &Kind {
+        &self.kinds[self.kind_of_row[row as usize] as usize]
+    }
+}
+
+/// Groups a cell's rows with their duplicates. A group's original is its row with the lowest id, so
+/// the result is the same in whatever order the rows arrived.
+pub fn group(cell: &CellRows, centroid: &[f32]) -> Vec<DuplicateGroup> {
+    let code = |row: u32| cell.code(row);
+    let point = |group: &DuplicateGroup| &cell.kind(group.original).point[..];
+
+    let mut order: Vec<u32> = (0..cell.ids.len() as u32).collect();
+    order.sort_unstable_by_key(|&row| cell.ids[row as usize]);
     let mut equals = Vec::<DuplicateGroup>::new();
-    let mut by_code = FxHashMap::<&[u8], usize>::default();
-    for &row in order {
-        match *by_code.entry(code(row)).or_insert(equals.len()) {
+    let mut by_kind = vec![None; cell.kinds.len()];
+    for row in order {
+        match *by_kind[cell.kind_of_row[row as usize] as usize].get_or_insert(equals.len()) {
             known if known < equals.len() => equals[known].duplicates.push(row),
             _ => equals.push(DuplicateGroup { original: row, duplicates: Vec::new() }),
         }
@@ -72,7 +116,6 @@ pub fn group(order: &[u32], points: &[f32], codes: &[u8], centroid: &[f32]) -> V
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::codes::encode;
 
     #[test]
     fn near_copies_join_their_original_and_ordinary_neighbours_do_not() {
@@ -82,10 +125,9 @@ mod tests {
             (0..DIM).map(move |i| f32::from(i == row % DIM) * (1.0 + (row / DIM) as f32 / 50.0))
         };
         let points: Vec<f32> = (0..DIM + 8).chain([2 * DIM, 0]).flat_map(row).collect();
-        let mut codes = Vec::new();
-        points.chunks(DIM).for_each(|point| encode(point, &[0.0; DIM], &mut codes));
-        let order: Vec<u32> = (0..DIM as u32 + 10).collect();
-        let groups = group(&order, &points, &codes, &[0.0; DIM]);
+        let mut cell = CellRows::default();
+        (0..).zip(points.chunks(DIM)).for_each(|(id, at)| cell.add(id, at.to_vec(), &[0.0; DIM]));
+        let groups = group(&cell, &[0.0; DIM]);
         assert!(groups.iter().map(|group| group.original).eq(0..DIM as u32));
         assert_eq!([0, 7, 8].map(|at| &groups[at].duplicates[..]), [&[73, 64, 72][..], &[71], &[]]);
     }

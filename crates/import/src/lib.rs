@@ -30,5 +30,5 @@ pub use assemble::Assembled;
 pub use builder::{Builder, BuilderPeers, Delivery, Payload, Wanted};
 pub use error::{Error, Result};
 pub use local::{BuildOptions, BuiltCollection, BuiltPartition, build_in_process};
-pub use plan::{Plan, Shape, Tolerance};
+pub use plan::{Plan, Shape, Tolerance, graph_bytes};
 pub use seal::Sealed;

@@ -11,14 +11,16 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unaligned};
 use crate::builder::{
     Builder, BuilderPeers, CellBuild, DirectoryRow, PartitionBuild, Payload, split_row,
 };
-use crate::codes::{code_bytes, encode};
-use crate::duplicates;
+use crate::codes::code_bytes;
+use crate::duplicates::{self, CellRows};
 use crate::error::{Error, Result};
 use crate::pack::pack;
 use crate::spool::records;
 
 /// How many cells are sealed before their ids are sent to the directories.
 const CELLS_PER_SEND: usize = 128;
+/// Sending holds several copies of the entries, and one cell may have any number.
+const ENTRIES_PER_SEND: usize = 1 << 17;
 
 /// The result of sealing, for one builder or merged from several.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,13 +53,6 @@ pub(crate) struct SealedSlot {
     pub original: U32<LE>,
 }
 
-impl SealedSlot {
-    /// The slot's id and stored vector, from the contents of its cell's bucket.
-    pub fn row_in<'a>(&self, rows: &'a [u8], row_bytes: usize) -> (u64, &'a [u8]) {
-        split_row(&rows[self.arrival.get() as usize * row_bytes..][..row_bytes])
-    }
-}
-
 impl Builder {
     /// Seals this builder's cells. Call this once every [`Self::route`], on every builder, has
     /// returned.
@@ -86,7 +81,9 @@ impl Builder {
                 sizes[cell] = distinct as u32;
                 entries.extend(more);
             }
-            self.send_dir_entries(&entries, peers)?;
+            entries
+                .chunks(ENTRIES_PER_SEND)
+                .try_for_each(|some| self.send_dir_entries(some, peers))?;
         }
         Ok(Sealed { rows: rows as u64, sizes })
     }
@@ -109,26 +106,18 @@ impl Builder {
     fn seal_cell(&self, unsealed: CellBuild) -> Result<(Vec<u8>, Vec<DirectoryRow>)> {
         let CellBuild { build, cell, position, first_row, .. } = unsealed;
         let centroid = self.plan.router.centroid(cell);
-        let (dim, size) = (centroid.len(), code_bytes(centroid.len()));
-        let bytes = build.rows.read(position)?;
-        let rows: Vec<_> =
-            bytes.chunks_exact(self.record_bytes(Payload::Rows)).map(split_row).collect();
-        let mut points = Vec::with_capacity(rows.len() * dim);
-        let mut codes = Vec::with_capacity(rows.len() * size);
-        for (_, stored) in &rows {
-            let point = self.space.point_of_stored(stored);
-            encode(&point, centroid, &mut codes);
-            points.extend(point);
-        }
-        let code = |arrival: u32| &codes[arrival as usize * size..][..size];
-
-        // Sorting by id makes the result the same in whatever order the rows arrived.
-        let mut arrivals: Vec<u32> = (0..rows.len() as u32).collect();
-        arrivals.sort_unstable_by_key(|&arrival| rows[arrival as usize].0);
-        let groups = duplicates::group(&arrivals, &points, &codes, centroid);
+        let mut rows = CellRows::default();
+        build.rows.for_each(position, |piece| {
+            for (id, stored) in piece.chunks_exact(self.record_bytes(Payload::Rows)).map(split_row)
+            {
+                rows.add(id, self.space.point_of_stored(stored), centroid);
+            }
+            Ok(())
+        })?;
+        let groups = duplicates::group(&rows, centroid);
         let arrivals: Vec<u32> = groups.iter().map(|group| group.original).collect();
         let codes_of =
-            |arrivals: &[u32]| arrivals.iter().map(|&a| code(a)).collect::<Vec<_>>().concat();
+            |arrivals: &[u32]| arrivals.iter().map(|&a| rows.code(a)).collect::<Vec<_>>().concat();
         let block_rows = SegmentWriter::rows_per_block(&self.space.schema());
         let order = pack(&codes_of(&arrivals), centroid, first_row, block_rows);
         let originals: Vec<u32> = order.iter().map(|&at| arrivals[at as usize]).collect();
@@ -145,7 +134,7 @@ impl Builder {
         build.slots.append(position, slots.as_bytes(), 0)?;
 
         let entry = |(slot, SealedSlot { arrival, .. }): (u32, &SealedSlot)| DirectoryRow {
-            id: rows[arrival.get() as usize].0.into(),
+            id: rows.ids[arrival.get() as usize].into(),
             cell: cell.0.into(),
             slot: slot.into(),
         };

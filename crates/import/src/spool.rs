@@ -74,6 +74,24 @@ impl Spool {
             return Ok(visit(&bucket.tail));
         }
         let mut bytes = Vec::with_capacity(bucket.len());
+        self.visit_pieces(&bucket, |piece| {
+            bytes.extend_from_slice(piece);
+            Ok(())
+        })?;
+        Ok(visit(&bytes))
+    }
+
+    /// Calls `visit` with each piece of a bucket in turn, for one that may be too large for memory.
+    /// A piece is whole records.
+    pub fn for_each(&self, bucket: usize, visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        self.visit_pieces(&self.buckets[bucket].lock(), visit)
+    }
+
+    fn visit_pieces(
+        &self,
+        bucket: &Bucket,
+        mut visit: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
         let mut pages = Pages::zeroed(PAGE_BYTES);
         for extent in &bucket.written {
             pages.resize(extent.len);
@@ -82,10 +100,9 @@ impl Spool {
                 let reason = format!("wrong checksum at byte {}", extent.offset);
                 return Err(Error::Damaged { file: self.temporary.name.clone(), reason });
             }
-            bytes.extend_from_slice(&pages[..extent.len]);
+            visit(&pages[..extent.len])?;
         }
-        bytes.extend_from_slice(&bucket.tail);
-        Ok(visit(&bytes))
+        visit(&bucket.tail)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use trellis_cluster::memory::Room;
 use trellis_cluster::{Metadata, MetadataCommand, Rejection, Settings};
 use trellis_replica::{Error, Operation, WritePathReply};
 use trellis_store::Manifest;
@@ -18,6 +19,8 @@ pub enum Request {
     Lookup { name: Option<String>, timeout: Duration },
     /// Polls every live server for the cluster's status.
     Status,
+    /// How much memory each server has left for replicas.
+    Room,
     /// Creates an empty collection. Repeating this with the same settings succeeds.
     Create(Settings),
     /// Begins an import. Unless it has been published, it is aborted once `importer` is dropped.
@@ -33,6 +36,7 @@ pub enum Request {
 pub enum Reply {
     Operated(WritePathReply),
     Status(Status),
+    Room(Room),
     /// A copy of the metadata. What was looked up is as the copy shows it, at some moment between
     /// the request and the reply.
     Metadata(Arc<Metadata>),

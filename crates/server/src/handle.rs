@@ -7,6 +7,7 @@ use arc_swap::ArcSwap;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
 use trellis_api::{Error, ErrorCode, Result, limits};
+use trellis_cluster::memory::Room;
 use trellis_cluster::{ClusterSettings, Metadata, MetadataCommand, ServerMetadata, Settings};
 use trellis_node::{
     ApiView, Error as NodeError, Operation, Reply, Request, ServerStatus, Status, WritePathReply,
@@ -239,6 +240,10 @@ impl Handle {
 
     pub async fn status(&self) -> Result<Status> {
         ask!(self, Request::Status, Reply::Status(status) => status)
+    }
+
+    pub async fn room(&self) -> Result<Room> {
+        ask!(self, Request::Room, Reply::Room(room) => room)
     }
 
     /// Makes a request that creates or changes a collection, and returns the collection's id.

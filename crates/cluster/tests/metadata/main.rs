@@ -43,6 +43,10 @@ impl ClusterHealth for Cluster {
         true
     }
 
+    fn replica_bytes(&self, _: PartitionId) -> Option<u64> {
+        Some(0)
+    }
+
     fn is_empty(&self, server: ServerId) -> bool {
         self.metadata().replicas_on(server) == 0
     }

@@ -25,7 +25,8 @@ pub fn build_cell(cell: CellId, max_degree: usize, vertices: &[BuiltVertex]) -> 
     (0..).zip(vertices.chunks(SLAB_SLOTS)).map(build).map(Arc::new).collect()
 }
 
-fn build_slab(id: SlabId, max_degree: usize, vertices: &[BuiltVertex]) -> Slab {
+/// One slab of [`build_cell`].
+pub fn build_slab(id: SlabId, max_degree: usize, vertices: &[BuiltVertex]) -> Slab {
     let anchor = mean(vertices[0].point.len(), vertices.iter().map(|vertex| vertex.point));
     let mut slab = Slab::new(id, anchor, max_degree);
     slab.reserve(vertices.len());

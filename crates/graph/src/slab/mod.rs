@@ -20,7 +20,7 @@ use trellis_types::{Address, CellId};
 use trellis_vector::{Scorer, Scoring, code_bytes, decode, encode, fingerprint, prefetch};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-pub use build::{BuiltVertex, build_cell};
+pub use build::{BuiltVertex, build_cell, build_slab};
 pub use changes::SlabChanges;
 pub use edges::Edge;
 pub use format::BadSlab;
@@ -300,6 +300,11 @@ impl Slab {
             .flat_map(|(number, run)| (number * RUN..).zip(run))
             .filter(move |&(index, &found)| found == wanted && self.state(index).is_live())
             .map(|(index, _)| index)
+    }
+
+    /// The memory of one slot: its row, its fingerprint and its list of edges.
+    pub fn slot_bytes(dim: usize, max_degree: usize) -> usize {
+        CODE_AT + code_bytes(dim) + size_of::<u16>() + 1 + max_degree * size_of::<Edge>()
     }
 
     /// The bytes that the slab has allocated.

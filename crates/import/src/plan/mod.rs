@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use trellis_graph::Router;
+use trellis_graph::{DEFAULT_MAX_DEGREE, Router, Slab};
 use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, Schema, ServerId};
 use trellis_vector::{Frame, Space};
@@ -34,6 +34,13 @@ const MIN_PARTITIONS: u64 = 8;
 const MAX_ROWS_PER_PARTITION: u64 = 4_000_000;
 const SAMPLE_ROWS_PER_CELL: u64 = 64;
 const MIN_SAMPLE_ROWS: u64 = 32_768;
+const SHARE_SAMPLE_ROWS: usize = 8192;
+
+/// About how much memory a graph of this many rows takes. Clumps' anchors may add to it.
+pub fn graph_bytes(dim: usize, rows: u64) -> u64 {
+    let cell_bytes = 4 * dim as u64 + 1024;
+    rows * Slab::slot_bytes(dim, DEFAULT_MAX_DEGREE) as u64 + rows * cell_bytes / ROWS_PER_CELL
+}
 
 /// How finely a collection is divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,6 +139,20 @@ impl Plan {
 
         let placement = place::named(placement, |at| servers[at as usize].0);
         Ok(Self { router: Arc::new(router), owners, placement })
+    }
+
+    /// About what share of the rows each partition will have, going by the sample's `vectors`.
+    pub fn shares(&self, schema: Schema, vectors: &[f32]) -> Vec<f64> {
+        let (space, rows) = (self.router.space(schema), vectors.par_chunks_exact(schema.dim));
+        let step = rows.len().div_ceil(SHARE_SAMPLE_ROWS).max(1);
+        let owner = |vector| {
+            let home = self.router.home(&space.point_of_stored(&space.store(vector).ok()?));
+            Some(self.owners[home.0 as usize])
+        };
+        let owners: Vec<u32> = rows.step_by(step).filter_map(owner).collect();
+        let mut shares = vec![0.0; self.placement.len()];
+        owners.iter().for_each(|&owner| shares[owner as usize] += 1.0 / owners.len() as f64);
+        shares
     }
 
     pub fn builder(&self, partition: u32) -> ServerId {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trellis_cluster::balance::{self, TargetPlacement};
 use trellis_cluster::planner::{self, ClusterHealth};
-use trellis_cluster::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS};
+use trellis_cluster::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS, memory};
 use trellis_import::Plan;
 use trellis_types::{PartitionId, ServerId};
 
@@ -101,6 +101,7 @@ pub fn warnings(cx: &MemberContext) -> Vec<String> {
     if sharers.is_some_and(|servers| !cx.metadata.can_keep_spread_on(&servers)) {
         warnings.push(DRAIN_NEEDS_A_ZONE.into());
     }
+    warnings.extend(memory::warnings(&cx.metadata, cx));
     // A move is over only when the group has given the new replica its vote.
     let is_moving = |&&id: &&PartitionId| {
         let placement = cx.metadata.placement(id);

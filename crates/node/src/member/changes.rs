@@ -14,7 +14,7 @@ use trellis_types::timing::CHANGE_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::MemberContext;
-use super::drops;
+use super::{drops, sizes};
 use crate::wire::{Message, MetadataMessage};
 use crate::{Error, Reply, RequestId, rejected};
 
@@ -50,10 +50,22 @@ impl MetadataChanges {
 
     pub fn create(&mut self, cx: &mut MemberContext, id: RequestId, settings: Settings) {
         let placement = planner::place_new(&cx.metadata, cx);
-        match origin(cx, &placement, Bytes::new()) {
+        let pending = self.proposals.values().filter_map(|proposal| match &proposal.command {
+            MetadataCommand::Create { settings, placement, .. } => Some((settings, &placement[..])),
+            _ => None,
+        });
+        let admitted = sizes::admit_collection(cx, (&settings, &placement), pending);
+        match admitted.and_then(|()| origin(cx, &placement, Bytes::new())) {
             Ok(origin) => {
                 self.propose(cx, Some(id), MetadataCommand::Create { settings, placement, origin })
             }
+            Err(error) => cx.fail(id, error),
+        }
+    }
+
+    pub fn drain(&mut self, cx: &mut MemberContext, id: RequestId, server: ServerId) {
+        match sizes::admit_drain(cx, server) {
+            Ok(()) => self.propose(cx, Some(id), MetadataCommand::Drain(server)),
             Err(error) => cx.fail(id, error),
         }
     }

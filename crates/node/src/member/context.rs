@@ -18,6 +18,7 @@ use super::collections::Open;
 use super::disk_watch::DiskWatch;
 use super::liveness::LivenessTable;
 use super::messenger::Messenger;
+use super::sizes::PartitionSizes;
 use super::unreadable::Unreadables;
 use crate::enrolment::Enrolment;
 use crate::job::JobResult;
@@ -37,6 +38,7 @@ pub struct MemberContext {
     /// taken to.
     pub collections: BTreeMap<CollectionId, Open>,
     pub liveness: LivenessTable,
+    pub sizes: PartitionSizes,
     pub groups: Groups,
     pub partitions: Partitions,
     pub messenger: Messenger,
@@ -65,6 +67,7 @@ impl MemberContext {
             liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
             partitions: Partitions::new(me, seed, config.gate.clone()),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
+            sizes: PartitionSizes::default(),
             loopback: VecDeque::new(),
             outputs: Vec::new(),
             disk_watch: DiskWatch::default(),
@@ -164,6 +167,10 @@ impl ClusterHealth for MemberContext {
 
     fn has_memory(&self, server: ServerId) -> bool {
         self.liveness.condition(server).is_some_and(|condition| !condition.memory_full)
+    }
+
+    fn replica_bytes(&self, partition: PartitionId) -> Option<u64> {
+        self.sizes.get(partition)
     }
 
     fn is_empty(&self, server: ServerId) -> bool {

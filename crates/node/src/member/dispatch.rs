@@ -3,6 +3,8 @@
 
 use std::sync::Arc;
 
+use trellis_cluster::MetadataCommand;
+use trellis_cluster::memory::Room;
 use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::{GroupEvent, Output as Event};
 use trellis_types::format::{self, FormatVersion};
@@ -52,6 +54,8 @@ impl Member {
                 self.changes.reserve(cx, id, settings, importer)
             }
             Request::Attach(partition, built) => self.changes.attach(cx, id, partition, &built),
+            Request::Room => cx.reply(id, Reply::Room(Room::of(&cx.metadata, cx))),
+            Request::Change(MetadataCommand::Drain(server)) => self.changes.drain(cx, id, server),
             Request::Change(command) => self.changes.propose(cx, Some(id), command),
         }
     }

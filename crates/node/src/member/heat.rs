@@ -1,5 +1,5 @@
 //! Reports each server's search load to the leader of the metadata, which uses the reports to give
-//! hot partitions read replicas.
+//! hot partitions read replicas. The reports also have the replicas' sizes, which every server needs.
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::read_replicas::{Heat, ReplicaUsage, Usage};
@@ -8,6 +8,7 @@ use trellis_types::ServerId;
 use super::changes::MetadataChanges;
 use super::replicas::Replicas;
 use super::{MemberContext, ROUNDS_EVERY};
+use crate::Channel;
 use crate::wire::Message;
 
 #[derive(Default)]
@@ -36,18 +37,22 @@ impl UsageReports {
     }
 
     pub fn report(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges, usage: Usage) {
+        cx.sizes.end_round(&cx.metadata);
+        cx.sizes.record(&usage);
+        let message = Message::Usage(usage.clone());
+        for server in cx.liveness.live_peers() {
+            cx.messenger.send(server, Channel::Control, &message);
+        }
         if cx.leads(METADATA_GROUP) {
             self.heat.record(cx.me, usage);
             return changes.propose_plan(cx, self.heat.plan(&cx.metadata, cx, ROUNDS_EVERY));
         }
         self.heat = Heat::default();
-        if let Some(leader) = cx.groups.leader(METADATA_GROUP) {
-            cx.send(leader, Message::Usage(usage));
-        }
     }
 
-    pub fn handle_report(&mut self, cx: &MemberContext, from: ServerId, usage: Usage) {
+    pub fn handle_report(&mut self, cx: &mut MemberContext, from: ServerId, usage: Usage) {
         if cx.metadata.servers.contains_key(&from) {
+            cx.sizes.record(&usage);
             self.heat.record(from, usage);
         }
     }

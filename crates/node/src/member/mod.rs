@@ -42,6 +42,7 @@ pub mod replicas;
 mod report;
 mod resource_monitor;
 pub mod scrub;
+mod sizes;
 mod status;
 mod status_poll;
 pub mod transfer;
@@ -279,7 +280,7 @@ impl Member {
         self.gossip.retry_failed_save(cx);
         self.resource_monitor.inspect_disk(cx, &self.replicas, &self.gossip);
         let usage = self.usage.take_own(cx, &self.replicas);
-        self.resource_monitor.inspect_memory(cx, usage.memory_bytes());
+        self.resource_monitor.inspect_memory(cx, &usage);
         self.log.read_back_if_wanted(cx);
         self.scrub.read_on(cx, &self.replicas);
         leadership::return_leaderships(cx);

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
+use trellis_cluster::memory::{REPLICA_BYTES, all_collections_bytes};
 use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::read_replicas::Usage;
 use trellis_store::{Blobs, Log};
 use trellis_types::{Moment, PartitionId};
 
@@ -18,6 +20,8 @@ use crate::job::JobResult;
 /// with the replicas, so on a large server the headroom is a fixed amount.
 const HEADROOM_DIVISOR: u64 = 10;
 const MAX_HEADROOM_BYTES: u64 = 256 << 20;
+/// The headroom covers this much of what collections take apart from their vectors.
+const FIXED_BYTES_IN_HEADROOM: u64 = 4 << 20;
 /// Deletes may use the reserved room, since they are how an operator makes more, but not the last
 /// of it.
 const MIN_FREE_BYTES_FOR_DELETES: u64 = 1 << 20;
@@ -68,7 +72,11 @@ impl ResourceMonitor {
 
     /// Checks whether the replicas fit in memory. The block cache shrinks as they grow. Once they
     /// need nearly the whole budget, only refusing new vectors keeps the server within it.
-    pub fn inspect_memory(&mut self, cx: &MemberContext, replica_bytes: u64) {
+    pub fn inspect_memory(&mut self, cx: &MemberContext, usage: &Usage) {
+        let fixed_bytes =
+            REPLICA_BYTES * usage.replicas.len() as u64 + all_collections_bytes(&cx.metadata);
+        let replica_bytes =
+            usage.memory_bytes() + fixed_bytes.saturating_sub(FIXED_BYTES_IN_HEADROOM);
         let budget_bytes = cx.config.server.memory_bytes;
         let headroom_bytes = (budget_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES);
         self.is_short_of_memory = replica_bytes > budget_bytes - headroom_bytes;

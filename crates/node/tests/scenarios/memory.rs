@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_cluster::{MetadataCommand, Settings};
 use trellis_node::{
     Config, Growth, Operation, Reply, Request, Write, WriteOutcome, WritePathReply,
 };
-use trellis_types::CollectionId;
+use trellis_types::{CollectionId, ServerId};
 
 use crate::cluster::{Cluster, config, settings};
 
@@ -83,4 +84,108 @@ fn a_change_of_cells_ends_even_though_memory_is_full() {
         let layout = cluster.metadata("a").collections[&collection].layout.as_ref().unwrap();
         layout.version.generation > 0 && layout.version.is_stable()
     });
+}
+
+/// Servers of these sizes, and `collections` collections of 2,000 vectors, which take about 300 KB each.
+fn loaded(sizes: &[u64], collections: usize) -> (Cluster, Vec<CollectionId>) {
+    let mut cluster = Cluster::default();
+    for (address, &size) in ["a", "b", "c", "d"].into_iter().zip(sizes) {
+        start(&mut cluster, address, sized(address, size));
+    }
+    let load = |n| {
+        let collection = create(&mut cluster, n).unwrap();
+        cluster.run_for(1);
+        assert_eq!(insert(&mut cluster, collection, 0..2000), 2000);
+        collection
+    };
+    let collections = (0..collections).map(load).collect();
+    cluster.run_for(3);
+    (cluster, collections)
+}
+
+fn create(cluster: &mut Cluster, number: usize) -> Result<CollectionId, String> {
+    match cluster.ask("a", Request::Create(Settings { name: format!("c{number}"), ..settings() })) {
+        Reply::Changed { collection, .. } => Ok(collection.unwrap()),
+        other => Err(format!("{other:?}")),
+    }
+}
+
+#[track_caller]
+fn assert_writable(cluster: &mut Cluster, collections: &[CollectionId]) {
+    for &collection in collections {
+        assert_eq!(insert(cluster, collection, 0..10), 10, "{:?}", cluster.warnings("a"));
+    }
+}
+
+#[track_caller]
+fn assert_warns(cluster: &mut Cluster, text: &str) {
+    for address in ["a", "b"] {
+        let warnings = cluster.warnings(address);
+        assert!(warnings.iter().any(|warning| warning.contains(text)), "{warnings:?}");
+    }
+}
+
+/// Enough for six of the eight collections of [`loaded`], and not for all.
+const TIGHT: u64 = 3 * MIB;
+
+#[test]
+fn a_rebuild_that_does_not_fit_waits_with_a_warning_until_a_server_is_added() {
+    let (mut cluster, collections) = loaded(&[TIGHT; 4], 8);
+    cluster.kill("d");
+    cluster.run_for(20);
+    assert_writable(&mut cluster, &collections);
+    assert_warns(&mut cluster, "no server has the memory to rebuild");
+    start(&mut cluster, "e", sized("e", TIGHT));
+    cluster.until("all is rebuilt", |cluster| cluster.metadata("a").replicas_on(ServerId(3)) == 0);
+}
+
+#[test]
+fn a_drain_that_does_not_fit_is_refused_until_a_server_is_added() {
+    let (mut cluster, collections) = loaded(&[TIGHT; 4], 8);
+    let drain = || Request::Change(MetadataCommand::Drain(ServerId(3)));
+    let refusal = format!("{:?}", cluster.ask("b", drain()));
+    assert!(refusal.contains("would not fit"), "{refusal}");
+    start(&mut cluster, "e", sized("e", TIGHT));
+    cluster.run_for(20);
+    assert!(matches!(cluster.ask("b", drain()), Reply::Changed { .. }));
+    cluster.until("it is removed", |cluster| cluster.metadata("a").has_removed(ServerId(3)));
+    assert_writable(&mut cluster, &collections);
+}
+
+#[test]
+fn a_server_too_small_for_a_share_is_given_none_until_it_has_more_memory() {
+    let (mut cluster, collections) = loaded(&[1 << 30; 3], 4);
+    start(&mut cluster, "d", sized("d", MIB));
+    cluster.run_for(20);
+    assert_writable(&mut cluster, &collections);
+    assert_warns(&mut cluster, "server 3 is given no replicas");
+    let disk = cluster.kill("d");
+    cluster.start("d", sized("d", 1 << 30), disk);
+    cluster.until("it has a share", |cluster| cluster.metadata("a").replicas_on(ServerId(3)) == 3);
+}
+
+#[test]
+fn replicas_leave_a_small_server_that_the_collections_have_outgrown() {
+    let (mut cluster, collections) = loaded(&[1 << 30, 1 << 30, 1 << 30, 2 * MIB], 4);
+    assert_eq!(cluster.metadata("a").replicas_on(ServerId(3)), 3);
+    for first in (2000..6000).step_by(200) {
+        collections.iter().for_each(|&to| _ = insert(&mut cluster, to, first..first + 200));
+        cluster.run_for(1);
+    }
+    assert_writable(&mut cluster, &collections);
+}
+
+#[test]
+fn a_collection_that_does_not_fit_is_refused_until_another_is_dropped() {
+    let (mut cluster, _) = loaded(&[MIB; 3], 0);
+    let made = Vec::from_iter((0..100).map_while(|number| create(&mut cluster, number).ok()));
+    assert!((5..30).contains(&made.len()), "{} were created", made.len());
+    assert!(create(&mut cluster, 100).unwrap_err().contains("no memory for another collection"));
+    assert_eq!(create(&mut cluster, 0), Ok(made[0]), "a repeat needs no memory");
+    cluster.run_for(2);
+    assert_writable(&mut cluster, &made[..1]);
+    for &collection in &made[..2] {
+        cluster.ask("a", Request::Change(MetadataCommand::Drop(collection)));
+    }
+    create(&mut cluster, 100).unwrap();
 }

@@ -76,6 +76,8 @@ impl Importer {
     pub async fn sample(&mut self, rows: u64, dim: usize) -> Result<RowSample> {
         self.tell(Event::SampleRows(rows)).await;
         let mut sample = RowSample::default();
+        // Growing by doubling would hold up to three times the sample.
+        let _ = sample.vectors.try_reserve_exact(rows as usize * dim);
         loop {
             let batch = match self.next().await? {
                 Step::Sample(batch) => batch,
@@ -87,12 +89,10 @@ impl Importer {
             if vectors.len() != batch.ids.len() * dim {
                 return Err(Error::invalid(format!("send {dim} floats for each id")));
             }
-            // The importer may send more rows than were asked for. Batches that arrive once there
-            // are enough are ignored.
-            if (sample.ids.len() as u64) < rows {
-                sample.ids.extend(batch.ids);
-                sample.vectors.extend(vectors);
-            }
+            // The importer may send more rows than were asked for. The rest are ignored.
+            let wanted = batch.ids.len().min(rows as usize - sample.ids.len());
+            sample.ids.extend(&batch.ids[..wanted]);
+            sample.vectors.extend(&vectors[..wanted * dim]);
         }
     }
 }

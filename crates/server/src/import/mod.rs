@@ -7,6 +7,7 @@
 mod commands;
 mod importer;
 mod orchestrator;
+mod room;
 mod worker;
 
 use std::collections::BTreeMap;

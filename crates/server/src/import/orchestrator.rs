@@ -13,12 +13,12 @@ use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
 use trellis_api::{CollectionSettings, Error, Result, validate_name};
 use trellis_cluster::{Metadata, REPLICAS, Settings};
-use trellis_import::{Plan, Sealed, Shape};
+use trellis_import::{Plan, Sealed, Shape, graph_bytes};
 use trellis_types::{CollectionId, ServerId};
 
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone, decode};
-use super::importer::{Events, Importer, out_of_turn};
-use super::{build_failed, worker};
+use super::importer::{Events, Importer, RowSample, out_of_turn};
+use super::{build_failed, room, worker};
 use crate::Handle;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -74,6 +74,8 @@ impl Orchestrator {
         self.reserved = Some(collection);
 
         let (metadata, servers) = self.builders().await?;
+        let bytes = graph_bytes(schema.dim, rows);
+        let servers = room::servers_with_room(&self.handle, &metadata, servers, bytes).await?;
         let urls: Vec<_> = servers
             .iter()
             .map(|id| self.handle.transport.url(&metadata.servers[id].endpoint))
@@ -89,13 +91,18 @@ impl Orchestrator {
             self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
         let plan = move || {
             let servers = metadata.with_zones(&servers);
-            Plan::in_format(metadata.format, schema, shape, &sample.ids, &sample.vectors, &servers)
+            let RowSample { ids, vectors } = &sample;
+            let plan = Plan::in_format(metadata.format, schema, shape, ids, vectors, &servers)?;
+            Ok((plan.shares(schema, vectors), plan))
         };
-        let Plan { router, owners, placement } =
-            worker::on_pool(&worker::pool(usize::MAX)?, plan).await?;
+        let (shares, Plan { router, owners, placement }) =
+            worker::on_pool(&worker::pool(2 * self.handle.threads())?, plan).await?;
         drop(loan);
         let partitions = placement.len() as u32;
         reservation.lay_out(&router, owners.clone(), placement.clone()).await?;
+        let layout = self.handle.layout(collection).await?;
+        let sizes = shares.into_iter().map(|share| (share * bytes as f64) as u64);
+        room::claim(&self.handle, layout.partitions.iter().copied().zip(sizes).collect()).await?;
         let spec = ImportSpec { owners, placement, servers: addresses };
         self.command_all(ImportCommand::Begin(spec)).await?;
 

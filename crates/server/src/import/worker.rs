@@ -17,8 +17,8 @@ use trellis_store::Manifest;
 use trellis_types::format::encode;
 use trellis_types::{CollectionId, ServerId};
 
-use super::build_failed;
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone};
+use super::{build_failed, room};
 use crate::api::Call;
 use crate::{Handle, MemoryLoan};
 
@@ -26,7 +26,7 @@ use crate::{Handle, MemoryLoan};
 const NICENESS: i32 = 10;
 /// The least memory that a build gets, even if the server then exceeds its budget. With less, a
 /// build would be far too slow.
-const MIN_MEMORY_BYTES: usize = 64 << 20;
+const MIN_MEMORY_BYTES: usize = 16 << 20;
 /// How many requests from other builders are served at once. Each holds a thread and a buffer.
 const REQUESTS_AT_ONCE: usize = 8;
 
@@ -156,12 +156,16 @@ impl Worker {
         for position in self.builders.builder.partitions() {
             let partition = self.layout.partitions[position as usize];
             let blobs = self.handle.blobs(partition);
-            let manifest = self.stage(move |builder, _| {
+            let written = self.stage(move |builder, _| {
                 let assembled = builder.assemble(position, &blobs)?;
                 let manifest = Manifest::first(&blobs, &assembled.graph, assembled.segment)?;
-                Ok(complete_first_checkpoint(&blobs, manifest, assembled.directory)?)
+                let bytes = assembled.graph.memory_bytes() as u64;
+                Ok((complete_first_checkpoint(&blobs, manifest, assembled.directory)?, bytes))
             });
-            self.handle.attach(partition, manifest.await?).await?;
+            // Its size was only estimated until now, and its servers load it once it is attached.
+            let (manifest, bytes) = written.await?;
+            room::claim(&self.handle, vec![(partition, bytes)]).await?;
+            self.handle.attach(partition, manifest).await?;
         }
         self.loan.lock().take();
         Ok(())

@@ -14,6 +14,7 @@ mod http;
 mod identity;
 mod import;
 mod import_failures;
+mod import_memory;
 mod life_cycle;
 mod long_vectors;
 mod magnitudes;

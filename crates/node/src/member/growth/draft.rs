@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use trellis_cluster::memory::Room;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{Generation, Metadata, MetadataCommand, REPLICAS};
 use trellis_graph::{Frame, Router};
@@ -225,12 +226,13 @@ impl Draft {
     }
 }
 
-/// The servers that may hold new partitions: those that are up and not being drained. Returns
-/// `None` if they span fewer zones than the collection does, because vectors would then move to
-/// partitions with a narrower spread.
+/// The servers that may hold new partitions: those that are up, large enough and not being drained.
+/// Returns `None` if they span fewer zones than the collection does, because vectors would then move
+/// to partitions with a narrower spread.
 fn servers_for_new_partitions(cx: &MemberContext, id: CollectionId) -> Option<Vec<ServerId>> {
     let (metadata, mut able) = (&cx.metadata, cx.liveness.live_servers());
     able.retain(|&server| !metadata.draining.contains(&server) && !metadata.has_removed(server));
+    let able = Room::of(metadata, cx).large_enough(metadata, able);
     let partitions = &metadata.collections.get(&id)?.layout.as_ref()?.partitions;
     let widest = partitions.iter().map(|&id| metadata.spread(metadata.voters(id))).max()?;
     (metadata.spread(&able) >= widest.min(able.len())).then_some(able)

@@ -1,0 +1,177 @@
+//! How much memory the replicas take on each server, so that none is placed where it does not fit.
+//!
+//! A server is charged for every replica that the metadata gives it, whether or not it has arrived,
+//! at the size that the partition's servers last reported.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use trellis_types::{PartitionId, ServerId};
+
+use crate::balance::{even_out, sharers};
+use crate::planner::{ClusterHealth, replica_counts};
+use crate::{Metadata, REPLICAS, moves};
+
+/// Replicas are placed within this share of a server's memory, which is below the 90% at which it
+/// refuses upserts.
+const PLACED_SHARE: f64 = 0.87;
+/// What a small server keeps back for the rest of the process, up to a quarter of its memory.
+const MIN_HEADROOM_BYTES: u64 = 32 << 20;
+/// What a replica takes apart from its vectors, mostly for its Raft group.
+pub const REPLICA_BYTES: u64 = 24 << 10;
+/// A server is given a first share only if it could hold this many times as much. Otherwise one
+/// that is just large enough would be filled and emptied by turns.
+const JOINING_MARGIN: f64 = 1.2;
+
+/// What a collection takes on every server, even with no vectors: its rotation and its router,
+/// which keeps its groups in tables of 64.
+pub fn collection_bytes(dim: usize, cells: usize) -> u64 {
+    (4 << 10) + dim as u64 * (310 + 6 * cells as u64)
+}
+
+pub fn all_collections_bytes(metadata: &Metadata) -> u64 {
+    let bytes = |collection: &crate::CollectionMetadata| {
+        let cells = collection.layout.as_ref().map_or(1, |layout| layout.owners.len());
+        collection_bytes(collection.schema.dim, cells)
+    };
+    metadata.collections.values().map(bytes).sum()
+}
+
+/// The memory that each server has for replicas, and how much of it is spoken for.
+#[derive(Clone, Debug)]
+pub struct Room {
+    capacity: BTreeMap<ServerId, i64>,
+    placed: BTreeMap<ServerId, i64>,
+    /// A partition is missing if none of its servers has reported its size yet.
+    sizes: BTreeMap<PartitionId, i64>,
+}
+
+impl Room {
+    pub fn of(metadata: &Metadata, health: &impl ClusterHealth) -> Self {
+        let shared = signed(all_collections_bytes(metadata));
+        let capacity = metadata.servers.iter().map(|(&id, server)| {
+            let bytes = server.memory_bytes;
+            let headroom = MIN_HEADROOM_BYTES.min(bytes / 4);
+            (id, signed((bytes - headroom).min((PLACED_SHARE * bytes as f64) as u64)) - shared)
+        });
+        let (mut placed, mut sizes) = (BTreeMap::new(), BTreeMap::new());
+        for (&id, partition) in &metadata.partitions {
+            let expected = Some(partition.expected_bytes).filter(|&bytes| bytes > 0);
+            let size = health.replica_bytes(id).or(expected).map(signed);
+            let charged = size.unwrap_or(0) + signed(REPLICA_BYTES);
+            sizes.extend(size.map(|_| (id, charged)));
+            partition.holders().for_each(|server| *placed.entry(server).or_default() += charged);
+        }
+        Self { capacity: capacity.collect(), placed, sizes }
+    }
+
+    /// What the server has left, which is negative if it has been given too much.
+    pub fn free_bytes(&self, server: ServerId) -> i64 {
+        self.capacity(server) - self.placed.get(&server).unwrap_or(&0)
+    }
+
+    /// What the partition's servers are charged for it, if that is known.
+    pub fn size_bytes(&self, partition: PartitionId) -> Option<i64> {
+        self.sizes.get(&partition).copied()
+    }
+
+    /// Whether a replica of `partition` is known to fit on `server`.
+    pub(crate) fn fits(&self, partition: PartitionId, server: ServerId) -> bool {
+        self.size_bytes(partition).is_some_and(|size| size <= self.free_bytes(server))
+    }
+
+    fn is_too_large(&self, partition: PartitionId, server: ServerId) -> bool {
+        self.size_bytes(partition).is_some_and(|size| size > self.free_bytes(server))
+    }
+
+    fn capacity(&self, server: ServerId) -> i64 {
+        self.capacity.get(&server).copied().unwrap_or(0)
+    }
+
+    /// Leaves out of `servers` those that are too small for an even share of the replicas, if the
+    /// others can do without them. A smaller share would not last, since a collection's cells are
+    /// divided so as to fill its servers evenly.
+    pub fn large_enough(&self, metadata: &Metadata, servers: Vec<ServerId>) -> Vec<ServerId> {
+        let all: i64 = self.sizes.values().fold(0, |sum, &size| sum.saturating_add(size));
+        let largest = self.sizes.values().copied().max().unwrap_or(0);
+        let counts = replica_counts(metadata);
+        let is_joining = |server| match &metadata.target_placement {
+            Some(target) => !target.servers.contains(&server),
+            None => !counts.contains_key(&server),
+        };
+        let mut by_size = servers.clone();
+        by_size.sort_by_key(|&server| Reverse(self.capacity(server)));
+        let can_share = |chosen: &&[ServerId]| {
+            // Replicas are whole, so one server's share may exceed the mean by a partition.
+            let mean = all as f64 * REPLICAS as f64 / chosen.len() as f64;
+            let share = (mean + largest as f64).min(all as f64);
+            let margin = |server| if is_joining(server) { JOINING_MARGIN } else { 1.0 };
+            chosen.iter().all(|&server| margin(server) * share <= self.capacity(server) as f64)
+                && (chosen.len() == servers.len() || metadata.can_keep_spread_on(chosen))
+        };
+        match (REPLICAS..=servers.len()).rev().map(|count| &by_size[..count]).find(can_share) {
+            Some(chosen) => servers.iter().copied().filter(|s| chosen.contains(s)).collect(),
+            None => servers,
+        }
+    }
+
+    /// A server that would not have the memory for its share if `drained` left, if there is one.
+    pub fn overfilled_by_drain(&self, metadata: &Metadata, drained: ServerId) -> Option<ServerId> {
+        let staying = Vec::from_iter(metadata.staying_servers().filter(|&other| other != drained));
+        if staying.len() < REPLICAS || metadata.replicas_on(drained) == 0 {
+            return None;
+        }
+        let mut after = BTreeMap::<ServerId, i64>::new();
+        for (id, servers) in even_out(metadata, &self.large_enough(metadata, staying)).placements {
+            for server in servers.into_iter().filter(|s| !metadata.draining.contains(s)) {
+                *after.entry(server).or_default() += self.size_bytes(id).unwrap_or(0);
+            }
+        }
+        let is_overfilled = |&(server, bytes): &(ServerId, i64)| {
+            bytes > self.capacity(server) && bytes > self.placed.get(&server).copied().unwrap_or(0)
+        };
+        after.into_iter().find(is_overfilled).map(|(server, _)| server)
+    }
+}
+
+/// Sizes come from other servers, so they are capped where no sum of them can overflow.
+fn signed(bytes: u64) -> i64 {
+    bytes.min(1 << 44) as i64
+}
+
+/// Says what is waiting for memory.
+pub fn warnings(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<String> {
+    const ADVICE: &str = "raise --memory, add a server, or delete vectors";
+    let room = Room::of(metadata, health);
+    let up = || metadata.staying_servers().filter(|&server| health.down_for(server).is_none());
+    let mut warnings = Vec::new();
+    let has_nowhere_to_go = |&(&id, partition): &(&PartitionId, &crate::PartitionMetadata)| {
+        let placement = &partition.placement;
+        let mut others = up().filter(|server| !placement.contains(server)).peekable();
+        placement.iter().filter(|&&server| health.down_for(server).is_none()).count() < REPLICAS
+            && others.peek().is_some()
+            && others.all(|server| room.is_too_large(id, server))
+    };
+    let stuck = metadata.partitions.iter().filter(has_nowhere_to_go);
+    let stuck = Vec::from_iter(stuck.map(|(id, _)| id.to_string()));
+    if !stuck.is_empty() {
+        let ids = stuck.join(", ");
+        warnings.push(format!("no server has the memory to rebuild partitions {ids}; {ADVICE}"));
+    }
+    let Some(sharers) = sharers(metadata, health) else { return warnings };
+    for server in up() {
+        let mut steps = (metadata.target_placement.iter().flat_map(|target| &target.placements))
+            .filter(|&(&id, wanted)| moves::is_step_towards(metadata, id, wanted, server))
+            .filter(|&(&id, _)| !metadata.placement(id).contains(&server))
+            .peekable();
+        if !sharers.contains(&server) {
+            warnings.push(format!(
+                "server {server} is given no replicas, because its memory could not hold an even \
+                 share; raise its --memory"
+            ));
+        } else if steps.peek().is_some() && steps.all(|(&id, _)| room.is_too_large(id, server)) {
+            warnings.push(format!("replicas wait for memory on server {server}; {ADVICE}"));
+        }
+    }
+    warnings
+}

@@ -1,0 +1,77 @@
+//! How much memory each partition takes, as its servers report, and the requests that are refused
+//! for lack of it.
+
+use std::collections::BTreeMap;
+
+use trellis_cluster::memory::{REPLICA_BYTES, Room, collection_bytes};
+use trellis_cluster::read_replicas::Usage;
+use trellis_cluster::{Metadata, Settings};
+use trellis_types::{PartitionId, ServerId};
+
+use super::MemberContext;
+use crate::Error;
+
+#[derive(Default)]
+pub struct PartitionSizes {
+    /// The largest size that was reported in the last round. A partition whose servers have all
+    /// fallen silent keeps its size, since they may only be restarting.
+    known: BTreeMap<PartitionId, u64>,
+    this_round: BTreeMap<PartitionId, u64>,
+}
+
+impl PartitionSizes {
+    pub fn get(&self, partition: PartitionId) -> Option<u64> {
+        self.known.get(&partition).max(self.this_round.get(&partition)).copied()
+    }
+
+    pub fn record(&mut self, usage: &Usage) {
+        for (&id, replica) in &usage.replicas {
+            let size = self.this_round.entry(id).or_default();
+            *size = replica.memory_bytes.max(*size);
+        }
+    }
+
+    pub fn end_round(&mut self, metadata: &Metadata) {
+        self.known.append(&mut self.this_round);
+        self.known.retain(|id, _| metadata.partitions.contains_key(id));
+    }
+}
+
+/// Refuses a new collection that would not fit beside those that are `pending`. Every server keeps
+/// its router, whether or not it is in `placement`.
+pub fn admit_collection<'a>(
+    cx: &MemberContext,
+    new: (&'a Settings, &'a [ServerId]),
+    pending: impl Iterator<Item = (&'a Settings, &'a [ServerId])>,
+) -> Result<(), Error> {
+    let is_new = |settings: &Settings| cx.metadata.collection_named(&settings.name).is_none();
+    if !is_new(new.0) {
+        return Ok(());
+    }
+    let all = Vec::from_iter(pending.filter(|(settings, _)| is_new(settings)).chain([new]));
+    let room = Room::of(&cx.metadata, cx);
+    for server in cx.liveness.live_servers() {
+        let bytes = |(settings, placement): &(&Settings, &[ServerId])| {
+            collection_bytes(settings.schema.dim, 1)
+                + u64::from(placement.contains(&server)) * REPLICA_BYTES
+        };
+        if all.iter().map(bytes).sum::<u64>() as i64 > room.free_bytes(server) {
+            return Err(Error::Unavailable(format!(
+                "server {server} has no memory for another collection; raise its --memory, or \
+                 delete vectors or collections"
+            )));
+        }
+    }
+    Ok(())
+}
+
+pub fn admit_drain(cx: &MemberContext, drained: ServerId) -> Result<(), Error> {
+    let overfilled = Room::of(&cx.metadata, cx).overfilled_by_drain(&cx.metadata, drained);
+    match overfilled.filter(|_| !cx.metadata.draining.contains(&drained)) {
+        Some(server) => Err(Error::Invalid(format!(
+            "its replicas would not fit in the memory of the others, such as server {server}; add \
+             a server, or raise their --memory, first"
+        ))),
+        None => Ok(()),
+    }
+}

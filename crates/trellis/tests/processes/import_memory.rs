@@ -1,0 +1,52 @@
+//! An import keeps within `--memory`, or is refused.
+
+use bytesize::ByteSize;
+use serde_json::json;
+use trellis_local::ClusterOptions;
+
+use crate::harness::{BINARY, Cluster, Vectors, fail};
+
+fn cluster(servers: usize, memory_mib: u64) -> Cluster {
+    let memory = Some(ByteSize::mib(memory_mib));
+    Cluster::up_as(ClusterOptions { memory, ..ClusterOptions::new(BINARY, servers) })
+}
+
+fn peak_mib(cluster: &Cluster) -> u64 {
+    let pid = cluster.servers()[0].pid;
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+}
+
+#[test]
+fn an_import_that_would_not_fit_is_refused_and_leaves_its_name_free() {
+    let cluster = cluster(1, 64);
+    let file = cluster.path("large.fbin");
+    std::fs::write(&file, Vectors { dim: 1, values: vec![1.0; 700_000] }.fbin()).unwrap();
+    fail(cluster.command("import", "c").arg(file), "would not fit in memory");
+    cluster.http(0).create("c", json!({"dim": 1})).ok();
+    cluster.http(0).save("c", [(1, &[1.0][..])]);
+}
+
+#[test]
+fn a_cell_of_equal_rows_is_imported_without_being_held_whole() {
+    const MEMORY_MIB: u64 = 192;
+    let cluster = cluster(1, MEMORY_MIB);
+    let mut vectors = Vectors::base(2000, 96);
+    vectors.values.resize(300_000 * 96, 0.0);
+    cluster.import("c", &vectors, &[]);
+    let peak_mib = peak_mib(&cluster);
+    println!("the server took at most {peak_mib} MiB");
+    assert!(peak_mib <= MEMORY_MIB, "the server took {peak_mib} MiB");
+    assert_eq!(cluster.check("c")["live"], 300_000);
+}
+
+/// The rows are few, but a builder needs a whole slab of them at once, in several forms.
+#[test]
+#[should_panic(expected = "known issue H8")]
+fn known_issue_h8_building_long_vectors_keeps_within_the_smallest_memory() {
+    let cluster = cluster(1, 64);
+    cluster.import("c", &Vectors { dim: 4096, values: vec![1.0; 2000 * 4096] }, &[]);
+    let peak_mib = peak_mib(&cluster);
+    assert!(peak_mib <= 64, "known issue H8: the server took {peak_mib} MiB");
+}

@@ -95,7 +95,7 @@ impl Joiner {
                 self.failure = Some(failure.into());
             }
             Ok(Envelope::JoinRequest { server, .. }) if self.listed.contains(&server.endpoint) => {
-                self.joining_peers.insert(server.endpoint);
+                self.hear_joining_peer(server.endpoint, now)
             }
             Ok(_) => {}
             Err(error) => {
@@ -104,6 +104,17 @@ impl Joiner {
                 self.found_at = Moment::NEVER;
                 self.unreadable = Some(error);
             }
+        }
+    }
+
+    /// The peer may have been marked too, by mistake. So servers take turns to found, in the order of
+    /// their addresses, and the later ones are taken in by the first.
+    fn hear_joining_peer(&mut self, peer: Endpoint, now: Moment) {
+        let is_new = self.joining_peers.insert(peer);
+        let ahead = self.joining_peers.range::<Endpoint, _>(..&self.config.server.endpoint).count();
+        if is_new && ahead > 0 {
+            let turn = now + LISTEN_BEFORE_FOUNDING + ANSWER_WITHIN * ahead as u32;
+            self.found_at = self.found_at.max(turn);
         }
     }
 

@@ -267,3 +267,48 @@ fn a_cluster_finds_itself_when_all_of_its_addresses_change() {
         assert_eq!(cluster.stored(new[0], collection), [1, 2]);
     }
 }
+
+#[test]
+fn copies_with_their_originals_settings_are_ignored_even_while_the_originals_restart() {
+    for copy in [MemoryDisk::copy, MemoryDisk::image] {
+        for stopped in [&["b"][..], &["b", "c"], &ADDRESSES] {
+            let mut cluster = Cluster::of(&ADDRESSES);
+            let collection = cluster.create();
+            cluster.run_for(5);
+            let copies = ADDRESSES.map(|address| copy(&cluster.hosts[address].disk));
+            cluster.save("a", collection, 1);
+            let incarnations = cluster.incarnations();
+            for ((host, claimed), disk) in ["x", "y", "z"].into_iter().zip(ADDRESSES).zip(copies) {
+                cluster.start(host, joining(claimed, &ADDRESSES), disk.into());
+            }
+            cluster.run_for(5);
+            let disks = Vec::from_iter(stopped.iter().map(|address| cluster.kill(address)));
+            cluster.run_for(5);
+            for (address, disk) in stopped.iter().zip(disks) {
+                cluster.start(address, joining(address, &ADDRESSES), disk);
+            }
+            cluster.run_for(20);
+            cluster.assert_unharmed(collection, incarnations);
+            assert_eq!(cluster.stored("b", collection), [1, 9]);
+        }
+    }
+}
+
+#[test]
+fn servers_that_were_all_prepared_by_init_found_one_cluster() {
+    let list = ["a", "b", "c", "d", "e"];
+    // Until the late ones start, the others may be too few to found a cluster.
+    for early in 0..list.len() {
+        for order in [list, ["e", "d", "c", "b", "a"]] {
+            let mut cluster = Cluster::default();
+            for (index, address) in order.into_iter().enumerate() {
+                if index == early {
+                    cluster.run_for(20);
+                }
+                cluster.start(address, joining(address, &list), marked_disk());
+            }
+            cluster.run_for(30);
+            assert_eq!(cluster.metadata("a").servers.len(), list.len(), "{order:?}, {early}");
+        }
+    }
+}

@@ -33,6 +33,7 @@ var honest = map[string]func(*story){
 		s.Restores = []Restore{{Exists: true}, {Damage: "a bit", Error: "damaged"}, {Damage: "a bit", Exists: true}}
 	},
 	"a replica that is joined by its successor in the same zone": func(s *story) { s.layout("a1", "b1", "c1", "a2") },
+	"a probe in two zones during a fault":                        func(s *story) { s.fault(Fault{}, s.probeInTwoZones) },
 	"service without the metadata":                               func(s *story) { s.withoutMetadata(Saved, false) },
 	"an unknown upsert that never happens": func(s *story) {
 		s.seek(1, s.upsert(1, Unknown))
@@ -329,6 +330,7 @@ var doctored = []struct {
 	}},
 
 	{"two replicas in one zone", ZonePromise, "in the zones [a b a]", func(s *story) { s.layout("a1", "b1", "a2") }},
+	{"a probe in two zones while all are up", ZonePromise, "in the zones [a b a]", func(s *story) { s.probeInTwoZones() }},
 	{"a partition that goes down with a zone", ZonePromise, "[7] down", func(s *story) {
 		s.fault(Fault{ZoneLost: true, Down: []int{7}}, func() {})
 	}},

@@ -58,6 +58,20 @@ func (r *register) possibleStates(op *history.Op) (live, absent bool) {
 	return live, absent
 }
 
+// excusesProbe reports whether a partition is that of a probe, at a time when a zone may have been down
+// or has only just come back.
+func (r *run) excusesProbe(layout history.Layout, partition int) bool {
+	for _, f := range r.Faults {
+		if f.Began <= layout.At && layout.At <= f.Settled+spreadWithin {
+			return contains(layout.Probes, partition)
+		}
+	}
+	return false
+}
+
+// spreadWithin is how long a partition that was created while a zone was down has to spread to it.
+const spreadWithin = 30 * time.Second
+
 // checkZones holds that every partition spans three zones at every step of every move, and that none
 // is left down by the loss of a zone in the middle of a drain.
 func checkZones(r *run, v *Verdict) {
@@ -73,7 +87,7 @@ func checkZones(r *run, v *Verdict) {
 			for _, url := range urls {
 				zones, spanned[layout.Zones[url]] = append(zones, layout.Zones[url]), true
 			}
-			if place := fmt.Sprint(partition, urls); len(spanned) < 3 && !reported[place] && !contains(layout.Probes, partition) {
+			if place := fmt.Sprint(partition, urls); len(spanned) < 3 && !reported[place] && !r.excusesProbe(layout, partition) {
 				reported[place] = true
 				v.breach("at %.3f partition %d was in the zones %v", layout.At.Seconds(), partition, zones)
 			}

@@ -116,6 +116,12 @@ func (s *story) layout(urls ...string) {
 	s.Layouts = append(s.Layouts, history.Layout{Replicas: map[int][]string{homePartition: urls}, Zones: zones})
 }
 
+func (s *story) probeInTwoZones() {
+	s.layout("a1", "b1", "a2")
+	last := &s.Layouts[len(s.Layouts)-1]
+	last.At, last.Probes = s.now, []int{homePartition}
+}
+
 // withoutMetadata has the one server that is left answer a write and a search, late in an outage.
 func (s *story) withoutMetadata(outcome history.Outcome, partial bool) {
 	s.Setup.Servers = make([]string, 3)

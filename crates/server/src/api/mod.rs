@@ -15,10 +15,12 @@ mod service;
 mod stream;
 mod usage;
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
@@ -46,7 +48,7 @@ pub use self::grpc::GrpcResult;
 use self::service::Service;
 use crate::Handle;
 use crate::connections::{
-    Charge, Connection, ConnectionPermit, Connections, HEAD_BYTES, MAX_CALLS, WINDOW_BYTES, Watched,
+    Connection, ConnectionPermit, Connections, HEAD_BYTES, Intake, MAX_CALLS, WINDOW_BYTES, Watched,
 };
 use crate::searcher::Searcher;
 use crate::transport::{self, Stream, Trust};
@@ -82,8 +84,8 @@ struct ApiSession {
     /// How many requests have come before any key, and the signal that they have been too many.
     keyless_requests: AtomicU32,
     dismissed: Notify,
-    /// The charge for HTTP/2's streams. They outlive the socket until their tasks have run.
-    _streams: Arc<Mutex<Charge>>,
+    /// HTTP/2's streams outlive the socket until their tasks have run, and so must their charge.
+    intake: Arc<Mutex<Intake>>,
 }
 
 impl Api {
@@ -105,7 +107,7 @@ impl Api {
         let (connection, connections) = (permit.connection.clone(), permit.connections.clone());
         let is_tls = matches!(stream, Either::Right(_));
         let socket = Watched::new(stream, &permit);
-        let (_streams, socket) = (socket.streams.clone(), TokioIo::new(socket));
+        let (intake, socket) = (socket.intake.clone(), TokioIo::new(socket));
         let session = Arc::new(ApiSession {
             api: self,
             connection,
@@ -115,7 +117,7 @@ impl Api {
             searcher,
             keyless_requests: AtomicU32::new(0),
             dismissed: Notify::new(),
-            _streams,
+            intake,
         });
         let service = service_fn(|request| session.clone().serve(request));
         let mut builder = auto::Builder::new(TokioExecutor::new());
@@ -132,10 +134,12 @@ impl Api {
             let mut served = pin!(builder.serve_connection(socket, service));
             tokio::select! {
                 biased;
-                outcome = &mut served => return outcome,
+                outcome = poll_fn(|context| session.after_turn(served.as_mut().poll(context))) => {
+                    return outcome;
+                }
                 () = session.dismissed.notified() => served.as_mut().graceful_shutdown(),
             }
-            served.await
+            poll_fn(|context| session.after_turn(served.as_mut().poll(context))).await
         };
         if let Some(Err(error)) = permit.connection.unless_closed(serve).await {
             tracing::debug!(%error, "an API connection failed");
@@ -144,6 +148,14 @@ impl Api {
 }
 
 impl ApiSession {
+    /// Passes on the result of a poll of the connection, each of which is a turn of its [`Intake`].
+    fn after_turn<T>(&self, polled: Poll<T>) -> Poll<T> {
+        if polled.is_pending() {
+            self.intake.lock().begin_turn();
+        }
+        polled
+    }
+
     /// Handles one request. A refusal is an ordinary response: an error means that the connection
     /// is being closed.
     ///

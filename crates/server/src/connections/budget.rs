@@ -23,8 +23,8 @@ pub(super) const ALLOWANCE_BYTES: usize = 64 << 10;
 const FAIR_SHARE_BYTES: usize = 4 << 20;
 /// Each pool's limit is the memory budget divided by this, or less if the data leaves little free.
 const POOL_DIVISOR: u64 = 6;
-/// Allowances are given only while abandoned ones take less than the memory budget divided by this.
-/// Otherwise a client could have any number of them, by hanging up and connecting again.
+/// New connections get allowances only while abandoned ones take less than the memory budget divided
+/// by this. Otherwise a client could have any number of them, by hanging up and connecting again.
 const ABANDONED_DIVISOR: u64 = 32;
 const MIN_POOL_BYTES: u64 = 8 << 20;
 /// A charge this large shrinks the block cache at once, and not at the next measurement.
@@ -98,8 +98,12 @@ impl Budget {
         true
     }
 
-    fn gives_allowances(&self) -> bool {
-        (self.abandoned_bytes.load(Relaxed) as u64) < self.memory.target_bytes / ABANDONED_DIVISOR
+    fn gives_allowance(&self, to: &Connection) -> bool {
+        let abandoned = self.abandoned_bytes.load(Relaxed) as u64;
+        if abandoned < self.memory.target_bytes / ABANDONED_DIVISOR {
+            to.has_allowance.store(true, Relaxed);
+        }
+        to.has_allowance.load(Relaxed)
     }
 
     fn give_back(&self, side: Side, bytes: usize) {
@@ -186,7 +190,7 @@ impl Charge {
             return Ok(());
         }
         if self.may_use_allowance
-            && budget.gives_allowances()
+            && budget.gives_allowance(&self.connection)
             && allowance_used.fetch_update(Relaxed, Relaxed, within_allowance).is_ok()
         {
             self.from_allowance += more;

@@ -20,6 +20,8 @@ pub struct Connection {
     pub(super) client: SocketAddr,
     pub(super) budget: Arc<Budget>,
     pub(super) allowance_used: AtomicUsize,
+    /// Whether it has ever been given its allowance. It then keeps it, whatever others abandon.
+    pub(super) has_allowance: AtomicBool,
     /// How much of the allowance was in use when the socket closed.
     abandoned_bytes: AtomicUsize,
     /// The bytes that this connection holds of each pool, indexed by [`Side`](super::Side).
@@ -82,6 +84,7 @@ impl Connection {
             client,
             budget,
             allowance_used: AtomicUsize::default(),
+            has_allowance: AtomicBool::default(),
             abandoned_bytes: AtomicUsize::default(),
             pools_used: Default::default(),
             state: Mutex::new(state),
@@ -93,11 +96,12 @@ impl Connection {
         }
     }
 
-    /// Records bytes read from the client. Returns whether the client has yet to read a reply.
-    pub fn note_read(&self, bytes: usize) -> bool {
+    /// Records bytes read from the client. Returns since when it has left a reply unread, if it has.
+    pub fn note_read(&self, bytes: usize) -> Option<Moment> {
         let mut state = self.state.lock();
         state.moved_bytes += bytes as u64;
-        state.transfers.iter().any(|transfer| transfer.direction == Direction::Reply)
+        let replies = state.transfers.iter().filter(|each| each.direction == Direction::Reply);
+        replies.map(|reply| reply.began).min()
     }
 
     /// Records whether a read has ended some request's headers, and left one's unfinished.

@@ -9,6 +9,7 @@
 pub const HEAD_BYTES: usize = 64 << 10;
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEAD_BYTES: usize = 9;
+const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const CONTINUATION: u8 = 9;
 const END_HEADERS: u8 = 4;
@@ -56,6 +57,9 @@ pub struct Arrivals {
     /// The HTTP/2 frames that began, and how many of them may open a stream.
     pub frames: usize,
     pub streams: usize,
+    /// How many of them are of bodies, and how many bytes have come of frames of headers.
+    pub data_frames: usize,
+    pub head_bytes: usize,
     /// Whether a request's headers ended.
     pub head_ended: bool,
 }
@@ -103,6 +107,9 @@ impl Framing {
                 _ if self.skip > 0 => {
                     let skipped = self.skip.min(bytes.len() as u64);
                     self.skip -= skipped;
+                    if matches!(self.part, Part::Frame { was_head: true, .. }) {
+                        arrivals.head_bytes += skipped as usize;
+                    }
                     skipped as usize
                 }
                 Part::Preface => self.take_preface(bytes[0]),
@@ -139,6 +146,7 @@ impl Framing {
             self.seen.clear();
             arrivals.frames += 1;
             arrivals.streams += usize::from(kind == HEADERS);
+            arrivals.data_frames += usize::from(kind == DATA);
         }
         taken
     }

@@ -11,6 +11,7 @@
 mod budget;
 mod connection;
 mod framing;
+mod intake;
 mod strangers;
 mod watched;
 
@@ -30,6 +31,7 @@ pub use self::budget::{Budget, Charge, Side};
 use self::connection::Activity;
 pub use self::connection::{CallGuard, ClientTransfer, Connection, Direction, WorkGuard};
 pub use self::framing::HEAD_BYTES;
+pub use self::intake::Intake;
 pub use self::strangers::Stage;
 use self::strangers::{Handshakes, Pace, Stranger, Strangers};
 pub use self::watched::{MAX_CALLS, WINDOW_BYTES, Watched};

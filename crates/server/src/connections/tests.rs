@@ -209,6 +209,34 @@ fn hanging_up_and_connecting_again_earns_no_end_of_allowances() {
 }
 
 #[test]
+fn a_client_keeps_its_allowance_whatever_others_abandon() {
+    let connections = connections(10);
+    let client = connect(&connections, 2);
+    drop(charge(&client, Side::Reads, 1));
+    let abandon = || charge(&connect(&connections, 1), Side::Reads, ALLOWANCE_BYTES);
+    let _abandoned: Vec<_> = std::iter::from_fn(abandon).take(16 << 10).collect();
+    assert!(charge(&client, Side::Reads, ALLOWANCE_BYTES).is_some());
+}
+
+#[test]
+fn frames_that_have_waited_at_once_stay_charged_and_those_that_were_taken_in_turn_are_free() {
+    let unread = Some(now());
+    for (frames, turns, unread_since, is_charged) in
+        [(2000, 1, None, true), (20, 100, unread, true), (20, 100, None, false)]
+    {
+        let permit = connect(&connections(1), 1);
+        let mut intake = Intake::new(&permit.connection);
+        let arrivals = framing::Arrivals { frames, data_frames: frames, ..Default::default() };
+        for _ in 0..turns {
+            intake.charge(&arrivals, 1, unread_since).unwrap();
+            intake.begin_turn();
+        }
+        let held = permit.connection.pools_used[Side::Reads as usize].load(Relaxed);
+        assert!(if is_charged { held > 400 << 10 } else { held == 0 }, "{held}");
+    }
+}
+
+#[test]
 fn handshakes_queue_unless_their_address_has_shown_a_key_or_a_certificate() {
     let connections = secured(400);
     connections.recognize(&stranger(&connections, 1, Stage::Secured).connection);
@@ -218,4 +246,16 @@ fn handshakes_queue_unless_their_address_has_shown_a_key_or_a_certificate() {
         stranger(&connections, address, Stage::Connected).await_handshake().now_or_never().is_some()
     };
     assert_eq!([1, 2, 3].map(is_answered), [true, true, false]);
+}
+
+#[test]
+#[should_panic(expected = "known issue S1")]
+fn known_issue_s1_a_flood_of_hellos_queues_even_if_its_address_has_shown_a_key() {
+    let connections = secured(400);
+    connections.recognize(&stranger(&connections, 1, Stage::Secured).connection);
+    let _queue = connections.handshakes.queue.try_lock().unwrap();
+    let is_answered_at_once =
+        |_: &u32| connect(&connections, 1).await_handshake().now_or_never().is_some();
+    let answered = (0..4096).take_while(is_answered_at_once).count();
+    assert!(answered < 4096, "known issue S1: the kernel's queue waits for every one");
 }

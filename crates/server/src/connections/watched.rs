@@ -14,22 +14,13 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
 use super::framing::Framing;
-use super::{Charge, Connection, ConnectionPermit, Connections, Side};
+use super::{Charge, Connection, ConnectionPermit, Connections, Intake, Side};
 use crate::transport::{Stream, socket_of};
 
 /// The most calls at once on an HTTP/2 connection.
 pub const MAX_CALLS: u32 = 1024;
 /// How much an HTTP/2 client may send on a connection before the server has handled any of it.
 pub const WINDOW_BYTES: u32 = 1 << 20;
-/// What HTTP/2 keeps, until the connection closes, for each of the most streams that it has had at
-/// once. The first few are part of what any connection takes.
-const STREAM_BYTES: usize = 1536;
-const FREE_STREAMS: usize = 32;
-/// HTTP/2 reads all that it can before it hands over any request, and a request can be a hundred
-/// times as large in memory. So it is interrupted after this many frames, or bytes of reads with
-/// headers in them.
-const BURST_FRAMES: usize = 256;
-const BURST_HEAD_BYTES: usize = 8 << 10;
 
 /// A stranger is not read from while it has this many calls, or has left a reply unread.
 const STRANGER_CALLS: usize = 4;
@@ -50,12 +41,10 @@ pub struct Watched {
     /// the client leaves its last reply unread, so they pile up to the size of the flow-control
     /// window.
     buffered: Charge,
-    pub streams: Arc<Mutex<Charge>>,
+    pub intake: Arc<Mutex<Intake>>,
     /// While the socket takes no more, how many streams have been opened since.
     blocked: Option<usize>,
     is_flushing: bool,
-    /// The frames, and the bytes with headers, since reading was last interrupted.
-    burst: (usize, usize),
     stranger: Option<Rations>,
 }
 
@@ -77,11 +66,10 @@ impl Watched {
         });
         Self {
             buffered: Charge::new(connection.clone(), Side::Reads),
-            streams: Arc::new(Mutex::new(Charge::lasting(connection.clone(), Side::Reads))),
+            intake: Arc::new(Mutex::new(Intake::new(&connection))),
             framing: Framing::default(),
             blocked: None,
             is_flushing: false,
-            burst: (0, 0),
             socket,
             connection,
             stranger,
@@ -116,28 +104,23 @@ impl Watched {
 
     fn note_read(&mut self, bytes: &[u8]) -> trellis_api::Result<()> {
         let arrivals = self.framing.feed(bytes);
-        let has_unread_reply = self.connection.note_read(bytes.len());
+        let unread_since = self.connection.note_read(bytes.len());
         self.connection.note_head(arrivals.head_ended, self.framing.is_in_head());
         if let Some(rations) = &mut self.stranger {
             (rations.reads, rations.bytes) = (rations.reads + 1, rations.bytes + bytes.len());
             rations.has_turn = false;
             // Have each request handed over as soon as it is whole, since it may bring a key.
             if arrivals.head_ended && self.framing.is_http2() {
-                self.burst.0 = BURST_FRAMES;
+                self.intake.lock().end_turn();
             }
             return Ok(());
         }
-        self.burst.0 += arrivals.frames;
-        if arrivals.streams > 0 {
-            self.burst.1 += bytes.len();
+        if self.framing.is_http2() {
             let open = self.connection.calls() + self.blocked.unwrap_or(0) + arrivals.streams;
             self.blocked = self.blocked.map(|streams| streams + arrivals.streams);
-            let kept = open.min(MAX_CALLS as usize).saturating_sub(FREE_STREAMS) * STREAM_BYTES;
-            let mut streams = self.streams.lock();
-            let kept = kept.max(streams.bytes());
-            streams.resize_or_close(kept)?;
+            self.intake.lock().charge(&arrivals, open, unread_since)?;
         }
-        let total = if has_unread_reply { self.buffered.bytes() + bytes.len() } else { 0 };
+        let total = if unread_since.is_some() { self.buffered.bytes() + bytes.len() } else { 0 };
         self.buffered.resize_or_close(total.min(WINDOW_BYTES as usize))
     }
 
@@ -165,8 +148,7 @@ impl AsyncRead for Watched {
         if self.connection.is_closing() {
             return Poll::Ready(Err(ErrorKind::ConnectionAborted.into()));
         }
-        if self.burst.0 >= BURST_FRAMES || self.burst.1 >= BURST_HEAD_BYTES {
-            self.burst = (0, 0);
+        if self.intake.lock().is_turn_over() {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -177,9 +159,8 @@ impl AsyncRead for Watched {
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut part))?;
             let bytes = part.filled().len();
             buffer.advance(bytes);
-        } else if Pin::new(&mut self.socket).poll_read(context, buffer)?.is_pending() {
-            self.burst = (0, 0);
-            return Poll::Pending;
+        } else {
+            ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         }
         let noted = self.note_read(&buffer.filled()[before..]);
         Poll::Ready(noted.map_err(|_| {

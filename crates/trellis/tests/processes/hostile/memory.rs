@@ -213,6 +213,19 @@ fn bursts_of_calls_whose_clients_hang_up_or_fall_idle_stay_within_the_budget() {
     assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
 }
 
+#[test]
+fn headers_that_are_far_larger_in_memory_stay_within_the_budget() {
+    let target = Target::start(&["--memory=128MiB"]);
+    // In HPACK: GET, http, the path `/`, and then as many headers of one byte as fit.
+    let headers = [&[0x82, 0x86, 0x84][..], &[0x90; 250]].concat();
+    let calls = (0..1000).flat_map(|number| http2_frame(1, 5, 2 * number + 1, &headers));
+    let no_window = http2_frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]);
+    let burst = [PREFACE, &no_window, &Vec::from_iter(calls)].concat();
+    let sockets: Vec<_> = (0..250).map(|_| target.send(&burst)).collect();
+    sockets.iter().for_each(|socket| await_http2_replies(socket, 1));
+    assert!(target.peak_mib() <= 128, "the server took {} MiB", target.peak_mib());
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn imports_that_wait_for_memory_at_once_all_get_it_in_turn() {
     let target = Target::start(&["--memory=128MiB"]);

@@ -59,6 +59,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md).
 ## Operating
 - [security.md](security.md): TLS on one port, how servers authenticate each other, and what that costs.
 - [hostile-requests.md](hostile-requests.md): bounding the memory, sockets and time that a client can take, and refusing other sites' web pages.
+- [attacks-on-the-limits.md](attacks-on-the-limits.md): floods with no key and with a read-only one, and what they broke.
 - [python-and-page.md](python-and-page.md): a Python client whose failures cannot be overlooked, and a status page that uses only the public API.
 - [upgrades.md](upgrades.md): one format version for the cluster, golden files, and stopping at data that cannot be decoded.
 - [export.md](export.md): a backup that misses no id while vectors move, detecting damage to it, and refusing other versions.

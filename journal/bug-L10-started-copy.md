@@ -29,6 +29,8 @@ run beside the originals afterwards.
 
 **Tests.** In `node/tests/scenarios/identity.rs`: `copies_that_are_started_beside_a_running_cluster_stop_and_harm_nothing`,
 `a_copy_that_its_original_cannot_stop_is_ignored` and `an_old_copy_does_not_take_the_place_of_a_server_that_is_down`.
+`copies_with_their_originals_settings_are_ignored_even_while_the_originals_restart` covers the time in which peers do listen to a
+copy that has its original's `advertise`. It hears no witness, so it claims nothing. Pauses and restarts of real processes showed the same.
 
 ## Cost
 A server at a new address starts 2 s later. If its files were copied there, or had their owner changed, it needs `--moved` once. A

@@ -28,6 +28,10 @@ cluster expects a member at its address, it rejoins that cluster if its list nam
 never founds under `--revive` or `--cluster`. An unused cluster of one server no longer gives itself up to a cluster that lists its
 address, since it can no longer be an accident.
 
+**`init` on every server.** At first three servers that had all been prepared, and were started together, founded three clusters,
+although each listed the others. Now a marked server waits its turn behind each waiting server of its list that has a lower address,
+and is taken in by the first. See `servers_that_were_all_prepared_by_init_found_one_cluster`.
+
 **Tests.** `emptied_servers_found_no_second_cluster_however_long_their_peers_stay_away` and the others in
 `node/tests/scenarios/identity.rs`, and `a_server_waits_for_a_cluster_unless_init_has_prepared_its_directory` on real processes.
 `a_bootstrap_server_that_founded_a_second_cluster_goes_back_when_its_own_returns` waited for the second cluster to be ready. Its
@@ -37,7 +41,8 @@ that runs `init` before the very first start of a cluster's first server, and ne
 
 ## Cost
 One more command for a cluster that is started by hand. A script that founds one with `serve` alone now waits for ever, and
-must add it. A lone server whose disk is lost no longer comes back empty by itself. No format changes, and an older build
+must add it. A lone server whose disk is lost no longer comes back empty by itself. A founder takes 1.2 s longer, and 2 s
+for each, if waiting servers of its list have lower addresses. No format changes, and an older build
 ignores the file. Speed was not measured, and nothing on the path of a request has changed.
 
 A volume that is rolled back to the moment between `init` and the first start has the file again. Only the old guards protect it.

@@ -25,7 +25,9 @@ where the rule above applies, and none is answered if its caller has left.
 
 **What cannot be told apart.** A flood that stalls at the very stage where a newcomer is, from the newcomer's own address or from everywhere,
 displaces it if it stays there while some hundreds of newer connections arrive. A client stays at each for about one round trip. A flood of hellos
-from an address that has also shown a key can still fill the kernel's queue, and delay new connections.
+from an address that has also shown a key can still fill the kernel's queue, and delay new connections, by 2.7 s in
+[one trial](attacks-on-the-limits.md). That is a known issue. Queueing those hellos too would free other addresses, but would turn away most
+new connections of the client that shares the flood's address, where now they only wait.
 
 **Tests.** `hostile::strangers` in the tests of processes, and the tests of strangers in `server/src/connections/tests.rs`.
 

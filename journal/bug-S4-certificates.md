@@ -13,7 +13,7 @@ server's certificate stayed good. Nothing warned before certificates expired and
 - From 30 days before a server's certificate or an issuer's expires, the server logs a warning each hour, and every server's status shows it.
   `trellis_certificate_expiry_timestamp_seconds` always has the time.
 
-**Tests.** `neither_a_wildcard_nor_a_revoked_certificate_is_a_servers`,
+**Tests.** `neither_a_wildcard_nor_a_revoked_certificate_is_a_servers`, `a_server_dials_no_peer_whose_certificate_is_revoked`,
 `a_certificate_that_will_soon_expire_is_told_of_in_the_log_the_status_and_the_metrics` and `a_certificate_lasts_no_longer_than_its_authority`.
 
 ## Cost

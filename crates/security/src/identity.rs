@@ -183,6 +183,27 @@ mod tests {
     }
 
     #[test]
+    fn a_server_dials_no_peer_whose_certificate_is_revoked() {
+        let dir = tempfile::tempdir().unwrap();
+        let [own, drained, kept] = ["host", "drained", "kept"].map(|host| issue(dir.path(), host));
+        fs::copy(drained.join(CERTIFICATE_FILE), own.join(REVOKED_FILE)).unwrap();
+        let dialing = Identity::load(&own, "host").unwrap().dialing;
+        let is_accepted = |dir: &Path, host| {
+            let mut callee = ServerConnection::new(Identity::load(dir, host).unwrap().accepting);
+            let mut caller = rustls::ClientConnection::new(dialing.clone(), Identity::peer_name());
+            let (callee, caller) = (callee.as_mut().unwrap(), caller.as_mut().unwrap());
+            let (mut hello, mut answer) = (Vec::new(), Vec::new());
+            caller.write_tls(&mut hello).unwrap();
+            callee.read_tls(&mut &hello[..]).unwrap();
+            callee.process_new_packets().unwrap();
+            callee.write_tls(&mut answer).unwrap();
+            caller.read_tls(&mut &answer[..]).unwrap();
+            caller.process_new_packets().is_ok() && !caller.is_handshaking()
+        };
+        assert!(is_accepted(&kept, "kept") && !is_accepted(&drained, "drained"));
+    }
+
+    #[test]
     fn a_certificate_lasts_no_longer_than_its_authority() {
         let dir = tempfile::tempdir().unwrap();
         let days_left = |days| {

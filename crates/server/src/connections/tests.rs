@@ -254,8 +254,9 @@ fn known_issue_s1_a_flood_of_hellos_queues_even_if_its_address_has_shown_a_key()
     let connections = secured(400);
     connections.recognize(&stranger(&connections, 1, Stage::Secured).connection);
     let _queue = connections.handshakes.queue.try_lock().unwrap();
-    let is_answered_at_once =
-        |_: &u32| connect(&connections, 1).await_handshake().now_or_never().is_some();
+    let is_answered_at_once = |_: &u32| {
+        stranger(&connections, 1, Stage::Connected).await_handshake().now_or_never().is_some()
+    };
     let answered = (0..4096).take_while(is_answered_at_once).count();
     assert!(answered < 4096, "known issue S1: the kernel's queue waits for every one");
 }

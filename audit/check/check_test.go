@@ -38,6 +38,20 @@ var honest = map[string]func(*story){
 	"an unknown upsert that never happens": func(s *story) {
 		s.seek(1, s.upsert(1, Unknown))
 	},
+	"a saved vector that only rounding tells from that of an unknown upsert": func(s *story) {
+		s.Setup.Form.Metric = "cosine"
+		unknown := s.upsert(1, Unknown)
+		a, saved := s.space.Vector(unknown), unknown
+		for n, gap, rounding := Key(0), 1.0, 0.0; gap > rounding; n++ {
+			saved = unknown.Nudged(n)
+			b := s.space.Vector(saved)
+			gap, rounding = s.Setup.Form.Measure(a[:], b[:])
+		}
+		s.step(Upsert, Item{ID: 1, Vector: saved, Outcome: Saved, Partition: partitionOf(saved)})
+		s.live[1] = saved
+		s.seek(1, saved)
+		s.get(1)
+	},
 	"an unknown upsert that happens after a later one": func(s *story) {
 		late := s.upsert(1, Unknown)
 		s.upsert(1, Saved)

@@ -45,8 +45,9 @@ func checkFound(r *run, v *Verdict) {
 
 // holds reports whether a reply has the vector, or else K others that are at least as near.
 func (s *search) holds(w *write) bool {
-	for _, source := range s.sources {
-		if source == w {
+	for i, source := range s.sources {
+		// Two vectors of an id may be at the same distance but for rounding, and only one is the source.
+		if source == w || s.Query.Hits[i].ID == w.id && s.fits(i, w) && w.maybeHeld(s.Op) && !w.shownGone(s.Op) {
 			return true
 		}
 	}

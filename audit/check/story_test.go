@@ -138,7 +138,8 @@ func (s *story) search(aim history.Aim, target uint64, key history.Key, skip int
 	asked := s.space.Asked(q)
 	for id, key := range s.live {
 		vector := s.space.Vector(key)
-		q.Hits = append(q.Hits, history.Hit{ID: id, Distance: asked.Distance(&vector)})
+		distance := (&search{form: s.Setup.Form, asked: asked}).distance(&vector)
+		q.Hits = append(q.Hits, history.Hit{ID: id, Distance: distance})
 	}
 	sort.Slice(q.Hits, func(i, j int) bool { return q.Hits[i].Distance < q.Hits[j].Distance })
 	q.Hits = q.Hits[skip : skip+history.K]

@@ -12,7 +12,7 @@ listed vectors that were gone, and lacked vectors that existed. The only test ha
   other partition how many messages and acks it has had from this one (`replica/src/leader/custodian.rs`). The answers go through
   the others' logs, so they are current. If its own log explains them all, and the layout's version too, the collection is in a
   state that it could have been in anyway, and the partition resumes.
-- Otherwise the collection is *sealed*: no partition of it changes again, writes are refused, and `check` says why at once.
+- Otherwise the collection is *sealed*: writes are refused, `check` says why at once, and `status` shows it.
 - A sealed collection answers gets and lists from its records (`replica/src/leader/relisting.rs`), so `export` works unchanged.
   An id has the vector with its highest version, unless a directory that lost nothing shows that it was deleted. So a write
   survives if any replica of its vector does, even if its directory entry was lost.
@@ -34,6 +34,16 @@ eleven of the simulator end in the same drill (`sim/src/revival.rs`). For entrie
 The guide's steps were followed once each on four, five and nine real servers under writes. With no survivor behind, nothing was
 lost and the collection went on. With one down for 3 s, the export lacked 40 and 146 saved writes, all from those seconds.
 
+**What a review changed.**
+- The drill repeated a list that had failed, because a list that is under way when a generation adds directories waited out its whole
+  deadline, and then blamed a partition. The gateway now starts such a list again, and the drill repeats nothing
+  (`a_list_outlives_a_change_in_the_number_of_directories`).
+- The drill counts a disk with bit rot as one of its two. That is sound: rot in the last replica is a third bad disk, and the
+  simulator's other faults follow the same rule. Without the rule, the one failure in 73 runs was a last replica whose log had rotted,
+  which is [L14](bug-L14-no-survivor.md).
+- `a_deleted_id_stays_out_if_its_survivor_missed_both_the_delete_and_the_next_insert` and
+  `servers_that_are_only_down_or_cut_off_are_not_taken_for_lost` cover what had no test.
+
 **Cost.**
 - Format 4 has the count, three commands and their messages. No partition is revived in format 3, so a revival ends the ten
   minutes in which an upgrade can be rolled back. While the format is held, it waits.
@@ -42,5 +52,4 @@ lost and the collection went on. With one down for 3 s, the export lacked 40 and
   answers no gets while any of its partitions is down.
 - Each leader of a sealed collection reads all of its records once, and keeps about 80 bytes for each of its vectors. Neither the
   time nor the memory was measured.
-- Searches of a sealed collection walk the graph as it was left. They can return a vector whose delete or overwrite the survivor
-  missed, even where a get does not.
+- Searches of a sealed collection at first contradicted its gets. That is [W10](bug-W10-searches-after-a-revival.md).

@@ -58,9 +58,13 @@ impl ReplicaMessage {
                 Found::Records(records) => records.iter().map(|record| 24 + record.3.len()).sum(),
                 Found::Entries(entries) => 24 * entries.as_ref().map_or(0, Vec::len),
             },
-            Self::Revival { message: RevivalMessage::Records(_, page), .. } => {
-                size_of_val(page.records.as_slice())
-            }
+            Self::Revival { message, .. } => match message {
+                RevivalMessage::Records(_, page) | RevivalMessage::Judge(_, page) => {
+                    size_of_val(page.records.as_slice())
+                }
+                RevivalMessage::Judged(_, verdict) => size_of_val(verdict.unlisted.as_slice()),
+                _ => 0,
+            },
             _ => 0,
         }
     }

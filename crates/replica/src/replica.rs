@@ -43,6 +43,8 @@ pub(crate) struct Replica {
     last_removal: Option<u64>,
     fetches: usize,
     auditing: bool,
+    /// How often the partition's group has been revived.
+    revivals: u32,
     /// When the latest turn began.
     turn_at: Moment,
 }
@@ -82,6 +84,7 @@ impl Replica {
             last_removal: None,
             fetches: 0,
             auditing: false,
+            revivals: 0,
             turn_at: cx.now,
         }
     }
@@ -95,6 +98,7 @@ impl Replica {
         self.note_turn(cx.now);
         let deletes = self.state.protocol.totals.deletes;
         self.state.apply(index, entry)?;
+        self.set_revivals(self.revivals);
         if self.state.protocol.totals.deletes > deletes {
             self.last_removal = Some(index);
         }
@@ -129,6 +133,11 @@ impl Replica {
         for (ticket, _) in self.in_doubt.extract_if(.., |_, proposed| lost.contains(proposed)) {
             cx.respond(ticket, ItemResponse::NotTaken);
         }
+    }
+
+    pub fn set_revivals(&mut self, revivals: u32) {
+        self.revivals = revivals;
+        self.state.index.set_withheld(self.state.may_contradict_gets(revivals));
     }
 
     /// Begins to lead a group that has been revived so many times.
@@ -319,6 +328,7 @@ impl Replica {
             outbox_messages: (protocol.mailboxes.backlog() + offered_vertices) as u64,
             tombstones: counts.tombstones as u64,
             reassignments: protocol.totals.reassignments,
+            is_sealed: self.state.is_sealed(),
             memory_bytes: (index.memory_bytes() + directory.memory_bytes()) as u64,
         }
     }

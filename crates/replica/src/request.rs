@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trellis_types::format::Since;
 use trellis_types::{CellId, LayoutVersion, Moment, PartitionId, ServerId};
 
 use crate::{IdPage, WriteLayout};
@@ -181,6 +182,9 @@ pub struct ReplicaFigures {
     /// How many reassignments of vectors to new cells the partition's directory has begun.
     pub reassignments: u64,
     pub memory_bytes: u64,
+    /// Whether a revival has left the partition read-only.
+    #[serde(with = "Since::<4>")]
+    pub is_sealed: bool,
 }
 
 /// What a partition's leader reports about its part in the collection's growth.

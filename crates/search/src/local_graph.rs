@@ -35,7 +35,7 @@ impl<'a> LockedReplicas<'a> {
     /// this server. Such a replica has applied every write that was acknowledged before the search
     /// began.
     pub fn leased(collection: &'a CollectionView, now: Moment) -> Self {
-        let leased = collection.local.iter().filter(|(_, shared)| now < shared.lease_until());
+        let leased = collection.local.iter().filter(|(_, shared)| shared.is_searchable(now));
         let replica = |(&partition, shared): (_, &'a Arc<SharedIndex>)| LockedReplica {
             partition,
             shared,

@@ -54,7 +54,7 @@ impl CollectionView {
     /// This server's replica of a cell's partition, if the replica holds a read lease.
     pub(crate) fn leased(&self, cell: CellId, now: Moment) -> Option<(PartitionId, &SharedIndex)> {
         let partition = self.layout.partition_of(cell)?;
-        let replica = self.local.get(&partition).filter(|replica| now < replica.lease_until())?;
+        let replica = self.local.get(&partition).filter(|replica| replica.is_searchable(now))?;
         Some((partition, replica))
     }
 }

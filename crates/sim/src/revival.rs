@@ -4,22 +4,26 @@
 //! the cluster becomes whole, that every id can be listed and read, and that only writes which a
 //! survivor can have missed are missing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trellis_cluster::{MetadataCommand, Settings};
 use trellis_node::{
     Error, Operation, Refusal, Reply, Request, Write, WriteOutcome, WritePathReply,
 };
+use trellis_search::EngineHit;
 use trellis_store::MemoryDisk;
+use trellis_types::Metric;
 
-use crate::checks::{Breach, Rule};
-use crate::history::{History, RecordedWrite, Time};
+use crate::checks::{Breach, Rule, is_at};
+use crate::history::{ClientCall, History, RecordedWrite, Response, Time};
 use crate::nemesis::GRACE;
 use crate::run::wait_until_whole;
 use crate::world::World;
 
 const PATIENCE: Duration = Duration::from_secs(30);
+
+type Vectors = BTreeMap<u64, Vec<f32>>;
 
 /// How a revival ended for the clients' collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,12 +38,28 @@ pub(crate) fn lose_two_disks(world: &mut World, rotten: Option<usize>) -> Result
     lose_disks_and_revive(world, rotten, has_laggards)
 }
 
-/// With `has_laggards`, some of the survivors are down for a while before the disks are lost.
 fn lose_disks_and_revive(
     world: &mut World,
     rotten: Option<usize>,
     has_laggards: bool,
 ) -> Result<Revived, Breach> {
+    let missable = lose_disks(world, rotten, has_laggards)?;
+    let found = read_back(world, missable)?;
+    search_for_all(world, &found)?;
+    let (name, schema) = ("restored".into(), world.scenario.schema);
+    match world.ask(0, Request::Create(Settings { name, schema, target_recall: 0.95 }))? {
+        Reply::Changed { .. } => write_and_check(world),
+        other => Rule::Recovers.broken(format!("after a revival, a create ended in {other:?}")),
+    }
+}
+
+/// Loses two disks, and follows the guide. With `has_laggards`, some of the survivors are down for a
+/// while before that, and this returns when.
+fn lose_disks(
+    world: &mut World,
+    rotten: Option<usize>,
+    has_laggards: bool,
+) -> Result<Option<(Time, Time)>, Breach> {
     let mut machines = Vec::from_iter(0..world.scenario.servers);
     world.rng.shuffle(&mut machines);
     machines.sort_by_key(|&machine| Some(machine) != rotten);
@@ -82,12 +102,7 @@ fn lose_disks_and_revive(
     world.workload.is_running = false;
     world.run_for(Duration::from_millis(3500));
 
-    read_back(world, missable)?;
-    let (name, schema) = ("restored".into(), world.scenario.schema);
-    match world.ask(0, Request::Create(Settings { name, schema, target_recall: 0.95 }))? {
-        Reply::Changed { .. } => write_and_check(world),
-        other => Rule::Recovers.broken(format!("after a revival, a create ended in {other:?}")),
-    }
+    Ok(missable)
 }
 
 fn pause(world: &mut World) {
@@ -102,17 +117,14 @@ fn operate(world: &mut World, operation: Operation) -> Result<Reply, Breach> {
 }
 
 /// Reads the collection as an export does. A survivor was down during `missable`, if that is set.
-fn read_back(world: &mut World, missable: Option<(Time, Time)>) -> Result<(), Breach> {
+fn read_back(world: &mut World, missable: Option<(Time, Time)>) -> Result<Vectors, Breach> {
     let (mut listed, mut next) = (BTreeSet::new(), Some(0));
-    let give_up_at = world.now() + 2 * PATIENCE;
     while let Some(from) = next {
         match operate(world, Operation::List(from))? {
             Reply::Operated(WritePathReply::Listed(page)) => {
                 listed.extend(page.ids);
                 next = page.next;
             }
-            // A list fails if a new generation divides the ids again meanwhile.
-            Reply::Failed(Error::Unavailable(_)) if world.now() < give_up_at => {}
             other => return Rule::Recovers.broken(format!("a list ended in {other:?}")),
         }
     }
@@ -146,10 +158,54 @@ fn read_back(world: &mut World, missable: Option<(Time, Time)>) -> Result<(), Br
             ));
         }
     }
+    Ok(found.into_iter().map(|stored| (stored.id, stored.vector)).collect())
+}
+
+/// Searches for the last few vectors that each id was given. A search may return only what a get
+/// does, and must find that.
+fn search_for_all(world: &mut World, found: &Vectors) -> Result<(), Breach> {
+    let (collection, metric) = (world.workload.collection, world.scenario.schema.metric);
+    let is_lasting = |history: &History| history.operations[0].collection == collection;
+    let history = world.history.by_collection(collection).find(is_lasting).expect("clients ran");
+    let give_up_at = world.now() + PATIENCE;
+    for (id, id_history) in history.id_histories() {
+        let stored = found.get(&id).map(Vec::as_slice);
+        let written = id_history.changes.iter().rev().filter(|write| !write.refused);
+        let others = written.filter_map(|write| write.vector).filter(|&v| Some(v) != stored);
+        for query in others.take(4).chain(stored) {
+            let answer = loop {
+                let search = ClientCall::Search { vector: query.to_vec(), k: 3 };
+                let search = world.call_about(collection, search).expect("every server is up");
+                let response = world.wait_for("a search", PATIENCE, |world| {
+                    Some(world.history.operations[search].response()?.1.clone())
+                })?;
+                let Response::Hits(answer) = response else {
+                    return Rule::Recovers.broken(format!("a search ended in {response:?}"));
+                };
+                let is_stored = |hit: &&EngineHit| {
+                    found.get(&hit.id).is_some_and(|vector| is_at(metric, query, vector, hit))
+                };
+                if let Some(hit) = answer.hits.iter().find(|hit| !is_stored(hit)) {
+                    let got = found.get(&hit.id);
+                    return Rule::Linearizable
+                        .broken(format!("{query:?} finds {hit:?}, and a get finds {got:?}"));
+                } else if !answer.partial {
+                    break answer;
+                } else if world.now() > give_up_at {
+                    return Rule::Recovers.broken(format!("a search ended in {answer:?}"));
+                }
+                world.run_for(Duration::from_millis(100));
+            };
+            let must_find = Some(query) == stored && metric == Metric::L2;
+            if must_find && answer.hits.iter().all(|hit| hit.id != id) {
+                return Rule::Linearizable.broken(format!("id {id} is stored, but {answer:?}"));
+            }
+        }
+    }
     Ok(())
 }
 
-/// Either the collection takes writes and its directory is sound, or both say that it is read-only.
+/// Either the collection takes writes and its directory is sound, or all say that it is read-only.
 fn write_and_check(world: &mut World) -> Result<Revived, Breach> {
     let checked = operate(world, Operation::Check)?;
     let deletes = (0..world.workload.ids).map(|id| Write::Delete { id }).collect();
@@ -158,52 +214,193 @@ fn write_and_check(world: &mut World) -> Result<Revived, Breach> {
     else {
         return Rule::Recovers.broken("after a revival, a write failed".into());
     };
+    let Reply::Status(status) = world.ask(0, Request::Status)? else { panic!("no status") };
+    let own = || status.partitions.iter().filter(|p| p.collection == world.workload.collection);
+    let all_show = |is_sealed| own().all(|partition| partition.figures.is_sealed == is_sealed);
     let all_end_in = |outcome| written.iter().all(|write| write.outcome == outcome);
     match checked {
         Reply::Operated(WritePathReply::Report(report))
             if report.unlisted + report.diverged_replicas == 0
-                && all_end_in(WriteOutcome::Saved) =>
+                && all_end_in(WriteOutcome::Saved)
+                && all_show(false) =>
         {
             Ok(Revived::Writable)
         }
-        Reply::Failed(Error::Invalid(_)) if all_end_in(WriteOutcome::Refused(Refusal::Sealed)) => {
+        Reply::Failed(Error::Invalid(_))
+            if all_end_in(WriteOutcome::Refused(Refusal::Sealed)) && all_show(true) =>
+        {
             Ok(Revived::ReadOnly)
         }
-        other => {
-            Rule::Recovers.broken(format!("check ended in {other:?}, and writes in {written:?}"))
-        }
+        other => Rule::Recovers
+            .broken(format!("check ended in {other:?}, and writes in {written:?}: {status:?}")),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use rayon::prelude::*;
+    use trellis_node::{Growth, PartitionStatus, StoredVector};
+    use trellis_types::PartitionId;
 
     use super::*;
     use crate::rng::SeededRng;
     use crate::scenario::Scenario;
+    use crate::world::Stall;
+
+    fn start(seed: u64, growth: impl FnOnce(Option<Growth>) -> Option<Growth>) -> World {
+        let mut rng = SeededRng::new(seed);
+        let drawn = Scenario::draw(seed, &mut rng);
+        let scenario = Scenario {
+            servers: [4, 5, 5, 9][seed as usize % 4],
+            partitions: 6,
+            request_gap: Duration::from_millis(20),
+            upgrades: false,
+            life_cycle_gap: None,
+            growth: growth(drawn.growth),
+            ..drawn
+        };
+        let mut world = World::of(scenario, rng);
+        (0..world.scenario.servers).try_for_each(|server| world.start(server)).unwrap();
+        wait_until_whole(&mut world).unwrap();
+        world.create_lasting_collection().unwrap();
+        wait_until_whole(&mut world).unwrap();
+        world
+    }
 
     fn revive(seed: u64, has_laggards: bool) -> Revived {
-        let mut rng = SeededRng::new(seed);
-        let mut world = World::of(
-            Scenario {
-                servers: [4, 5, 5, 9][seed as usize % 4],
-                partitions: 6,
-                request_gap: Duration::from_millis(20),
-                upgrades: false,
-                life_cycle_gap: None,
-                ..Scenario::draw(seed, &mut rng)
-            },
-            rng,
-        );
-        let mut play = || {
-            (0..world.scenario.servers).try_for_each(|server| world.start(server))?;
-            wait_until_whole(&mut world)?;
-            world.create_lasting_collection()?;
-            wait_until_whole(&mut world)?;
-            lose_disks_and_revive(&mut world, None, has_laggards)
+        let revived = lose_disks_and_revive(&mut start(seed, |drawn| drawn), None, has_laggards);
+        revived.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
+    }
+
+    /// Returns whether the first revival left the collection read-only.
+    fn revive_twice(seed: u64) -> Result<bool, Breach> {
+        let world = &mut start(seed, |drawn| drawn);
+        let missable = lose_disks(world, None, true)?;
+        let found = read_back(world, missable)?;
+        if write_and_check(world)? == Revived::Writable {
+            return Ok(false);
+        }
+        lose_disks(world, None, true)?;
+        assert_eq!(read_back(world, missable)?, found, "seed {seed}");
+        search_for_all(world, &found)?;
+        assert_eq!(write_and_check(world)?, Revived::ReadOnly, "seed {seed}");
+        Ok(true)
+    }
+
+    fn partitions(world: &mut World, asked: usize) -> Vec<PartitionStatus> {
+        match world.ask(asked, Request::Status).unwrap() {
+            Reply::Status(status) => status.partitions,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Loses all three disks of one partition, and returns the partitions that were revived.
+    fn lose_a_whole_partition() -> (World, Vec<PartitionId>) {
+        let mut world = start(1, |_| None);
+        world.start_clients();
+        world.run_for(GRACE);
+        world.workload.is_running = false;
+        world.run_for(GRACE);
+        let before = partitions(&mut world, 0);
+        let lost = &before[0].replicas;
+        let machines = Vec::from_iter((0..5).map(|at| (at, world.api_view(at).unwrap().server)));
+        machines.iter().for_each(|&(machine, _)| world.crash(machine));
+        world.is_reviving = true;
+        for (machine, server) in machines {
+            if lost.contains(&server) {
+                world.machines[machine].disk = MemoryDisk::new();
+            }
+            world.start(machine).unwrap();
+        }
+        world.run_for(PATIENCE / 2);
+        let losses = |p: &PartitionStatus| p.replicas.iter().filter(|s| lost.contains(s)).count();
+        let revived = Vec::from_iter(before.iter().filter(|p| losses(p) == 2).map(|p| p.id));
+        let after = partitions(&mut world, 0);
+        assert!(!revived.is_empty());
+        assert!(after.iter().all(|p| p.leader.is_some() || !revived.contains(&p.id)), "{after:?}");
+        (world, revived)
+    }
+
+    #[test]
+    fn a_revived_partition_is_not_searched_until_it_has_heard_from_all_the_others() {
+        let (mut world, revived) = lose_a_whole_partition();
+        let everything =
+            ClientCall::Search { vector: vec![1.0; world.scenario.schema.dim], k: 999 };
+        let search = world.call_about(world.workload.collection, everything).unwrap();
+        world.run_for(GRACE);
+        let response = world.history.operations[search].response();
+        let Some((_, Response::Hits(answer))) = response else { panic!("{response:?}") };
+        assert!(revived.iter().all(|id| answer.missing_partitions.contains(id)), "{answer:?}");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue L14")]
+    fn known_issue_l14_what_survives_the_loss_of_a_whole_partition_can_be_exported() {
+        let (mut world, _) = lose_a_whole_partition();
+        let listed = operate(&mut world, Operation::List(0)).unwrap();
+        assert!(matches!(listed, Reply::Operated(_)), "known issue L14: {listed:?}");
+    }
+
+    #[test]
+    fn a_read_only_collection_is_unchanged_by_a_second_revival() {
+        let revive = |seed| revive_twice(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        let were_read_only: Vec<_> = (0..16).into_par_iter().map(revive).collect();
+        assert!(were_read_only.contains(&true));
+    }
+
+    #[test]
+    fn a_deleted_id_stays_out_if_its_survivor_missed_both_the_delete_and_the_next_insert() {
+        let world = &mut start(3, |_| None);
+        let get = |world: &mut World, ids| match operate(world, Operation::Get(ids)).unwrap() {
+            Reply::Operated(WritePathReply::Found(found)) => found,
+            other => panic!("{other:?}"),
         };
-        play().unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
+        let (placed, layout) = (partitions(world, 0), world.layout.clone().unwrap());
+        let servers = |id| placed.iter().find(|p| p.id == id).unwrap().replicas.clone();
+        let has_safe_directory = |stored: &StoredVector| {
+            let home = servers(stored.partition);
+            let directory = servers(layout.directory_owner(stored.id));
+            directory.iter().all(|server| !home.contains(server))
+        };
+        let all = get(world, (0..world.workload.ids).collect());
+        let StoredVector { id, vector, partition } =
+            all.into_iter().find(has_safe_directory).unwrap();
+        let machines = |partition| {
+            let is_in = |&at: &_| servers(partition).contains(&world.api_view(at).unwrap().server);
+            Vec::from_iter((0..world.scenario.servers).filter(is_in))
+        };
+        let (home, gateway) = (machines(partition), machines(layout.directory_owner(id))[0]);
+        let collection = world.workload.collection;
+        let write = |write| Request::Operate(collection, Operation::Write(vec![write]), GRACE);
+
+        world.crash(home[0]);
+        world.run_for(GRACE);
+        world.ask(gateway, write(Write::Delete { id })).unwrap();
+        // The directory begins the insert before it can tell that the home has stopped.
+        home[1..].iter().for_each(|&machine| world.set_stall(machine, Some(Stall::Disk)));
+        world.ask(gateway, write(Write::Upsert { id, vector })).unwrap();
+        for &machine in &home[1..] {
+            world.crash(machine);
+            world.machines[machine].disk = MemoryDisk::new();
+        }
+        world.is_reviving = true;
+        home.iter().for_each(|&machine| world.start(machine).unwrap());
+        wait_until_whole(world).unwrap();
+        assert!(get(world, vec![id]).is_empty());
+    }
+
+    #[test]
+    fn a_list_outlives_a_change_in_the_number_of_directories() {
+        let growth = Growth { min_writes: 10, reassignments_per_s: 2000, magnification: 12 };
+        let world = &mut start(1, |_| Some(growth));
+        let directories = |world: &World| world.layout.as_ref().unwrap().directory_owners().len();
+        let (at_first, mut lists) = (directories(world), Vec::new());
+        world.start_clients();
+        while directories(world) == at_first {
+            assert!(world.now() < 2 * PATIENCE, "the collection gained no partition");
+            lists.push(operate(world, Operation::List(0)).unwrap());
+        }
+        assert!(lists.iter().all(|list| matches!(list, Reply::Operated(_))), "{:?}", lists.last());
     }
 
     #[test]

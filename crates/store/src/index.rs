@@ -64,6 +64,7 @@ pub struct SharedIndex {
     lease_until_nanos: AtomicU64,
     settled: AtomicU64,
     leads: AtomicBool,
+    is_withheld: AtomicBool,
     visits: AtomicU32,
     /// The provisional vertices, by id. There are usually none, and `has_provisional` lets searches
     /// tell so without taking a lock.
@@ -84,6 +85,7 @@ impl SharedIndex {
             lease_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
             leads: AtomicBool::new(false),
+            is_withheld: AtomicBool::new(false),
             visits: AtomicU32::new(0),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
@@ -185,6 +187,16 @@ impl SharedIndex {
     /// than the request.
     pub fn lease_until(&self) -> Moment {
         Moment::from_nanos(self.lease_until_nanos.load(Ordering::SeqCst))
+    }
+
+    /// Whether a search that began by `now` may read the index.
+    pub fn is_searchable(&self, now: Moment) -> bool {
+        now < self.lease_until() && !self.is_withheld.load(Ordering::SeqCst)
+    }
+
+    /// Keeps searches out, whatever the lease, while the index may contradict other partitions.
+    pub fn set_withheld(&self, is_withheld: bool) {
+        self.is_withheld.store(is_withheld, Ordering::SeqCst);
     }
 
     /// Extends the lease or, with an earlier moment, gives it up.

@@ -1,6 +1,6 @@
 //! `trellis status`: the cluster as one server sees it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -49,6 +49,10 @@ fn describe(status: &ClusterStatus) -> String {
     }
     sections.push(versions(status));
     sections.extend(recalls(status));
+    let read_only = status.partitions.iter().filter(|partition| partition.read_only);
+    for name in BTreeSet::from_iter(read_only.map(|partition| &partition.collection)) {
+        sections.push(format!("{name} is read-only since a revival: export it, and import it."));
+    }
     sections.extend(status.warnings.iter().map(|warning| format!("warning: {warning}")));
     sections.join("\n\n")
 }

@@ -101,3 +101,37 @@ fn a_newer_copy_that_turns_up_after_a_revival_undoes_nothing_and_shares_no_id() 
         assert_eq!(names(&cluster, address), ["new"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue L14")]
+fn known_issue_l14_the_metadata_is_revived_from_a_copy_when_no_voter_survives() {
+    let voters = ["a", "b", "c", "d", "e"];
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    let disk = cluster.kill("f");
+    cluster.hosts.clear();
+    start_reviving(&mut cluster, "f", "a", disk);
+    voters.iter().for_each(|at| start_reviving(&mut cluster, at, "f", Arc::default()));
+    cluster.run_for(20);
+    let warnings = cluster.warnings("f");
+    let is_leaderless = warnings.iter().any(|warning| warning.contains("metadata has no leader"));
+    assert!(!is_leaderless, "known issue L14: {warnings:?}");
+}
+
+#[test]
+fn servers_that_are_only_down_or_cut_off_are_not_taken_for_lost() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let collection = cluster.create();
+    let laggard = cluster.kill("a");
+    cluster.run_for(3);
+    assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
+    let down = cluster.kill("b");
+    cluster.cuts = vec![("a", "c"), ("c", "a")];
+    let without_witnesses = cluster.metadata("c").servers.keys().copied().collect();
+    cluster.start("a", Config { revive: true, without_witnesses, ..config("a") }, laggard);
+    cluster.run_for(30);
+    assert_ne!(cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
+    cluster.cuts.clear();
+    cluster.start("b", config("b"), down);
+    ["a", "b", "c"].iter().for_each(|address| cluster.until_ready(address));
+    assert_eq!(cluster.stored("a", collection), [1]);
+}

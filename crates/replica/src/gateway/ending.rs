@@ -10,6 +10,7 @@ use super::Gateway;
 use super::batch::Results;
 use super::item::PendingItem;
 use crate::context::WriteContext;
+use crate::request::AcceptedRequest;
 use crate::{Error, Refusal, RequestId, StoredVector, WriteLayout, WriteOutcome};
 
 impl Gateway {
@@ -58,6 +59,16 @@ impl Gateway {
                 self.refuse_late(cx, number);
             }
         }
+    }
+
+    /// Ends a read's items without a reply, so that it can be started again.
+    pub(super) fn withdraw(&mut self, cx: &mut WriteContext, id: RequestId) -> AcceptedRequest {
+        // The reply goes out when nothing is unfinished.
+        self.batches.get_mut(&id).expect("an item has a batch").unfinished += 1;
+        self.expire(cx, id);
+        let request = self.batches.remove(&id).expect("it has not ended").request;
+        self.deadlines.remove(&(request.deadline, id));
+        request
     }
 
     /// Refuses a write that no server holds, and that has run out of time.

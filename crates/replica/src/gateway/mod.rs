@@ -131,10 +131,22 @@ impl Gateway {
         std::mem::take(&mut self.ended_reassignments)
     }
 
-    pub fn set_layout(&mut self, layout: &Arc<WriteLayout>) {
+    pub fn set_layout(&mut self, cx: &mut WriteContext, layout: &Arc<WriteLayout>) {
         let own =
             self.items.values_mut().filter(|item| item.layout.collection == layout.collection);
-        own.for_each(|item| item.set_layout(layout.clone()));
+        let mut outdated_lists = BTreeMap::new();
+        for item in own {
+            item.set_layout(layout.clone());
+            if let ItemTask::List { from, shares, .. } = item.task
+                && shares != layout.directory_owners().len()
+            {
+                outdated_lists.insert(item.request, from);
+            }
+        }
+        for (request, from) in outdated_lists {
+            let request = AcceptedRequest { layout: layout.clone(), ..self.withdraw(cx, request) };
+            self.list(cx, request, from);
+        }
     }
 
     fn start(&mut self, cx: &mut WriteContext, mut batch: RequestBatch, tasks: Tasks) {

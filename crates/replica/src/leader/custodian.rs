@@ -5,7 +5,7 @@
 //! resumes. Otherwise it is sealed (see `state::revival`), and so are all the others.
 //!
 //! A sealed partition refuses writes. It answers gets and lists from a [`Relisting`], so that the
-//! collection can be exported.
+//! collection can be exported, and discards the vectors that those no longer return.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use trellis_store::Result;
 use trellis_types::{Moment, PartitionId};
 
 use super::Proposals;
-use super::relisting::{Holdings, RecordPage, Relisting, WantedRecords};
+use super::relisting::{Holdings, RecordPage, Relisting, Verdict, WantedRecords};
 use crate::Refusal;
 use crate::context::WriteContext;
 use crate::message::{Action, ItemRequest, ItemResponse, ReplicaMessage};
@@ -40,6 +40,9 @@ pub(crate) enum RevivalMessage {
     /// From a sealed partition. The addressee is to seal itself too, and then to answer.
     WantRecords(WantedRecords),
     Records(WantedRecords, RecordPage),
+    /// Asks a directory which of these records its gets do not return.
+    Judge(WantedRecords, RecordPage),
+    Judged(WantedRecords, Verdict),
 }
 
 impl RevivalMessage {
@@ -117,6 +120,12 @@ impl Custodian {
             RevivalMessage::Records(wanted, page) => {
                 self.relisting.handle_page(cx, state, from, wanted, page)
             }
+            RevivalMessage::Judge(wanted, page) => {
+                self.relisting.judge(cx, state, from, wanted, page)
+            }
+            RevivalMessage::Judged(wanted, verdict) => {
+                self.relisting.handle_verdict(cx, state, wanted, verdict, &mut self.proposals)
+            }
         }
     }
 
@@ -174,7 +183,7 @@ impl Custodian {
                 tracing::warn!(
                     %partition,
                     partitions = ?awaited,
-                    "the revived partition takes no writes or gets until these have a leader"
+                    "the revived partition answers nothing until these have a leader"
                 );
             }
             for other in awaited {

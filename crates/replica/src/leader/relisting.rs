@@ -3,19 +3,23 @@
 //! The saved directories cannot be trusted after a revival, but each record names its id and its
 //! version. So every partition reads its own records once, and sends each directory those of its
 //! share. An id's vector is the one with the highest version, unless a directory that lost nothing
-//! shows that the id was deleted. None of this is saved, since a sealed collection never changes.
+//! shows that the id was deleted. None of this is saved, since a sealed collection takes no writes.
+//!
+//! Each partition then asks the directories which of its records have lost, and discards those, so
+//! that searches agree with gets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_store::{Located, RecordHandle, Result, VectorIndex, directory_share};
-use trellis_types::PartitionId;
+use trellis_types::{Address, PartitionId};
 
+use super::Proposals;
 use super::custodian::RevivalMessage;
 use crate::context::WriteContext;
 use crate::job::{Lane, Product};
 use crate::message::ItemResponse;
-use crate::state::{Directory, DirectoryEntry, Ownership, PartitionState};
+use crate::state::{Directory, DirectoryEntry, Ownership, PartitionCommand, PartitionState};
 use crate::{IdPage, Output};
 
 /// The most ids in one message.
@@ -36,7 +40,15 @@ pub(crate) struct RecordPage {
     next: Option<u64>,
 }
 
-/// What one partition has. Both lists are ascending by id, and have no id twice.
+/// A directory's answer to a [`RecordPage`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    /// The records of deleted ids, and of ids that have a later vector.
+    pub unlisted: Vec<Address>,
+    next: Option<u64>,
+}
+
+/// What one partition has. Both lists are ascending by id.
 pub(crate) struct Holdings {
     records: Vec<(u64, DirectoryEntry)>,
     /// The ids that its saved directory lists.
@@ -53,12 +65,17 @@ pub(super) struct Relisting {
     found: BTreeMap<u64, DirectoryEntry>,
     /// For each partition that has answered, the first id of its next page, if it has one.
     next: BTreeMap<PartitionId, Option<u64>>,
+    /// For each share of `holdings` that its directory has yet to judge in full, the next id.
+    unjudged: BTreeMap<usize, u64>,
+    /// The records of `holdings` that have been discarded since it was read.
+    discarded: BTreeSet<Address>,
 }
 
 impl Relisting {
     pub fn new(cx: &mut WriteContext) -> Self {
-        let (found, next) = Default::default();
-        Self { job: cx.number(), is_reading: false, holdings: None, shares: 0, found, next }
+        let (found, next, unjudged, discarded) = Default::default();
+        let job = cx.number();
+        Self { job, is_reading: false, holdings: None, shares: 0, found, next, unjudged, discarded }
     }
 
     pub fn gather_again(&mut self) {
@@ -67,7 +84,11 @@ impl Relisting {
 
     /// Starts whatever is missing, or asks for it again.
     pub fn ask(&mut self, cx: &mut WriteContext, state: &PartitionState) {
-        if self.holdings.is_none() && !std::mem::replace(&mut self.is_reading, true) {
+        // Gets depend on these records, and none may be answered while a replica that has yet to
+        // apply the seal can still be searched.
+        let has_settled = state.index.settled() >= state.applied;
+        if self.holdings.is_none() && has_settled && !std::mem::replace(&mut self.is_reading, true)
+        {
             let (index, directory) = (state.index.read().clone(), state.directory.clone());
             let intents = state.protocol.intents.iter();
             let writing: Vec<_> = intents.map(|(&id, intent)| (id, !intent.is_delete)).collect();
@@ -78,8 +99,11 @@ impl Relisting {
         let shares = state.layout.directory_owners().len();
         if std::mem::replace(&mut self.shares, shares) != shares {
             self.gather_again();
+            let is_untidy = state.protocol.revivals.tidied_shares != shares;
+            self.unjudged = (0..shares).filter(|_| is_untidy).map(|share| (share, 0)).collect();
         }
         state.layout.partitions.iter().for_each(|&other| self.ask_of(cx, state, other));
+        self.unjudged.keys().for_each(|&share| self.ask_for_verdict(cx, state, share));
     }
 
     pub fn handle_read(
@@ -103,16 +127,21 @@ impl Relisting {
         asker: PartitionId,
         wanted: WantedRecords,
     ) {
-        let Some(Holdings { records, .. }) = self.holdings.as_ref().filter(|_| wanted.shares > 0)
-        else {
-            return;
-        };
+        if let Some(page) = self.page(wanted) {
+            RevivalMessage::Records(wanted, page).send(cx, state.partition, asker);
+        }
+    }
+
+    fn page(&self, wanted: WantedRecords) -> Option<RecordPage> {
+        let Holdings { records, .. } = self.holdings.as_ref().filter(|_| wanted.shares > 0)?;
         let rest = &records[records.partition_point(|&(id, _)| id < wanted.first)..];
-        let is_wanted = |&(id, _): &(u64, _)| directory_share(id, wanted.shares) == wanted.share;
+        let is_wanted = |&(id, entry): &(u64, DirectoryEntry)| {
+            directory_share(id, wanted.shares) == wanted.share
+                && !self.discarded.contains(&entry.address)
+        };
         let mut rest = rest.iter().copied().filter(is_wanted);
         let records = rest.by_ref().take(PAGE_IDS).collect();
-        let page = RecordPage { records, next: rest.next().map(|(id, _)| id) };
-        RevivalMessage::Records(wanted, page).send(cx, state.partition, asker);
+        Some(RecordPage { records, next: rest.next().map(|(id, _)| id) })
     }
 
     pub fn handle_page(
@@ -142,6 +171,56 @@ impl Relisting {
         }
         self.next.insert(from, page.next);
         self.ask_of(cx, state, from);
+    }
+
+    pub fn judge(
+        &self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        asker: PartitionId,
+        wanted: WantedRecords,
+        page: RecordPage,
+    ) {
+        let is_own = state.layout.partitions.get(wanted.share) == Some(&state.partition);
+        if is_own && wanted.shares == self.shares && self.is_whole(state) {
+            let has_lost = |(id, entry): &(u64, DirectoryEntry)| {
+                self.found.get(id).is_none_or(|newest| newest.version > entry.version)
+            };
+            let unlisted = page.records.into_iter().filter(has_lost).map(|(_, e)| e.address);
+            let verdict = Verdict { unlisted: unlisted.collect(), next: page.next };
+            RevivalMessage::Judged(wanted, verdict).send(cx, state.partition, asker);
+        }
+    }
+
+    pub fn handle_verdict(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        WantedRecords { share, shares, first }: WantedRecords,
+        Verdict { unlisted, next }: Verdict,
+        proposals: &mut Proposals,
+    ) {
+        if shares != self.shares || self.unjudged.get(&share) != Some(&first) {
+            return;
+        }
+        if !unlisted.is_empty() {
+            self.discarded.extend(&unlisted);
+            proposals.push(PartitionCommand::Discard(unlisted));
+        }
+        self.unjudged.remove(&share);
+        if let Some(next) = next {
+            self.unjudged.insert(share, next);
+            self.ask_for_verdict(cx, state, share);
+        } else if self.unjudged.is_empty() {
+            proposals.push(PartitionCommand::Tidied { shares });
+        }
+    }
+
+    fn ask_for_verdict(&self, cx: &mut WriteContext, state: &PartitionState, share: usize) {
+        let wanted = WantedRecords { share, shares: self.shares, first: self.unjudged[&share] };
+        if let Some((page, &to)) = self.page(wanted).zip(state.layout.partitions.get(share)) {
+            RevivalMessage::Judge(wanted, page).send(cx, state.partition, to);
+        }
     }
 
     pub fn locate(&self, state: &PartitionState, id: u64) -> ItemResponse {
@@ -197,8 +276,7 @@ impl Holdings {
             }
             RecordHandle::read_all(on_disk, |&at, record| add(at, record.id, record.version))?;
         }
-        records.sort_unstable_by_key(|&(id, entry)| (id, std::cmp::Reverse(entry.version)));
-        records.dedup_by_key(|&mut (id, _)| id);
+        records.sort_unstable_by_key(|&(id, entry)| (id, entry.version));
 
         let (mut listed, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {

@@ -76,7 +76,7 @@ impl Partitions {
         for check in self.checks.iter_mut().filter(|check| is_same(&check.layout)) {
             check.set_layout(&mut self.cx, layout.clone());
         }
-        self.gateway.set_layout(&layout);
+        self.gateway.set_layout(&mut self.cx, &layout);
         self.cx.resume_soon();
         self.layouts.insert(layout.collection, layout);
     }
@@ -207,6 +207,14 @@ impl Partitions {
         let replica = self.replicas.get_mut(&partition);
         let apply = || replica.map_or(Ok(()), |replica| replica.apply(&mut self.cx, index, entry));
         misfit::contain("entry", apply)?
+    }
+
+    /// Lets searches read the replica until then. `revivals` is how often its group has been revived.
+    pub fn handle_lease(&mut self, partition: PartitionId, until: Moment, revivals: u32) {
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.set_revivals(revivals);
+            replica.state.index.set_lease_until(until);
+        }
     }
 
     /// The replica leads, and has applied all that earlier leaders committed. `revivals` is how often

@@ -51,7 +51,7 @@ pub(crate) enum PartitionCommand {
     Compare { with: PartitionId, revivals: u32 },
     /// Record that this many revivals have lost nothing on which another partition had acted.
     Resume { revivals: u32 },
-    /// Never change again.
+    /// Take no write again.
     Seal(Seal),
     /// Give back the memory of the free slots on the slab of this address. Since format 4.
     Pack(Address),
@@ -60,6 +60,11 @@ pub(crate) enum PartitionCommand {
     /// Give a new collection this frame, unless its one partition has ever stored a vector. Since
     /// format 4.
     SetFrame(Frame),
+    /// In a sealed partition, remove vertices that no get returns. This and the next are since
+    /// format 4.
+    Discard(Vec<Address>),
+    /// Record that no such vertex is left, if the ids are divided among so many directories.
+    Tidied { shares: usize },
 }
 
 impl Format for PartitionCommand {
@@ -97,6 +102,7 @@ impl PartitionCommand {
             Self::Free | Self::Pack(_) | Self::Excuse(_) => "free",
             Self::Advance(_) | Self::HandOver(_) | Self::SetFrame(_) => "growth",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",
+            Self::Discard(_) | Self::Tidied { .. } => "write",
         }
     }
 

@@ -186,6 +186,8 @@ impl PartitionState {
             }
             PartitionCommand::Resume { revivals } => self.protocol.revivals.harmless = revivals,
             PartitionCommand::Seal(seal) => self.seal(seal),
+            PartitionCommand::Discard(addresses) => self.discard(addresses),
+            PartitionCommand::Tidied { shares } => self.finish_tidying(shares),
         }
     }
 

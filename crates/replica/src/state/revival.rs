@@ -3,10 +3,13 @@
 //! Other partitions may have acted on the entries that were lost. They then list vectors that are
 //! gone, store vectors that no directory lists, and expect outbox messages under numbers that would
 //! be used again. No further write is safe, so the whole collection is **sealed**: none of its
-//! partitions ever changes again. `leader::custodian` finds out whether that is needed.
+//! partitions takes a write again. `leader::custodian` finds out whether that is needed.
+//!
+//! Writes that were under way, or that a survivor missed, leave vectors that no get returns. So a
+//! sealed partition is not searched until it has been *tidied* of those.
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{LayoutVersion, PartitionId, Phase};
+use trellis_types::{Address, LayoutVersion, PartitionId, Phase};
 
 use super::PartitionState;
 
@@ -15,6 +18,8 @@ pub(crate) struct Revivals {
     /// The last revival that is known to have lost nothing on which another partition had acted.
     pub harmless: u32,
     pub seal: Option<Seal>,
+    /// Among how many directories the ids were divided when it was last tidied. Zero until then.
+    pub tidied_shares: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +42,12 @@ pub(crate) struct Position {
 impl PartitionState {
     pub fn is_sealed(&self) -> bool {
         self.protocol.revivals.seal.is_some()
+    }
+
+    /// Whether searches must keep out, given how often the partition's group has been revived.
+    pub fn may_contradict_gets(&self, revivals: u32) -> bool {
+        let Revivals { harmless, seal, tidied_shares } = self.protocol.revivals;
+        if seal.is_some() { tidied_shares == 0 } else { revivals > harmless }
     }
 
     pub fn position_with(&self, other: PartitionId) -> Position {
@@ -75,7 +86,21 @@ impl PartitionState {
 
     pub(super) fn seal(&mut self, seal: Seal) {
         self.protocol.revivals.seal.get_or_insert(seal);
-        // No overwrite will be confirmed now, and reads take an id's newest vector.
+        self.index.set_withheld(self.may_contradict_gets(0));
+    }
+
+    pub(super) fn discard(&mut self, addresses: Vec<Address>) {
+        for address in addresses {
+            // An earlier leader may have discarded it. A sealed partition fills no slot again.
+            if self.index.read().locate(address).is_some() {
+                self.remove_vertex(address);
+            }
+        }
+    }
+
+    pub(super) fn finish_tidying(&mut self, shares: usize) {
+        self.protocol.revivals.tidied_shares = shares;
+        // Every partition is sealed by now, so none lets a search see the old vectors of these.
         for id in Vec::from_iter(self.protocol.provisional.keys().copied()) {
             self.confirm(id);
         }

@@ -100,6 +100,7 @@ impl Service {
             outbox_backlog: partition.figures.outbox_messages,
             tombstones: partition.figures.tombstones,
             reassignments: partition.figures.reassignments,
+            read_only: partition.figures.is_sealed,
         });
         let servers = servers.collect();
         let partitions = partitions.collect();

@@ -15,6 +15,7 @@ use std::fmt;
 use trellis_types::{CollectionId, Metric};
 
 pub(crate) use self::edges::{no_dangling_edge, no_vertex_without_edges};
+pub(crate) use self::searches::is_at;
 pub(crate) use self::zones::ZoneSpread;
 use crate::history::History;
 

@@ -189,14 +189,17 @@ fn meanings(
     metric: Metric,
 ) -> impl Iterator<Item = usize> {
     let changes = id_histories.get(&hit.id).into_iter().flat_map(|id_history| &id_history.changes);
-    let explains = move |vector| {
-        let truth = distance(metric, query, vector);
-        (truth - f64::from(hit.distance)).abs() <= tolerance(truth)
-    };
+    let explains = move |vector| is_at(metric, query, vector, hit);
     changes.enumerate().filter_map(move |(number, change)| {
         let possible = !change.refused && change.sent <= answered;
         (possible && explains(change.vector?)).then_some(number)
     })
+}
+
+/// Whether a hit can be this vector.
+pub fn is_at(metric: Metric, query: &[f32], vector: &[f32], hit: &EngineHit) -> bool {
+    let truth = distance(metric, query, vector);
+    (truth - f64::from(hit.distance)).abs() <= tolerance(truth)
 }
 
 fn tolerance(distance: f64) -> f64 {

@@ -89,8 +89,8 @@ impl LocalReplica {
             GroupEvent::Lease { until } => {
                 self.lease_until = until;
                 self.last_leased = self.last_leased.max(until);
-                if let Some(index) = cx.partitions.index(id).filter(|_| is_current) {
-                    index.set_lease_until(until);
+                if is_current {
+                    cx.partitions.handle_lease(id, until, cx.groups.revivals(id));
                 }
             }
             GroupEvent::CheckpointWanted { is_awaited } => {
@@ -119,9 +119,7 @@ impl LocalReplica {
             self.presence = Presence::Current;
             self.forget_backlog();
             cx.is_stale = true;
-            if let Some(index) = cx.partitions.index(self.id) {
-                index.set_lease_until(self.lease_until);
-            }
+            cx.partitions.handle_lease(self.id, self.lease_until, cx.groups.revivals(self.id));
             if self.leads {
                 cx.partitions.handle_leading(self.id, cx.groups.revivals(self.id), cx.now);
                 cx.partitions.handle_event(self.id, &GroupEvent::Settled { index: self.settled });

@@ -1,6 +1,8 @@
 """Recall for each kind of query by itself, on a small share of the cases in hard/."""
 
+import json
 import time
+import urllib.request
 
 import numpy as np
 import pytest
@@ -32,14 +34,21 @@ def test_near_duplicates_are_found_while_they_move_to_cells_of_their_own_and_aft
     trial = Trial(cluster, "moved", catalog.make("clumps-later"), [USUAL_K], 1000 * PATIENCE_S)
     trial.load("import")
     give_up, has_changed = time.monotonic() + 10 * PATIENCE_S, False
-    with cluster.client(timeout=PATIENCE_S) as client:
-        while True:
-            assert time.monotonic() < give_up, "the cells did not settle"
-            is_changing = client.collection("moved").info().rebalancing
-            assert_all_reach_the_target(trial.first_searches())
-            if has_changed and not is_changing:
-                return
-            has_changed |= is_changing
+
+    def describe():
+        url = f"{cluster.urls[0]}/v1/collections/moved"
+        with urllib.request.urlopen(url, timeout=PATIENCE_S) as reply:
+            return json.load(reply)
+
+    first_cells = describe()["cells"]
+    while True:
+        assert time.monotonic() < give_up, "the cells did not settle"
+        info = describe()
+        # On a busy host, the whole change may fit in one round of searches.
+        has_changed |= info["rebalancing"] or info["cells"] != first_cells
+        assert_all_reach_the_target(trial.first_searches())
+        if has_changed and not info["rebalancing"]:
+            return
 
 
 def assert_all_reach_the_target(scores):

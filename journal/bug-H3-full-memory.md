@@ -11,6 +11,7 @@ refused for lack of memory. And a round of reclaiming waited for every partition
   changes. A leader packs a slab once a quarter of it is free, or 1% while one of the partition's servers is full.
 - While a server is full, its partitions begin a round a second after the last, and all partitions sweep at full speed.
 - A reassignment is accepted by a full server that also holds the partition which the vector is leaving.
+- A replica's first unsaved record no longer takes the memory of 64, which no delete gave back.
 - The command `Excuse` lets a round go on without a partition that has been unable to commit for 30 s. The slots that it misses are
   kept as one bit each, and are added to its next `Condemn`s once it answers. `check` waits for that.
 

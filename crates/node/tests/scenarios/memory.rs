@@ -126,7 +126,7 @@ fn assert_warns(cluster: &mut Cluster, text: &str) {
 }
 
 /// Enough for six of the eight collections of [`loaded`], and not for all.
-const TIGHT: u64 = 3 * MIB;
+const TIGHT: u64 = 11 * MIB / 4;
 
 #[test]
 fn a_rebuild_that_does_not_fit_waits_with_a_warning_until_a_server_is_added() {

@@ -26,9 +26,14 @@ impl RecordTail {
         let row = self.end_row;
         assert!(row - self.first_row < u64::from(ROW_MASK), "too long without a checkpoint");
         if row.is_multiple_of(CHUNK_ROWS as u64) {
-            self.chunks.push_back(Arc::new(Vec::with_capacity(CHUNK_ROWS * self.record_bytes)));
+            self.chunks.push_back(Arc::default());
         }
         let chunk = Arc::make_mut(self.chunks.back_mut().expect("the last chunk has room"));
+        if chunk.len() == chunk.capacity() {
+            // A chunk grows by doubling, since a replica that is seldom written keeps its last one.
+            let rows = chunk.len() / self.record_bytes;
+            chunk.reserve_exact(rows.clamp(1, CHUNK_ROWS - rows) * self.record_bytes);
+        }
         chunk.extend_from_slice(&record.header());
         chunk.extend_from_slice(record.vector);
         self.end_row += 1;
@@ -55,13 +60,23 @@ impl RecordTail {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.chunks.len() * CHUNK_ROWS * self.record_bytes
+        let full_bytes = self.chunks.len().saturating_sub(1) * CHUNK_ROWS * self.record_bytes;
+        full_bytes + self.chunks.back().map_or(0, |last| last.capacity())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_few_records_take_little_memory() {
+        let mut tail = RecordTail::new(17);
+        for rows in 1..200 {
+            tail.push(Record { id: 1, version: 1, vector: &[7] });
+            assert!((17 * rows..2 * 17 * rows).contains(&tail.memory_bytes()), "at {rows} rows");
+        }
+    }
 
     #[test]
     fn rows_stay_distinct_when_their_numbers_wrap_around() {

@@ -39,17 +39,7 @@ var honest = map[string]func(*story){
 		s.seek(1, s.upsert(1, Unknown))
 	},
 	"a saved vector that only rounding tells from that of an unknown upsert": func(s *story) {
-		s.Setup.Form.Metric = "cosine"
-		unknown := s.upsert(1, Unknown)
-		a, saved := s.space.Vector(unknown), unknown
-		for n, gap, rounding := Key(0), 1.0, 0.0; gap > rounding; n++ {
-			saved = unknown.Nudged(n)
-			b := s.space.Vector(saved)
-			gap, rounding = s.Setup.Form.Measure(a[:], b[:])
-		}
-		s.step(Upsert, Item{ID: 1, Vector: saved, Outcome: Saved, Partition: partitionOf(saved)})
-		s.live[1] = saved
-		s.seek(1, saved)
+		s.seek(1, s.saveBesideUnknown(1, "cosine"))
 		s.get(1)
 	},
 	"an unknown upsert that happens after a later one": func(s *story) {
@@ -167,6 +157,16 @@ var doctored = []struct {
 	{"a measured recall that flatters", TruthPromise, "measured a recall of 0.990", func(s *story) {
 		s.probe(5)
 		s.Estimates = []Estimate{{Collection: "data-small", Recall: 0.99}}
+	}},
+	{"a saved vector not found, beside that of an unknown upsert", 2, "lacked id 1", func(s *story) {
+		s.search(Own, 1, s.saveBesideUnknown(1, "cosine"), 1)
+	}},
+	{"another id at the distance of a saved vector", 2, "lacked id 1", func(s *story) {
+		s.seek(1, s.saveBesideUnknown(1, "cosine")).Query.Hits[0].ID = 1000
+	}},
+	{"an unknown upsert's vector for a saved one that is more than rounding away", 2, "lacked id 1", func(s *story) {
+		saved := s.saveBesideUnknown(1, "l2")
+		s.as(1, saved.Origin(), func() { s.seek(1, saved) })
 	}},
 	{"a damaged vector", 1, "nobody had sent", func(s *story) { s.get(1).Items[0].Found += 2 }},
 	{"a refused delete that happens", 1, "showed id 1", func(s *story) { s.delete(1, Refused); delete(s.live, 1) }},

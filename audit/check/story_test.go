@@ -68,6 +68,21 @@ func (s *story) upsert(id uint64, outcome history.Outcome) history.Key {
 	return s.keys
 }
 
+// saveBesideUnknown sends an upsert that never happens, and then saves a vector right beside its
+// own. Under the cosine, only rounding tells the two apart.
+func (s *story) saveBesideUnknown(id uint64, metric string) history.Key {
+	s.Setup.Form.Metric = metric
+	unknown := s.upsert(id, history.Unknown)
+	a, saved := s.space.Vector(unknown), unknown.Nudged(0)
+	b := s.space.Vector(saved)
+	if gap, rounding := s.Setup.Form.Measure(a[:], b[:]); (gap <= rounding) != (metric == "cosine") {
+		panic("the vectors are not as near as the story needs")
+	}
+	s.step(history.Upsert, history.Item{ID: id, Vector: saved, Outcome: history.Saved, Partition: partitionOf(saved)})
+	s.live[id] = saved
+	return saved
+}
+
 func (s *story) delete(id uint64, outcome history.Outcome) {
 	s.step(history.Delete, history.Item{ID: id, Outcome: outcome, Partition: homePartition})
 	if outcome == history.Saved {

@@ -1,8 +1,8 @@
-//! Reclaiming goes on while a partition has no majority.
+//! What goes on in the other partitions while one has no majority.
 
 use std::time::Duration;
 
-use trellis_replica::WriteOutcome;
+use trellis_replica::{Refusal, Write, WriteOutcome};
 use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
@@ -52,4 +52,21 @@ fn slots_level_off_while_a_partition_is_lost_and_no_edge_dangles_after_it_return
     cluster.run_for(Duration::from_secs(10));
     let live = cluster.list().unwrap().len();
     assert_sound(&mut cluster, live);
+}
+
+#[test]
+#[should_panic(expected = "known issue A4")]
+fn known_issue_a4_inserts_that_are_stored_outside_a_lost_partition_are_saved() {
+    let (mut cluster, lost) = (Cluster::new(8), PartitionId(1));
+    [0, 2].map(ServerId).into_iter().for_each(|server| cluster.crash(server));
+    cluster.run_for(Duration::from_secs(4));
+    let mut writes = upserts(&mut cluster, 0..500);
+    writes.retain(|w| matches!(w, Write::Upsert { vector, .. } if cluster.owner(vector) != lost));
+    let (far, mut refused) = (writes.len(), cluster.write(writes));
+    refused.retain(|one| one.outcome != WriteOutcome::Saved);
+    for one in &refused {
+        assert_eq!(one.outcome, WriteOutcome::Refused(Refusal::NoMajority(lost)));
+        assert_eq!(cluster.layout.directory_owner(one.id), lost);
+    }
+    assert!(refused.is_empty(), "known issue A4: {} of {far} inserts are refused", refused.len());
 }

@@ -1,14 +1,15 @@
 //! Searches among servers that are frozen, busy, lost or unable to read.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_search::SearchError;
-use trellis_standin::DIM;
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_standin::{DIM, exact_neighbours};
+use trellis_types::{Metric, Moment, PartitionId, ServerId};
 
 use crate::rig::{COLLECTION, Rig, request};
 use crate::{
-    BUILT, QUERIES, ROWS, home_partition, ids, insert, queries, recall, replicas,
+    BASE, BUILT, QUERIES, ROWS, home_partition, ids, insert, queries, recall, replicas,
     rig_between_generations, rig_of,
 };
 
@@ -106,6 +107,28 @@ fn only_searches_that_need_a_lost_partition_are_partial_and_they_name_it() {
     let full: Vec<usize> = partitions.iter().map(|placement| full_without(placement.id)).collect();
     assert!(full.iter().any(|&full| full > 100), "{full:?} of 200 were full");
     assert!(full.iter().sum::<usize>() > 90 * full.len(), "{full:?} of 200 were full");
+}
+
+#[test]
+#[should_panic(expected = "known issue A4")]
+fn known_issue_a4_searches_with_none_of_their_nearest_in_a_lost_partition_stay_full() {
+    let healthy = rig_of(&BUILT);
+    let stored_in = |id: u64| home_partition(&healthy, &BASE[id as usize * DIM..][..DIM]);
+    let near: Vec<BTreeSet<_>> = exact_neighbours(Metric::L2, DIM, &BASE, &QUERIES, 100)
+        .iter()
+        .map(|nearest| nearest.iter().map(|one| stored_in(one.id)).collect())
+        .collect();
+    let (mut far, mut partial) = (0, 0);
+    for lost in healthy.layout.partitions.iter().map(|placement| placement.id) {
+        let mut rig = rig_of(&BUILT);
+        replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
+        for (query, _) in queries().zip(&near).filter(|(_, near)| !near.contains(&lost)) {
+            far += 1;
+            partial += usize::from(rig.search(request(query, 10)).unwrap().partial);
+        }
+    }
+    assert!(far >= 200, "only {far} searches are far from a lost partition");
+    assert!(partial * 20 <= far, "known issue A4: {partial} of {far} far searches are partial");
 }
 
 #[test]

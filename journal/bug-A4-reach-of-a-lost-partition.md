@@ -1,0 +1,51 @@
+# A4: a lost partition reaches far (open)
+
+**How it shows.** Ten servers hold 20,000 vectors of 32 dimensions in overlapping clusters. Two are killed, so that 3 of 40 partitions, with
+7.6% of the vectors, have no majority. In one run at 0388d26:
+
+| | |
+|---|---|
+| Searches with none of their 100 nearest in a lost partition that are partial | 140 of 426 (33%) |
+| Searches with one of their 10 nearest there that are full | 0 of 182 |
+| Inserts that would be stored in a healthy partition, and are refused | 66 of 1,000 |
+
+No answer is wrong and nothing is lost. Neither half turned out to be a defect that a small change mends.
+
+## Searches
+**Cause.** A search cannot know that a partition has none of its nearest without looking. It goes there if edges or centroids suggest that it
+might, and most such visits find nothing. A reply is partial if one of those visits could not be made.
+
+This was measured on the search tests' collection of 16,000 vectors, by losing each of its 32 partitions in turn. Of 3,578 searches with none of
+their 100 nearest in the lost partition, 290 were partial. To see where a healthy search goes, that partition was then given a server of its own.
+
+| | The healthy search went there | It did not |
+|---|---|---|
+| Partial without it | 275 | 15 |
+| Full without it | 32 | 3,256 |
+
+So 95% of those partial replies do need the partition, as promise 9 defines that. The same was not measured on the ten servers.
+
+**Tried.** `route.rs` marks a reply partial at half of the gain that causes a hand-off. Without that margin (`MISSED_SHARE` of 1) 287 were
+partial instead of 290, so it was kept.
+
+**Why it is open.** To call these replies full would be to vouch for a partition that the stopping rule wanted to see, and some would be wrong.
+The cure is for healthy searches to make fewer fruitless visits at the same recall. That needs a better estimate of
+[what a remote partition holds](remote-scoring.md), and was not attempted.
+
+## Inserts
+**Cause.** An id's [directory entry](write-path.md) is in a partition chosen by a hash of the id, so each partition has an equal share of them.
+Only that entry says whether the id exists, and where its vector is.
+
+**Why it is open.** Without the entry an insert cannot be told from an overwrite. Saving it anyway would leave the old vector to be found after
+its overwrite was acknowledged, and nothing would order two writes of the id. Putting the directory elsewhere only changes which loss stops those
+ids, and gathering it in one group would make that group special. More replicas for directories than for vectors would narrow the gap, but that
+is a new design, and was not attempted. The refusal is definite and names the partition, so the client can try again.
+
+## Tests
+Both run in virtual time, and are expected to fail.
+- `known_issue_a4_searches_with_none_of_their_nearest_in_a_lost_partition_stay_full` allows 5% to be partial, and finds 8.1%.
+- `known_issue_a4_inserts_that_are_stored_outside_a_lost_partition_are_saved` loses one partition of five, and 85 of 387 are refused. It first
+  checks that each of those has its directory entry there.
+
+## Cost
+None: nothing was changed.

@@ -28,8 +28,8 @@ Nothing larger was timed.
 
 Half of the simulator's seeds change generations under faults. A leader's first ranges are cut short, so that there too
 a hand-over takes several. The planted bugs `two-directory-owners` and `unheld-id-range` were caught at seeds 0 and 22. A third, in
-which a new directory numbered versions from the beginning again, got through 300 seeds and is not kept: it does harm
-only if an id is given the very version that it had before.
+which a new directory numbered versions from the beginning again, got through 300 seeds. It is `restarted-versions`, and
+[a directed test](simulator.md#planted-bugs) catches it.
 
 ## Memory
 By construction, not measured: a replica keeps 8 bytes for each 170 ids of its table, and 32 bytes for each id that has

@@ -61,7 +61,7 @@ Since 1567302 each run on changed code has found one to three seeds like these, 
 seeds are likely to hold a few more.
 
 ## Planted bugs
-Each is a patch in `crates/sim/planted`. At 12996a2 `scripts/planted-bugs` catches all 38. This is the first seed that failed, and the check that failed it.
+Each is a patch in `crates/sim/planted`. At 12996a2 `scripts/planted-bugs` caught all 38 that there were. This is the first seed that failed, and the check that failed it.
 
 | Bug | Seed | Check | Bug | Seed | Check |
 |---|---|---|---|---|---|
@@ -91,9 +91,17 @@ so it may return that vector. Harm needs the record to have moved too, in the sa
 `duplicate-hits` used to return both vectors of an overwrite. No search meets both any more, so that got through 500 seeds,
 and it now returns both copies of a move.
 
-Two others were **missed**, and are not kept. A restarted replica that forgets its grants got through 500 seeds; the
-model check of [leases](read-leases.md) covers that rule. A lease given while a replica replays its log got through 600,
-probably because a log this short is replayed within one turn.
+Random faults seldom reach five of the bugs. Four had been deleted after the simulator missed them in 300 to 600 seeds, and seeds 0 to 139 no
+longer catch `stale-observation`. All can do harm. Each one's patch now names a directed test in a line `Caught by:`, and the script runs that
+instead of the seeds. It has seen each test pass without the bug, and fail with it.
+
+| Bug | Test | Harm |
+|---|---|---|
+| `forgotten-grants` | `nobody_reads_stale_through_a_restart`, in the model check of [leases](read-leases.md) | A write settles while a holder still answers without it. |
+| `leading-when-closed` | `a_closed_group_takes_no_write_or_read_and_gives_no_lease_after_a_power_cut` | A dropped collection takes writes. |
+| `lease-while-replaying` | `a_restarted_replica_answers_no_search_until_it_has_replayed_its_log` | Searches lack saved vectors. The test's log takes several turns to replay, and the simulator's probably does not. |
+| `restarted-versions` | `an_ids_versions_go_on_rising_after_a_new_partition_has_taken_over_its_directory_entry` | An overwrite gets a lower version, and a search that meets both vectors prefers the old. The test checks the versions. |
+| `stale-observation` | `a_slow_linking_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile` | An edge points at a freed slot. |
 
 ## Where the test was wrong
 The checks of what clients are told have only been added to. Three things about availability were changed after they failed, and a

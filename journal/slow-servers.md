@@ -196,7 +196,6 @@ while a link is broken. In the simulator 13 of 50,000 searches failed before, an
 - A server whose searches are slow but whose control thread is quick is avoided only by the failure detectors of
   clients and coordinators ([overload-and-slow-servers.md](overload-and-slow-servers.md)).
 - One slow link between two otherwise quick servers is not gone round.
-- A server that pauses for just under a lease, less often than every 2 s, is granted a new one each time, and stalls writes each time.
-- One lossy link is not gone round either. With 15% loss on it, about 1% of writes end unknown and 0.3 to 0.8% of searches fail, as before
-  (`scripts/bad-network --fault link-loss`). A relay route needs a second of silence, and such a link is seldom silent for that long.
-- Two lossy servers that share neighbours look like a starved host, so they are waited for.
+
+A server that keeps pausing, a lossy link and several lossy servers were dealt with later, as [A1](bug-A1-partial-faults.md). That also
+changed when a host counts as starved: more than two thirds of a server's neighbours must keep spiking.

@@ -8,17 +8,18 @@
 //!
 //! Under packet loss most trips are quick, but TCP keeps stalling to retransmit. Each such stall is
 //! a **spike**. A server that two others find to keep spiking, while the rest do not, is slow
-//! too, whatever its best trips take.
+//! too, whatever its best trips take. So is one that keeps pausing. If only the two ends of one link
+//! find each other spiking, the link is **lossy**, and the host goes round it.
 //!
 //! On a host that is short of CPU, all servers spike in turn. Excluding each of them for a moment
-//! would only add elections. So while several peers keep spiking, the cluster is **unsteady**:
+//! would only add elections. So while most peers keep spiking, the cluster is **unsteady**:
 //! spikes are ignored, and a member must be slow for much longer before it is excluded.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use trellis_types::Moment;
-use trellis_types::timing::{LAG_TICKS, LEASE, TICK, ticks};
+use trellis_types::timing::{LAG_TICKS, LEASE, SILENCE_TICKS, TICK, ticks};
 
 /// A member is slow once it has made no quick trip for this long.
 const QUICK_WITHIN: Duration = ticks(LAG_TICKS);
@@ -37,6 +38,8 @@ const SPIKES_WITHIN: Duration = Duration::from_secs(2);
 /// mistaken for its end.
 const PENALTY: Duration = Duration::from_secs(4);
 const MAX_PENALTY: Duration = Duration::from_secs(12);
+/// A silence of `LAG_TICKS` is a pause. Two this close together earn the longest penalty.
+const PAUSES_WITHIN: Duration = Duration::from_secs(10);
 const MAX_TRIPS: usize = 32;
 /// A member is slow if its trips take twice those of the majority, and this much more.
 const SLACK: Duration = Duration::from_millis(30);
@@ -60,6 +63,8 @@ pub(crate) struct PeerLatency {
     peak: Option<Duration>,
     /// When the latest spike began.
     spiked_at: Option<Moment>,
+    /// When the latest pause ended.
+    paused_at: Option<Moment>,
     /// The peer counts as one that keeps spiking until this moment.
     steady_at: Moment,
     /// The latest trip was part of a spike, so a late trip that follows it does not begin a new
@@ -73,9 +78,7 @@ impl PeerLatency {
     /// Records a round trip: a heartbeat was sent at `began`, and the peer `held` it for a while
     /// before echoing it.
     pub fn record(&mut self, began: Moment, held: Duration, disk_wait: Duration, now: Moment) {
-        // At most one tick of the holding time is subtracted. The next heartbeat was sent a tick
-        // later, so if the peer was still echoing this one after that, the next one was delayed.
-        let trip = (now - began).saturating_sub(held.min(TICK));
+        let trip = (now - began).saturating_sub(held);
         // The wait for the disk is no part of a spike, because searches do not wait for the log.
         self.watch_for_spike(trip, now);
         let took = trip.saturating_add(undue(disk_wait)).min(LONGEST_TRIP);
@@ -101,6 +104,23 @@ impl PeerLatency {
                 self.steady_at = (self.steady_at.max(now) + PENALTY).min(now + MAX_PENALTY);
             }
         }
+    }
+
+    /// Records that a peer which should send a heartbeat at every tick has been silent for so many.
+    /// Trips may not show a pause, since a server that wakes echoes the newest heartbeat. A peer that
+    /// was taken for dead is doubted at once, because its next pause would stall writes again.
+    pub fn record_silence(&mut self, silent_ticks: u32, now: Moment) {
+        if silent_ticks < LAG_TICKS {
+            return;
+        }
+        let previous = self.paused_at.replace(now);
+        let penalty = match previous.filter(|&at| now - at < PAUSES_WITHIN) {
+            Some(_) => MAX_PENALTY,
+            None if (SILENCE_TICKS..=2 * SILENCE_TICKS).contains(&silent_ticks) => PENALTY,
+            None => return,
+        };
+        self.steady_at = self.steady_at.max(now + penalty);
+        self.spiked_at = Some(now);
     }
 
     /// The longest recent trip, or `None` if none has been timed.

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::{SILENCE_TICKS, TICK};
 use trellis_types::{Moment, ServerId};
 
@@ -77,18 +78,20 @@ pub(crate) struct Peers {
     peers: BTreeMap<ServerId, Peer>,
     /// The cluster's servers, once the host has listed them.
     listed: Option<BTreeSet<ServerId>>,
+    /// The zones of the servers that have one.
+    pub zones: BTreeMap<ServerId, String>,
     heartbeats_due: BTreeSet<ServerId>,
     roles: Roles,
     pub payload: Bytes,
     leaders: BTreeMap<GroupId, (u64, ServerId)>,
     version: u64,
-    /// At the last tick, more than one peer kept spiking.
+    /// At the last tick, most of the peers that share a group kept spiking.
     pub is_unsteady: bool,
     /// The time of the last tick at which `is_unsteady` was set.
     unsteady_at: Moment,
-    /// The peer that kept spiking at the last tick, if only one did, or else one that has stalled
-    /// and that another server reports. Heartbeats report it.
-    spiking_peer: Option<ServerId>,
+    /// The peers that kept spiking at the last tick, unless most did, and those that have stalled
+    /// and that another server reports. Heartbeats report them.
+    spiking_peers: Vec<ServerId>,
     /// The peers that at least `REPORTS` servers report to keep spiking.
     known_spiking_peers: BTreeSet<ServerId>,
 }
@@ -167,9 +170,16 @@ impl Peers {
     /// reports are needed because one other voter's grant is enough to keep a lease, so the whole
     /// group must agree, and a link with little traffic may take seconds to show packet loss.
     pub fn judge_steadiness(&mut self, now: Moment) {
-        let mut spiking = self.peers.iter().filter(|(_, peer)| peer.latency.keeps_spiking(now));
-        let first = spiking.next();
-        self.is_unsteady = spiking.next().is_some();
+        // A zone has up to half of a server's neighbours, since no two replicas share a zone.
+        let is_true_of_most = |test: &dyn Fn(&PeerLatency) -> bool| {
+            let neighbours = self.peers.values().filter(|peer| peer.shares_group);
+            let count = neighbours.clone().filter(|peer| test(&peer.latency)).count();
+            let heard = neighbours.filter(|peer| peer.is_up() || test(&peer.latency)).count();
+            count > 1 && 3 * count > 2 * heard
+        };
+        self.is_unsteady = is_true_of_most(&|latency| latency.keeps_spiking(now));
+        // If most peers seem to have stalled, it was this server that did.
+        let may_second = !is_true_of_most(&|latency| latency.has_stalled(now));
         if self.is_unsteady {
             self.unsteady_at = now;
         }
@@ -178,20 +188,60 @@ impl Peers {
         // but is no worse than the others.
         let stands_out =
             |peer: &Peer| !self.is_unsteady && peer.latency.has_spiked_since(self.unsteady_at);
-        let reported = self.peers.values().filter_map(|peer| peer.live_heartbeat()?.spiking_peer);
+        let heartbeats = self.peers.iter().filter_map(|(&id, p)| Some((id, p.live_heartbeat()?)));
+        // For each server, those that report it.
+        let mut reports = BTreeMap::<ServerId, Vec<ServerId>>::new();
+        for (reporter, heartbeat) in heartbeats {
+            heartbeat.spiking_peers().for_each(|id| reports.entry(id).or_default().push(reporter));
+        }
         // One long stall is enough to second another server's report. Waiting for two spikes on a
         // second link too would often take so long that the peer's lease outlasted the grace period.
-        let seconded = (reported.clone().filter_map(|server| self.peers.get_key_value(&server)))
-            .find(|(_, peer)| peer.latency.has_stalled(now));
-        let named = first.or(seconded).filter(|(_, peer)| stands_out(peer));
-        self.spiking_peer = named.map(|(&server, _)| server);
-
-        let mut reports = BTreeMap::<ServerId, usize>::new();
-        for server in reported.chain(self.spiking_peer) {
-            *reports.entry(server).or_default() += 1;
+        // Servers in one zone may be behind one bad switch, so a report of either is reason enough.
+        let are_together = |one: &ServerId, other: &ServerId| {
+            let zone = self.zones.get(one);
+            one == other || zone.is_some() && self.zones.get(other) == zone
+        };
+        let is_suspect = |server: &ServerId| reports.keys().any(|id| are_together(id, server));
+        let is_named = |&(server, peer): &(&ServerId, &Peer)| {
+            let is_seconded = may_second && peer.latency.has_stalled(now) && is_suspect(server);
+            (peer.latency.keeps_spiking(now) || is_seconded) && stands_out(peer)
+        };
+        self.spiking_peers = self.peers.iter().filter(is_named).map(|(&id, _)| id).collect();
+        for &server in &self.spiking_peers {
+            reports.entry(server).or_default().push(self.me);
         }
-        reports.retain(|&server, &mut count| count >= REPORTS && server != self.me);
-        self.known_spiking_peers = reports.into_keys().collect();
+        // The servers of a lossy zone report sound ones, until they have found that most of their
+        // peers spike. So a report does not count against a server that has fewer than its author.
+        let count = |server: &ServerId| reports.get(server).map_or(0, Vec::len);
+        let credible = |server: &ServerId| {
+            reports[server].iter().filter(|reporter| count(reporter) <= count(server)).count()
+        };
+        let others = reports.keys().copied().filter(|&server| server != self.me);
+        let agreed = Vec::from_iter(others.clone().filter(|server| credible(server) >= REPORTS));
+        // One report is enough against another server in such a server's zone.
+        let is_known = |server: &ServerId| {
+            credible(server) > 0 && agreed.iter().any(|id| are_together(id, server))
+        };
+        self.known_spiking_peers = others.filter(is_known).collect();
+    }
+
+    /// Only links that have just spiked are named. The host watches them itself from then on, and
+    /// should not go round one for as long as its penalty lasts.
+    pub fn lossy_links(&self, now: Moment) -> impl Iterator<Item = ServerId> {
+        let is_mutual = |server: &ServerId| {
+            let heartbeat = self.peers.get(server).and_then(Peer::recent_heartbeat);
+            heartbeat.is_some_and(|last| last.spiking_peers().any(|named| named == self.me))
+        };
+        let has_spiked = move |server: &ServerId| {
+            self.peers.get(server).is_some_and(|peer| peer.latency.has_spiked_since(now))
+        };
+        let named = self.spiking_peers.iter().copied().filter(has_spiked);
+        named.filter(|server| !self.known_spiking_peers.contains(server)).filter(is_mutual)
+    }
+
+    /// How long each live peer's log had been waiting for its disk, at its latest heartbeat.
+    pub fn disk_waits(&self) -> impl Iterator<Item = (ServerId, Duration)> {
+        self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.live_heartbeat()?.disk_wait)))
     }
 
     pub fn suspect(&mut self, server: ServerId) {
@@ -221,6 +271,7 @@ impl Peers {
         heartbeat: ServerHeartbeat,
         now: Stamp,
     ) {
+        let distant_ticks = distant_heartbeat_ticks(self.peers.len());
         let peer = self.peers.entry(from).or_default();
         let overtaken = |(_, last): &(Incarnation, ServerHeartbeat)| {
             last.sent.boot_id == heartbeat.sent.boot_id && last.sent.at > heartbeat.sent.at
@@ -232,8 +283,18 @@ impl Peers {
             self.heartbeats_due.insert(from);
         }
         let echo = heartbeat.echo.filter(|echo| echo.sent.boot_id == now.boot_id);
-        if let Some(echo) = echo.filter(|_| peer.shares_group) {
-            peer.latency.record(echo.sent.at, echo.held, heartbeat.disk_wait, now.at);
+        if let Some(echo) = echo {
+            // At most one period of the holding time is subtracted. The next heartbeat was sent
+            // then, so if the peer was still echoing this one after that, the next one was delayed.
+            let period = if peer.shares_group { TICK } else { TICK * distant_ticks.into() };
+            peer.latency.record(echo.sent.at, echo.held.min(period), heartbeat.disk_wait, now.at);
+        }
+        let was_due = |(_, last): &(Incarnation, ServerHeartbeat)| {
+            last.sent.boot_id == heartbeat.sent.boot_id
+                && (last.period_ticks, heartbeat.period_ticks) == (1, 1)
+        };
+        if peer.heard.as_ref().is_some_and(was_due) {
+            peer.latency.record_silence(peer.silent_ticks, now.at);
         }
         peer.heard_at = now.at;
         let unchanged = peer.live_heartbeat().map(|last| &last.roles)
@@ -282,8 +343,10 @@ impl Peers {
         &mut self,
         sent: Stamp,
         disk_wait: Duration,
+        format: FormatVersion,
     ) -> BTreeMap<ServerId, ServerHeartbeat> {
         let distant_ticks = distant_heartbeat_ticks(self.peers.len());
+        let more = self.spiking_peers.get(1..).filter(|_| format >= FormatVersion::SAFEGUARDS);
         let heartbeat = |server| {
             let peer = self.peers.get(&server)?;
             let held = sent.at - peer.heard_at;
@@ -292,7 +355,8 @@ impl Peers {
                 period_ticks: if peer.shares_group { 1 } else { distant_ticks },
                 echo: peer.recent_heartbeat().map(|last| Echo { sent: last.sent, held }),
                 disk_wait,
-                spiking_peer: self.spiking_peer,
+                spiking_peer: self.spiking_peers.first().copied(),
+                more_spiking_peers: more.unwrap_or_default().to_vec(),
                 verdict: peer.verdict,
                 roles: self.roles.clone(),
                 payload: self.payload.clone(),
@@ -349,7 +413,8 @@ impl Peers {
             peer.live_heartbeat()
                 .is_some_and(|heartbeat| peer_latency::undue(heartbeat.disk_wait).is_zero())
         };
-        let outside = peers.filter(|&(&id, peer)| is_fit(peer) && membership.on(id).is_none());
+        let steady = peers.filter(|(id, _)| !self.known_spiking_peers.contains(id));
+        let outside = steady.filter(|&(&id, peer)| is_fit(peer) && membership.on(id).is_none());
         outside.map(|(&server, _)| server).take(OUTSIDE_WITNESSES).collect()
     }
 

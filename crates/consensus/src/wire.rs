@@ -77,11 +77,20 @@ pub(crate) struct ServerHeartbeat {
     pub echo: Option<Echo>,
     /// How long the sender's log has been waiting for its disk.
     pub disk_wait: Duration,
-    /// The one peer whose link to the sender keeps stalling. See [`crate::peer_latency`].
+    /// A peer whose link to the sender keeps stalling. See [`crate::peer_latency`].
     pub spiking_peer: Option<ServerId>,
     pub verdict: Option<DiskVerdict>,
     pub roles: Roles,
     pub payload: Bytes,
+    /// Any others like `spiking_peer`.
+    #[serde(with = "Since::<4>")]
+    pub more_spiking_peers: Vec<ServerId>,
+}
+
+impl ServerHeartbeat {
+    pub fn spiking_peers(&self) -> impl Iterator<Item = ServerId> + Clone {
+        self.spiking_peer.iter().chain(&self.more_spiking_peers).copied()
+    }
 }
 
 /// When the addressee sent its latest heartbeat, and how long the sender has held that heartbeat

@@ -17,6 +17,8 @@ pub struct Topology {
     /// The servers that are up but shutting down, and are finishing the requests that they have
     /// taken.
     pub leaving: BTreeSet<ServerId>,
+    /// The servers that are up, but whose logs have long been waiting for their disks.
+    pub disk_hung: BTreeSet<ServerId>,
     pub disk_full: BTreeSet<ServerId>,
     /// Those with full disks that still have room for deletes.
     pub takes_deletes: BTreeSet<ServerId>,
@@ -149,7 +151,19 @@ impl TopologyCache {
     }
 
     pub fn has_majority(&self, partition: PartitionId) -> bool {
-        self.has_enough_up(partition) && !self.stranded.contains(&partition)
+        self.has_enough_up(partition)
+            && !self.stranded.contains(&partition)
+            && !self.needs_hung_disk(partition)
+    }
+
+    /// Whether one of `partition`'s servers is down, and the rest have no majority without a disk that
+    /// has hung. If all are up, writes wait instead: disks that share a host stall together.
+    fn needs_hung_disk(&self, partition: PartitionId) -> bool {
+        let hung = &self.topology.disk_hung;
+        let live = || self.live_replicas(partition);
+        !hung.is_empty()
+            && live().count() < self.topology.partitions[&partition].replicas.len()
+            && live().filter(|server| !hung.contains(server)).count() < self.majority(partition)
     }
 
     /// Whether every replica of `partition` has the memory for another vector.

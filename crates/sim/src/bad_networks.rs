@@ -1,4 +1,5 @@
-//! How well a cluster serves while one server loses packets, or one link is broken.
+//! How well a cluster serves while servers or links lose packets, a link is broken, or a server
+//! keeps pausing.
 //!
 //! Random runs check that no answer is wrong under these faults. The runs here hold one fault for
 //! long enough to count the requests that fail after the grace period.
@@ -14,7 +15,7 @@ use crate::nemesis::GRACE;
 use crate::rng::SeededRng;
 use crate::run::wait_until_whole;
 use crate::scenario::Scenario;
-use crate::world::World;
+use crate::world::{Stall, World};
 
 const SERVERS: usize = 5;
 const SEEDS: u64 = 20;
@@ -22,11 +23,36 @@ const FAULT_LASTS: Duration = Duration::from_secs(20);
 /// Longer than any client's deadline.
 const LAST_REPLIES: Duration = Duration::from_secs(4);
 
+/// A write that takes longer than this has stalled.
+const STALL: Duration = Duration::from_millis(500);
+
+/// A fault, and the cluster that it is tried on.
+#[derive(Clone, Copy)]
+struct Trial {
+    servers: usize,
+    zones: Option<usize>,
+    /// Whether some seeds run builds from before the last format version.
+    has_old_builds: bool,
+    seeds: u64,
+    /// Is given a server to harm. Returns the servers whose own clients' requests are left out.
+    fault: fn(&mut World, usize) -> Vec<usize>,
+    /// Runs the world while the fault lasts.
+    run: fn(&mut World, usize),
+}
+
+impl Trial {
+    fn of(fault: fn(&mut World, usize) -> Vec<usize>) -> Self {
+        let run = |world: &mut World, _| world.run_for(FAULT_LASTS);
+        Self { servers: SERVERS, zones: None, has_old_builds: true, seeds: SEEDS, fault, run }
+    }
+}
+
 /// How many requests of one kind were sent, and how many of them failed.
 #[derive(Debug, Default)]
 struct Tally {
     sent: usize,
     failed: usize,
+    stalled: usize,
 }
 
 impl Tally {
@@ -41,12 +67,17 @@ impl Tally {
     }
 }
 
-/// Holds a fault, and returns the requests that were sent after its grace period. `fault` is given
-/// a server to harm. It may return a server whose own clients' requests are left out.
-fn hold(seed: u64, fault: fn(&mut World, usize) -> Option<usize>) -> Vec<Operation> {
+/// Holds a fault, and returns the requests that were sent after its grace period.
+fn hold(
+    seed: u64,
+    Trial { servers, zones, has_old_builds, fault, run, .. }: Trial,
+) -> Vec<Operation> {
     let mut rng = SeededRng::new(seed);
+    let drawn = Scenario::draw(seed, &mut rng);
     let scenario = Scenario {
-        servers: SERVERS,
+        servers,
+        zones: zones.or(drawn.zones),
+        upgrades: has_old_builds && drawn.upgrades,
         partitions: 6,
         imported: 150,
         request_gap: Duration::from_millis(10),
@@ -57,42 +88,46 @@ fn hold(seed: u64, fault: fn(&mut World, usize) -> Option<usize>) -> Vec<Operati
         growth: None,
         slice_edges: None,
         life_cycle_gap: None,
-        ..Scenario::draw(seed, &mut rng)
+        ..drawn
     };
     let mut world = World::of(scenario, rng);
-    (0..SERVERS).try_for_each(|server| world.start(server)).unwrap();
+    (0..servers).try_for_each(|server| world.start(server)).unwrap();
     wait_until_whole(&mut world).unwrap();
     world.create_lasting_collection().unwrap();
     wait_until_whole(&mut world).unwrap();
 
     world.start_clients();
     world.run_for(Duration::from_secs(3));
-    let excused = fault(&mut world, seed as usize % SERVERS);
+    let victim = seed as usize % servers;
+    let excused = fault(&mut world, victim);
     let counted_from = world.now() + GRACE;
-    world.run_for(FAULT_LASTS);
+    run(&mut world, victim);
     world.workload.is_running = false;
     world.run_for(LAST_REPLIES);
     checks::safety(&world.history, world.workload.collection, world.scenario.schema.metric)
         .unwrap();
 
     world.network.packet_loss.clear();
+    world.network.link_loss.clear();
     world.network.cuts.clear();
     wait_until_whole(&mut world).unwrap();
     let operations = world.history.operations.into_iter();
-    operations.filter(|o| o.sent >= counted_from && Some(o.server) != excused).collect()
+    operations.filter(|o| o.sent >= counted_from && !excused.contains(&o.server)).collect()
 }
 
 /// The searches and the written items of all seeds.
-fn tally(fault: fn(&mut World, usize) -> Option<usize>) -> (Tally, Tally) {
-    let operations: Vec<_> = (0..SEEDS).into_par_iter().flat_map(|s| hold(s, fault)).collect();
+fn tally(trial: Trial) -> (Tally, Tally) {
+    let operations: Vec<_> =
+        (0..trial.seeds).into_par_iter().flat_map(|s| hold(s, trial)).collect();
     let (mut searches, mut writes) = (Tally::default(), Tally::default());
     for operation in &operations {
-        let (_, response) = operation.response().expect("every request is answered");
+        let (answered, response) = operation.response().expect("every request is answered");
         match (&operation.call, response) {
             (ClientCall::Search { .. }, _) => {
                 searches.count(matches!(response, Response::Hits(answer) if !answer.partial));
             }
             (ClientCall::Write(_), Response::Written(outcomes)) => {
+                writes.stalled += outcomes.len() * usize::from(answered - operation.sent > STALL);
                 outcomes.iter().for_each(|outcome| writes.count(*outcome == WriteOutcome::Saved));
             }
             (ClientCall::Write(items), _) => items.iter().for_each(|_| writes.count(false)),
@@ -105,20 +140,65 @@ fn tally(fault: fn(&mut World, usize) -> Option<usize>) -> (Tally, Tally) {
 
 #[test]
 fn the_other_servers_clients_are_served_while_one_server_loses_15_percent_of_its_packets() {
-    let (searches, writes) = tally(|world, victim| {
+    let (searches, writes) = tally(Trial::of(|world, victim| {
         world.network.packet_loss.insert(victim, 0.15);
-        Some(victim)
-    });
+        vec![victim]
+    }));
     assert!(searches.is_within_a_thousandth() && writes.is_within_a_thousandth());
 }
 
 #[test]
 fn one_broken_link_fails_no_search_and_no_write() {
-    let (searches, writes) = tally(|world, victim| {
+    let (searches, writes) = tally(Trial::of(|world, victim| {
         let other = (victim + 1) % SERVERS;
         world.network.cuts.extend([(victim, other), (other, victim)]);
-        None
-    });
+        Vec::new()
+    }));
     assert!(searches.sent > 10_000 && writes.sent > 10_000);
     assert_eq!((searches.failed, writes.failed), (0, 0));
+}
+
+/// Asserts that at most one request in a thousand fails or stalls.
+fn assert_served(trial: Trial) {
+    let (searches, writes) = tally(Trial { seeds: SEEDS / 2 + 1, ..trial });
+    assert!(searches.is_within_a_thousandth() && writes.is_within_a_thousandth());
+    assert!(1000 * writes.stalled <= writes.sent);
+}
+
+fn lose_between(world: &mut World, one: usize, other: usize) {
+    world.network.link_loss.extend([((one, other), 0.15), ((other, one), 0.15)]);
+}
+
+#[test]
+fn every_servers_clients_are_served_while_one_link_loses_15_percent_of_its_packets() {
+    assert_served(Trial::of(|world, victim| {
+        lose_between(world, victim, (victim + 1) % SERVERS);
+        Vec::new()
+    }));
+}
+
+#[test]
+fn the_other_zones_clients_are_served_while_one_zone_loses_15_percent_of_its_packets() {
+    let trial = Trial::of(|world, victim| {
+        let (inside, outside): (Vec<_>, Vec<_>) = (0..6).partition(|s| s % 3 == victim % 3);
+        for &one in &inside {
+            outside.iter().for_each(|&other| lose_between(world, one, other));
+        }
+        inside
+    });
+    // Before format 4 a heartbeat can report only one server.
+    assert_served(Trial { servers: 6, zones: Some(3), has_old_builds: false, ..trial });
+}
+
+#[test]
+fn the_other_servers_clients_are_served_while_one_server_keeps_pausing() {
+    let run = |world: &mut World, victim| {
+        for _ in 0..FAULT_LASTS.as_secs() / 3 {
+            world.set_stall(victim, Some(Stall::Everything));
+            world.run_for(Duration::from_millis(850));
+            world.set_stall(victim, None);
+            world.run_for(Duration::from_millis(2150));
+        }
+    };
+    assert_served(Trial { run, ..Trial::of(|_, victim| vec![victim]) });
 }

@@ -363,7 +363,8 @@ impl Groups {
         let synced = self.effects.log.synced_position();
         let claim = Claim { incarnation, boot_id, started_at, synced, doubt };
         let disk_wait = self.disk_wait(now);
-        let mut heartbeats = self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait);
+        let mut heartbeats =
+            self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait, self.effects.format);
         if matches!(self.admission, Admission::Left { .. }) {
             // Peers count a server as down if its heartbeats echo none of theirs. So leaving out
             // the echo tells them at once that this server has left.

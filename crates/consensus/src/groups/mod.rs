@@ -4,9 +4,11 @@ mod clearance;
 mod events;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_types::format::FormatVersion;
+use trellis_types::timing::LEASE;
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
@@ -459,6 +461,25 @@ impl Groups {
     /// Whether several servers keep stalling for a moment, as they do on a starved host.
     pub fn is_unsteady(&self) -> bool {
         self.peers.is_unsteady
+    }
+
+    /// Says which zone each server is in, if it has one. This only speeds the finding of packet loss.
+    pub fn set_zones(&mut self, zones: BTreeMap<ServerId, String>) {
+        self.peers.zones = zones;
+    }
+
+    /// The peers whose links to this server keep stalling, although nothing is wrong with either end.
+    pub fn lossy_links(&self, now: Moment) -> impl Iterator<Item = ServerId> {
+        self.peers.lossy_links(now)
+    }
+
+    /// The servers, perhaps including this one, whose logs have waited so long for their disks that
+    /// they are no use to a majority.
+    pub fn hung_disks(&self, now: Moment) -> impl Iterator<Item = ServerId> {
+        let own = (self.config.server, self.effects.log.disk_wait(now));
+        // A server whose disk is nearly full reports an endless wait.
+        let waits = self.peers.disk_waits().chain([own]);
+        waits.filter(|(_, wait)| (LEASE..Duration::MAX).contains(wait)).map(|(server, _)| server)
     }
 
     /// A peer's status, or `None` if nothing has been heard from it in this boot.

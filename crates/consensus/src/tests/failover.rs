@@ -101,6 +101,35 @@ fn one_stall_costs_no_lease_and_nor_do_stalls_of_every_server() {
 }
 
 #[test]
+fn a_server_that_has_paused_itself_does_not_second_a_report_against_another() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2, 3]);
+    cluster.run_for(ms(1000));
+    // Server 0 alone finds that server 1 keeps stalling.
+    for _ in 0..4 {
+        cluster.cuts.insert((0, 1));
+        cluster.run_for(ms(200));
+        cluster.cuts.clear();
+        cluster.run_for(ms(400));
+    }
+    cluster.freeze(2, ms(350));
+    cluster.run_for(ms(351));
+    cluster.keep("all answer", ms(4000), |cluster| (0..4).all(|server| cluster.answers(server)));
+}
+
+/// While most servers keep stalling, none is excluded until it has been slow for 2.5 s.
+#[test]
+#[should_panic(expected = "known issue A1")]
+fn known_issue_a1_a_server_that_becomes_slow_while_all_keep_stalling_holds_up_writes_too_long() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    stutter(&mut cluster, &[0, 1, 2], ms(9000));
+    cluster.servers[1].link_delay = ms(100);
+    cluster.run_for(GRACE);
+    let took = cluster.write();
+    assert!(took < ms(20), "known issue A1: a write took {took:?} after the grace period");
+}
+
+#[test]
 fn no_server_is_done_without_after_all_have_stopped_stalling() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.run_for(ms(1000));

@@ -57,8 +57,8 @@ use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{Endpoint, METADATA_GROUP, Metadata};
 use trellis_consensus::{Groups, MAX_PROMPT_SERVERS};
 use trellis_store::Disk;
-use trellis_types::Moment;
 use trellis_types::format::FormatVersion;
+use trellis_types::{Moment, ServerId};
 
 use self::context::MemberContext;
 use crate::enrolment::Recovered;
@@ -105,6 +105,7 @@ pub struct Member {
 
     /// The versions of `Groups`' view and of the liveness table at the last refresh.
     seen_versions: (u64, u64),
+    seen_hung_disks: Vec<ServerId>,
     rounds_at: Moment,
     ending: Option<MemberEnding>,
 }
@@ -137,6 +138,7 @@ impl Member {
             long_vectors: Default::default(),
             status_polls: status_poll::StatusPolls::new(seed),
             seen_versions: (0, 0),
+            seen_hung_disks: Vec::new(),
             rounds_at: now,
             ending: None,
             cx,
@@ -254,7 +256,11 @@ impl Member {
 
     fn tick(&mut self) {
         let cx = &mut self.cx;
+        cx.groups.lossy_links(cx.now).for_each(|to| cx.messenger.relay_routes.avoid(to, cx.now));
         cx.is_stale |= cx.messenger.revise_relay_routes(cx.now);
+        let hung_disks = Vec::from_iter(cx.groups.hung_disks(cx.now));
+        cx.is_stale |=
+            std::mem::replace(&mut self.seen_hung_disks, hung_disks) != self.seen_hung_disks;
         if cx.disk_watch.has_overdue_job(cx.now) {
             cx.groups.probe_disk();
         }
@@ -298,6 +304,8 @@ impl Member {
         let cx = &mut self.cx;
         let servers: Vec<_> = metadata.servers.keys().copied().collect();
         cx.groups.set_servers(&servers);
+        let zones = metadata.servers.iter().filter_map(|(&id, s)| Some((id, s.zone.clone()?)));
+        cx.groups.set_zones(zones.collect());
         let known = metadata.clone();
         cx.groups.set_removed_servers(move |server| known.has_removed(server));
         cx.messenger.set_metadata(metadata.clone());

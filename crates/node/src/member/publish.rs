@@ -94,6 +94,7 @@ pub fn update_topology(cx: &mut MemberContext) {
         partitions: cx.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
         up: up().collect(),
         leaving: cx.liveness.leaving().collect(),
+        disk_hung: cx.groups.hung_disks(cx.now).collect(),
         memory_full: up().filter(|&server| !cx.has_memory(server)).collect(),
         disk_full: up().filter(|&server| !cx.has_room(server)).collect(),
         takes_deletes: up()

@@ -1,15 +1,25 @@
-//! Relays messages round a broken link.
+//! Relays messages round a broken or lossy link.
 //!
 //! Two servers that cannot reach each other may both reach a third. Every partition then has its
 //! majority, yet no write could pass between the leaders on those two. So every envelope lists the
 //! servers that its sender does not hear, and messages for a broken link go through a server that
 //! is linked to both ends. Search threads use the same relays for their batons.
+//!
+//! A link that loses packets is listed as if it were broken, for as long as the probes that are sent
+//! over it keep arriving later than the relayed messages.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_consensus::longest_heartbeat_period;
+use trellis_types::timing::TICK;
 use trellis_types::{Moment, ServerId};
+
+/// How long a lossy link is gone round after the last sign that it loses packets.
+const AVOID_LOSSY_FOR: Duration = Duration::from_secs(6);
+/// A probe is sent at every tick. One is late if the last arrived this long ago, as it is when TCP
+/// waits out a retransmission. Mere jitter must not count, or a detour would never end.
+const PROBE_IS_LATE: Duration = TICK.saturating_mul(5).checked_div(2).unwrap();
 
 /// How long a peer may be silent and still count as heard.
 fn silence(peers: usize) -> Duration {
@@ -20,7 +30,7 @@ fn silence(peers: usize) -> Duration {
 pub struct RelayRoutes {
     me: ServerId,
     peers: BTreeMap<ServerId, PeerRoute>,
-    /// The servers from which nothing has lately come directly.
+    /// The servers from which nothing has lately come directly, or whose links are lossy.
     unheard: Vec<ServerId>,
     relays: BTreeMap<ServerId, ServerId>,
 }
@@ -31,6 +41,8 @@ struct PeerRoute {
     /// relayed messages.
     direct_until: Moment,
     known_until: Moment,
+    heard_directly_at: Moment,
+    lossy_until: Moment,
     /// The servers that the peer last reported that it does not hear.
     unheard: Vec<ServerId>,
 }
@@ -60,8 +72,15 @@ impl RelayRoutes {
         peer.known_until = until;
         unheard.clone_into(&mut peer.unheard);
         if is_direct {
-            peer.direct_until = until;
+            (peer.direct_until, peer.heard_directly_at) = (until, now);
+        } else if now < peer.lossy_until && now > peer.heard_directly_at + PROBE_IS_LATE {
+            peer.lossy_until = now + AVOID_LOSSY_FOR;
         }
+    }
+
+    /// Goes round the link to `to` from the next revision on.
+    pub fn avoid(&mut self, to: ServerId, now: Moment) {
+        self.peers.entry(to).and_modify(|peer| peer.lossy_until = now + AVOID_LOSSY_FOR);
     }
 
     /// Chooses the relays again, and says whether they have changed.
@@ -73,7 +92,10 @@ impl RelayRoutes {
             let new = || PeerRoute { direct_until, ..PeerRoute::default() };
             self.peers.insert(server, earlier.remove(&server).unwrap_or_else(new));
         }
-        let silent = self.peers.iter().filter(|(_, peer)| now >= peer.direct_until);
+        let silent = self
+            .peers
+            .iter()
+            .filter(|(_, peer)| now >= peer.direct_until || now < peer.lossy_until);
         self.unheard = silent.map(|(&server, _)| server).collect();
 
         let is_known = |server| self.peers.get(&server).filter(|peer| now < peer.known_until);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_node::{Input, Operation, Request, RequestId, WriteOutcome};
+use trellis_node::{Input, Operation, Refusal, Request, RequestId, WriteOutcome};
 use trellis_types::CollectionId;
 
 use crate::cluster::{Cluster, upsert};
@@ -58,6 +58,26 @@ fn one_hung_directory_lookup_is_enough_to_reveal_a_stalled_disk() {
     (0..3).for_each(|_| cluster.step());
     cluster.hung_log = cluster.hung_disk.take();
     assert_done_without(&mut cluster, collection, victim);
+}
+
+#[test]
+fn with_one_server_dead_and_the_disk_of_another_hung_writes_are_refused() {
+    for victim in ["a", "b"] {
+        let mut cluster = Cluster::of(&SERVERS);
+        let collection = cluster.create();
+        cluster.kill("c");
+        cluster.run_for(3);
+        assert_eq!(cluster.write("a", collection, upsert(0)), WriteOutcome::Saved);
+        cluster.hung_disk = Some(victim);
+        cluster.run_for(GRACE.as_secs());
+        for gateway in ["a", "b"] {
+            let outcome = cluster.write(gateway, collection, upsert(1));
+            assert!(
+                matches!(outcome, WriteOutcome::Refused(Refusal::NoMajority(_))),
+                "{outcome:?}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -62,13 +62,15 @@ pub struct SimNetwork {
     pub baton_delay: Duration,
     /// For a server, the share of TCP packets that are lost on their way to it or from it.
     pub packet_loss: BTreeMap<usize, f64>,
+    /// The same for the packets from the first machine of a pair to the second.
+    pub link_loss: BTreeMap<(usize, usize), f64>,
     streams: BTreeMap<(usize, usize, SimConnection), SimStream>,
 }
 
 impl SimNetwork {
     pub fn new(delay: Duration) -> Self {
-        let (cuts, noise, baton_delay, packet_loss, streams) = Default::default();
-        Self { delay, cuts, noise, baton_delay, packet_loss, streams }
+        let (cuts, noise, baton_delay, packet_loss, link_loss, streams) = Default::default();
+        Self { delay, cuts, noise, baton_delay, packet_loss, link_loss, streams }
     }
 
     /// The delay of each copy of a message that arrives. There may be none, one or two.
@@ -101,7 +103,7 @@ impl SimNetwork {
             };
         }
         let ends = [from, to].into_iter().filter_map(|end| self.packet_loss.get(&end).copied());
-        let loss = ends.fold(0.0, f64::max);
+        let loss = ends.chain(self.link_loss.get(&(from, to)).copied()).fold(0.0, f64::max);
         if !rng.chance(loss) {
             return Retransmission::Delays(Duration::ZERO);
         }

@@ -19,5 +19,14 @@ so does any change of cells. A server that is restarted with less memory than it
 `a_drain_that_does_not_fit_is_refused_until_a_server_is_added`, `a_server_too_small_for_a_share_is_given_none_until_it_has_more_memory` and
 `replicas_leave_a_small_server_that_the_collections_have_outgrown`.
 
+**What a review broke.** The first fix held back three things that fit. `cluster/tests/metadata/memory.rs` has tests for all three, which fail
+without their mends.
+- Upserts fill a server beyond its capacity for placing. Its replacement, of the same size, then never got the last partitions, and it could
+  not be drained to one either. A server may now hold as much as each of a partition's other servers does, if it is no smaller.
+- The margin for a joining server left out one as large as the others, when those were about 73% to 87% full, which is just when one is added.
+  It now applies only to a server that is smaller than all that have a share.
+- Read replicas took the room that a rebuild needed, for as long as they stayed hot. A voter is now placed as if they were not there, and
+  they are retired from a server that has been given too much.
+
 **Cost.** A partition stays at two replicas while no server has room for a third. A small server's memory goes unused. Each pair of servers
 exchanges one more small message a second, which was not measured. No format changed.

@@ -4,7 +4,7 @@
 //! at the size that the partition's servers last reported.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_types::{PartitionId, ServerId};
 
@@ -22,6 +22,9 @@ pub const REPLICA_BYTES: u64 = 24 << 10;
 /// A server is given a first share only if it could hold this many times as much. Otherwise one
 /// that is just large enough would be filled and emptied by turns.
 const JOINING_MARGIN: f64 = 1.2;
+/// A server counts as no smaller than another if it has this share of its memory, since machines of
+/// one kind do not report quite the same.
+const SAME_SIZE_SHARE: f64 = 0.98;
 
 /// What a collection takes on every server, even with no vectors: its rotation and its router,
 /// which keeps its groups in tables of 64.
@@ -42,6 +45,10 @@ pub fn all_collections_bytes(metadata: &Metadata) -> u64 {
 pub struct Room {
     capacity: BTreeMap<ServerId, i64>,
     placed: BTreeMap<ServerId, i64>,
+    /// The part of `placed` that read replicas take. They make way for voters.
+    lent: BTreeMap<ServerId, i64>,
+    /// The servers that are down or draining.
+    leaving: BTreeSet<ServerId>,
     /// A partition is missing if none of its servers has reported its size yet.
     sizes: BTreeMap<PartitionId, i64>,
 }
@@ -54,15 +61,18 @@ impl Room {
             let headroom = MIN_HEADROOM_BYTES.min(bytes / 4);
             (id, signed((bytes - headroom).min((PLACED_SHARE * bytes as f64) as u64)) - shared)
         });
-        let (mut placed, mut sizes) = (BTreeMap::new(), BTreeMap::new());
+        let (mut placed, mut lent, mut sizes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (&id, partition) in &metadata.partitions {
             let expected = Some(partition.expected_bytes).filter(|&bytes| bytes > 0);
             let size = health.replica_bytes(id).or(expected).map(signed);
             let charged = size.unwrap_or(0) + signed(REPLICA_BYTES);
             sizes.extend(size.map(|_| (id, charged)));
             partition.holders().for_each(|server| *placed.entry(server).or_default() += charged);
+            partition.read_replicas.iter().for_each(|&s| *lent.entry(s).or_default() += charged);
         }
-        Self { capacity: capacity.collect(), placed, sizes }
+        let down = metadata.servers.keys().filter(|&&server| health.down_for(server).is_some());
+        let leaving = down.chain(&metadata.draining).copied().collect();
+        Self { capacity: capacity.collect(), placed, lent, leaving, sizes }
     }
 
     /// What the server has left, which is negative if it has been given too much.
@@ -75,13 +85,37 @@ impl Room {
         self.sizes.get(&partition).copied()
     }
 
-    /// Whether a replica of `partition` is known to fit on `server`.
-    pub(crate) fn fits(&self, partition: PartitionId, server: ServerId) -> bool {
-        self.size_bytes(partition).is_some_and(|size| size <= self.free_bytes(server))
+    /// Whether a voter of partition `id` is known to fit on `server`.
+    pub(crate) fn fits(&self, metadata: &Metadata, id: PartitionId, server: ServerId) -> bool {
+        let most = self.most_bytes(metadata, server, metadata.voters(id).iter().copied());
+        self.size_bytes(id).is_some_and(|size| self.voters_bytes(server) + size <= most)
     }
 
-    fn is_too_large(&self, partition: PartitionId, server: ServerId) -> bool {
-        self.size_bytes(partition).is_some_and(|size| size > self.free_bytes(server))
+    fn is_too_large(&self, metadata: &Metadata, id: PartitionId, server: ServerId) -> bool {
+        self.size_bytes(id).is_some() && !self.fits(metadata, id, server)
+    }
+
+    fn voters_bytes(&self, server: ServerId) -> i64 {
+        self.placed.get(&server).unwrap_or(&0) - self.lent.get(&server).unwrap_or(&0)
+    }
+
+    /// How much `server` may be given. Upserts fill servers beyond their capacity for placing, and
+    /// one of those must still be replaceable. So it may hold as much as each of its `peers` does,
+    /// if it is no smaller.
+    fn most_bytes(
+        &self,
+        metadata: &Metadata,
+        server: ServerId,
+        peers: impl Iterator<Item = ServerId>,
+    ) -> i64 {
+        let peers = peers.filter(|peer| *peer != server && !self.leaving.contains(peer));
+        let held = |peer| if self.is_smaller(server, peer) { 0 } else { self.voters_bytes(peer) };
+        let memory_bytes = metadata.servers.get(&server).map_or(0, |own| signed(own.memory_bytes));
+        peers.map(held).min().unwrap_or(0).min(memory_bytes).max(self.capacity(server))
+    }
+
+    fn is_smaller(&self, server: ServerId, than: ServerId) -> bool {
+        (self.capacity(server) as f64) < SAME_SIZE_SHARE * self.capacity(than) as f64
     }
 
     fn capacity(&self, server: ServerId) -> i64 {
@@ -99,13 +133,19 @@ impl Room {
             Some(target) => !target.servers.contains(&server),
             None => !counts.contains_key(&server),
         };
+        // The margin is no reason to leave out a server while one as small has a share.
+        let sharing = servers.iter().copied().filter(|&server| !is_joining(server));
+        let smallest = sharing.min_by_key(|&server| self.capacity(server));
+        let needs_margin = |server| {
+            is_joining(server) && smallest.is_none_or(|smallest| self.is_smaller(server, smallest))
+        };
         let mut by_size = servers.clone();
         by_size.sort_by_key(|&server| Reverse(self.capacity(server)));
         let can_share = |chosen: &&[ServerId]| {
             // Replicas are whole, so one server's share may exceed the mean by a partition.
             let mean = all as f64 * REPLICAS as f64 / chosen.len() as f64;
             let share = (mean + largest as f64).min(all as f64);
-            let margin = |server| if is_joining(server) { JOINING_MARGIN } else { 1.0 };
+            let margin = |server| if needs_margin(server) { JOINING_MARGIN } else { 1.0 };
             chosen.iter().all(|&server| margin(server) * share <= self.capacity(server) as f64)
                 && (chosen.len() == servers.len() || metadata.can_keep_spread_on(chosen))
         };
@@ -127,10 +167,11 @@ impl Room {
                 *after.entry(server).or_default() += self.size_bytes(id).unwrap_or(0);
             }
         }
-        let is_overfilled = |&(server, bytes): &(ServerId, i64)| {
-            bytes > self.capacity(server) && bytes > self.placed.get(&server).copied().unwrap_or(0)
+        let is_overfilled = |&(&server, &bytes): &(&ServerId, &i64)| {
+            bytes > self.most_bytes(metadata, server, after.keys().copied())
+                && bytes > self.voters_bytes(server)
         };
-        after.into_iter().find(is_overfilled).map(|(server, _)| server)
+        after.iter().find(is_overfilled).map(|(&server, _)| server)
     }
 }
 
@@ -150,7 +191,7 @@ pub fn warnings(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<String>
         let mut others = up().filter(|server| !placement.contains(server)).peekable();
         placement.iter().filter(|&&server| health.down_for(server).is_none()).count() < REPLICAS
             && others.peek().is_some()
-            && others.all(|server| room.is_too_large(id, server))
+            && others.all(|server| room.is_too_large(metadata, id, server))
     };
     let stuck = metadata.partitions.iter().filter(has_nowhere_to_go);
     let stuck = Vec::from_iter(stuck.map(|(id, _)| id.to_string()));
@@ -169,7 +210,9 @@ pub fn warnings(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<String>
                 "server {server} is given no replicas, because its memory could not hold an even \
                  share; raise its --memory"
             ));
-        } else if steps.peek().is_some() && steps.all(|(&id, _)| room.is_too_large(id, server)) {
+        } else if steps.peek().is_some()
+            && steps.all(|(&id, _)| room.is_too_large(metadata, id, server))
+        {
             warnings.push(format!("replicas wait for memory on server {server}; {ADVICE}"));
         }
     }

@@ -132,7 +132,7 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
         let next = waiting.iter().position(|&(&id, wanted)| {
             sending.get(&sender(id)).is_none_or(|&moves| moves < MOVES_PER_SENDER)
                 && is_step_towards(metadata, id, wanted, receiver)
-                && room.fits(id, receiver)
+                && room.fits(metadata, id, receiver)
                 && is_at_rest(metadata, health, id, awaited(metadata, id, receiver))
         })?;
         let group = *waiting.remove(next).0;

@@ -114,7 +114,7 @@ fn repairs(
             |server| has_all_zones || gone.is_some_and(|gone| metadata.share_zone(gone, server));
         let others = able().filter(|server| !from.contains(server));
         let others = others.filter(|&s| !is_draining(s) || (is_partition && could_leave(s)));
-        let others = others.filter(|&s| !is_partition || room.fits(group, s));
+        let others = others.filter(|&s| !is_partition || room.fits(metadata, group, s));
         let weakens = |server| gone.is_some_and(|gone| !metadata.may_move(&from, gone, server));
         let best = others.min_by_key(|&server| {
             let (in_same_zone, replicas) = preference(metadata, &counts, &to, server);

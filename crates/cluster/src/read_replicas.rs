@@ -154,10 +154,11 @@ impl Heat {
         metadata: &Metadata,
         health: &impl ClusterHealth,
     ) -> Vec<MetadataCommand> {
+        let room = Room::of(metadata, health);
         let is_unfit = |&server: &ServerId| match health.down_for(server) {
             Some(span) => span >= DROP_DEAD_AFTER,
             None => !(health.has_room(server) && health.has_memory(server)),
-        } || metadata.draining.contains(&server);
+        } || metadata.draining.contains(&server) || room.free_bytes(server) < 0;
         let retire =
             |(&id, PartitionMetadata { read_replicas, .. }): (&PartitionId, &PartitionMetadata)| {
                 let is_cold = self.periods[&id].cold_s >= COLD_SECONDS;
@@ -198,7 +199,7 @@ impl Heat {
             let at = receivers.iter().position(|&(&server, usage)| {
                 let room_bytes = MEMORY_SHARE * metadata.servers[&server].memory_bytes as f64;
                 usage.memory_bytes().saturating_add(size_bytes) <= room_bytes as u64
-                    && free.free_bytes(server) as f64 >= size_bytes as f64
+                    && free.size_bytes(id).is_some_and(|size| size <= free.free_bytes(server))
                     && partition.holders().all(|holder| holder != server)
             })?;
             Some(MetadataCommand::AddReadReplica(id, *receivers.remove(at).0))

@@ -1,6 +1,7 @@
 //! Tests of the metadata commands and the planner, on a registry with no Raft under it.
 
 mod golden;
+mod memory;
 mod moves;
 mod read_replicas;
 mod voters;
@@ -28,6 +29,7 @@ struct Cluster {
     catching_up: BTreeSet<ServerId>,
     /// Whether the replicas that moves have added are all still being copied.
     is_copying: bool,
+    replica_bytes: u64,
 }
 
 impl ClusterHealth for Cluster {
@@ -44,7 +46,7 @@ impl ClusterHealth for Cluster {
     }
 
     fn replica_bytes(&self, _: PartitionId) -> Option<u64> {
-        Some(0)
+        Some(self.replica_bytes)
     }
 
     fn is_empty(&self, server: ServerId) -> bool {
@@ -82,6 +84,7 @@ impl Cluster {
             down: BTreeMap::new(),
             catching_up: BTreeSet::new(),
             is_copying: false,
+            replica_bytes: 0,
         };
         servers
             .for_each(|server| assert_eq!(cluster.apply(MetadataCommand::Admit(server)), Ok(None)));

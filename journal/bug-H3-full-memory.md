@@ -30,3 +30,8 @@ its rows. None of this was measured. An erased slot still takes 6 bytes of memor
 overwrites and deletes were saved in the next 210 s. Tombstones reached 13,000 at 30 s, and then stayed under 700. From 60 s on, each
 disk stayed at 70 to 72 MiB, and no process ever took over 88 MiB. All five then restarted within 65 MiB, `check` found nothing wrong, and
 every id read back as saved. No run of 20 minutes was made.
+
+**What a review tried.** `saved_writes_survive_and_no_edge_dangles_after_long_outages_of_partitions` loses partitions four times over, the
+next before the last have caught up, while messages are lost and slabs are packed and refilled. It passed with 73 seeds. On real processes,
+two of five servers were down for 70 s under writes and searches: after an import, just as a collection spread, with 4,096 dimensions, with
+their disks emptied and `--revive`, and in a half-upgraded cluster. Every id read back as saved, and `check` found nothing wrong.

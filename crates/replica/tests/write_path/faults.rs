@@ -9,6 +9,7 @@ use trellis_types::{PartitionId, ServerId};
 
 use crate::assert_sound;
 use crate::cluster::{Cluster, SERVERS, TIMEOUT};
+use crate::lost_partitions::finalize;
 
 const IDS: u64 = 300;
 
@@ -42,7 +43,12 @@ impl Register {
     }
 
     fn begin(&mut self, cluster: &mut Cluster, id: u64) {
-        let value = cluster.rng.random_bool(0.7).then(|| cluster.vector());
+        self.begin_with(cluster, id, 0.7);
+    }
+
+    /// `upserts` is the chance that the write is not a delete.
+    fn begin_with(&mut self, cluster: &mut Cluster, id: u64, upserts: f64) {
+        let value = cluster.rng.random_bool(upserts).then(|| cluster.vector());
         let write =
             value.clone().map_or(Write::Delete { id }, |vector| Write::Upsert { id, vector });
         let via = cluster.any_server();
@@ -85,7 +91,10 @@ fn run(seed: u64) {
         saved += outcomes.filter(|&outcome| outcome == WriteOutcome::Saved).count();
     }
     assert!(saved > 1000, "seed {seed}: only {saved} writes were saved");
+    verify(seed, cluster, registers);
+}
 
+fn verify(seed: u64, mut cluster: Cluster, mut registers: BTreeMap<u64, Register>) {
     cluster.loss = 0.0;
     (0..SERVERS).for_each(|server| cluster.restart(ServerId(server)));
     cluster.run_for(2 * TIMEOUT);
@@ -103,6 +112,50 @@ fn run(seed: u64) {
 #[test]
 fn saved_writes_survive_and_refused_ones_never_appear() {
     (0..8).for_each(run);
+}
+
+/// Partitions are lost for long enough to be excused, and others are lost before those have caught up.
+/// The collection shrinks and grows by turns, so that slabs are packed and their slots used again.
+fn run_with_long_outages(seed: u64) {
+    let mut cluster = Cluster::new(seed);
+    cluster.loss = 0.02;
+    cluster.search_time = Duration::from_millis(100);
+    let mut registers: BTreeMap<_, _> = (0..IDS).map(|id| (id, Register::default())).collect();
+    for outage in 0..4 {
+        let (first, up_steps) =
+            (cluster.rng.random_range(0..SERVERS), cluster.rng.random_range(20..200));
+        let lost = [first, (first + 1) % SERVERS].map(ServerId);
+        for step in 0..up_steps + 1400 {
+            if step == up_steps {
+                (0..SERVERS).for_each(|server| cluster.restart(ServerId(server)));
+                lost.into_iter().for_each(|server| cluster.crash(server));
+            }
+            finalize(&mut cluster);
+            let upserts = if (step + 400 * outage) / 800 % 2 == 0 { 0.9 } else { 0.1 };
+            for _ in 0..3 {
+                let id = cluster.rng.random_range(0..IDS);
+                let register = registers.get_mut(&id).unwrap();
+                if register.writing.is_none() {
+                    register.begin_with(&mut cluster, id, upserts);
+                }
+            }
+            let (server, partition) =
+                (cluster.any_server(), cluster.rng.random_range(1..=10 * SERVERS));
+            if partition <= SERVERS {
+                cluster.servers.get_mut(&server).unwrap().checkpoint(PartitionId(partition));
+            }
+            cluster.run_for(Duration::from_millis(30));
+            registers.values_mut().for_each(|register| _ = register.follow(&mut cluster));
+        }
+        lost.into_iter().for_each(|server| cluster.restart(server));
+    }
+    finalize(&mut cluster);
+    verify(seed, cluster, registers);
+}
+
+#[test]
+fn saved_writes_survive_and_no_edge_dangles_after_long_outages_of_partitions() {
+    (0..2).for_each(run_with_long_outages);
 }
 
 #[test]

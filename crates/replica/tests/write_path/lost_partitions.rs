@@ -9,7 +9,7 @@ use trellis_types::{PartitionId, ServerId};
 use crate::cluster::Cluster;
 use crate::{assert_sound, deletes, insert, upserts};
 
-fn finalize(cluster: &mut Cluster) {
+pub fn finalize(cluster: &mut Cluster) {
     cluster.servers.values_mut().for_each(|s| s.partitions.set_format(FormatVersion::NEWEST));
 }
 

@@ -65,7 +65,8 @@ impl Layouts {
     /// the server sends the map only if it has changed.
     pub fn request(&self, collection: &str) -> proto::RoutesRequest {
         let map_version = self.known(collection).map(|known| known.map_version);
-        proto::RoutesRequest { collection: collection.to_owned(), map_version }
+        let format = format::FormatVersion::NEWEST.0.into();
+        proto::RoutesRequest { collection: collection.to_owned(), map_version, format }
     }
 
     pub fn learn(&self, collection: &str, reply: proto::Routes) -> Result<()> {

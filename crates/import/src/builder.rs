@@ -203,7 +203,8 @@ impl Builder {
         let dim = self.space.schema().dim;
         expect(vectors.len() == ids.len() * dim, "the rows' length")?;
         let home = |(&id, vector): (&u64, &[f32])| {
-            let stored = self.space.store(vector).map_err(|reason| Error::BadRow { id, reason })?;
+            let stored =
+                self.space.restore(vector).map_err(|reason| Error::BadRow { id, reason })?;
             let cell = self.plan.router.home(&self.space.point_of_stored(&stored));
             Ok((cell.0, [&id.to_le_bytes(), &stored[..]].concat()))
         };

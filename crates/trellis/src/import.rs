@@ -1,5 +1,6 @@
 //! `trellis import`: creates a collection from a file.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,8 +13,9 @@ use serde::de::DeserializeOwned;
 use trellis::files::{self, Opened};
 use trellis_client::{
     Access, Client, CollectionSettings, Datatype, ErrorCode, ImportOptions, ImportSummary, Metric,
-    Progress, RowSource,
+    Progress, RowSource, Rows, SourceError,
 };
+use trellis_vector::{BadVector, Space};
 
 use crate::output::print;
 
@@ -62,11 +64,53 @@ pub async fn run(args: Args) -> Result<()> {
         Some(exported) if source.is_empty() => {
             create_empty(&client, &collection, options.settings(exported.dim)).await?
         }
-        _ => import(&client, &collection, options, source).await?,
+        Some(_) => import(&client, &collection, options, source).await?,
+        None => {
+            let space = Space::new(options.settings(source.dim() as u32).schema());
+            import(&client, &collection, options, Arc::new(NewRows { source, space })).await?
+        }
     };
     let (seconds, rows) = (began.elapsed().as_secs_f64(), HumanCount(summary.rows));
     let size = format!("vectors: {rows}, partitions: {}", summary.partitions);
     print(&format!("`{collection}` is searchable after {seconds:.1} s ({size})."))
+}
+
+/// Rows that are no backup, and so must be as long as an upsert's. Servers import shorter ones,
+/// since whatever an older build saved must stay restorable.
+struct NewRows {
+    source: Arc<dyn RowSource>,
+    space: Space,
+}
+
+impl NewRows {
+    fn checked(&self, rows: Rows) -> Result<Rows, SourceError> {
+        match rows.vectors.chunks(self.dim()).position(|row| self.space.is_too_short(row)) {
+            Some(at) => Err(format!("id {}: {}", rows.ids[at], BadVector::TooShort).into()),
+            None => Ok(rows),
+        }
+    }
+}
+
+impl RowSource for NewRows {
+    fn dim(&self) -> usize {
+        self.source.dim()
+    }
+
+    fn len(&self) -> u64 {
+        self.source.len()
+    }
+
+    fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
+        self.checked(self.source.read(range)?)
+    }
+
+    fn batch_rows(&self) -> u64 {
+        self.source.batch_rows()
+    }
+
+    fn sample(&self, count: u64) -> Result<Rows, SourceError> {
+        self.checked(self.source.sample(count)?)
+    }
 }
 
 /// Restores an export that has no rows, and so no graph to build.

@@ -113,12 +113,22 @@ impl Space {
 
     /// Checks `vector` and returns its stored form.
     pub fn store(&self, vector: &[f32]) -> Result<Vec<u8>, BadVector> {
+        let stored = self.restore(vector)?;
+        if self.is_too_short(vector) { Err(BadVector::TooShort) } else { Ok(stored) }
+    }
+
+    /// Whether a new vector is turned down for being so short.
+    pub fn is_too_short(&self, vector: &[f32]) -> bool {
+        self.schema.datatype == Datatype::F32
+            && self.schema.metric != Metric::Cosine
+            && (f64::MIN_POSITIVE..MIN_LENGTH).contains(&length(vector))
+    }
+
+    /// As [`Self::store`], but also for a vector that is too short. Older builds saved those, so a
+    /// backup may hold them.
+    pub fn restore(&self, vector: &[f32]) -> Result<Vec<u8>, BadVector> {
         self.check_query(vector)?;
-        let is_too_short = || (f64::MIN_POSITIVE..MIN_LENGTH).contains(&length(vector));
         Ok(match self.schema.datatype {
-            Datatype::F32 if self.schema.metric != Metric::Cosine && is_too_short() => {
-                return Err(BadVector::TooShort);
-            }
             Datatype::F32 => vector.iter().flat_map(|x| x.to_le_bytes()).collect(),
             Datatype::F16 => self.halve(vector)?.iter().flat_map(|x| x.to_le_bytes()).collect(),
         })

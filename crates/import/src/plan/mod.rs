@@ -119,7 +119,7 @@ impl Plan {
         let mut points = vec![0.0; vectors.len()];
         let rows = ids.par_iter().zip(vectors.par_chunks_exact(schema.dim));
         let to_point = |((&id, vector), point): ((&u64, &[f32]), &mut [f32])| {
-            let stored = space.store(vector).map_err(|reason| Error::BadRow { id, reason })?;
+            let stored = space.restore(vector).map_err(|reason| Error::BadRow { id, reason })?;
             point.copy_from_slice(&space.point_of_stored(&stored));
             Ok::<_, Error>(())
         };
@@ -146,7 +146,7 @@ impl Plan {
         let (space, rows) = (self.router.space(schema), vectors.par_chunks_exact(schema.dim));
         let step = rows.len().div_ceil(SHARE_SAMPLE_ROWS).max(1);
         let owner = |vector| {
-            let home = self.router.home(&space.point_of_stored(&space.store(vector).ok()?));
+            let home = self.router.home(&space.point_of_stored(&space.restore(vector).ok()?));
             Some(self.owners[home.0 as usize])
         };
         let owners: Vec<u32> = rows.step_by(step).filter_map(owner).collect();

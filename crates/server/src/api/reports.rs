@@ -165,7 +165,10 @@ impl Service {
         // The map's version changes with the router, and also when a collection is recreated under
         // the same name.
         let version = u64::from(generation) << 32 | u64::from(id.0);
-        if request.map_version != Some(version) {
+        // A client that is too old for frames does without the map, and starts searches anywhere.
+        let is_readable = layout.starting_router().frame().is_empty()
+            || request.format >= format::FormatVersion::SAFEGUARDS.0.into();
+        if request.map_version != Some(version) && is_readable {
             let trellis_types::Schema { dim, metric, datatype } = layout.space.schema();
             let target_recall = collection.target_recall;
             let settings = CollectionSettings { dim: dim as u32, metric, datatype, target_recall };

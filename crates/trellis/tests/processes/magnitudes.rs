@@ -1,11 +1,39 @@
-//! A collection whose vectors end with a Unix time.
+//! Collections with very large or very small numbers.
+
+use std::fs::File;
 
 use serde_json::json;
+use trellis::files::Export;
+use trellis_api::proto::RoutesRequest;
+use trellis_api::proto::trellis_client::TrellisClient;
+use trellis_client::CollectionSettings;
 
-use crate::harness::{Cluster, Vectors, eventually, hit_ids};
+use crate::harness::*;
 
 const ROWS: u64 = 12_000;
 const DIM: usize = 16;
+
+/// Saves rows as a client should: on a slow machine, writes that outrun linking are refused, and
+/// are then sent again. Any other outcome is a failure.
+fn save_at_the_pace_of_linking(http: &Http, rows: &[(u64, &[f32])]) {
+    for batch in rows.chunks(250) {
+        let mut points =
+            Vec::from_iter(batch.iter().map(|(id, row)| json!({"id": id, "vector": row})));
+        eventually("a batch is saved", || {
+            let reply = http.post("timed", "upsert", json!({"points": points})).ok();
+            let results = reply["results"].as_array().unwrap();
+            assert_eq!(results.len(), points.len());
+            let unsaved = Vec::from_iter(results.iter().filter(|of| of["outcome"] != "saved"));
+            for result in &unsaved {
+                let reason = result["reason"].as_str().unwrap_or_default();
+                let is_overload = reason.contains("faster than they can be indexed");
+                assert!(result["outcome"] == "refused" && is_overload, "{result}");
+            }
+            points.retain(|point| unsaved.iter().any(|result| result["id"] == point["id"]));
+            points.is_empty()
+        });
+    }
+}
 
 #[test]
 fn upserts_with_a_large_coordinate_are_found_cheaply_before_and_after_growth_and_a_restart() {
@@ -27,9 +55,9 @@ fn upserts_with_a_large_coordinate_are_found_cheaply_before_and_after_growth_and
     };
     http.create("timed", json!({"dim": DIM})).ok();
     let rows = Vec::from_iter(vectors.rows());
-    rows[..500].chunks(250).for_each(|batch| http.save("timed", batch.iter().copied()));
+    save_at_the_pace_of_linking(&http, &rows[..500]);
     assert_found(&cluster, 500);
-    rows[500..].chunks(250).for_each(|batch| http.save("timed", batch.iter().copied()));
+    save_at_the_pace_of_linking(&http, &rows[500..]);
     assert_found(&cluster, ROWS);
     eventually("it has been divided", || {
         let collection = http.describe("timed").ok();
@@ -41,4 +69,39 @@ fn upserts_with_a_large_coordinate_are_found_cheaply_before_and_after_growth_and
     cluster.start().unwrap();
     assert_eq!(cluster.check("timed")["live"], ROWS);
     assert!(assert_found(&cluster, ROWS) < 300);
+}
+
+#[test]
+fn a_backup_is_restored_though_it_holds_vectors_that_are_too_short_to_be_new() {
+    let cluster = Cluster::up(1);
+    let mut vectors = Vectors::base(1000, DIM);
+    vectors.values[500 * DIM..].iter_mut().for_each(|x| *x *= 1e-25);
+    let file = cluster.path("new.fbin");
+    std::fs::write(&file, vectors.fbin()).unwrap();
+    fail(cluster.command("import", "tiny").arg(file), "id 500: the vector is shorter than 1e-20");
+
+    let file = cluster.path("backup.parquet");
+    let settings = CollectionSettings::new(DIM as u32);
+    let mut export = Export::new(File::create_new(&file).unwrap(), &settings).unwrap();
+    vectors.rows().for_each(|(id, row)| export.push(id, row).unwrap());
+    export.finish().unwrap();
+    succeed(cluster.command("import", "tiny").arg(file));
+    for (id, row) in vectors.rows().step_by(25) {
+        assert_eq!(hit_ids(&cluster.http(0).search("tiny", row, 10))[0], id);
+    }
+}
+
+#[tokio::test]
+async fn a_client_is_sent_no_router_that_it_is_too_old_to_read() {
+    let cluster = Cluster::up(1);
+    let mut vectors = Vectors::base(1000, DIM);
+    cluster.import("plain", &vectors, &[]);
+    vectors.values.iter_mut().step_by(DIM).for_each(|x| *x = 1.7e9);
+    cluster.import("timed", &vectors, &[]);
+    let mut stub = TrellisClient::connect(cluster.url(0).to_owned()).await.unwrap();
+    for (name, format, has_map) in [("plain", 0, true), ("timed", 0, false), ("timed", 4, true)] {
+        let request = RoutesRequest { collection: name.into(), map_version: None, format };
+        let routes = stub.get_routes(request).await.unwrap().into_inner();
+        assert_eq!(routes.map.is_some(), has_map, "{name} in format {format}");
+    }
 }

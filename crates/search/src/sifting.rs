@@ -37,6 +37,8 @@ const MOST_RECORDS: usize = 1 << 18;
 const REPLY_PARTS: u32 = 12;
 /// If a batch of this many records were all at exactly one distance, they are equal vectors.
 const EQUAL_RECORDS: usize = 256;
+/// Equal points are taken for equal vectors only if rounding hides less than this share of their score.
+const HIDDEN: f64 = 1e-4;
 /// This many of the nearest cells are always sifted, because the router may have given a vector a
 /// home that is not quite its nearest cell.
 const LIKELY_HOMES: usize = 6;
@@ -261,7 +263,7 @@ pub(crate) fn sift(
         let is_unproven = sifting.last_cell.is_none_or(|last| last == cell);
         let reads_all = baton.is_shadow && is_unproven && sifting.listed < SHADOW_RECORDS;
         let doubt = match sifting.cell_of_equals == Some(cell) {
-            true => Doubt::EachCodeOnce,
+            true => Doubt::EachPointOnce,
             false if reads_all => Doubt::Everything,
             false => Doubt::WithinError,
         };
@@ -292,8 +294,8 @@ pub(crate) fn sift(
 enum Doubt {
     Everything,
     WithinError,
-    /// As `WithinError`, but only the first of a run of equal codes, and any that may be the query.
-    EachCodeOnce,
+    /// As `WithinError`, but only the first of a run of equal points, and any that may be the query.
+    EachPointOnce,
 }
 
 /// The records that one visit lists.
@@ -329,6 +331,9 @@ impl Batch<'_> {
         let scorer = |anchor| Scorer::new(space.scoring(), self.point, anchor);
         let scorers = Vec::from_iter(slab.anchors().map(scorer));
         let mut matches = slab.with_fingerprint(self.own).filter(|&at| at >= first).peekable();
+        // Under the dot product, all vectors are as good as each other for a query of zero.
+        let are_all_tied = space.scoring() == Scoring::Dot && self.point.iter().all(|&x| x == 0.0);
+        let likeness = |at, score| (score, (!are_all_tied).then(|| slab.fingerprint(at)));
         let mut last_listed = None;
         self.scanned += scores.len();
         for (at, score) in slots.zip(scores) {
@@ -340,12 +345,16 @@ impl Batch<'_> {
             let is_wanted = match doubt {
                 _ if matches.next_if_eq(&at).is_some() => true,
                 Doubt::Everything => true,
-                Doubt::EachCodeOnce if last_listed == Some(score) => false,
+                Doubt::EachPointOnce if last_listed == Some(likeness(at, score)) => false,
                 _ => least <= self.to_beat,
             };
             if is_wanted && let Some(record) = index.locate(slab.id().address(at)) {
                 self.shortlist.add(baton, space, f32::NEG_INFINITY, 0.0, (partition, record));
-                (self.listed, last_listed) = (self.listed + 1, Some(score));
+                self.listed += 1;
+                let is_sharp = doubt == Doubt::EachPointOnce
+                    && space.hidden_score(self.point, &slab.point(at))
+                        <= HIDDEN * f64::from(score.abs());
+                last_listed = is_sharp.then(|| likeness(at, score));
             }
         }
         SLAB_SLOTS

@@ -190,6 +190,15 @@ impl Space {
             + UNDERFLOW * (point.len() as f64).sqrt()
     }
 
+    /// About how much the scores of two vectors can differ, if rounding has given both this point.
+    pub fn hidden_score(&self, query: &[f32], point: &[f32]) -> f64 {
+        let rounding = (self.blur(point) - UNDERFLOW * (point.len() as f64).sqrt()).max(0.0);
+        match self.scoring() {
+            Scoring::L2 => rounding * rounding,
+            Scoring::Dot => rounding * length(query),
+        }
+    }
+
     /// The least score that the vectors of these two points can have, given their rounding.
     pub fn least_score(&self, query: &[f32], point: &[f32]) -> f32 {
         let slack = 4.0 * (self.blur(query) + self.blur(point));

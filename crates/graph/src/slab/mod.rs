@@ -302,6 +302,10 @@ impl Slab {
             .map(|(index, _)| index)
     }
 
+    pub fn fingerprint(&self, index: usize) -> u16 {
+        self.fingerprints[index]
+    }
+
     /// The memory of one slot: its row, its fingerprint and its list of edges.
     pub fn slot_bytes(dim: usize, max_degree: usize) -> usize {
         CODE_AT + code_bytes(dim) + size_of::<u16>() + 1 + max_degree * size_of::<Edge>()

@@ -120,6 +120,29 @@ fn large_coordinates_hide_no_vector_even_in_a_collection_with_no_frame() {
 }
 
 #[test]
+fn equal_vectors_hide_no_others_that_rounding_has_given_their_code() {
+    for (metric, time, querys_time) in [
+        (Metric::L2, 1.8e9, 1.8e9 + 128.0),
+        (Metric::L2, 1e8, 1e8 + 64.0),
+        (Metric::Dot, 1.8e9, 0.0),
+    ] {
+        let mut rows = vec![[vec![3.0; 16], vec![time]].concat(); 1500];
+        rows.extend(rows_of(1500, 1, |noise| noise.tagged(&[time])));
+        let schema = Schema { dim: 17, metric, datatype: Datatype::F32 };
+        let (space, mut index) = (Space::new(schema), VectorIndex::new(schema, Graph::new(17, 8)));
+        let stored = Vec::from_iter(rows.iter().map(|row| space.store(row).unwrap()));
+        for (id, (row, stored)) in (0..).zip(rows.iter().zip(&stored)) {
+            let place = index.records.append(id, 1, stored);
+            index.graph.insert(CellId(0), &space.point(row), place);
+        }
+        let (router, placement) = (Arc::new(Router::single(17)), vec![vec![ServerId(1)]]);
+        let rig = Rig::new(schema, &Plan { router, owners: vec![0], placement }, &[index]);
+        let queries = rows_of(QUERIES, 2, |noise| noise.tagged(&[querys_time]));
+        Collection { rig, space, stored }.assert_recall(&queries, &format!("{metric:?}, {time}"));
+    }
+}
+
+#[test]
 fn an_import_with_large_coordinates_reads_no_more_than_any_other() {
     for metric in [Metric::L2, Metric::Cosine] {
         let rows = rows_of(9000, 1, |noise| noise.tagged(&TIMES));

@@ -22,7 +22,7 @@ the blur out, so the search took them for equal vectors and read a few. One minu
   large as the gaps among the best vertices, or if more vertices have the query's fingerprint than a shortlist takes, the walk stops.
   The search then goes through every cell that can hold a result, and reads each record that its code does not rule out. It is partial if
   its time ends first, or after 262,144 records. Equal vectors end it early: it stops once `k` hits are as near as the query's own vector
-  would be, and once a whole batch has been at one distance it reads only one of each run of equal codes in that cell.
+  would be, and once a whole batch has been at one distance it reads only one of each run of equal points in that cell (see below).
 - **Hits are ordered in f64**, only an exact match is at distance zero, and a small cosine distance is computed from differences.
 - **An f32 vector shorter than 1e-20 is refused** under L2 and the dot product, since its distances have too few digits in f32. Queries
   are never refused for that, and tiny vectors that an older build stored are found by sifting.
@@ -39,8 +39,8 @@ In one process, at k = 10, on cases of `tests/hard/magnitudes.py`. "No frame" wa
 **Tests.** `search/tests/searches/magnitudes.rs`, `trellis/tests/processes/magnitudes.rs`, and `only_a_vector_whose_distances_would_underflow_is_too_short`.
 
 **Cost.** Format 4: the frame in the router, in a partition's log and state and in its sample, the baton's place in a sifting, and a hit's precise distance, which travels only if f32 cannot
-order the hits. An older Rust client cannot read a router that has a frame. Until an upgrade is finalized a sifting travels as a list of
-partitions, which an older build ignores, so its answers are as wrong as before. A backup that holds a vector shorter than 1e-20 is refused by `import`. Every walk makes two more checks, whose time
+order the hits. An older Rust client is sent no router that has a frame, and starts its searches anywhere. Until an upgrade is finalized a sifting travels as a list of
+partitions, which an older build ignores, so its answers are as wrong as before. Every walk makes two more checks, whose time
 was not measured.
 
 **What is left.** Sifting takes about a microsecond for each cached record. So with no frame that suits it, and tens of thousands of
@@ -50,3 +50,24 @@ gives the collection a new one.
 
 Upserts into `tenants-and-months`, which has twelve large groups, were linked very slowly on a busy host, and that load was not finished.
 Most of the time went on linking searches that took a group's vertices for copies of each other. Its searches were full meanwhile.
+
+## What an attack on the fix found
+
+- **Equal vectors hid others, in full replies with a recall of 0.** After 256 records at one distance, a sifting took equal codes for equal
+  vectors, though it sifts because rounding makes codes equal. It took 800 blank rows with a Unix time, no frame, and a query 128 s later or
+  under the dot product. A record is now passed over only if its fingerprint is the same too, and rounding can hide under 1e-4 of its score.
+  So more is read among equal vectors that have a large coordinate and no frame. Test: `equal_vectors_hide_no_others_...`.
+- **Until an upgrade was finalized, an older build's tiny vectors had a recall of 0.29 in full replies**, since hits then travel without their
+  precise distances. Such a reply is now partial until then. Test: `tiny_vectors_that_an_older_build_stored_...`.
+- **A backup with a vector shorter than 1e-20 could not be restored.** Servers now import such rows, and `trellis import` refuses them only
+  in a file that is no export. Test: `a_backup_is_restored_though_...`.
+- **An older Rust client's `prepare` would fail** on a router with a frame, and it would fetch that router at every refresh. We found that by
+  reading. `RoutesRequest` has a new field for the format that the client reads. Test: `a_client_is_sent_no_router_...`.
+- **The test of real processes failed on a very busy host**, because it took a refusal for overload as a failure. It now sends those points
+  again, as a client should, and accepts no other outcome.
+- **Still open:** a query whose large coordinate differs from that of its neighbours weighs that axis so much that the codes rank nothing, even in
+  a frame. The replies are right, but every vector with the nearest value is read (`known_issue_w2_a_query_with_a_time_...`). A fix needs
+  the axes that are not rotated to be scored apart from the code. That was not tried.
+
+Full replies kept the target on 19 kinds of scale and offset, imported (120,000 rows) or upserted after one vector, on 18 of them after nine
+vectors unlike the rest, and on 63 mixes of metric, size and number of tags with no frame.

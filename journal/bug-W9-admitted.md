@@ -8,7 +8,8 @@ new place before the overwrite, and reached the old one after that, lost the id 
 that is older than that is partial. A baton is not charged for time on the network, so the holder also reports how far back its pointers
 go, and the coordinator compares that with the search's age by its own clock.
 
-**Test.** `a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial`. Only expiry is tested.
+**Test.** `a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial`. `a_search_whose_forwarding_pointer_is_crowded_out_...` tests overflow.
+Loading a checkpoint is not tested.
 
 **Cost.** A search that takes over a second while ids are overwritten is partial, even if none of them was near it. So is one that began
 before a replica that it uses was loaded. The report is new in format 4. Until then only the baton's own age is used.

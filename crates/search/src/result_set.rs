@@ -106,6 +106,9 @@ impl ResultSet {
         let has_ties =
             self.hits.windows(2).any(|pair| pair[0].hit.distance == pair[1].hit.distance);
         let is_tiny = self.hits.iter().any(|found| found.hit.distance.is_subnormal());
+        // Without its precise distance, a hit this near cannot be compared with later ones.
+        let is_lost = |found: &VersionedHit| found.precise != 0.0 && found.precise.abs() < 1e-41;
+        self.partial |= format < FormatVersion::SAFEGUARDS && self.hits.iter().any(is_lost);
         if format < FormatVersion::SAFEGUARDS || !has_ties && !is_tiny {
             self.hits.iter_mut().for_each(|found| found.precise = 0.0);
         }

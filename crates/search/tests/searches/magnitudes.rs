@@ -187,6 +187,18 @@ fn known_issue_w2_a_large_collection_with_no_frame_is_searched_within_the_defaul
 }
 
 #[test]
+#[should_panic(expected = "known issue W2")]
+fn known_issue_w2_a_query_with_a_time_that_no_vector_has_is_answered_within_the_default_deadline() {
+    let rows = rows_of(12_000, 1, |noise| noise.tagged(&TIMES[..1]));
+    let Collection { mut rig, .. } =
+        Collection::new(&rows, Metric::L2, Datatype::F32, FormatVersion::NEWEST);
+    // This stands for five times as many records, at a microsecond each.
+    rig.read_time = Duration::from_micros(5);
+    let query = Noise(2).tagged(&[TIMES[0] + 1280.0]);
+    assert!(!rig.search(request(&query, 10)).unwrap().partial, "known issue W2");
+}
+
+#[test]
 fn tiny_vectors_that_an_older_build_stored_are_found_and_ranked() {
     let schema = Schema { dim: 16, metric: Metric::L2, datatype: Datatype::F32 };
     let (space, mut index) = (Space::new(schema), VectorIndex::new(schema, Graph::new(16, 8)));
@@ -204,6 +216,16 @@ fn tiny_vectors_that_an_older_build_stored_are_found_and_ranked() {
         let mut collection = Collection { rig, space: space.clone(), stored };
         collection.assert_found(&rows, "tiny");
         collection.assert_recall(&rows[..QUERIES], "tiny");
+
+        // Until an upgrade is finalized, hits travel without the digits that order them.
+        let exact = |rig: &mut Rig, row| rig.search(patient(row, 10)).unwrap();
+        let right =
+            Vec::from_iter(rows[..QUERIES].iter().map(|row| exact(&mut collection.rig, row)));
+        collection.rig.views.values_mut().for_each(|view| view.format = FormatVersion::OLDEST);
+        for (row, right) in rows.iter().zip(&right) {
+            let answer = exact(&mut collection.rig, row);
+            assert!(answer.partial || ids(&answer) == ids(right), "{answer:?}");
+        }
     }
 }
 

@@ -161,6 +161,29 @@ fn a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial() {
 }
 
 #[test]
+fn a_search_whose_forwarding_pointer_is_crowded_out_has_the_id_or_is_partial() {
+    for (query, first, old) in searches_of_two_places().into_iter().take(3) {
+        let mut rig = rig_of(&BUILT);
+        let (address, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
+        let ticket = rig.begin(first, request(query, 10));
+        overwrite(&rig, ROWS, 2, address, query);
+        rig.now += Duration::from_millis(1);
+        let point = Some(Box::from(rig.layout.space.point(old)));
+        let later = ForwardingPointer { id: ROWS + 1, version: 1, point, to: address, there_by: 0 };
+        for shared in replicas(&rig, old_home) {
+            (0..(8 << 20) / (4 * DIM))
+                .for_each(|_| shared.forwarding_pointers.leave(later.clone()));
+            shared.forwarding_pointers.date(rig.now);
+        }
+        let answer = rig.finish(first, ticket).unwrap();
+        assert!(answer.partial || answer.hits[0].id == ROWS, "{answer:?}");
+
+        rig.now += Duration::from_millis(1);
+        assert!(!rig.search_via(first, request(&BASE[..DIM], 10)).unwrap().partial);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue W9")]
 fn known_issue_w9_a_machine_that_was_paused_with_its_clock_returns_no_deleted_vector() {
     let mut rig = rig_of(&BUILT);

@@ -186,9 +186,12 @@ impl Leases {
             // Until the inherited log is applied again, the membership may be older than the one
             // under which this replica gave grants, so the holders are unknown.
             Some(_) if self.applied < self.inherited => None,
-            // Any current member may be a holder. A removed member holds no lease, because it was
-            // first demoted or had lost its state.
-            Some(_) => Some(membership.ids().map(with_progress).collect()),
+            // Any current member may be a holder. A removed member was first demoted or had lost its
+            // disk. But a lost disk may have come back in time for a grant of this boot.
+            Some(_) => {
+                let removed = self.given.keys().copied().filter(|&id| membership.get(id).is_none());
+                Some(membership.ids().chain(removed).map(with_progress).collect())
+            }
         };
         LeaseReport { applied: self.applied, holders }
     }

@@ -317,3 +317,35 @@ fn a_group_is_not_revived_without_a_voter_whose_disk_has_come_back() {
     cluster.run_for(ms(1200));
     cluster.keep("nobody serves", ms(5000), nobody_serves);
 }
+
+/// The member's removal is in the leader's log when its disk comes back. It gets a grant from a voter
+/// that has just restarted, and that then applies the removal.
+#[test]
+fn a_lost_disk_that_comes_back_as_its_member_is_removed_gives_no_stale_answer() {
+    // The logs end in a change of membership, so a restart needs no leader to apply all of them.
+    let mut cluster = Cluster::with_group(3, &[0, 1]);
+    cluster.set_replicas(GROUP, &[0, 1, 2]);
+    cluster.run_for(ms(5000));
+    cluster.kill(2);
+    cluster.run_for(ms(1500));
+    cluster.kill(1);
+    let original = cluster.servers[2].disk.clone();
+    cluster.restart_with(2, Disk::new());
+    // The leader hears of the loss after one tick, and proposes the removal at the next.
+    cluster.run_for(ms(100));
+    cluster.set_replicas(GROUP, &[0, 1]);
+    cluster.run_for(ms(100));
+    cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+
+    cluster.restart_with(2, original);
+    cluster.wait_until("0 has vouched", |c| c.groups(2).awaited_witnesses().len() == 1);
+    cluster.cuts.extend([(0, 2), (2, 0)]);
+    // This keeps the removal from committing until the grant has been given.
+    cluster.servers[0].link_delay = ms(60);
+    cluster.start(1);
+    cluster.wait_until("it answers", |c| c.answers(2));
+    cluster.isolate(2);
+    cluster.servers[0].link_delay = ms(0);
+    cluster.write();
+    assert!(!cluster.answers(2));
+}

@@ -138,10 +138,13 @@ fn a_replica_that_missed_its_own_removal_revives_nothing() {
     revive(&mut cluster, &[0, 1], &[2], &[3, 4, 5]);
     let is_idle = |c: &mut Cluster| c.leaders(GROUP).is_empty() && !c.answers(2);
     cluster.keep("nobody serves", ms(6000), is_idle);
+    // The three failed together, so each would otherwise wait for the others, and say nothing.
     cluster.start(3);
+    cluster.do_without(3, &[4, 5]);
     cluster.keep("nobody serves", ms(6000), is_idle);
-    // The three failed together, so none can be sure of its disk without the others.
-    (4..6).for_each(|server| cluster.start(server));
+    assert!(cluster.groups(3).is_admitted());
+    cluster.start(4);
+    cluster.do_without(4, &[5]);
     cluster.write();
     assert_eq!(cluster.groups(3).revivals(GROUP), 0);
 }

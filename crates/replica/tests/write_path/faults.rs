@@ -1,9 +1,10 @@
 //! Random writes while messages are lost, leaders change, and servers restart from checkpoints.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
+use trellis_consensus::RequiredWitnesses;
 use trellis_replica::{RequestId, Write, WriteOutcome, WritePathReply};
 use trellis_types::{PartitionId, ServerId};
 
@@ -164,15 +165,17 @@ fn a_list_of_ids_agrees_with_the_saved_writes_while_messages_are_lost_and_leader
     cluster.loss = 0.02;
     let mut registers: BTreeMap<_, _> = (0..IDS).map(|id| (id, Register::default())).collect();
     let mut lists = 0;
-    for round in 0..3000 {
-        // No list is answered while two servers are down, or one of them waits for the other.
-        if round >= 1000 && lists > 500 {
-            break;
-        }
+    for _ in 0..1000 {
         let id = cluster.rng.random_range(0..IDS / 10);
         let register = registers.get_mut(&id).unwrap();
         register.begin(&mut cluster, id);
         disturb(&mut cluster);
+        // No disk here is old, so when two servers are down the first to return need not wait.
+        let waived = BTreeSet::from_iter(cluster.crashed.keys().copied());
+        for server in cluster.servers.values_mut() {
+            let required = RequiredWitnesses { waived: waived.clone(), ..Default::default() };
+            server.groups.require_witnesses(required, |_| false);
+        }
         while register.follow(&mut cluster).is_none() {
             cluster.step();
         }

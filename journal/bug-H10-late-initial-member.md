@@ -12,6 +12,7 @@ as safe as any first start, since a member that has run before is never created 
 
 **Tests.** The three in `sim/src/late_members.rs`. The two in which the placement gives the member up fail without the fix. The member
 is cut off in them. One that restarts instead, after another voter has died, first waits for that voter or for `--without-witness`, as
-[L1](bug-L1-old-disk.md#what-cannot-be-had) requires.
+[L1](bug-L1-old-disk.md#what-cannot-be-had) requires. On four or more servers a cleverer rule could avoid that wait, so it is
+still a known issue: `known_issue_h10_a_server_that_returns_need_not_wait_for_one_that_died_long_after_it`.
 
 **Cost.** No format changes. Such a replica is reported as damaged until it has been repaired or removed.

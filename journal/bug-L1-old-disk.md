@@ -16,7 +16,7 @@ a restart it waits for exactly the set on its disk.
 | | Rule |
 |---|---|
 | Who is in it | The servers that share a group with it and are heard. Others make the running ones up to two. |
-| Dropping one | After 0.3 s if its connection has closed, and otherwise after 10 s of silence. Only while another is running, so a server that is cut off drops nobody. |
+| Dropping one | After 0.3 s if its connection has closed. If it is silent, after 1 s when two others are running or the server is stopping, and otherwise after 11 s. Only while another is running, so a server that is cut off drops nobody. |
 | Adding one | It is logged as pending. It counts once a present member has saved the position of that record. |
 | No set on the disk | Wait for every server, with metadata as new as any peer's. This is the rule until format 4 is finalized. |
 | A member was removed, or has lost its disk | The same, since it may have been the only one to know of an addition. `--revive` expects lost disks, and skips this. |
@@ -55,8 +55,26 @@ and 9). In the third they do. With a fourth server to confirm it, B takes back a
 waits for A. That might be avoided too, if A, on dropping C, handed what it knows of C to its own witnesses, and they could then all
 attest that it never took C back. That is not built.
 
-Two cases are beyond any rule. A disk from when the cluster had one server, if it hears nobody, is that server's honest disk. And if B is
-rolled back while A is emptied, two of the partition's three disks are lost, and nobody is left who knows.
+It is a known issue, under H10.
+
+Two cases cannot be told from honest runs, and there the choice is to go on.
+- A disk from when the cluster had one server, if it hears nobody, is that server's honest disk. Waiting for the addresses in `--join` would
+  catch some, but would stop every lone server that names peers which have yet to join. It is a known issue.
+- If B is rolled back while A is emptied, two of the partition's three disks are lost, and nobody is left who knows. It looks like a
+  power cut after which one disk is empty, from which the cluster must resume.
+
+## What a second look found
+- **A volume that was rolled forward passed for current.** A leader that is cut off writes hundreds of batches that nobody hears of. Rolled
+  back to before them, it has broken no promise, and saves writes. Rolled forward again, it was *ahead* of what its witnesses knew, and
+  they vouched for it. Each boot's positions now lie above all of the boot before (`LogBatcher::leap`). Test:
+  `a_volume_that_is_rolled_forward_to_a_longer_log_that_it_had_abandoned_is_found_out`. That takes format 4. It could still miss an abandoned
+  history that includes a restart of its own, if no witness saved a single step of that boot. No test has produced one.
+- **Replicas were moved to a waiting server**, and as the emptiest it got them first. They never arrived. The planner now passes it over.
+  Imports and growth still use it, since a group that it founds is cleared like any other. Test: `a_server_that_waits_for_a_dead_witness_is_given_no_replicas`.
+- **A server that had been silent for 3 s held up another's restart for good**, even among five. The 11 s are needed only where the last
+  running witness alone could take it back, so only there are they kept. Tests: `a_silent_server_is_dropped_within_the_grace_period_…`,
+  `a_server_that_stops_in_good_order_…`. With three servers, a crash within those 11 s still waits.
+- [W11](bug-W11-returned-disk.md), found by `a_volume_that_goes_back_and_forth_amid_random_faults_never_loses_a_write`.
 
 ## Tests
 - `consensus/src/tests/witnesses.rs` has a test for each rule. `a_rolled_back_volume_waits_for_its_only_witness_however_long` is the first
@@ -79,16 +97,17 @@ These tests asserted the loss, or a resumption from the table above, and were re
 | `while_most_of_the_cluster_is_silent_…_but_not_for_ever` | It waits for ever for the third replica, and for nobody else. |
 | `a_moved_directory_needs_all_its_partners_only_once`, `a_server_that_is_down_holds_the_format_back_…`, `a_restarted_server_names_a_dead_witness_…` | Time passes between one server's death and another's restart. |
 | `a_witness_that_comes_late_is_still_believed`, `a_group_is_not_revived_without_a_voter_…`, `two_histories_are_reported_…`, `a_replica_with_lost_blobs_…` | Their set-up uses `--without-witness` where it used the time-out. |
-| `a_replica_that_missed_its_own_removal_revives_nothing` | All three servers that failed together return at its end. |
-| `a_list_of_ids_agrees_with_the_saved_writes_…` | It goes on past its 1,000 rounds until it has checked its 500 lists. It had only 460 by then, with two servers down for much of the time. |
+| `a_replica_that_missed_its_own_removal_revives_nothing` | The servers that failed together use `--without-witness`, so the same two resume. |
+| `a_list_of_ids_agrees_with_the_saved_writes_…` | A server that restarts does without those that are down. The limits are the same. With the wait, 460 of its 1,000 lists were answered, and without it 990. |
 
 ## Cost
 - **Availability.** The three rows above wait for the missing server or for an operator. `status` and the log name it.
-- A server that waits has no part in any group that has a voter down, nor in new moves. If it restarts again meanwhile, it waits in all
+- A server that waits has no part in any group that has a voter down, and no replica is moved to it. If it restarts again meanwhile, it waits in all
   of its groups.
 - Until format 4 is finalized a restart waits for every server, so a dead one must be drained before an upgrade, or be named with
   `--without-witness`. Servers of an older build keep their time-out, and can still lose writes.
 - A restart no longer waits 30 s when most of the cluster is silent.
 - **Speed.** The first message from a new partner waits for two syncs and a round trip. A write with a replica down logs its commit index
   in syncs that it already needed. Neither was measured.
-- **Format 4:** two log records, two messages, a field of a claim and a field of a checkpoint.
+- **Format 4:** two log records, two messages, a field of a claim and a field of a checkpoint. A position takes about four more bytes once
+  its server has restarted.

@@ -31,8 +31,9 @@ pub type Placements = BTreeMap<PartitionId, Vec<ServerId>>;
 /// either return or be replaced, and moving other replicas meanwhile would only add to the risk.
 pub fn sharers(metadata: &Metadata, health: &impl ClusterHealth) -> Option<Vec<ServerId>> {
     let counts = replica_counts(metadata);
-    let (up, down): (Vec<_>, Vec<_>) =
+    let (mut up, down): (Vec<_>, Vec<_>) =
         metadata.staying_servers().partition(|&server| health.down_for(server).is_none());
+    up.retain(|&server| counts.contains_key(&server) || !health.awaits_witness(server));
     (!down.iter().any(|server| counts.contains_key(server)))
         .then(|| Room::of(metadata, health).large_enough(metadata, up))
 }

@@ -22,6 +22,8 @@ const ABORT_IMPORT_AFTER: Duration = Duration::from_secs(10);
 pub trait ClusterHealth {
     /// How long it is since the server was last heard, or `None` if it is up.
     fn down_for(&self, server: ServerId) -> Option<Duration>;
+    /// Whether the server waits for a witness of its disk, and so can join no running group.
+    fn awaits_witness(&self, server: ServerId) -> bool;
     fn has_room(&self, server: ServerId) -> bool;
     /// Whether the server has enough free memory to take more vectors.
     fn has_memory(&self, server: ServerId) -> bool;
@@ -162,7 +164,7 @@ pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, PartitionMet
 }
 
 pub(crate) fn can_receive(health: &impl ClusterHealth, server: ServerId) -> bool {
-    health.down_for(server).is_none() && health.has_room(server)
+    health.down_for(server).is_none() && health.has_room(server) && !health.awaits_witness(server)
 }
 
 /// How many of a server's replicas have yet to catch up with their leaders.

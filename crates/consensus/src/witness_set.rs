@@ -28,8 +28,9 @@ use crate::witness::{BootId, Incarnation};
 /// could not be added again if the other witnesses failed before it returned.
 const IDLE_TICKS: u32 = 100;
 /// The same for a witness whose connection has closed. It has probably stopped, and will then wait
-/// for its own witnesses in any case.
-const HUNG_UP_TICKS: u32 = 3;
+/// for its own witnesses in any case. A silent one is kept no longer if two others could each confirm
+/// its return.
+const BRIEF_TICKS: u32 = 3;
 /// Servers that share no group with this one make the running witnesses up to this many, so that
 /// one failure leaves another to confirm additions.
 const MIN_RUNNING: usize = 2;
@@ -186,7 +187,9 @@ impl WitnessSet {
             }
             let idle_ticks = self.idle_ticks.entry(witness).or_default();
             *idle_ticks += 1;
-            if *idle_ticks >= if peers.has_hung_up(witness) { HUNG_UP_TICKS } else { IDLE_TICKS } {
+            let is_brief =
+                peers.has_hung_up(witness) || !peers.is_heard(witness) && running >= MIN_RUNNING;
+            if *idle_ticks >= if is_brief { BRIEF_TICKS } else { IDLE_TICKS } {
                 tracing::info!(%witness, "a restart will no longer wait for this server");
                 list.confirmed.remove(&witness);
                 list.pending.remove(&witness);
@@ -198,6 +201,15 @@ impl WitnessSet {
         if list.pending.is_empty() {
             self.addition = None;
         }
+    }
+
+    /// Drops the silent witnesses at once, for a server that is about to stop. To keep them could only
+    /// make its restart wait longer.
+    pub fn drop_silent(&mut self, peers: &Peers) {
+        let all = self.list.iter().flat_map(WitnessList::all);
+        let silent = all.map(|(witness, _)| witness).filter(|&witness| !peers.is_heard(witness));
+        self.idle_ticks.extend(silent.map(|witness| (witness, IDLE_TICKS)));
+        self.drop_idle(peers);
     }
 
     fn confirm(&mut self) {

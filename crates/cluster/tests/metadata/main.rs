@@ -37,6 +37,10 @@ impl ClusterHealth for Cluster {
         self.down.get(&server).copied()
     }
 
+    fn awaits_witness(&self, _: ServerId) -> bool {
+        false
+    }
+
     fn has_room(&self, _: ServerId) -> bool {
         true
     }

@@ -261,7 +261,11 @@ impl Groups {
             true => "this server can work with no further peer until one of these servers answers",
             false => "this data directory may be old; start these servers, which can tell",
         };
-        tracing::warn!(?servers, "{what}; see \"Requiring a witness\" in docs/operations.md");
+        tracing::warn!(
+            ?servers,
+            "{what}; if one is gone for good, restart this server with --without-witness ID; see \
+             \"Requiring a witness\" in docs/operations.md"
+        );
     }
 
     /// Returns the next output. New work is gathered only when all earlier outputs have been taken,

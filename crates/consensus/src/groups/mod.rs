@@ -77,6 +77,10 @@ impl Groups {
         let Recovery { incarnation, directory, groups: fragments, retired, witness, .. } = recovery;
         let boot_id = BootId(config.seed);
         let witnesses = WitnessSet::new(recovery.witnesses);
+        // Only a log of format 4 has a set. An older build would let the position fall back.
+        if witnesses.list().is_some() {
+            log.leap();
+        }
         let (mut groups, mut partners) = (BTreeMap::new(), BTreeSet::new());
         for (id, fragments) in fragments {
             let durable = fragments.finish()?;
@@ -399,6 +403,10 @@ impl Groups {
     /// Stops taking part in all groups and releases the leases, so that writes need not wait for
     /// them to lapse. Call it when the server is about to stop.
     pub fn leave(&mut self) {
+        if self.is_admitted() {
+            self.witnesses.drop_silent(&self.peers);
+            self.witnesses.advance(self.config.server, self.boot_id, &mut self.effects);
+        }
         if self.admission.is_active() {
             self.admission = Admission::Left { was_waiting: !self.is_admitted() };
             self.groups.values_mut().for_each(|group| group.release_lease(&mut self.effects));

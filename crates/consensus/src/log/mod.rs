@@ -28,7 +28,8 @@ struct RecordBatch {
     /// batches.
     incarnation: Incarnation,
     /// The log's position, which witnesses remember: one more than the number of the last batch
-    /// that held anything but `Witnessed` records. See also `LogBatcher::is_position_frozen`.
+    /// that held anything but `Witnessed` records. See also `LogBatcher::is_position_frozen`
+    /// and `LogBatcher::leap`.
     position: u64,
     records: Vec<LogRecord>,
 }

@@ -15,6 +15,8 @@ const RESTATEMENTS_PER_LOG: u64 = 16;
 /// The most batches that a log should have. This is limited as well as its bytes, because a batch
 /// may take a page of the disk however small it is.
 const BATCHES_PER_LOG: u64 = 1 << 15;
+/// The low bits of a position count batches, and the others count boots. See [`LogBatcher::leap`].
+const BATCH_BITS: u32 = 40;
 
 /// A batch that is on its way to the disk.
 #[derive(Debug)]
@@ -32,6 +34,8 @@ pub(crate) struct LogBatcher {
     /// The open batch must be written even if it stays empty.
     awaited: bool,
     position: u64,
+    /// The high bits of the positions that this boot reaches.
+    leaps: u64,
     /// While this is set, no batch advances the position. It is set while a restarted server waits
     /// for its witnesses. Otherwise an old disk could reach the position that the witnesses
     /// remember, and be mistaken for a current disk after a second restart.
@@ -58,6 +62,7 @@ impl LogBatcher {
     pub fn resume(first_batch: u64, batch_bytes: &[u32], position: u64, target_bytes: u64) -> Self {
         let mut log = Self { position, synced_position: position, target_bytes, ..Self::default() };
         (log.next_batch, log.kept_from) = (first_batch, first_batch);
+        log.leaps = position >> BATCH_BITS;
         for &bytes in batch_bytes {
             if log.is_restatement_due() {
                 log.note_restatement();
@@ -66,6 +71,13 @@ impl LogBatcher {
             log.next_batch += 1;
         }
         log
+    }
+
+    /// Makes this boot's first step pass every position that the boot before it could have reached.
+    /// That one may have written much that nobody heard of, before its volume was rolled back. If the
+    /// volume is later rolled forward again, it must not pass for the longer log.
+    pub fn leap(&mut self) {
+        self.leaps += 1;
     }
 
     /// Adds a record to the open batch, and returns that batch's number.
@@ -188,7 +200,7 @@ impl LogBatcher {
         // new claim to save, and idle servers would never stop writing.
         let advances_position = |record: &LogRecord| !matches!(record, LogRecord::Witnessed { .. });
         if !self.is_position_frozen && self.records.iter().any(advances_position) {
-            self.position = self.next_batch;
+            self.position = (self.leaps << BATCH_BITS) + self.next_batch;
         }
         let (position, records) = (self.position, std::mem::take(&mut self.records));
         let record = format::encode(&RecordBatch { number, incarnation, position, records });

@@ -335,3 +335,53 @@ fn a_seed_replays_exactly() {
         |cluster: Cluster| (cluster.now, cluster.counts.packets, cluster.servers[0].disk.clone());
     assert!(outcome(run(7, |_| false)) == outcome(run(7, |_| false)));
 }
+
+/// Like `roll_back_amid_faults`, but the volume is swapped again and again, also for a state that an
+/// earlier swap abandoned or that is of an earlier incarnation, while packets are lost and late.
+#[test]
+fn a_volume_that_goes_back_and_forth_amid_random_faults_never_loses_a_write() {
+    for seed in seeds().step_by(2) {
+        println!("seed {seed}");
+        let size = [3, 4, 5, 3, 9][seed as usize % 5];
+        let mut cluster = Cluster::new(size, seed);
+        let last = Vec::from_iter((0..size).rev().take(3));
+        let placement = BTreeMap::from([(GROUPS[0], vec![0, 1, 2]), (GROUPS[1], last)]);
+        placement.iter().for_each(|(&group, servers)| cluster.create(group, servers));
+        let mut trial = Trial { cluster, placement, has_read_replicas: false };
+        trial.recover();
+        let others = |c: &Cluster| {
+            Vec::from_iter((0..size).filter(|&s| s != 2).map(|s| c.groups(s).incarnation()))
+        };
+        let (before, mut snapshots) = (others(&trial.cluster), Vec::new());
+        for _ in 0..25 {
+            let cluster = &mut trial.cluster;
+            snapshots.push(cluster.servers[2].disk.clone());
+            if cluster.rng.random_bool(0.3) {
+                let back = cluster.rng.random_range(0..snapshots.len().min(5));
+                cluster.restart_with(2, snapshots[snapshots.len() - 1 - back].clone());
+            }
+            cluster.cuts.clear();
+            cluster.mishaps = [0.0, 0.0, 0.1][cluster.rng.random_range(0..3)];
+            for server in 0..size {
+                match cluster.rng.random_range(0..3 * size + 2) {
+                    0 => cluster.hang_up(server),
+                    1 | 2 => cluster.isolate(server),
+                    _ if !cluster.is_running(server) && cluster.rng.random() => {
+                        cluster.start(server)
+                    }
+                    _ => {}
+                }
+            }
+            if cluster.rng.random_bool(0.2) {
+                let mut servers = Vec::from_iter(0..size);
+                servers.shuffle(&mut cluster.rng);
+                servers.truncate(3);
+                trial.placement.insert(GROUPS[cluster.rng.random_range(0..GROUPS.len())], servers);
+            }
+            let steps = [3, 15, 60, 100, 200][cluster.rng.random_range(0..5)];
+            trial.load(steps);
+        }
+        trial.recover();
+        assert_eq!(others(&trial.cluster), before, "a current disk was taken for an old one");
+    }
+}

@@ -8,7 +8,7 @@ use trellis_types::{PartitionId, ServerId};
 
 use super::cluster::{Cluster, GROUP, ids, ms};
 use super::host::Disk;
-use crate::RequiredWitnesses;
+use crate::{RequiredWitnesses, Urgency};
 
 const GRACE: Duration = ms(2000);
 /// Longer than a silent witness is kept.
@@ -297,4 +297,73 @@ fn a_replica_keeps_its_history_from_a_leader_that_would_replace_it_with_a_snapsh
         cluster.run_for(ms(5000));
         assert_eq!(Vec::from_iter(cluster.groups(witness).forked()), [GROUP]);
     }
+}
+
+/// A leader that is cut off goes on writing for a while, and no witness hears of that.
+#[test]
+fn a_volume_that_is_rolled_forward_to_a_longer_log_that_it_had_abandoned_is_found_out() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(GRACE);
+    cluster.isolate(0);
+    let (common, incarnation) = (cluster.servers[0].disk.clone(), cluster.groups(0).incarnation());
+    while cluster.propose(0, GROUP, Urgency::Prompt).is_ok() {
+        cluster.run_for(ms(3));
+    }
+    cluster.kill(0);
+    let abandoned = cluster.servers[0].disk.clone();
+
+    cluster.restart_with(0, common);
+    cluster.cuts.clear();
+    cluster.wait_until("it answers", |c| c.answers(0));
+    assert_eq!(cluster.groups(0).incarnation(), incarnation, "it lost nothing that it promised");
+    cluster.isolate(2);
+    cluster.write();
+
+    cluster.kill(1);
+    cluster.restart_with(0, abandoned);
+    cluster.cuts.clear();
+    cluster.assert_found_out(0, 1);
+    cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+}
+
+#[test]
+fn a_silent_server_is_dropped_within_the_grace_period_if_two_others_can_take_it_back() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.create(PartitionId(1), &[1, 2, 3]);
+    cluster.run_for(GRACE);
+    cluster.isolate(2);
+    cluster.run_for(GRACE);
+    cluster.kill(1);
+    cluster.start(1);
+    assert!(cluster.write() < GRACE);
+
+    cluster.kill(0);
+    cluster.cuts.clear();
+    assert!(cluster.write() < GRACE);
+}
+
+#[test]
+fn a_server_that_stops_in_good_order_will_not_wait_for_one_that_has_just_fallen_silent() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(GRACE);
+    cluster.kill(2);
+    cluster.run_for(ms(1000));
+    cluster.act(1, |process| process.groups.leave());
+    cluster.run_for(ms(10));
+    cluster.kill(1);
+    cluster.start(1);
+    assert!(cluster.write() < GRACE);
+}
+
+/// Server 0 had stopped listening to server 2, and could not have begun again without telling one of
+/// the servers that are still up. But they cannot tell server 2 so.
+#[test]
+#[should_panic(expected = "known issue H10")]
+fn known_issue_h10_a_server_that_returns_need_not_wait_for_one_that_died_long_after_it() {
+    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+    cluster.hang_up(2);
+    cluster.run_for(LONG);
+    cluster.hang_up(0);
+    cluster.start(2);
+    assert!(cluster.try_write(GROUP, LONG).is_some(), "known issue H10");
 }

@@ -161,6 +161,11 @@ impl ClusterHealth for MemberContext {
         (!self.liveness.is_up(server)).then(silence)
     }
 
+    fn awaits_witness(&self, server: ServerId) -> bool {
+        let condition = self.liveness.condition(server);
+        condition.is_some_and(|condition| !condition.awaited_witnesses.is_empty())
+    }
+
     fn has_room(&self, server: ServerId) -> bool {
         self.liveness.condition(server).is_some_and(|condition| !condition.disk_full)
     }

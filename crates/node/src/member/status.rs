@@ -58,7 +58,9 @@ pub fn status(
         warnings.extend(heartbeat.condition.awaited_witnesses.iter().map(|witness| {
             format!(
                 "server {server} takes no part until server {witness} confirms that its disk \
-                 is not old, except in partitions whose servers all have; see \"Requiring a witness\" in docs/operations.md"
+                 is not old, except in partitions whose voters are all up; if server {witness} is \
+                 gone for good, restart server {server} with --without-witness {witness}; see \
+                 \"Requiring a witness\" in docs/operations.md"
             )
         }));
     }

@@ -1,6 +1,7 @@
 //! A restarted server's wait for its witnesses, with and without the setting `require_witness`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use trellis_cluster::{ClusterSettings, MetadataCommand, Settings};
 use trellis_node::{Config, Input, Reply, Request, WriteOutcome};
@@ -173,4 +174,56 @@ fn by_default_a_restart_waits_for_a_server_that_has_just_died_and_not_for_one_lo
         cluster.run_for(2);
         assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
     }
+}
+
+/// Server f returns with no replica left, which would make it the first choice for any new one.
+#[test]
+fn a_server_that_waits_for_a_dead_witness_is_given_no_replicas() {
+    let impatient = |address| Config { rebuild_after: Duration::from_secs(3), ..config(address) };
+    let mut cluster = Cluster::default();
+    for address in ["a", "b", "c", "d", "e", "f"] {
+        cluster.start(address, impatient(address), Arc::default());
+        cluster.until_ready(address);
+    }
+    let create = |cluster: &mut Cluster, name: &str| {
+        let create = Request::Create(Settings { name: name.into(), ..settings() });
+        let reply = cluster.ask("a", create);
+        assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
+        cluster.run_for(3);
+    };
+    ["on-a-b-c", "on-d-e-f"].into_iter().for_each(|name| create(&mut cluster, name));
+    let disk = cluster.kill("f");
+    cluster.run_for(LONG_DEAD_S);
+    cluster.kill("e");
+    cluster.start("f", impatient("f"), disk);
+    cluster.run_for(10);
+    create(&mut cluster, "later");
+
+    let Reply::Status(status) = cluster.ask("a", Request::Status) else { panic!("no status") };
+    let waits = |text: &String| text.contains("restart server 5 with --without-witness 4");
+    assert!(status.warnings.iter().any(waits), "{:?}", status.warnings);
+    for &partition in status.metadata.partitions.keys() {
+        let placement = status.metadata.placement(partition);
+        assert!(placement.len() == 3 && placement.iter().all(|s| s.0 < 4), "{placement:?}");
+    }
+}
+
+/// Such a disk knows of nobody to ask, and holds the same bytes as that of a cluster that never grew.
+#[test]
+#[should_panic(expected = "known issue L1")]
+fn known_issue_l1_a_disk_from_when_the_cluster_had_one_server_does_not_answer_alone() {
+    let mut cluster = Cluster::of(&["a"]);
+    let collection = cluster.create();
+    let old = cluster.hosts["a"].disk.image();
+    for address in ["b", "c"] {
+        cluster.start(address, config(address), Arc::default());
+        cluster.until_ready(address);
+    }
+    cluster.run_for(10);
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+
+    ["a", "b", "c"].into_iter().for_each(|address| drop(cluster.kill(address)));
+    cluster.start("a", config("a"), Arc::new(old));
+    cluster.run_for(10);
+    assert!(!is_ready(&cluster, "a") || cluster.stored("a", collection) == [1], "known issue L1");
 }

@@ -85,7 +85,8 @@ Two cases cannot be told from honest runs, and there the choice is to go on.
 - The simulator no longer holds a rolled-back server down until a witness is up, and stages the worst case with the setting off too.
 
 With the time-out put back, five of the first group and the random test fail. With the fix, 1,800 fresh seeds of the random test passed, and
-900 of the simulator.
+900 of the simulator. With the wait for logged witnesses taken out, `an_emptied_server_that_rejoins_…`, `by_default_a_restart_waits_…` and
+`a_rolled_back_volume_loses_nothing` fail too.
 
 These tests asserted the loss, or a resumption from the table above, and were replaced.
 

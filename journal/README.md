@@ -79,3 +79,58 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md).
 - [rivals.md](rivals.md): one graph compared with independent shards on the same engine, searching all shards or only the nearest.
 - [baseline.md](baseline.md): the throughput of the first complete version, and what limited it.
 - [where-it-stands.md](where-it-stands.md): what limits throughput now, and what to try next.
+
+## Bugs
+An audit of commit e9ff9b4 gave each bug an id: L for lost data, W for a wrong answer, H for a crash or a hang, S for security and A for
+availability. Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The README's
+[known issues](../README.md#known-issues) are what is still open.
+
+- [bug-L1-old-disk.md](bug-L1-old-disk.md): an old disk lost saved writes.
+- [bug-L2-revival-that-missed-writes.md](bug-L2-revival-that-missed-writes.md): reviving a replica that had missed writes lost new writes and crashed servers.
+- [bug-L3-revival-during-a-rebuild.md](bug-L3-revival-during-a-rebuild.md): `--revive` did nothing during a rebuild.
+- [bug-L4-second-cluster.md](bug-L4-second-cluster.md): an emptied server founded a second cluster.
+- [bug-L5-another-cluster.md](bug-L5-another-cluster.md): nobody checked which cluster answered.
+- [bug-L6-stale-block.md](bug-L6-stale-block.md): a stale block passed its checksum.
+- [bug-L7-forged-log-batch.md](bug-L7-forged-log-batch.md): chosen vectors forged a batch of the log.
+- [bug-L8-locked-file.md](bug-L8-locked-file.md): a locked file was taken for a missing one.
+- [bug-L9-import-bit-flip.md](bug-L9-import-bit-flip.md): one flipped bit between import builders.
+- [bug-L10-started-copy.md](bug-L10-started-copy.md): starting a copy of a data directory made the cluster give up sound replicas.
+- [bug-L11-lost-log-tail.md](bug-L11-lost-log-tail.md): a lost newest log file went unnoticed.
+- [bug-L12-local-tools.md](bug-L12-local-tools.md): the local commands and `export` acted on the wrong data.
+- [bug-L13-three-damaged-replicas.md](bug-L13-three-damaged-replicas.md): three replicas that were damaged in different blobs could not be repaired.
+- [bug-L13-unknown-outcomes.md](bug-L13-unknown-outcomes.md): unknown outcomes that were reported as failures.
+- [bug-L14-no-survivor.md](bug-L14-no-survivor.md): a group with no surviving replica cannot be revived (open).
+- [bug-W1-unsettled-outbox.md](bug-W1-unsettled-outbox.md): outbox messages left before their entry had settled.
+- [bug-W2-large-coordinates.md](bug-W2-large-coordinates.md): a large coordinate, or only tiny ones, hid saved vectors.
+- [bug-W3-deadline.md](bug-W3-deadline.md): hard searches missed the default deadline.
+- [bug-W4-rounded-query.md](bug-W4-rounded-query.md): an f16 collection walked towards the rounded query.
+- [bug-W5-dot-product.md](bug-W5-dot-product.md): three kinds of data missed the target under the dot product.
+- [bug-W6-later-groups.md](bug-W6-later-groups.md): tight groups that came after the cells were missed whole.
+- [bug-W7-partial-replies.md](bug-W7-partial-replies.md): `measured_recall` left out partial replies and errors.
+- [bug-W7-shadow-codes.md](bug-W7-shadow-codes.md): the shadow search shared the blind spots of what it checked.
+- [bug-W8-padding.md](bug-W8-padding.md): `search_many` padded with a legal id.
+- [bug-W8-parquet-misread.md](bug-W8-parquet-misread.md): Parquet files were misread silently.
+- [bug-W9-admitted.md](bug-W9-admitted.md): three wrong answers that the documents admitted.
+- [bug-W10-searches-after-a-revival.md](bug-W10-searches-after-a-revival.md): searches of a read-only collection contradicted its gets.
+- [bug-H1-pinned-log.md](bug-H1-pinned-log.md): one stuck group kept the whole log.
+- [bug-H2-metadata-majority.md](bug-H2-metadata-majority.md): the metadata lost its majority for good.
+- [bug-H3-full-memory.md](bug-H3-full-memory.md): full memory was a deadlock.
+- [bug-H4-placement-ignores-memory.md](bug-H4-placement-ignores-memory.md): placement ignored memory.
+- [bug-H5-unbounded-traffic.md](bug-H5-unbounded-traffic.md): traffic between servers had no bound in bytes.
+- [bug-H6-linking-collapses.md](bug-H6-linking-collapses.md): linking collapsed when a new collection first spread over many servers.
+- [bug-H7-copies-of-snapshots.md](bug-H7-copies-of-snapshots.md): copies of snapshots filled disks, or never ended.
+- [bug-H8-imports-and-creates-ignore-memory.md](bug-H8-imports-and-creates-ignore-memory.md): imports and creates ignored `--memory`.
+- [bug-H8-imports-at-once.md](bug-H8-imports-at-once.md): imports that began together broke each other's connections.
+- [bug-H9-all-addresses-change.md](bug-H9-all-addresses-change.md): a cluster whose addresses all changed never formed again.
+- [bug-H10-late-initial-member.md](bug-H10-late-initial-member.md): an imported partition stayed down with two of its three voters up.
+- [bug-H11-python-hangs.md](bug-H11-python-hangs.md): the blocking Python client hung.
+- [bug-H12-drain-panic.md](bug-H12-drain-panic.md): the metadata's leader could panic as a drain ended.
+- [bug-H12-io-errors.md](bug-H12-io-errors.md): a read error stopped a server instead of starting a repair.
+- [bug-H12-start-after-drain.md](bug-H12-start-after-drain.md): `cluster start` failed after a drain.
+- [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down.
+- [bug-S2-costly-searches.md](bug-S2-costly-searches.md): one search could harm all others.
+- [bug-S3-round-the-budget.md](bug-S3-round-the-budget.md): ways round the memory budget.
+- [bug-S4-certificates.md](bug-S4-certificates.md): certificates that were trusted too far, or expired unannounced.
+- [bug-S5-limits-as-stated.md](bug-S5-limits-as-stated.md): limits that did not hold as stated.
+- [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.
+- [bug-A4-reach-of-a-lost-partition.md](bug-A4-reach-of-a-lost-partition.md): a lost partition reaches far (open).

@@ -17,10 +17,13 @@ refused for lack of memory. And a round of reclaiming waited for every partition
 
 Between its return and its sweep, such a partition has edges that lead to a free slot, which a search ignores, or to another vertex,
 which is just a poor edge. It then loses any good edge that it has made to a reused slot meanwhile, and links again as after any sweep.
+Those edges break promise 13, which is [W12](bug-W12-edges-after-a-long-outage.md).
 
 **Tests.** `deleting_makes_room_on_a_server_whose_memory_is_full`, `a_change_of_cells_ends_even_though_memory_is_full`,
 `slots_level_off_while_a_partition_is_lost_and_no_edge_dangles_after_it_returns`, and
 `a_packed_slab_takes_memory_only_for_its_vertices_and_scores_them_as_before`. The graph's property test also packs.
+One script that first showed the bug imported 63 MiB into servers of 64 MiB, which [H8](bug-H8-imports-and-creates-ignore-memory.md)'s fix
+refuses. It passed before that fix, and a copy that restarts the servers with less memory after the import passes since.
 
 **Cost.** Format 4: two commands, a field of a partition's state, and a kind of entry in the graph's journal. Nothing is packed or excused
 before the upgrade is finalized. Reading a row costs a branch, and in a packed slab one more lookup. Scanning a packed slab first copies

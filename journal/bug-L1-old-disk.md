@@ -109,6 +109,9 @@ These tests asserted the loss, or a resumption from the table above, and were re
   `--without-witness`. Servers of an older build keep their time-out, and can still lose writes.
 - A restart no longer waits 30 s when most of the cluster is silent.
 - **Speed.** The first message from a new partner waits for two syncs and a round trip. A write with a replica down logs its commit index
-  in syncs that it already needed. Neither was measured.
+  in syncs that it already needed. Neither was measured by itself.
 - **Format 4:** two log records, two messages, a field of a claim and a field of a checkpoint. A position takes about four more bytes once
   its server has restarted.
+
+Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: a start of all ten servers takes 2.4 to 2.8 s where it took 2.0 to
+2.4, and under load the median write takes a fifth longer. No server was down in those runs.

@@ -26,3 +26,6 @@ write (`MemoryDisk::lose_write`).
   For segments that is about 410 bytes for each vector of 96 floats, which a start did not read before. The time was not measured.
 - Two replicas that write the same long blob no longer give it the same name, so a repair takes a peer's checkpoint where it might
   have refetched one blob. An import's blobs are written once and copied, so they are still the same everywhere.
+
+Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: searches a second with warm caches, and the time of an import, are
+unchanged. Searches that read from disk were not timed.

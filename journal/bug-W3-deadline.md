@@ -61,3 +61,6 @@ We also compared 600 rows of 33 other cases, at k of 1, 10 and 100, with 200 que
 0.9974 to 0.9970. The other cases were not run again. **Costly searches for one result lose most**: the worst row went from 1.0 to 0.96, and
 so misses the aim of `tests/hard` that at most 0.5% be poor. The Gaussian rows are at the limit of what 50 ms can do: on a simulated slow machine, 7% of their
 searches were partial. No format has changed.
+
+Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: on the stand-in, recall and searches a second are unchanged. At
+20,000 a second p99 fell from 34 ms to 25, and failures from 0.33% to 0.03%.

@@ -28,5 +28,8 @@ without their mends.
 - Read replicas took the room that a rebuild needed, for as long as they stayed hot. A voter is now placed as if they were not there, and
   they are retired from a server that has been given too much.
 
+On real processes of 64 MiB, a replacement had 10 or 11 of 12 partitions before the mend, and all of them after it. It then goes over
+`--memory` as far as the servers that it copies do ([H13](bug-H13-small-servers-exceed-memory.md)).
+
 **Cost.** A partition stays at two replicas while no server has room for a third. A small server's memory goes unused. Each pair of servers
 exchanges one more small message a second, which was not measured. No format changed.

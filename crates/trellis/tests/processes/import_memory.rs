@@ -50,3 +50,21 @@ fn known_issue_h8_building_long_vectors_keeps_within_the_smallest_memory() {
     let peak_mib = peak_mib(&cluster);
     assert!(peak_mib <= 64, "known issue H8: the server took {peak_mib} MiB");
 }
+
+/// Upserts are refused only when a tenth is left, which is less than the rest of the process needs.
+#[test]
+#[should_panic(expected = "known issue H13")]
+fn known_issue_h13_upserts_keep_a_small_server_within_its_memory() {
+    let cluster = cluster(1, 64);
+    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 380_000] }, &[]);
+    // This forgets the import's peak, on kernels that allow it.
+    _ = std::fs::write(format!("/proc/{}/clear_refs", cluster.servers()[0].pid), "5");
+    let (http, vectors) = (cluster.http(0), Vectors::base(10_000, 96));
+    http.create("more", json!({"dim": 96})).ok();
+    let points = vectors.rows().map(|(id, vector)| json!({"id": id, "vector": vector}));
+    for points in Vec::from_iter(points).chunks(1000) {
+        http.post("more", "upsert", json!({"points": points}));
+    }
+    let peak_mib = peak_mib(&cluster);
+    assert!(peak_mib <= 64, "known issue H13: the server took {peak_mib} MiB");
+}

@@ -102,8 +102,11 @@ impl Walk<'_> {
             self.local_graph.look_up();
             for position in 0..self.edges.len() {
                 let (vertex, _) = self.edges[position];
-                if self.local_graph.is_here(vertex) {
-                    self.mark_searched(self.local_graph.local_slab(vertex).partition);
+                // The slab itself may be missing: a revived partition can lack slabs to which other
+                // partitions have edges, and no other replica of it has them either.
+                let cell = self.local_graph.address(vertex).cell;
+                if let Some(partition) = self.local_graph.partition_here(cell) {
+                    self.mark_searched(partition);
                 }
             }
             self.follow_edges();

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use trellis_graph::Graph;
 use trellis_search::SearchError;
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_types::{Metric, Moment, PartitionId, ServerId};
@@ -107,6 +108,16 @@ fn only_searches_that_need_a_lost_partition_are_partial_and_they_name_it() {
     let full: Vec<usize> = partitions.iter().map(|placement| full_without(placement.id)).collect();
     assert!(full.iter().any(|&full| full > 100), "{full:?} of 200 were full");
     assert!(full.iter().sum::<usize>() > 90 * full.len(), "{full:?} of 200 were full");
+}
+
+#[test]
+fn edges_into_cells_that_a_revived_partition_never_had_leave_no_search_partial() {
+    let (mut rig, revived) = (rig_of(&BUILT), PartitionId(1));
+    replicas(&rig, revived).for_each(|shared| shared.write().graph = Graph::new(DIM, 8));
+    for query in queries() {
+        let answer = rig.search(request(query, 10)).unwrap();
+        assert!(!answer.partial && answer.hits.len() == 10, "{answer:?}");
+    }
 }
 
 #[test]

@@ -173,8 +173,9 @@ impl PointerSources {
     /// Records how far back these replicas' pointers go, if the search may be older than that. Call
     /// this after [`Self::collect_hits`], once the baton has been charged for its visit.
     pub fn note_forgotten(&self, baton: &mut Baton, now: Moment) {
-        let forgotten =
-            self.replicas.iter().map(|(at, _)| at.forwarding_pointers.forgotten_until());
+        // A replica that has just arrived has no older pointers, but no search has relied on it.
+        let used = self.replicas.iter().filter(|(at, _)| at.has_had_lease());
+        let forgotten = used.map(|(at, _)| at.forwarding_pointers.forgotten_until());
         let Some(memory) = forgotten.flatten().max().map(|until| now - until) else { return };
         baton.result_set.partial |= memory <= baton.age();
         // A baton is not charged for its time on the network, so only its coordinator knows its age.

@@ -64,6 +64,7 @@ pub struct SharedIndex {
     lease_until_nanos: AtomicU64,
     settled: AtomicU64,
     leads: AtomicBool,
+    has_had_lease: AtomicBool,
     is_withheld: AtomicBool,
     visits: AtomicU32,
     /// The provisional vertices, by id. There are usually none, and `has_provisional` lets searches
@@ -85,6 +86,7 @@ impl SharedIndex {
             lease_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
             leads: AtomicBool::new(false),
+            has_had_lease: AtomicBool::new(false),
             is_withheld: AtomicBool::new(false),
             visits: AtomicU32::new(0),
             provisional: RwLock::default(),
@@ -194,6 +196,11 @@ impl SharedIndex {
         now < self.lease_until() && !self.is_withheld.load(Ordering::SeqCst)
     }
 
+    /// Until it has, no search can have read the index.
+    pub fn has_had_lease(&self) -> bool {
+        self.has_had_lease.load(Ordering::SeqCst)
+    }
+
     /// Keeps searches out, whatever the lease, while the index may contradict other partitions.
     pub fn set_withheld(&self, is_withheld: bool) {
         self.is_withheld.store(is_withheld, Ordering::SeqCst);
@@ -201,6 +208,7 @@ impl SharedIndex {
 
     /// Extends the lease or, with an earlier moment, gives it up.
     pub fn set_lease_until(&self, until: Moment) {
+        self.has_had_lease.fetch_or(until > Moment::ZERO, Ordering::SeqCst);
         self.lease_until_nanos.store(until.as_nanos(), Ordering::SeqCst);
     }
 }

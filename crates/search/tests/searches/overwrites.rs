@@ -1,10 +1,11 @@
 //! Searches that meet an id in the middle of an overwrite.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_search::{Answer, EngineRequest};
 use trellis_standin::{DIM, exact_neighbours};
-use trellis_store::{ForwardingPointer, Provisional};
+use trellis_store::{ForwardingPointer, Provisional, SharedIndex};
 use trellis_types::{Address, Metric, Moment, PartitionId, ServerId};
 use trellis_vector::fingerprint;
 
@@ -157,6 +158,30 @@ fn a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial() {
         replicas(&rig, home).for_each(|shared| shared.set_provisional(ROWS, None));
         let later = rig.search_via(first, patient()).unwrap();
         assert_eq!((later.partial, later.hits[0].id), (false, ROWS));
+    }
+}
+
+#[test]
+fn a_replica_that_arrives_during_a_search_makes_it_partial_only_if_it_could_be_read() {
+    for is_leased in [false, true] {
+        let mut rig = rig_of(&BUILT);
+        let new = &QUERIES[..DIM];
+        begin_overwrite(&rig, new);
+        rig.now += Duration::from_millis(1);
+        let arrival = Arc::new(SharedIndex::new(BUILT.partitions[0].index().unwrap()));
+        arrival.forwarding_pointers.forget_until(rig.now);
+        if is_leased {
+            // A search may have read it before it gave the lease up.
+            arrival.set_lease_until(Moment::NEVER);
+        }
+        arrival.set_lease_until(Moment::ZERO);
+        let all = rig.layout.partitions.iter().map(|placement| placement.id);
+        for view in rig.views.values_mut() {
+            let local = &mut view.collections.get_mut(&COLLECTION).unwrap().local;
+            let lacked = all.clone().find(|id| !local.contains_key(id)).unwrap();
+            local.insert(lacked, arrival.clone());
+        }
+        assert_eq!(rig.search(request(new, 10)).unwrap().partial, is_leased);
     }
 }
 

@@ -23,9 +23,9 @@ write (`MemoryDisk::lose_write`).
 
 **Cost.** No format changed: the salt is part of a blob's id, and older builds accept any.
 - Loading a replica reads 256 KiB more for each long blob. While a long blob of an older build remains, each start reads all of it.
-  For segments that is about 410 bytes for each vector of 96 floats, which a start did not read before. The time was not measured.
+  For segments that is about 410 bytes for each vector of 96 floats, which a start did not read before. That was not timed by itself.
 - Two replicas that write the same long blob no longer give it the same name, so a repair takes a peer's checkpoint where it might
   have refetched one blob. An import's blobs are written once and copied, so they are still the same everywhere.
 
 Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: searches a second with warm caches, and the time of an import, are
-unchanged. Searches that read from disk were not timed.
+unchanged. A start of all ten servers takes 2.4 to 2.8 s where it took 2.0 to 2.4, after a clean stop. Searches that read from disk were not timed.

@@ -20,7 +20,7 @@ And `check` compared the number of ids in the directory with the number of live 
 
 **Cost.** Two optional protobuf fields, and a field of the check's census in format 4. An import hashes its data twice more for
 each hop. `check` now reads each leader's records from disk, about 410 bytes for each vector of 96 floats, where it read only RAM.
-Neither time was measured.
+Neither was timed by itself.
 
 Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: an import of 10M vectors takes 159 s where it took 162, and
 `check` of them 16 s where it took 3.6. We put that down to this fix, since `check` now reads every record.

@@ -162,6 +162,32 @@ fn a_count_that_is_called_current_is_exact_however_vectors_move() {
 }
 
 #[test]
+fn cells_merge_once_a_collection_has_emptied_though_its_last_deletes_are_too_few_for_a_plan() {
+    let mut cluster = Cluster::default();
+    let growth = Some(Growth { min_writes: 200, reassignments_per_s: 2000, magnification: 10 });
+    for address in ["a", "b", "c"] {
+        cluster.start(address, Config { growth, ..config(address) }, Arc::default());
+        cluster.until_ready(address);
+    }
+    let collection = cluster.create();
+    let cells = |cluster: &Cluster| {
+        cluster.hosts["a"].api_view.as_ref().unwrap().layouts[&collection].router.cells_in_use()
+    };
+    let upserts = Operation::Write((0..400).map(upsert).collect());
+    cluster.ask("a", Request::Operate(collection, upserts, Duration::from_secs(5)));
+    cluster.run_for(10);
+    let full = cells(&cluster);
+    assert!(full > 30, "{full} cells");
+
+    for id in (0..400).filter(|id| id % 10 != 0) {
+        assert_eq!(cluster.write("a", collection, Write::Delete { id }), WriteOutcome::Saved);
+        cluster.run_for(u64::from(id % 40 == 1));
+    }
+    cluster.run_for(15);
+    assert!(cells(&cluster) < full / 2, "{} of {full} cells are left", cells(&cluster));
+}
+
+#[test]
 fn no_vector_moves_to_a_partition_in_fewer_zones_because_a_zone_is_down() {
     let mut cluster = Cluster::default();
     let zoned = |address: &str| {

@@ -13,14 +13,14 @@ use std::time::Duration;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, MetadataCommand};
 use trellis_graph::SlotState;
-use trellis_import::Tolerance;
+use trellis_import::{Shape, Tolerance};
 use trellis_replica::GrowthProgress;
 use trellis_types::{CollectionId, LayoutVersion, Moment, PartitionId, Phase, ServerId};
 
 use self::draft::{Draft, PlanAdditions};
 use super::MemberContext;
 use super::changes::MetadataChanges;
-use super::collections::Routers;
+use super::collections::{Open, Routers};
 use crate::job::JobResult;
 use crate::wire::{GrowthMessage, GrowthReport, Message};
 use crate::{Channel, Lane};
@@ -32,6 +32,8 @@ const ASK_IDLE_EVERY: Duration = Duration::from_secs(1);
 /// A collection that has had no write for this long counts as idle, and is then held to a tighter
 /// tolerance.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
+/// A collection is emptying if within [`IDLE_AFTER`] it has lost one row in this many.
+const ROWS_PER_LOSS: u64 = 32;
 
 /// How many times slower reassignments go on a server that is fully taken up by clients' searches.
 /// Reassignments cost as much as upserts, and can wait. An idle server makes them as fast as they
@@ -44,6 +46,8 @@ pub struct Grower {
     reports: BTreeMap<ServerId, BTreeMap<CollectionId, GrowthReport>>,
     /// Each collection's count of writes, and when that last changed.
     writes: BTreeMap<CollectionId, (u64, Moment)>,
+    /// The count of rows to which each collection last fell, and when.
+    lows: BTreeMap<CollectionId, (u64, Moment)>,
     /// The generation that is being prepared. There is one at a time, because each holds a sample
     /// in memory.
     draft: Option<Draft>,
@@ -66,6 +70,7 @@ impl Grower {
             return;
         }
         self.writes.retain(|id, _| cx.metadata.collections.contains_key(id));
+        self.lows.retain(|id, _| cx.metadata.collections.contains_key(id));
         let mut is_busy = false;
         for (id, collection) in cx.metadata.clone().visible_collections() {
             let Some(version) = collection.layout.as_ref().map(|l| l.version) else { continue };
@@ -75,7 +80,13 @@ impl Grower {
             if !version.is_stable() {
                 changes.propose_unasked(cx, MetadataCommand::Advance(id, version));
             } else if let (None, Some(open)) = (&self.draft, cx.collections.get(&id)) {
-                self.draft = Draft::begin(cx, open, &progress, tolerance);
+                let rows = progress.iter().map(|progress| progress.rows()).sum();
+                let draft = Draft::begin(cx, open, &progress, tolerance);
+                // A plan that is made shortly before the deletes end keeps cells that they go on to
+                // empty, and the deletes that are left are too few to bring another plan.
+                let must_wait =
+                    self.is_emptying(cx.now, id, rows) && has_spare_cells(cx, open, rows);
+                self.draft = draft.filter(|_| !must_wait);
             }
         }
         self.advance_draft(cx);
@@ -117,6 +128,18 @@ impl Grower {
             *since = cx.now;
         }
         cx.now - *since >= IDLE_AFTER
+    }
+
+    /// Whether a collection is losing rows fast. One that this leader has only just seen may be.
+    /// Only a new low counts, so that rows which come and go do not put a plan off for ever.
+    fn is_emptying(&mut self, now: Moment, id: CollectionId, rows: u64) -> bool {
+        let (low, since) = self.lows.entry(id).or_insert((rows, now));
+        if rows < *low - *low / ROWS_PER_LOSS {
+            (*low, *since) = (rows, now);
+        } else if rows / 2 > *low {
+            *low = rows;
+        }
+        now - *since < IDLE_AFTER
     }
 
     /// Every partition's progress, provided that all partitions have finished the present layout
@@ -208,6 +231,12 @@ impl Grower {
             JobResult::Growth(Done::Sampled(asker, sample))
         });
     }
+}
+
+/// Whether a collection has more cells than an import of its rows would be given.
+fn has_spare_cells(cx: &MemberContext, open: &Open, rows: u64) -> bool {
+    let rows = rows * cx.config.growth.unwrap_or_default().magnification;
+    open.layout.router.cells_in_use() > Shape::new(rows, cx.liveness.live_servers().len()).cells
 }
 
 pub fn pace_reassignments(cx: &mut MemberContext, search_load: f32) {

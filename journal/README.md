@@ -134,3 +134,4 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-S5-limits-as-stated.md](bug-S5-limits-as-stated.md): limits that did not hold as stated.
 - [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.
 - [bug-A4-reach-of-a-lost-partition.md](bug-A4-reach-of-a-lost-partition.md): a lost partition reaches far (open).
+- [bug-A8-cells-left-after-emptying.md](bug-A8-cells-left-after-emptying.md): a collection that had emptied kept too many cells.

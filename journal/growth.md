@@ -47,6 +47,7 @@ anneals cells among the partitions on the import's own measure, with a cost for 
 It runs when a thirty-second of the rows have been written (10,000 at least), and either a tenth of them are in
 cells that fit badly or a server holds 1.2 times the mean. It also runs once the
 [cluster has grown by half](rebalancing.md#cutting-the-partitions-again). When writes pause it is fussier, and moves cells more readily.
+It [waits while a collection is emptying](bug-A8-cells-left-after-emptying.md).
 
 `cargo run -p trellis-import --example drift -- --rows 10000000` plays the planner alone, with the stand-in's 64 regions
 arriving one after another, or all at once with `--even`.

@@ -29,13 +29,26 @@ The last two rows of the first table are tested by `with_one_server_dead_and_the
 In the first version, the simulator's seed 23 was still going round a link 30 s after it had healed. A penalty kept a detour going, and
 probably jitter did too, by making probes 50 ms late. Now only a fresh spike begins a detour, and only a probe that is 150 ms late prolongs it.
 
+**What a review broke.** Each of these came from the first fix, and has a test that fails without its mend.
+
+| After | What went wrong | Mend | Test |
+|---|---|---|---|
+| A server paused, and then another's disk hung or its network turned slow | Both were done without, so writes stalled until the first one's penalty was over. | A server that lags is no part of the majority that lets a group do without one that spikes. | `a_server_that_has_paused_stands_in_for_one_that_turns_slow` |
+| A server was cut off for a second, and then another turned slow | The first took all its peers to have paused, and so its host to be starved. Writes stalled for 3.5 s or more. | A silence of all neighbours at once counts against none. | `a_server_that_was_cut_off_does_not_take_the_others_to_have_paused` |
+| The only server outside a group paused | It was not asked to be a witness, so it could not reveal an old disk. | Servers that spike are asked last. | `a_server_that_keeps_pausing_is_asked_to_be_a_witness_if_no_other_is_outside_the_group` |
+| A link stalled and healed, and then its relay died | The two ends lost each other too, and writes stalled for 2.7 s. | A lossy link is gone round only through a server that was heard in the last 0.2 s. | `writes_resume_within_the_grace_period_when_the_relay_round_a_lossy_link_dies` |
+
+If only one end still finds the link lossy, the other cannot tell it from a broken one, and keeps a dead relay for a second.
+A write with a replica down may wait a tick or two for an outside witness that spikes, if there is no other.
+
 **What is left.**
 - Loss is found statistically, and a lease then lasts a second more. So a few requests fail just after the grace period.
 - While most servers keep stalling, one that becomes slow holds up writes for longer than the grace period:
   `known_issue_a1_a_server_that_becomes_slow_while_all_keep_stalling_holds_up_writes_too_long`.
-- Writes that a leader holds as it becomes very slow still wait for a trip to it and back.
+- Writes that a leader holds as it becomes very slow still wait for a trip to it and back:
+  `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`.
 - With two of a partition's disks hung and all its servers up, writes end unknown. Disks that share a host stall together for a
-  moment, and refusing then would do more harm.
+  moment, and refusing then would do more harm: `known_issue_a1_with_two_disks_hung_writes_are_refused`.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
 - The late replies of unharmed servers were not looked into.
 

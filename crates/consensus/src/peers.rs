@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_types::format::FormatVersion;
-use trellis_types::timing::{SILENCE_TICKS, TICK};
+use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, ticks};
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
@@ -43,6 +43,8 @@ struct Peer {
     heard: Option<(Incarnation, ServerHeartbeat)>,
     heard_at: Moment,
     silent_ticks: u32,
+    /// All neighbours have been silent since this one was last heard, so the fault was probably here.
+    is_silence_excused: bool,
     latency: PeerLatency,
     suspected: bool,
     /// The connection has closed since the latest heartbeat.
@@ -155,6 +157,10 @@ impl Peers {
                 peer.is_owed_news = false;
                 self.heartbeats_due.insert(server);
             }
+        }
+        let is_silent = |peer: &Peer| !peer.shares_group || peer.silent_ticks >= LAG_TICKS - 1;
+        if self.peers.values().all(is_silent) {
+            self.peers.values_mut().for_each(|peer| peer.is_silence_excused = true);
         }
         if let Some(listed) = &self.listed {
             self.peers.retain(|server, peer| {
@@ -293,7 +299,8 @@ impl Peers {
             last.sent.boot_id == heartbeat.sent.boot_id
                 && (last.period_ticks, heartbeat.period_ticks) == (1, 1)
         };
-        if peer.heard.as_ref().is_some_and(was_due) {
+        if !std::mem::take(&mut peer.is_silence_excused) && peer.heard.as_ref().is_some_and(was_due)
+        {
             peer.latency.record_silence(peer.silent_ticks, now.at);
         }
         peer.heard_at = now.at;
@@ -387,18 +394,22 @@ impl Peers {
             false => latency_of(voter.server).and_then(PeerLatency::peak).unwrap_or(Duration::MAX),
         };
         let Reverse(of_majority) = members.majority_value(|voter| Reverse(peak(voter)));
+        let lags =
+            |latency: &PeerLatency| latency.is_slow_beside(of_majority, self.is_unsteady, now);
+        // A server that spikes is only done without if the others are a majority that keeps up.
         let is_steady = |voter: MemberId| {
-            let is_up = voter.server == self.me || latency_of(voter.server).is_some();
-            is_up && !self.known_spiking_peers.contains(&voter.server)
+            let keeps_up = match voter.server == self.me {
+                true => disk_wait < ticks(LAG_TICKS),
+                false => latency_of(voter.server).is_some_and(|latency| !lags(latency)),
+            };
+            keeps_up && !self.known_spiking_peers.contains(&voter.server)
         };
         let has_steady_majority = !self.is_unsteady && members.majority_value(is_steady);
         // A slow server still counts as slow while it is down. Otherwise each stall that is long
         // enough to make it look down would end with a new lease for it.
         let is_slow = |server: &_| {
-            let lags =
-                |peer: &Peer| peer.latency.is_slow_beside(of_majority, self.is_unsteady, now);
             has_steady_majority && self.known_spiking_peers.contains(server)
-                || self.peers.get(server).is_some_and(lags)
+                || self.peers.get(server).is_some_and(|peer| lags(&peer.latency))
         };
         let holders = members.ids().filter(|&id| members.is_voter_or_read_replica(id));
         holders.map(|holder| holder.server).filter(is_slow).collect()
@@ -413,9 +424,12 @@ impl Peers {
             peer.live_heartbeat()
                 .is_some_and(|heartbeat| peer_latency::undue(heartbeat.disk_wait).is_zero())
         };
-        let steady = peers.filter(|(id, _)| !self.known_spiking_peers.contains(id));
-        let outside = steady.filter(|&(&id, peer)| is_fit(peer) && membership.on(id).is_none());
-        outside.map(|(&server, _)| server).take(OUTSIDE_WITNESSES).collect()
+        let outside = peers.filter(|&(&id, peer)| is_fit(peer) && membership.on(id).is_none());
+        let outside = outside.map(|(&server, _)| server);
+        // One that spikes may be late, but is better than none.
+        let spikes = |server: &ServerId| self.known_spiking_peers.contains(server);
+        let steady = outside.clone().filter(|server| !spikes(server));
+        steady.chain(outside.filter(spikes)).take(OUTSIDE_WITNESSES).collect()
     }
 
     pub fn leader(&self, group: GroupId) -> Option<ServerId> {

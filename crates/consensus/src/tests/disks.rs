@@ -84,6 +84,31 @@ fn a_server_outside_the_group_is_witness_enough() {
 }
 
 #[test]
+fn a_server_that_keeps_pausing_is_asked_to_be_a_witness_if_no_other_is_outside_the_group() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    // The fourth server is a neighbour of the others, so they notice its pauses.
+    cluster.create(PartitionId(9), &[3, 0, 1]);
+    for _ in 0..2 {
+        cluster.run_for(ms(1000));
+        cluster.freeze(3, ms(1000));
+        cluster.run_for(ms(1500));
+    }
+    cluster.isolate(2);
+    cluster.write();
+    cluster.run_for(ms(2000));
+    let old = cluster.servers[1].disk.clone();
+    let incarnation = cluster.groups(1).incarnation();
+    cluster.write();
+    (0..4).for_each(|server| cluster.kill(server));
+
+    cluster.cuts.clear();
+    cluster.restart_with(1, old);
+    (2..4).for_each(|server| cluster.start(server));
+    cluster.keep("nobody serves", ms(5000), nobody_serves);
+    assert_ne!(cluster.groups(1).incarnation(), incarnation);
+}
+
+#[test]
 fn the_leader_is_a_witness_even_after_a_power_cut_straight_after_the_write() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     let old = write_on_a_bare_majority(&mut cluster);

@@ -148,6 +148,43 @@ fn a_stalling_server_that_the_majority_needs_gets_its_lease_back() {
     assert!(cluster.write() < GRACE && cluster.answers(0) && cluster.answers(2));
 }
 
+/// Asserts that after `earlier` has harmed one server, another that turns slow is done without in time.
+fn assert_a_slow_server_is_done_without_after(earlier: fn(&mut Cluster, usize)) {
+    for slowness in [(ms(150), SYNC), (ms(0), ms(60_000))] {
+        for (first, second) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+            let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+            cluster.run_for(ms(1000));
+            earlier(&mut cluster, first);
+            cluster.run_for(ms(630));
+            (cluster.servers[second].link_delay, cluster.servers[second].sync_time) = slowness;
+            let began = cluster.now;
+            while cluster.now - began < 2 * GRACE {
+                let is_excused = cluster.now - began < GRACE;
+                let is_quick = cluster.try_write(GROUP, ms(100)).is_some();
+                assert!(is_quick || is_excused, "{slowness:?} on {second}, after {first}");
+                cluster.run_for(ms(50));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_server_that_has_paused_stands_in_for_one_that_turns_slow() {
+    assert_a_slow_server_is_done_without_after(|cluster, server| {
+        cluster.freeze(server, ms(1000));
+        cluster.run_for(ms(1000));
+    });
+}
+
+#[test]
+fn a_server_that_was_cut_off_does_not_take_the_others_to_have_paused() {
+    assert_a_slow_server_is_done_without_after(|cluster, server| {
+        cluster.isolate(server);
+        cluster.run_for(ms(1000));
+        cluster.cuts.clear();
+    });
+}
+
 #[test]
 fn a_slow_leader_is_voted_out_even_if_its_heartbeat_arrives_in_the_middle_of_every_election() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);

@@ -21,6 +21,10 @@ const AVOID_LOSSY_FOR: Duration = Duration::from_secs(6);
 /// waits out a retransmission. Mere jitter must not count, or a detour would never end.
 const PROBE_IS_LATE: Duration = TICK.saturating_mul(5).checked_div(2).unwrap();
 
+/// A lossy link is better than a dead relay, so it is gone round only through a server that was
+/// heard this lately. That is sooner than the link's two ends would take each other to have paused.
+const RELAY_HEARD_WITHIN: Duration = TICK.saturating_mul(2);
+
 /// How long a peer may be silent and still count as heard.
 fn silence(peers: usize) -> Duration {
     2 * longest_heartbeat_period(peers)
@@ -108,7 +112,16 @@ impl RelayRoutes {
             let known = self.peers.keys().copied().filter(|&relay| is_known(relay).is_some());
             let mut fit =
                 known.filter(|&relay| are_linked(self.me, relay) && are_linked(relay, to));
-            fit.next().map(|relay| (to, relay))
+            let PeerRoute { lossy_until, direct_until, .. } = self.peers[&to];
+            let relay = if now < lossy_until.min(direct_until) {
+                let is_heard =
+                    |relay: &_| now < self.peers[relay].heard_directly_at + RELAY_HEARD_WITHIN;
+                // The present relay is kept, or one that is heard rarely would come and go.
+                fit.filter(is_heard).min_by_key(|&relay| self.relay_for(to) != Some(relay))
+            } else {
+                fit.next()
+            };
+            relay.map(|relay| (to, relay))
         };
         let broken = self.peers.keys().copied().filter(|&to| !are_linked(self.me, to));
         let relays = broken.filter_map(relay_for).collect();

@@ -38,6 +38,10 @@ pub struct Cluster {
     pub hung_log: Option<&'static str>,
     /// How many log syncs the servers have finished.
     pub syncs: u64,
+    /// A server whose messages, to it and from it, take this long.
+    pub slow: Option<(&'static str, Duration)>,
+    /// Those that are on their way, each with when it arrives and where.
+    pub delayed: Vec<(Moment, String, Bytes)>,
     /// If set, each server sends only so many bytes a second to each other.
     pub link_bytes_per_s: Option<usize>,
     pub links: BTreeMap<(String, String), SlowLink>,
@@ -120,6 +124,10 @@ impl Cluster {
         for (to, messages) in Vec::from_iter(arrived) {
             messages.into_iter().for_each(|message| self.give(&to, Input::Message(message)));
         }
+        let now = self.now;
+        for (_, to, message) in Vec::from_iter(self.delayed.extract_if(.., |sent| sent.0 <= now)) {
+            self.give(&to, Input::Message(message));
+        }
         for address in Vec::from_iter(self.hosts.keys().cloned()) {
             for output in self.hosts.get_mut(&address).unwrap().node.poll(self.now) {
                 match output {
@@ -137,7 +145,12 @@ impl Cluster {
                     }
                     Output::Send { to, message, .. } => {
                         self.sent.push(message.clone());
-                        self.give(&to, Input::Message(message));
+                        match self.slow.filter(|&(slow, _)| slow == address || slow == &*to) {
+                            Some((_, delay)) => {
+                                self.delayed.push((now + delay, to.to_string(), message))
+                            }
+                            None => self.give(&to, Input::Message(message)),
+                        }
                     }
                     Output::Job(_) if self.hung_disk == Some(&address) => {}
                     Output::Job(job) if job.lane() == Lane::Log => {

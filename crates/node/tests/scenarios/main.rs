@@ -13,6 +13,7 @@ mod revival;
 mod salvage;
 mod slow_links;
 mod stalled_disks;
+mod stalled_links;
 mod unreadable;
 mod upgrades;
 mod witnesses;

@@ -81,6 +81,19 @@ fn with_one_server_dead_and_the_disk_of_another_hung_writes_are_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known issue A1")]
+fn known_issue_a1_with_two_disks_hung_writes_are_refused() {
+    let mut cluster = Cluster::of(&SERVERS);
+    let collection = cluster.create();
+    (cluster.hung_disk, cluster.hung_log) = (Some("b"), Some("c"));
+    // A log shows that it has hung only once it has something to sync.
+    cluster.write("a", collection, upsert(0));
+    cluster.run_for(GRACE.as_secs());
+    let outcome = cluster.write("a", collection, upsert(1));
+    assert!(matches!(outcome, WriteOutcome::Refused(_)), "known issue A1: {outcome:?}");
+}
+
+#[test]
 fn a_sound_disk_is_not_probed() {
     let (mut cluster, collection) = idle_cluster();
     let before = cluster.syncs;

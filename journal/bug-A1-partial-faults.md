@@ -43,6 +43,9 @@ A write with a replica down may wait a tick or two for an outside witness that s
 
 **What is left.**
 - Loss is found statistically, and a lease then lasts a second more. So a few requests fail just after the grace period.
+- A link that goes on losing packets now and then disturbs writes again, for over a second, probably because the detour ends when no probe
+  has been late for 6 s. With real processes, 19 and 37 of 2,000 writes suffered in two runs of 40 s
+  ([the audit](../docs/audit.md#every-promise-at-8342024)). The simulator's test does not show it.
 - While most servers keep stalling, one that becomes slow holds up writes for longer than the grace period:
   `known_issue_a1_a_server_that_becomes_slow_while_all_keep_stalling_holds_up_writes_too_long`.
 - Writes that a leader holds as it becomes very slow still wait for a trip to it and back:

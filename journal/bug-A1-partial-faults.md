@@ -41,6 +41,10 @@ probably jitter did too, by making probes 50 ms late. Now only a fresh spike beg
 If only one end still finds the link lossy, the other cannot tell it from a broken one, and keeps a dead relay for a second.
 A write with a replica down may wait a tick or two for an outside witness that spikes, if there is no other.
 
+A server that has just paused can also win the election that its pause began. It then kept the leadership for a whole election time-out, and
+so into its next pause. That stalled 10 written items in seed 10 of `the_other_servers_clients_are_served_while_one_server_keeps_pausing`,
+whose limit is 12. A leader that is slow when it is elected is now challenged within three ticks. No test shows this by itself.
+
 **What is left.**
 - Loss is found statistically, and a lease then lasts a second more. So a few requests fail just after the grace period.
 - A link that goes on losing packets now and then disturbs writes again, for over a second, probably because the detour ends when no probe

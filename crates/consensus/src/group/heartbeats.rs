@@ -58,6 +58,9 @@ impl Group {
         }
         if self.has_slow_leader() && !had_slow_leader {
             self.campaign_in(1);
+        } else if self.has_slow_leader() {
+            // A server that was slow already may have won an election, which restarts the time-out.
+            self.timers.campaign_in_ticks = self.timers.campaign_in_ticks.min(RETRY_TICKS);
         }
         self.timers.ignore_leader_ticks = self.timers.ignore_leader_ticks.saturating_sub(1);
         self.leases.expire(now);

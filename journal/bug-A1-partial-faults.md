@@ -46,16 +46,20 @@ so into its next pause. That stalled 10 written items in seed 10 of `the_other_s
 whose limit is 12. A leader that is slow when it is elected is now challenged within three ticks. No test shows this by itself.
 
 **What is left.**
-- Loss is found statistically, and a lease then lasts a second more. So a few requests fail just after the grace period.
+- Loss is found statistically, and a lease then lasts a second more. So a few requests fail or stall just after the grace period:
+  `known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period`.
 - A link that goes on losing packets now and then disturbs writes again, for over a second, probably because the detour ends when no probe
   has been late for 6 s. With real processes, 19 and 37 of 2,000 writes suffered in two runs of 40 s
-  ([the audit](../docs/audit.md#every-promise-at-8342024)). The simulator's test does not show it.
+  ([the audit](../docs/audit.md#every-promise-at-8342024)). The simulator's test does not show it, but
+  `known_issue_a1_a_detour_outlasts_a_lucky_spell_of_a_link_that_has_long_been_lossy` shows the detour ending.
 - While most servers keep stalling, one that becomes slow holds up writes for longer than the grace period:
   `known_issue_a1_a_server_that_becomes_slow_while_all_keep_stalling_holds_up_writes_too_long`.
 - Writes that a leader holds as it becomes very slow still wait for a trip to it and back:
   `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`.
 - With two of a partition's disks hung and all its servers up, writes end unknown. Disks that share a host stall together for a
   moment, and refusing then would do more harm: `known_issue_a1_with_two_disks_hung_writes_are_refused`.
+- Since L1's fix drops silent witnesses sooner, one of the eleven seeds of the pausing server stalls writes at its second pause. We did not
+  find why. It failed the test with 13 items where 12 are allowed, and a later mend of something else left 10.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
 - The late replies of unharmed servers were not looked into.
 

@@ -13,7 +13,7 @@ And `check` compared the number of ids in the directory with the number of live 
   leader now computes the same over the id, address and version of its live records, and over all partitions the two must cancel.
   If they do not, `unlisted` is at least 1. So damage that an earlier import suffered is found as well.
 
-[L2](README.md#bugs) has the last step: a command that does not fit its state halts one replica, and no longer the process.
+[L2](bug-L2-revival-that-missed-writes.md) has the last step: a command that does not fit its state halts one replica, and no longer the process.
 
 **Tests.** `a_message_of_an_import_that_was_damaged_on_its_way_is_refused` and
 `a_check_finds_ids_that_the_directory_has_at_each_others_addresses`. Every run of the simulator ends with the stricter check.

@@ -177,8 +177,7 @@ fn every_servers_clients_are_served_while_one_link_loses_15_percent_of_its_packe
     }));
 }
 
-#[test]
-fn the_other_zones_clients_are_served_while_one_zone_loses_15_percent_of_its_packets() {
+fn lossy_zone() -> Trial {
     let trial = Trial::of(|world, victim| {
         let (inside, outside): (Vec<_>, Vec<_>) = (0..6).partition(|s| s % 3 == victim % 3);
         for &one in &inside {
@@ -187,7 +186,30 @@ fn the_other_zones_clients_are_served_while_one_zone_loses_15_percent_of_its_pac
         inside
     });
     // Before format 4 a heartbeat can report only one server.
-    assert_served(Trial { servers: 6, zones: Some(3), has_old_builds: false, ..trial });
+    Trial { servers: 6, zones: Some(3), has_old_builds: false, ..trial }
+}
+
+#[test]
+fn the_other_zones_clients_are_served_while_one_zone_loses_15_percent_of_its_packets() {
+    assert_served(lossy_zone());
+}
+
+#[test]
+#[should_panic(expected = "known issue A1")]
+fn known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period() {
+    let run = |world: &mut World, victim: usize| {
+        let grace_ends = world.now() + GRACE;
+        world.run_for(GRACE + LAST_REPLIES);
+        let is_stalled_past_grace = |write: &&Operation| {
+            let is_counted = write.sent < grace_ends && write.server % 3 != victim % 3;
+            let is_late = |at| at > grace_ends && at - write.sent > STALL;
+            is_counted && write.response().is_some_and(|(at, _)| is_late(at))
+        };
+        let operations = world.history.operations.iter();
+        let writes = operations.filter(|operation| matches!(operation.call, ClientCall::Write(_)));
+        assert_eq!(writes.filter(is_stalled_past_grace).count(), 0, "known issue A1");
+    };
+    (0..SEEDS).for_each(|seed| drop(hold(seed, Trial { run, ..lossy_zone() })));
 }
 
 #[test]

@@ -128,3 +128,27 @@ impl RelayRoutes {
         std::mem::replace(&mut self.relays, relays) != self.relays
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue A1")]
+    fn known_issue_a1_a_detour_outlasts_a_lucky_spell_of_a_link_that_has_long_been_lossy() {
+        let [me, lossy, relay] = [0, 1, 2].map(ServerId);
+        let mut routes = RelayRoutes::new(me);
+        routes.revise([me, lossy, relay].into_iter(), Moment::ZERO);
+        routes.avoid(lossy, Moment::ZERO);
+        // Probes are late once a second, except between 30 s and 37 s.
+        for tick in 1..600 {
+            let (now, is_lucky) = (Moment::ZERO + tick * TICK, (300..370).contains(&tick));
+            routes.hear(relay, &[], true, now);
+            routes.hear(lossy, &[], is_lucky || tick % 10 < 7, now);
+            routes.revise([me, lossy, relay].into_iter(), now);
+            let is_relayed = routes.relay_for(lossy) == Some(relay);
+            assert!(is_relayed || tick >= 300);
+            assert!(is_relayed, "known issue A1: the detour ended at {now:?}");
+        }
+    }
+}

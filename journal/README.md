@@ -112,6 +112,8 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-W8-parquet-misread.md](bug-W8-parquet-misread.md): Parquet files were misread silently.
 - [bug-W9-admitted.md](bug-W9-admitted.md): three wrong answers that the documents admitted.
 - [bug-W10-searches-after-a-revival.md](bug-W10-searches-after-a-revival.md): searches of a read-only collection contradicted its gets.
+- [bug-W11-returned-disk.md](bug-W11-returned-disk.md): a lost disk that came back gave stale answers.
+- [bug-W12-edges-after-a-long-outage.md](bug-W12-edges-after-a-long-outage.md): a partition that returns after a long outage has dangling edges for a moment (open).
 - [bug-H1-pinned-log.md](bug-H1-pinned-log.md): one stuck group kept the whole log.
 - [bug-H2-metadata-majority.md](bug-H2-metadata-majority.md): the metadata lost its majority for good.
 - [bug-H3-full-memory.md](bug-H3-full-memory.md): full memory was a deadlock.
@@ -127,11 +129,18 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-H12-drain-panic.md](bug-H12-drain-panic.md): the metadata's leader could panic as a drain ended.
 - [bug-H12-io-errors.md](bug-H12-io-errors.md): a read error stopped a server instead of starting a repair.
 - [bug-H12-start-after-drain.md](bug-H12-start-after-drain.md): `cluster start` failed after a drain.
+- [bug-H13-small-servers-exceed-memory.md](bug-H13-small-servers-exceed-memory.md): upserts take a small, nearly full server past `--memory` (open).
 - [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down.
 - [bug-S2-costly-searches.md](bug-S2-costly-searches.md): one search could harm all others.
 - [bug-S3-round-the-budget.md](bug-S3-round-the-budget.md): ways round the memory budget.
 - [bug-S4-certificates.md](bug-S4-certificates.md): certificates that were trusted too far, or expired unannounced.
 - [bug-S5-limits-as-stated.md](bug-S5-limits-as-stated.md): limits that did not hold as stated.
+- [bug-A1-partial-faults.md](bug-A1-partial-faults.md): partial faults were worse than dead servers.
 - [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.
+- [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search is partial after a restart of all with one partition lost (open).
 - [bug-A4-reach-of-a-lost-partition.md](bug-A4-reach-of-a-lost-partition.md): a lost partition reaches far (open).
+- [bug-A5-scaling.md](bug-A5-scaling.md): twenty servers do not reliably carry 1.7 times the searches of ten (open).
+- [bug-A6-tail-latency.md](bug-A6-tail-latency.md): p99 is over 15 ms well below the promised load (open).
+- [bug-A7-edges-into-lost-cells.md](bug-A7-edges-into-lost-cells.md): some searches of a revived collection stayed partial with every server up.
 - [bug-A8-cells-left-after-emptying.md](bug-A8-cells-left-after-emptying.md): a collection that had emptied kept too many cells.
+- [bug-A9-arriving-replica.md](bug-A9-arriving-replica.md): a replica that arrived during a search made it partial.

@@ -137,7 +137,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-S5-limits-as-stated.md](bug-S5-limits-as-stated.md): limits that did not hold as stated.
 - [bug-A1-partial-faults.md](bug-A1-partial-faults.md): partial faults were worse than dead servers.
 - [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.
-- [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search is partial after a restart of all with one partition lost (open).
+- [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search was partial after a restart of all with one partition lost
 - [bug-A4-reach-of-a-lost-partition.md](bug-A4-reach-of-a-lost-partition.md): a lost partition reaches far (open).
 - [bug-A5-scaling.md](bug-A5-scaling.md): twenty servers do not reliably carry 1.7 times the searches of ten (open).
 - [bug-A6-tail-latency.md](bug-A6-tail-latency.md): p99 is over 15 ms well below the promised load (open).

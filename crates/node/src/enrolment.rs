@@ -11,6 +11,7 @@ use trellis_store::{Blobs, Disk, Error, Log, read_small_file, write_small_file};
 use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
+use crate::member::lost_lists::SavedLists;
 use crate::unread_log::UnreadLog;
 use crate::{Config, wire};
 
@@ -76,6 +77,7 @@ pub struct Recovered {
     pub enrolment: Enrolment,
     pub log: Log,
     pub groups: Groups,
+    pub lost_lists: SavedLists,
     pub seed: u64,
 }
 
@@ -165,7 +167,8 @@ pub fn recover(
         }
         opened => opened?,
     };
-    Ok(Some(Recovered { enrolment, log, groups, seed }))
+    let lost_lists = SavedLists::load(disk, enrolment.metadata.cluster);
+    Ok(Some(Recovered { enrolment, log, groups, lost_lists, seed }))
 }
 
 fn check_format(config: &Config, format: FormatVersion) -> Result<(), Incompatible> {

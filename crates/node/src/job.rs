@@ -32,6 +32,9 @@ pub(crate) enum JobResult {
         metadata: Arc<Metadata>,
         is_saved: bool,
     },
+    LostListsSaved {
+        is_saved: bool,
+    },
     Partitions(trellis_replica::Done),
     Transfer(PartitionId, transfer::Done),
     Collection(CollectionId, collections::Done),

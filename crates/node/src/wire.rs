@@ -188,6 +188,16 @@ pub enum LongVectorsMessage {
     Announce(u64),
     Want,
     List(Arc<LongVectors>),
+    /// The answer to `Want` from a server that has no list in use. Since format 4.
+    LastSeen(Option<LastSeen>),
+}
+
+/// The state in which a server last saw a partition.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum LastSeen {
+    Serving,
+    /// It took no writes, and these were its longest vectors.
+    Lost(Arc<LongVectors>),
 }
 
 /// How far a server has got with one collection.

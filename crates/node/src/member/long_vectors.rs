@@ -8,26 +8,31 @@
 //!
 //! The lists are soft state, and only hints. An outdated list stays in use until it is replaced.
 //! That is safe because a search checks each listed vertex at the vertex's own partition.
+//! A partition that is lost cannot give its list again, so [that one is saved](super::lost_lists).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_graph::LongVectors;
+use trellis_types::format::FormatVersion;
 use trellis_types::{Metric, Moment, PartitionId, ServerId};
 
 use super::MemberContext;
 use super::collections::Open;
+use super::lost_lists::{LostLists, SavedLists, is_silent};
 use crate::Channel;
-use crate::wire::{LongVectorsMessage, Message};
+use crate::wire::{LastSeen, LongVectorsMessage, Message};
 
 /// Repeating the announcements makes up for any message that was lost.
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(500);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
-#[derive(Default)]
 pub struct LongVectorLists {
     lists: BTreeMap<PartitionId, Arc<LongVectors>>,
+    lost: LostLists,
+    /// For each lost partition, all the lists that the live servers have of it.
+    recalled: BTreeMap<PartitionId, Vec<Arc<LongVectors>>>,
     /// Whether a list has changed since the view was published.
     is_unpublished: bool,
     announce_at: Moment,
@@ -37,9 +42,24 @@ pub struct LongVectorLists {
 }
 
 impl LongVectorLists {
+    pub fn new(saved: SavedLists) -> Self {
+        Self {
+            lists: BTreeMap::new(),
+            lost: LostLists::new(saved),
+            recalled: BTreeMap::new(),
+            is_unpublished: false,
+            announce_at: Moment::ZERO,
+            ask_at: Moment::ZERO,
+            attempts: 0,
+        }
+    }
+
     /// The lists of these partitions, leaving out those that are empty.
     pub fn of(&self, partitions: &[PartitionId]) -> Vec<Arc<LongVectors>> {
-        let lists = partitions.iter().filter_map(|partition| self.lists.get(partition));
+        let lists = partitions.iter().flat_map(|id| match self.recalled.get(id) {
+            Some(recalled) => recalled.as_slice(),
+            None => self.lists.get(id).map_or(&[][..], std::slice::from_ref),
+        });
         lists.filter(|list| !list.is_empty()).cloned().collect()
     }
 
@@ -62,23 +82,41 @@ impl LongVectorLists {
         std::mem::take(&mut self.is_unpublished)
     }
 
+    /// Saves the lists of lost partitions, and decides which saved lists are used.
+    pub fn review_lost(&mut self, cx: &mut MemberContext) {
+        self.lost.observe(cx, &self.lists);
+        let recall = |id| Some((id, self.lost.recall(cx, id, self.lists.get(&id))?));
+        let recalled = cx.collections.values().flat_map(by_dot).filter_map(recall).collect();
+        self.is_unpublished |= std::mem::replace(&mut self.recalled, recalled) != self.recalled;
+    }
+
+    pub fn handle_saved(&mut self, cx: &mut MemberContext, is_saved: bool) {
+        self.lost.handle_saved(cx, is_saved);
+    }
+
     pub fn ask_for_missing(&mut self, cx: &mut MemberContext) {
         if cx.now < self.ask_at {
             return;
         }
         self.attempts += 1;
-        let unlisted = cx.collections.values().flat_map(|open| {
+        let partitions = cx.collections.values().flat_map(|open| {
             let collection = cx.metadata.collections.get(&open.layout.collection);
             let is_in_use = collection.is_some_and(|collection| collection.is_visible());
-            self.unlisted(open).map(move |partition| (partition, is_in_use))
+            by_dot(open).map(move |partition| (partition, is_in_use))
         });
-        for (partition, is_in_use) in Vec::from_iter(unlisted) {
-            let mut servers = Vec::from_iter(cx.servers_serving(partition));
+        for (partition, is_in_use) in Vec::from_iter(partitions) {
+            let (mut servers, mut asked) = (Vec::from_iter(cx.servers_serving(partition)), vec![]);
             if servers.is_empty() && is_in_use {
                 servers = cx.liveness.live_servers();
+                if cx.format >= FormatVersion::SAFEGUARDS {
+                    asked = self.lost.unheard(cx, partition);
+                }
             }
-            let server = servers.get(self.attempts % servers.len().max(1));
-            if let Some(&server) = server.filter(|&&server| server != cx.me) {
+            if asked.is_empty() && self.is_unlisted(partition) {
+                let next = servers.get(self.attempts % servers.len().max(1));
+                asked.extend(next.filter(|&&server| server != cx.me));
+            }
+            for server in asked {
                 cx.send(server, Message::LongVectors(partition, LongVectorsMessage::Want));
                 self.ask_at = cx.now + ASK_AGAIN_AFTER;
             }
@@ -87,9 +125,11 @@ impl LongVectorLists {
 
     /// The partitions of a collection for which this server needs a list and has none.
     pub fn unlisted(&self, open: &Open) -> impl Iterator<Item = PartitionId> {
-        let by_dot = open.layout.space.schema().metric == Metric::Dot;
-        let partitions = open.layout.partitions.iter().copied();
-        partitions.filter(move |id| by_dot && !self.lists.contains_key(id))
+        by_dot(open).filter(|&id| self.is_unlisted(id))
+    }
+
+    fn is_unlisted(&self, partition: PartitionId) -> bool {
+        !self.lists.contains_key(&partition) && !self.recalled.contains_key(&partition)
     }
 
     /// The [`unlisted`](Self::unlisted) partitions that have a serving replica, and whose lists can
@@ -110,13 +150,23 @@ impl LongVectorLists {
         let answer = match (message, own) {
             (LongVectorsMessage::Want, own) => match own.or(self.lists.get(&partition)) {
                 Some(list) => LongVectorsMessage::List(list.clone()),
-                None => return,
+                None if cx.format < FormatVersion::SAFEGUARDS => return,
+                None => LongVectorsMessage::LastSeen(self.lost.last_seen(partition).cloned()),
             },
+            (LongVectorsMessage::LastSeen(seen), None) => {
+                return self.lost.handle_answer(from, partition, seen);
+            }
             (LongVectorsMessage::Announce(digest), None) if !self.has(partition, digest) => {
                 LongVectorsMessage::Want
             }
             (LongVectorsMessage::List(list), None) => {
-                self.keep(partition, &list);
+                let is_silent = is_silent(cx, partition);
+                if !is_silent || !self.lists.contains_key(&partition) {
+                    self.keep(partition, &list);
+                }
+                if is_silent {
+                    self.lost.handle_answer(from, partition, Some(LastSeen::Lost(list)));
+                }
                 return;
             }
             _ => return,
@@ -137,4 +187,10 @@ impl LongVectorLists {
         }
         is_new
     }
+}
+
+/// A collection's partitions, if it ranks by dot product.
+pub fn by_dot(open: &Open) -> impl Iterator<Item = PartitionId> {
+    let is_dot = open.layout.space.schema().metric == Metric::Dot;
+    open.layout.partitions.iter().copied().filter(move |_| is_dot)
 }

@@ -34,6 +34,7 @@ mod liveness;
 pub mod log_writer;
 mod long_vectors;
 mod lookups;
+pub(crate) mod lost_lists;
 mod messenger;
 mod metadata_voter;
 mod publish;
@@ -112,7 +113,7 @@ pub struct Member {
 
 impl Member {
     pub fn new(config: Arc<Config>, disk: Arc<dyn Disk>, found: Recovered, now: Moment) -> Self {
-        let Recovered { enrolment, log, groups, seed } = found;
+        let Recovered { enrolment, log, groups, lost_lists, seed } = found;
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         let mut member = Self {
@@ -135,7 +136,7 @@ impl Member {
             usage: Default::default(),
             grower: Default::default(),
             published: Default::default(),
-            long_vectors: Default::default(),
+            long_vectors: long_vectors::LongVectorLists::new(lost_lists),
             status_polls: status_poll::StatusPolls::new(seed),
             seen_versions: (0, 0),
             seen_hung_disks: Vec::new(),
@@ -236,6 +237,7 @@ impl Member {
         self.routers.follow_metadata(cx);
         self.replicas.start_missing(cx);
         self.replicas.ask_for_leases(cx, self.published.was_ever_ready());
+        self.long_vectors.review_lost(cx);
         self.long_vectors.ask_for_missing(cx);
 
         let versions = (cx.groups.view_version(), cx.liveness.version());

@@ -8,6 +8,7 @@ mod freshness;
 mod golden;
 mod identity;
 mod long_logs;
+mod lost_lists;
 mod memory;
 mod revival;
 mod salvage;

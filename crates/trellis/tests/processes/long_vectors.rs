@@ -43,8 +43,7 @@ fn every_server_finds_long_vectors_after_upserts_deletes_a_restart_and_an_import
 }
 
 #[test]
-#[should_panic(expected = "known issue A3")]
-fn known_issue_a3_searches_far_from_a_lost_partition_stay_full_after_a_restart_of_all() {
+fn searches_far_from_a_lost_partition_stay_full_after_a_restart_of_all() {
     let (mut cluster, vectors) = (Cluster::up(SERVERS), Vectors::base(ROWS, DIM));
     cluster.import("c", &vectors, &["--metric", "dot"]);
     let status = cluster.http(0).get("/v1/cluster").ok();
@@ -70,12 +69,19 @@ fn known_issue_a3_searches_far_from_a_lost_partition_stay_full_after_a_restart_o
         (full, answered)
     };
     lost.iter().for_each(|&server| cluster.kill(server).unwrap());
-    eventually("a partition is lost", || outcomes(&cluster).0 < 200);
+    let names_a_partition = |&server: &usize| {
+        vectors.rows().take(200).any(|(_, row)| {
+            let reply =
+                cluster.http(server).post("c", "search", serde_json::json!({"vector": row}));
+            json(&reply.text)["missing_partitions"][0].is_number()
+        })
+    };
+    eventually("every server knows of the loss", || others.iter().all(names_a_partition));
     println!("{} of 200 searches are full before the restart", outcomes(&cluster).0);
 
     others.iter().for_each(|&server| cluster.kill(server).unwrap());
     others.iter().for_each(|&server| cluster.launch(server).unwrap());
     eventually("the server is back", || cluster.http(others[0]).is_member());
     eventually("searches have hits", || outcomes(&cluster).1 == 200);
-    assert!(outcomes(&cluster).0 > 0, "known issue A3: every search is partial");
+    assert!(outcomes(&cluster).0 > 0, "every search is partial");
 }

@@ -1,0 +1,174 @@
+//! Keeps a lost partition's list of long vectors through a restart of every server.
+//!
+//! A list is saved only once its partition takes no writes, and is struck out as soon as it may take
+//! them again. So no saved list is older than the one that searches were using. A list that was
+//! saved while the partition was serving could lack any number of later vectors, and so could that
+//! of a surviving replica.
+//!
+//! A server may have been down or cut off while the partition was serving. So the saved lists count
+//! only when every live server has said what it last saw, and none last saw the partition serving.
+//! Searches then use all of them. So do those of a server that still has a list of its own.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trellis_cluster::ClusterId;
+use trellis_graph::LongVectors;
+use trellis_store::{Disk, read_small_file, write_small_file};
+use trellis_types::format::{self, Format, FormatVersion};
+use trellis_types::{PartitionId, ServerId};
+
+use super::MemberContext;
+use super::long_vectors::by_dot;
+use crate::Lane;
+use crate::job::JobResult;
+use crate::wire::LastSeen;
+
+const FILE: &str = "lost-lists";
+
+/// What a server last saw of each partition that ranks by dot product.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedLists {
+    cluster: ClusterId,
+    partitions: BTreeMap<PartitionId, LastSeen>,
+}
+
+impl Format for SavedLists {
+    const NAME: &'static str = "lost lists";
+}
+
+impl SavedLists {
+    /// A file that cannot be read counts as empty, which leaves the matter to the other servers.
+    pub fn load(disk: &Arc<dyn Disk>, cluster: ClusterId) -> Self {
+        let read = || -> trellis_store::Result<Option<Self>> {
+            Ok(read_small_file(disk, FILE)?.map(|bytes| format::decode(&bytes)).transpose()?)
+        };
+        let saved = read().inspect_err(|error| tracing::warn!("{error}; going on without it"));
+        let own = saved.ok().flatten().filter(|saved| saved.cluster == cluster);
+        own.unwrap_or(Self { cluster, partitions: BTreeMap::new() })
+    }
+}
+
+pub struct LostLists {
+    own: SavedLists,
+    is_unsaved: bool,
+    is_saving: bool,
+    /// What other servers last saw of the partitions that are not serving.
+    answers: BTreeMap<PartitionId, BTreeMap<ServerId, Option<LastSeen>>>,
+}
+
+impl LostLists {
+    pub fn new(own: SavedLists) -> Self {
+        Self { own, is_unsaved: false, is_saving: false, answers: BTreeMap::new() }
+    }
+
+    pub fn last_seen(&self, partition: PartitionId) -> Option<&LastSeen> {
+        self.own.partitions.get(&partition)
+    }
+
+    /// Notes which partitions are serving, and the `lists` of those that are not.
+    pub fn observe(
+        &mut self,
+        cx: &mut MemberContext,
+        lists: &BTreeMap<PartitionId, Arc<LongVectors>>,
+    ) {
+        self.answers.retain(|id, _| cx.metadata.partitions.contains_key(id) && is_silent(cx, *id));
+        if cx.format < FormatVersion::SAFEGUARDS {
+            return;
+        }
+        self.own.partitions.retain(|id, _| cx.metadata.partitions.contains_key(id));
+        for id in cx.collections.values().flat_map(by_dot) {
+            let seen = match lists.get(&id) {
+                Some(list) if is_lost(cx, id) => LastSeen::Lost(list.clone()),
+                _ if is_silent(cx, id) => continue,
+                _ => LastSeen::Serving,
+            };
+            if cx.metadata.partitions.contains_key(&id) && self.last_seen(id) != Some(&seen) {
+                let earlier = self.own.partitions.insert(id, seen);
+                // The list that was saved may be newer than the one that a peer has given.
+                if is_silent(cx, id) && matches!(earlier, Some(LastSeen::Lost(_))) {
+                    self.answers.entry(id).or_default().insert(cx.me, earlier);
+                }
+                self.is_unsaved = true;
+            }
+        }
+        if !self.is_saving && std::mem::take(&mut self.is_unsaved) {
+            self.is_saving = true;
+            let (disk, saved) = (cx.disk.clone(), self.own.clone());
+            cx.spawn(Lane::Quick, move || {
+                let is_saved = write_small_file(&disk, FILE, &format::encode(&saved)).is_ok();
+                // An outdated file must not stay, and a disk that is full can still remove one.
+                if !is_saved {
+                    let _ = disk.remove(FILE);
+                }
+                JobResult::LostListsSaved { is_saved }
+            });
+        }
+    }
+
+    pub fn handle_saved(&mut self, cx: &mut MemberContext, is_saved: bool) {
+        // A later change is saved at once, and a failure is tried again at the next tick.
+        cx.is_stale |= self.is_unsaved;
+        self.is_saving = false;
+        self.is_unsaved |= !is_saved;
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        from: ServerId,
+        partition: PartitionId,
+        seen: Option<LastSeen>,
+    ) {
+        self.answers.entry(partition).or_default().insert(from, seen);
+    }
+
+    /// The live servers that have yet to say what they last saw of a partition.
+    pub fn unheard(&self, cx: &MemberContext, partition: PartitionId) -> Vec<ServerId> {
+        let answers = self.answers.get(&partition);
+        let is_unheard = |server: &ServerId| answers.is_none_or(|all| !all.contains_key(server));
+        cx.liveness.live_peers().filter(is_unheard).collect()
+    }
+
+    /// The distinct lists that the servers have of a silent partition, if they can be relied on.
+    /// They always can as additions to a list that this server has `in_use`.
+    pub fn recall(
+        &self,
+        cx: &MemberContext,
+        id: PartitionId,
+        in_use: Option<&Arc<LongVectors>>,
+    ) -> Option<Vec<Arc<LongVectors>>> {
+        if !is_silent(cx, id) || in_use.is_none() && !self.unheard(cx, id).is_empty() {
+            return None;
+        }
+        let answers = self.answers.get(&id).into_iter().flat_map(BTreeMap::values).flatten();
+        let mut lists = BTreeMap::from_iter(in_use.map(|list| (list.digest(), list.clone())));
+        for seen in self.last_seen(id).into_iter().chain(answers) {
+            match seen {
+                LastSeen::Lost(list) => _ = lists.insert(list.digest(), list.clone()),
+                LastSeen::Serving => _ = in_use?,
+            }
+        }
+        (!lists.is_empty()).then(|| lists.into_values().collect())
+    }
+}
+
+/// Whether no replica of a partition answers searches.
+pub fn is_silent(cx: &MemberContext, partition: PartitionId) -> bool {
+    cx.servers_serving(partition).next().is_none()
+}
+
+/// Whether a partition takes no writes. A lone replica answers searches until its lease runs out.
+fn is_lost(cx: &MemberContext, partition: PartitionId) -> bool {
+    let voters = cx.metadata.voters(partition);
+    let up = voters.iter().filter(|&&server| cx.liveness.is_up(server)).count();
+    2 * up <= voters.len() || is_silent(cx, partition)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<super::SavedLists>();
+    }
+}

@@ -84,6 +84,14 @@ fn main() -> ExitCode {
         total(|run| run.handoffs),
     );
     println!(
+        "disks: {} volumes were rolled back, {} of them with every witness down; \
+         {} writes to blobs and {} to logs were lost",
+        total(|run| run.losses.rollbacks),
+        total(|run| run.losses.unwitnessed_rollbacks),
+        total(|run| run.losses.blob_writes),
+        total(|run| run.losses.log_writes),
+    );
+    println!(
         "after two lost disks, {} collections took writes and {} were read-only",
         total(|run| (run.revived == Some(Revived::Writable)).into()),
         total(|run| (run.revived == Some(Revived::ReadOnly)).into()),

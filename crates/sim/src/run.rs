@@ -10,7 +10,7 @@ use trellis_types::Metric;
 
 use crate::checks::{self, Breach, Rule};
 use crate::history::{Calm, ClientCall, Response, Time};
-use crate::nemesis::{GRACE, Nemesis};
+use crate::nemesis::{DiskLosses, GRACE, Nemesis};
 use crate::revival::{self, Revived};
 use crate::world::{LifeCycles, Reshaping, SECOND_NAME, UpgradeProgress, World};
 
@@ -26,6 +26,7 @@ pub struct RunSummary {
     pub simulated: Duration,
     pub events: u64,
     pub faults: u64,
+    pub losses: DiskLosses,
     /// How often a replica without a vote was seen to hold a lease.
     pub read_replicas_seen: u64,
     pub reshaping: Reshaping,
@@ -65,6 +66,7 @@ pub(crate) fn run_world(mut world: World) -> Result<RunSummary, Breach> {
     checks::timeliness(&world.history, lasting)?;
     let summary = RunSummary {
         faults: nemesis.faults,
+        losses: nemesis.losses,
         read_replicas_seen: world.read_replicas_seen,
         reshaping: world.reshaping,
         life_cycles: world.owner.counts,

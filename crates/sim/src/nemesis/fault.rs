@@ -176,8 +176,9 @@ impl Nemesis {
             Fault::OldDisk => {
                 world.crash(server);
                 let backup = world.rng.pick(&self.backups[server]);
-                world.machines[server].disk =
-                    if world.rng.chance(0.5) { backup.copy() } else { backup.image() };
+                let is_copy = world.rng.chance(0.5);
+                world.machines[server].disk = if is_copy { backup.copy() } else { backup.image() };
+                self.losses.rollbacks += u64::from(!is_copy);
             }
             Fault::Rot => {
                 self.rotten = Some(server);
@@ -187,8 +188,13 @@ impl Nemesis {
                 for name in &names {
                     let position = world.rng.seed();
                     match position >> 63 == 1 {
-                        true if name.starts_with("blob-") => disk.lose_write(name, position),
-                        true if name.starts_with("log-") => disk.lose_overwrite(name, position),
+                        true if name.starts_with("blob-") => {
+                            self.losses.blob_writes += u64::from(disk.lose_write(name, position));
+                        }
+                        true if name.starts_with("log-") => {
+                            self.losses.log_writes +=
+                                u64::from(disk.lose_overwrite(name, position));
+                        }
                         _ => disk.flip_bit(name, position),
                     }
                 }

@@ -24,6 +24,17 @@ use crate::world::{World, machine_at};
 /// How long after a fault or its repair the service may be slow or partial.
 pub const GRACE: Duration = Duration::from_secs(2);
 
+/// How often a disk has silently lost what it had synced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskLosses {
+    /// Whole volumes that were rolled back.
+    pub rollbacks: u64,
+    /// Those of them that were started while every witness was down.
+    pub unwitnessed_rollbacks: u64,
+    pub blob_writes: u64,
+    pub log_writes: u64,
+}
+
 #[derive(Default)]
 pub struct Nemesis {
     /// Copies of each disk from the start of every episode so far.
@@ -32,6 +43,7 @@ pub struct Nemesis {
     /// disk may lose data.
     pub rotten: Option<usize>,
     pub faults: u64,
+    pub losses: DiskLosses,
 }
 
 impl Nemesis {

@@ -23,6 +23,8 @@ impl Nemesis {
         let (victim, laggard) = (replicas[0], replicas[1]);
         tracing::info!(time = ?world.now(), victim, laggard, "an unwitnessed roll-back begins");
         self.faults += 1;
+        self.losses.rollbacks += 1;
+        self.losses.unwitnessed_rollbacks += 1;
 
         world.cut_power(laggard);
         let snapshot = world.machines[victim].disk.image();

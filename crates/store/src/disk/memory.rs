@@ -199,10 +199,13 @@ impl MemoryDisk {
 
     /// Makes one page of a blob read as if its write had been lost. It then holds the same page of
     /// the removed blob that began most alike, or zeroes. The position wraps around its size.
-    pub fn lose_write(&self, name: &str, page: u64) {
+    /// Returns whether that changed the file.
+    pub fn lose_write(&self, name: &str, page: u64) -> bool {
         let directory = self.directory.lock();
         let bytes = &mut directory.names[name].contents.lock().bytes;
-        let Some(page) = (page as usize).checked_rem(bytes.len() / PAGE_BYTES) else { return };
+        let Some(page) = (page as usize).checked_rem(bytes.len() / PAGE_BYTES) else {
+            return false;
+        };
         let range = page * PAGE_BYTES..(page + 1) * PAGE_BYTES;
         let candidates = directory.freed.iter().filter_map(|(_, file)| {
             let old = &file.contents.lock().bytes;
@@ -211,18 +214,18 @@ impl MemoryDisk {
             Some((alike, old.to_vec()))
         });
         let stale = candidates.max().map_or_else(|| vec![0; PAGE_BYTES], |(_, page)| page);
-        bytes[range].copy_from_slice(&stale);
+        replace(&mut bytes[range], &stale)
     }
 
     /// Undoes one of the last writes over a file's old contents, as if it had been reported as
-    /// synced and never made. The choice wraps around their number.
-    pub fn lose_overwrite(&self, name: &str, choice: u64) {
+    /// synced and never made. The choice wraps around their number. Returns whether that changed
+    /// the file.
+    pub fn lose_overwrite(&self, name: &str, choice: u64) -> bool {
         let directory = self.directory.lock();
         let Contents { bytes, replaced, .. } = &mut *directory.names[name].contents.lock();
-        if let Some(at) = (choice as usize).checked_rem(replaced.len()) {
-            let (offset, old) = replaced.remove(at);
-            bytes[offset..][..old.len()].copy_from_slice(&old);
-        }
+        let Some(at) = (choice as usize).checked_rem(replaced.len()) else { return false };
+        let (offset, old) = replaced.remove(at);
+        replace(&mut bytes[offset..][..old.len()], &old)
     }
 
     /// Says whether reads of one file fail, as with a bad sector.
@@ -321,6 +324,13 @@ impl Disk for MemoryDisk {
     fn identity(&self, name: &str) -> Result<u64> {
         self.open(name).map(|_| self.directory.lock().generation)
     }
+}
+
+/// Returns whether the bytes have changed.
+fn replace(bytes: &mut [u8], with: &[u8]) -> bool {
+    let differ = bytes != with;
+    bytes.copy_from_slice(with);
+    differ
 }
 
 /// Enforces the alignment rules of direct I/O, so that tests in memory catch violations.

@@ -5,6 +5,7 @@ use trellis_routing::{RoutingLayout, ServerGains, preference};
 use trellis_types::ServerId;
 
 use crate::baton::Baton;
+use crate::sifting;
 
 /// An unreachable partition makes the reply partial if it and the partitions of lower gain hold
 /// this share of the allowance. The threshold is below the one for a hand-off, because in a healthy
@@ -62,6 +63,16 @@ pub(crate) fn next_stop(
             return Some(server);
         }
     }
+    if baton.sifting.is_some() {
+        // A sifting can end before it has been to its homes, but it needs them as any search does.
+        let homes = baton.homes.iter().filter_map(|&home| layout.partition_of(home));
+        let is_lost = |&home: &_| layout.servers_of(home).iter().all(|&s| preference(s).is_none());
+        missing.extend(homes.filter(|home| !baton.searched.contains(home)).filter(is_lost));
+    }
     missing.into_iter().for_each(|partition| baton.result_set.miss(partition));
-    None
+    if sifting::stop_waiting(baton, layout) {
+        next_stop(baton, layout, load_score, me)
+    } else {
+        None
+    }
 }

@@ -158,6 +158,20 @@ pub(crate) fn narrow(
     baton.sifting = Some(sifting);
 }
 
+/// Gives up the cells that the last one waits for, which are out of reach, and makes it the baton's
+/// only gain. Returns false if no cell waits.
+pub(crate) fn stop_waiting(baton: &mut Baton, layout: &RoutingLayout) -> bool {
+    let Some(sifting) = &mut baton.sifting else { return false };
+    let ready = sifting.ready(layout).len();
+    if ready == sifting.cells.len() {
+        return false;
+    }
+    sifting.cells.drain(..ready);
+    let partition = sifting.cells.first().and_then(|last| layout.partition_of(last.cell));
+    baton.gains = Vec::from_iter(partition.map(|partition| (partition, CERTAIN)));
+    partition.is_some()
+}
+
 /// Whether the search is sifting, and this server has a cell that it can go on with.
 pub(crate) fn can_go_on_at(
     baton: &Baton,

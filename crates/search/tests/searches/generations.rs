@@ -1,10 +1,17 @@
 //! Searches while vectors are reassigned from one generation's cells to the next's.
 
-use trellis_standin::DIM;
-use trellis_types::{CellId, PartitionId, ServerId};
+use std::sync::Arc;
 
-use crate::rig::request;
-use crate::{BUILT, QUERIES, ids, queries, replicas, rig_between_generations, rig_of};
+use trellis_graph::{Graph, Router};
+use trellis_import::Plan;
+use trellis_search::{Answer, EngineRequest, FormerLayout};
+use trellis_standin::DIM;
+use trellis_store::VectorIndex;
+use trellis_types::{CellId, LayoutVersion, PartitionId, Phase, ServerId};
+use trellis_vector::Space;
+
+use crate::rig::{COLLECTION, Rig, request};
+use crate::{BUILT, QUERIES, SCHEMA, ids, queries, replicas, rig_between_generations, rig_of};
 
 #[test]
 fn a_vector_is_found_in_either_home_even_through_a_server_that_has_not_heard_of_the_new_one() {
@@ -32,6 +39,49 @@ fn a_search_that_cannot_begin_names_both_of_its_homes() {
     rig.views.values_mut().for_each(|view| view.loads.clear());
     let answer = rig.search_via(ServerId(1), request(&QUERIES[..DIM], 1)).unwrap();
     assert_eq!(answer.missing_partitions, [PartitionId(1), PartitionId(2)]);
+}
+
+/// Sifts for vector `id`, while the servers in `down` are. Cell 0 is being retired in favour of cell
+/// 2, and cell 1 is far away. Cell n holds id n, and is partition n + 1 on server n + 1.
+fn sift_between_generations(id: usize, down: &[u32]) -> Answer {
+    let space = Space::new(SCHEMA);
+    let index = |(cell, vector): (u32, &[f32])| {
+        let mut index = VectorIndex::new(SCHEMA, Graph::new(DIM, 8));
+        index.generation = 1;
+        let place = index.records.append(cell.into(), 1, &space.store(vector).unwrap());
+        index.graph.insert(CellId(cell), &space.point(vector), place);
+        index
+    };
+    let indexes: Vec<VectorIndex> = (0..3).zip(queries()).map(index).collect();
+    let centroids = [[0.0; DIM], [1e3; DIM], [0.0; DIM]];
+    let former = Arc::new(Router::of_cells(DIM, centroids[..2].concat(), |_| false));
+    let placement = (1..=3).map(|server| vec![ServerId(server)]).collect();
+    let plan = Plan { router: former.clone(), owners: vec![0, 1], placement };
+    let mut rig = Rig::new(SCHEMA, &plan, &indexes);
+    for view in rig.views.values_mut() {
+        view.loads.retain(|server, _| !down.contains(&server.0));
+        let layout = &mut view.collections.get_mut(&COLLECTION).unwrap().layout;
+        layout.former = Some(FormerLayout { router: former.clone(), partitions: 2 });
+        layout.router = Arc::new(Router::of_cells(DIM, centroids.concat(), |cell| cell.0 == 0));
+        layout.cells = [0, 1, 2].into();
+        layout.version = LayoutVersion { generation: 1, phase: Phase::Reassigning };
+    }
+    let shadow = EngineRequest { is_shadow: true, ..request(queries().nth(id).unwrap(), 1) };
+    rig.search_via(ServerId(1), shadow).unwrap()
+}
+
+#[test]
+fn a_sifting_goes_on_to_the_new_home_when_another_cell_is_out_of_reach() {
+    let answer = sift_between_generations(2, &[2]);
+    assert_eq!((ids(&answer), answer.missing_partitions), (vec![2], vec![PartitionId(2)]));
+}
+
+#[test]
+fn a_sifting_names_a_new_home_that_is_out_of_reach() {
+    let missing = sift_between_generations(2, &[2, 3]).missing_partitions;
+    assert_eq!(missing, [PartitionId(2), PartitionId(3)]);
+    // This one finds its own vector in the old home, and so sifts nothing more.
+    assert_eq!(sift_between_generations(0, &[3]).missing_partitions, [PartitionId(3)]);
 }
 
 /// A replica applies its log whether or not its server has loaded the router that the log is up to.

@@ -145,3 +145,4 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-A7-edges-into-lost-cells.md](bug-A7-edges-into-lost-cells.md): some searches of a revived collection stayed partial with every server up.
 - [bug-A8-cells-left-after-emptying.md](bug-A8-cells-left-after-emptying.md): a collection that had emptied kept too many cells.
 - [bug-A9-arriving-replica.md](bug-A9-arriving-replica.md): a replica that arrived during a search made it partial.
+- [bug-A10-jitter-taken-for-loss.md](bug-A10-jitter-taken-for-loss.md): jitter on a slow network kept sound links relayed.

@@ -138,7 +138,8 @@ look dead, and gateways gave up the writes that it held as unknown. Overwrites s
 ran out of time. Besides, a server that looked down did not count as slow, so each long stall ended with a new lease for it.
 
 **Fix.** Spikes were already counted, to recognise a starved host. They now count against a server if it is the only one that has them
-(`consensus/src/peer_latency.rs`). A spike is a trip that is 75 ms later than the best recent one. Two within 2 s mark the server for 4 s, and
+(`consensus/src/peer_latency.rs`). A spike is a trip that is 75 ms later than the best recent one, or [up to 100 ms](bug-A10-jitter-taken-for-loss.md) on a slow network.
+Two within 2 s mark the server for 4 s, and
 each further one adds 4 s, up to 12. Heartbeats name the server that their sender has marked. One that two servers name is slow in every group
 that has a majority without it. A wait for the disk is no longer part of a spike: a disk that stops for a quarter of a second, as ours
 does, should not cost a server its share of the searches.

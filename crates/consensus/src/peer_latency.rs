@@ -28,8 +28,9 @@ const QUICK_WITHIN: Duration = ticks(LAG_TICKS);
 const CONFIRMED_AFTER: Duration = ticks(3).checked_div(2).unwrap();
 /// Replaces `QUICK_WITHIN` while several servers keep spiking.
 const QUICK_WITHIN_IF_UNSTEADY: Duration = Duration::from_millis(2500);
-/// A spike begins when a trip takes this much longer than the best of the recent ones. A lost
-/// heartbeat is sent again when the next one reveals the gap, a tick later, or else after 200 ms.
+/// A spike begins when a trip takes this much longer than the best of the recent ones, or up to a
+/// tick longer on a slow network. A lost heartbeat is sent again when the next one reveals the gap,
+/// a tick later, or else after 200 ms.
 const SPIKE: Duration = ticks(3).checked_div(4).unwrap();
 /// A peer keeps spiking once two spikes have begun this close together.
 const SPIKES_WITHIN: Duration = Duration::from_secs(2);
@@ -94,7 +95,9 @@ impl PeerLatency {
     fn watch_for_spike(&mut self, trip: Duration, now: Moment) {
         let mut earlier = self.trips.iter().map(|&(_, took)| took);
         let Some(last) = earlier.next() else { return };
-        let is_late = trip >= earlier.fold(last, Duration::min) + SPIKE;
+        let best = earlier.fold(last, Duration::min);
+        // A longer path jitters more, and takes longer to make good a loss.
+        let is_late = trip >= best + (SPIKE + 2 * best).min(TICK);
         if self.is_spiking {
             self.is_spiking = is_late && trip + SLACK >= last;
         } else if is_late && trip > last + SLACK {

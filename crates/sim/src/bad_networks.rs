@@ -224,3 +224,25 @@ fn the_other_servers_clients_are_served_while_one_server_keeps_pausing() {
     };
     assert_served(Trial { run, ..Trial::of(|_, victim| vec![victim]) });
 }
+
+#[test]
+fn no_link_is_gone_round_on_a_network_that_only_jitters() {
+    let detours = |seed| {
+        let mut rng = SeededRng::new(seed);
+        let drawn = Scenario::draw(seed, &mut rng);
+        let network_delay = Duration::from_millis(8);
+        let scenario = Scenario { servers: 7, partitions: 6, network_delay, ..drawn };
+        let mut world = World::of(scenario, rng);
+        (0..7).try_for_each(|server| world.start(server)).unwrap();
+        wait_until_whole(&mut world).unwrap();
+        world.create_lasting_collection().unwrap();
+        let has_detour = |_: &_| {
+            world.run_for(Duration::from_secs(1));
+            let mut processes = world.machines.iter().flat_map(|machine| &machine.process);
+            processes.any(|process| !process.view.relays.is_empty())
+        };
+        (0..60).filter(has_detour).count()
+    };
+    let seconds: Vec<_> = (0..16).into_par_iter().map(detours).collect();
+    assert_eq!(seconds, [0; 16]);
+}

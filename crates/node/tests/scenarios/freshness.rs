@@ -1,10 +1,13 @@
-//! What searches rely on to tell an id's present vector from an old one: leases and versions.
+//! What keeps an id's old vector from passing for its present one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use trellis_graph::SlotState;
-use trellis_node::{Config, Growth, Write, WriteOutcome};
+use trellis_node::{
+    Config, Growth, Input, Operation, Reply, Request, Write, WriteOutcome, WritePathReply,
+};
 use trellis_types::CollectionId;
 
 use crate::cluster::{Cluster, config, upsert};
@@ -37,7 +40,7 @@ fn a_restarted_replica_answers_no_search_until_it_has_replayed_its_log() {
     let disk = cluster.kill("c");
     cluster.start("c", config("c"), disk);
 
-    let (deadline, mut was_behind) = (cluster.now + std::time::Duration::from_secs(10), false);
+    let (deadline, mut was_behind) = (cluster.now + Duration::from_secs(10), false);
     let found = loop {
         assert!(cluster.now < deadline, "it never answers");
         cluster.step();
@@ -77,5 +80,47 @@ fn an_ids_versions_go_on_rising_after_a_new_partition_has_taken_over_its_directo
     for (id, old) in before.into_iter().rev() {
         let new = write(&mut cluster, id);
         assert!(new > old, "id {id} went from version {old} to {new}");
+    }
+}
+
+#[test]
+fn a_write_that_the_network_repeats_does_not_undo_a_later_delete() {
+    let addresses = ["a", "b", "c"];
+    let mut cluster = Cluster::of(&addresses);
+    let collection = cluster.create();
+    for address in addresses {
+        cluster.sent.clear();
+        assert_eq!(cluster.write(address, collection, upsert(1)), WriteOutcome::Saved);
+        let sent = std::mem::take(&mut cluster.sent);
+        assert_eq!(
+            cluster.write(address, collection, Write::Delete { id: 1 }),
+            WriteOutcome::Saved
+        );
+        // A server ignores what is addressed to another.
+        for message in sent {
+            addresses.iter().for_each(|to| cluster.give(to, Input::Message(message.clone())));
+        }
+        cluster.run_for(1);
+        assert_eq!(cluster.stored(address, collection), [0; 0], "through {address}");
+    }
+}
+
+#[test]
+fn a_leader_that_was_deposed_while_it_was_paused_answers_no_get() {
+    for (paused, others) in [("a", ["b", "c"]), ("b", ["a", "c"]), ("c", ["a", "b"])] {
+        let mut cluster = Cluster::of(&["a", "b", "c"]);
+        let collection = cluster.create();
+        assert_eq!(cluster.write(paused, collection, upsert(1)), WriteOutcome::Saved);
+        cluster.run_for(1);
+        let host = cluster.hosts.remove(paused).unwrap();
+        cluster.run_for(3);
+        let delete = Write::Delete { id: 1 };
+        assert_eq!(cluster.write(others[0], collection, delete), WriteOutcome::Saved);
+
+        cluster.cuts.extend(others.map(|other| (other, paused)));
+        cluster.hosts.insert(paused.into(), host);
+        let get = Request::Operate(collection, Operation::Get(vec![1]), Duration::from_secs(1));
+        let reply = cluster.ask(paused, get);
+        assert!(!matches!(reply, Reply::Operated(WritePathReply::Found(_))), "{reply:?}");
     }
 }

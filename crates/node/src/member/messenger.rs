@@ -112,6 +112,8 @@ impl Messenger {
             let to = Destination { is_urgent: true, ..Destination::ordinary(to) };
             let greeting = self.new_envelope(to);
             self.send_directly(to, greeting);
+            // The probe is timed against relayed messages, which an idle peer would seldom get.
+            self.envelope(to);
         }
         has_changed
     }

@@ -15,10 +15,14 @@ use trellis_consensus::longest_heartbeat_period;
 use trellis_types::timing::TICK;
 use trellis_types::{Moment, ServerId};
 
-/// How long a lossy link is gone round after the last sign that it loses packets.
+/// How long a link is gone round once it is found lossy. Each late probe adds as much again, up to
+/// `LONGEST_DETOUR` from then. So a false alarm is soon over, and a lucky spell in a long fault is not
+/// mistaken for its end.
 const AVOID_LOSSY_FOR: Duration = Duration::from_secs(6);
-/// A probe is sent at every tick. One is late if the last arrived this long ago, as it is when TCP
-/// waits out a retransmission. Mere jitter must not count, or a detour would never end.
+const LONGEST_DETOUR: Duration = Duration::from_secs(18);
+/// A probe is sent at every tick. One is late once relayed messages have kept arriving for this long
+/// without it, as they do when TCP waits out a retransmission. Jitter must not count, nor a pause of
+/// either server, or a detour would never end on a busy host.
 const PROBE_IS_LATE: Duration = TICK.saturating_mul(5).checked_div(2).unwrap();
 
 /// A lossy link is better than a dead relay, so it is gone round only through a server that was
@@ -45,8 +49,14 @@ struct PeerRoute {
     /// relayed messages.
     direct_until: Moment,
     known_until: Moment,
+    heard_at: Moment,
     heard_directly_at: Moment,
+    /// For how long relayed messages have kept arriving since the last direct one.
+    only_relayed_for: Duration,
+    /// Until when this end finds the link lossy.
     lossy_until: Moment,
+    /// Whether the link was found lossy, and one of its ends has gone round it ever since.
+    is_watched: bool,
     /// The servers that the peer last reported that it does not hear.
     unheard: Vec<ServerId>,
 }
@@ -75,16 +85,26 @@ impl RelayRoutes {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         peer.known_until = until;
         unheard.clone_into(&mut peer.unheard);
+        peer.is_watched &= now < peer.lossy_until || unheard.contains(&self.me);
+        let gap = now - std::mem::replace(&mut peer.heard_at, now);
         if is_direct {
             (peer.direct_until, peer.heard_directly_at) = (until, now);
-        } else if now < peer.lossy_until && now > peer.heard_directly_at + PROBE_IS_LATE {
-            peer.lossy_until = now + AVOID_LOSSY_FOR;
+            peer.only_relayed_for = Duration::ZERO;
+        } else if peer.only_relayed_for <= PROBE_IS_LATE {
+            peer.only_relayed_for += gap.min(TICK);
+            if peer.is_watched && peer.only_relayed_for > PROBE_IS_LATE {
+                let longer = peer.lossy_until.max(now) + AVOID_LOSSY_FOR;
+                peer.lossy_until = longer.min(now + LONGEST_DETOUR);
+            }
         }
     }
 
     /// Goes round the link to `to` from the next revision on.
     pub fn avoid(&mut self, to: ServerId, now: Moment) {
-        self.peers.entry(to).and_modify(|peer| peer.lossy_until = now + AVOID_LOSSY_FOR);
+        if let Some(peer) = self.peers.get_mut(&to) {
+            peer.lossy_until = peer.lossy_until.max(now + AVOID_LOSSY_FOR);
+            peer.is_watched = true;
+        }
     }
 
     /// Chooses the relays again, and says whether they have changed.
@@ -108,10 +128,11 @@ impl RelayRoutes {
             None => server == self.me && self.unheard.contains(&other),
         };
         let are_linked = |a, b| !cannot_hear(a, b) && !cannot_hear(b, a);
+        let is_fit = |relay, to| {
+            is_known(relay).is_some() && are_linked(self.me, relay) && are_linked(relay, to)
+        };
         let relay_for = |to| {
-            let known = self.peers.keys().copied().filter(|&relay| is_known(relay).is_some());
-            let mut fit =
-                known.filter(|&relay| are_linked(self.me, relay) && are_linked(relay, to));
+            let mut fit = self.peers.keys().copied().filter(|&relay| is_fit(relay, to));
             let PeerRoute { lossy_until, direct_until, .. } = self.peers[&to];
             let relay = if now < lossy_until.min(direct_until) {
                 let is_heard =
@@ -125,6 +146,11 @@ impl RelayRoutes {
         };
         let broken = self.peers.keys().copied().filter(|&to| !are_linked(self.me, to));
         let relays = broken.filter_map(relay_for).collect();
+        // A lossy link with no way round is listed no longer, since a broken one may need it.
+        let has_no_relay = |&to: &_| !self.peers.keys().any(|&relay| is_fit(relay, to));
+        for to in Vec::from_iter(self.unheard.iter().copied().filter(has_no_relay)) {
+            self.peers.entry(to).and_modify(|peer| peer.lossy_until = Moment::ZERO);
+        }
         std::mem::replace(&mut self.relays, relays) != self.relays
     }
 }
@@ -134,8 +160,7 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue A1")]
-    fn known_issue_a1_a_detour_outlasts_a_lucky_spell_of_a_link_that_has_long_been_lossy() {
+    fn a_detour_outlasts_a_lucky_spell_of_a_link_that_has_long_been_lossy() {
         let [me, lossy, relay] = [0, 1, 2].map(ServerId);
         let mut routes = RelayRoutes::new(me);
         routes.revise([me, lossy, relay].into_iter(), Moment::ZERO);
@@ -146,9 +171,60 @@ mod tests {
             routes.hear(relay, &[], true, now);
             routes.hear(lossy, &[], is_lucky || tick % 10 < 7, now);
             routes.revise([me, lossy, relay].into_iter(), now);
-            let is_relayed = routes.relay_for(lossy) == Some(relay);
-            assert!(is_relayed || tick >= 300);
-            assert!(is_relayed, "known issue A1: the detour ended at {now:?}");
+            assert_eq!(routes.relay_for(lossy), Some(relay), "at {now:?}");
         }
+    }
+
+    const ME: ServerId = ServerId(0);
+    const LOSSY: ServerId = ServerId(1);
+    const RELAY: ServerId = ServerId(2);
+
+    /// Finds a link lossy, and has `hear` deliver the messages of each of so many ticks.
+    fn after(ticks: u32, hear: impl Fn(&mut RelayRoutes, u32, Moment)) -> RelayRoutes {
+        let mut routes = RelayRoutes::new(ME);
+        routes.revise([ME, LOSSY, RELAY].into_iter(), Moment::ZERO);
+        routes.avoid(LOSSY, Moment::ZERO);
+        for tick in 1..=ticks {
+            let now = Moment::ZERO + tick * TICK;
+            hear(&mut routes, tick, now);
+            routes.revise([ME, LOSSY, RELAY].into_iter(), now);
+        }
+        routes
+    }
+
+    #[test]
+    fn a_detour_ends_after_the_longest_fault() {
+        let routes = after(600 + 180, |routes, tick, now| {
+            routes.hear(RELAY, &[], true, now);
+            routes.hear(LOSSY, &[], tick >= 600 || tick % 10 < 7, now);
+        });
+        assert_eq!(routes.relay_for(LOSSY), None);
+    }
+
+    #[test]
+    fn an_end_that_was_lucky_finds_the_link_lossy_again_while_the_other_still_goes_round() {
+        let routes = after(200, |routes, tick, now| {
+            routes.hear(RELAY, &[], true, now);
+            routes.hear(LOSSY, &[ME], tick < 100 || tick % 10 < 7, now);
+        });
+        assert_eq!(routes.unheard(), [LOSSY]);
+    }
+
+    #[test]
+    fn pauses_that_delay_relayed_messages_too_do_not_prolong_a_detour() {
+        let routes = after(70, |routes, tick, now| {
+            routes.hear(RELAY, &[], true, now);
+            if tick % 10 < 6 {
+                routes.hear(LOSSY, &[], false, now);
+                routes.hear(LOSSY, &[], true, now);
+            }
+        });
+        assert_eq!(routes.relay_for(LOSSY), None);
+    }
+
+    #[test]
+    fn a_link_that_was_lossy_is_used_to_go_round_a_broken_one() {
+        let routes = after(15, |routes, _, now| routes.hear(LOSSY, &[], true, now));
+        assert_eq!(routes.relay_for(RELAY), Some(LOSSY));
     }
 }

@@ -196,6 +196,22 @@ fn a_slow_leader_is_voted_out_even_if_its_heartbeat_arrives_in_the_middle_of_eve
 }
 
 #[test]
+fn a_leader_that_was_slow_already_when_it_was_elected_is_soon_voted_out() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    // It stands as it wakes from a pause, and is known to have paused before its vote is synced.
+    cluster.freeze(1, ms(1000));
+    cluster.act(0, |process| process.groups.transfer_leadership(GROUP, ServerId(1)));
+    cluster.servers[1].sync_time = ms(300);
+    cluster.run_for(ms(1100));
+    cluster.servers[1].sync_time = SYNC;
+    cluster.wait_until("it is elected", |c| c.leaders(GROUP) == [1]);
+    let elected = cluster.now;
+    cluster.wait_until("it is replaced", |c| c.leaders(GROUP).iter().any(|&server| server != 1));
+    assert!(cluster.now - elected < ms(700), "{:?}", cluster.now - elected);
+}
+
+#[test]
 fn a_slow_server_that_the_majority_needs_is_waited_for() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.servers[0].link_delay = ms(100);

@@ -19,6 +19,8 @@ pub struct Topology {
     pub leaving: BTreeSet<ServerId>,
     /// The servers that are up, but whose logs have long been waiting for their disks.
     pub disk_hung: BTreeSet<ServerId>,
+    /// Those among them that have waited for as long as a write does.
+    pub disk_long_hung: BTreeSet<ServerId>,
     pub disk_full: BTreeSet<ServerId>,
     /// Those with full disks that still have room for deletes.
     pub takes_deletes: BTreeSet<ServerId>,
@@ -156,14 +158,17 @@ impl TopologyCache {
             && !self.needs_hung_disk(partition)
     }
 
-    /// Whether one of `partition`'s servers is down, and the rest have no majority without a disk that
-    /// has hung. If all are up, writes wait instead: disks that share a host stall together.
+    /// Whether `partition` has no majority without a disk that has hung. If all its servers are up,
+    /// writes first wait for longer, because disks that share a host stall together for a moment.
     fn needs_hung_disk(&self, partition: PartitionId) -> bool {
-        let hung = &self.topology.disk_hung;
+        let Topology { partitions, disk_hung, disk_long_hung, .. } = &self.topology;
+        if disk_hung.is_empty() {
+            return false;
+        }
         let live = || self.live_replicas(partition);
-        !hung.is_empty()
-            && live().count() < self.topology.partitions[&partition].replicas.len()
-            && live().filter(|server| !hung.contains(server)).count() < self.majority(partition)
+        let are_all_up = live().count() == partitions[&partition].replicas.len();
+        let hung = if are_all_up { disk_long_hung } else { disk_hung };
+        live().filter(|server| !hung.contains(server)).count() < self.majority(partition)
     }
 
     /// Whether every replica of `partition` has the memory for another vector.

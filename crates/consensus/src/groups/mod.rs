@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_types::format::FormatVersion;
-use trellis_types::timing::LEASE;
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
@@ -481,13 +480,14 @@ impl Groups {
         self.peers.lossy_links(now)
     }
 
-    /// The servers, perhaps including this one, whose logs have waited so long for their disks that
-    /// they are no use to a majority.
-    pub fn hung_disks(&self, now: Moment) -> impl Iterator<Item = ServerId> {
+    /// The servers, perhaps including this one, whose logs have waited at least `span` for their disks.
+    pub fn hung_disks(&self, span: Duration, now: Moment) -> impl Iterator<Item = ServerId> {
         let own = (self.config.server, self.effects.log.disk_wait(now));
         // A server whose disk is nearly full reports an endless wait.
         let waits = self.peers.disk_waits().chain([own]);
-        waits.filter(|(_, wait)| (LEASE..Duration::MAX).contains(wait)).map(|(server, _)| server)
+        waits
+            .filter(move |(_, wait)| (span..Duration::MAX).contains(wait))
+            .map(|(server, _)| server)
     }
 
     /// A peer's status, or `None` if nothing has been heard from it in this boot.

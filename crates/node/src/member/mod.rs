@@ -51,6 +51,7 @@ mod unreadable;
 mod upgrade;
 mod witnesses;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -106,7 +107,7 @@ pub struct Member {
 
     /// The versions of `Groups`' view and of the liveness table at the last refresh.
     seen_versions: (u64, u64),
-    seen_hung_disks: Vec<ServerId>,
+    seen_hung_disks: [BTreeSet<ServerId>; 2],
     rounds_at: Moment,
     ending: Option<MemberEnding>,
 }
@@ -139,7 +140,7 @@ impl Member {
             long_vectors: long_vectors::LongVectorLists::new(lost_lists),
             status_polls: status_poll::StatusPolls::new(seed),
             seen_versions: (0, 0),
-            seen_hung_disks: Vec::new(),
+            seen_hung_disks: Default::default(),
             rounds_at: now,
             ending: None,
             cx,
@@ -260,7 +261,7 @@ impl Member {
         let cx = &mut self.cx;
         cx.groups.lossy_links(cx.now).for_each(|to| cx.messenger.relay_routes.avoid(to, cx.now));
         cx.is_stale |= cx.messenger.revise_relay_routes(cx.now);
-        let hung_disks = Vec::from_iter(cx.groups.hung_disks(cx.now));
+        let hung_disks = publish::hung_disks(cx);
         cx.is_stale |=
             std::mem::replace(&mut self.seen_hung_disks, hung_disks) != self.seen_hung_disks;
         if cx.disk_watch.has_overdue_job(cx.now) {

@@ -1,12 +1,13 @@
 //! Turns what a member knows into what others work from: the view for searches, the topology for
 //! writes, and the view for the server's API.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_cluster::planner::ClusterHealth;
 use trellis_replica::Topology;
 use trellis_search::{CollectionView, RoutingLayout, ServingReplicas, View};
+use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
 use trellis_types::{PartitionId, ServerId};
 
 use super::MemberContext;
@@ -89,18 +90,25 @@ pub fn update_topology(cx: &mut MemberContext) {
         replicas: voters(id).unwrap_or_else(|| cx.metadata.voters(id).to_vec()),
         leader: cx.groups.leader(id),
     };
+    let [disk_hung, disk_long_hung] = hung_disks(cx);
     let up = || cx.liveness.live_servers().into_iter();
     cx.partitions.set_topology(Topology {
         partitions: cx.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
         up: up().collect(),
         leaving: cx.liveness.leaving().collect(),
-        disk_hung: cx.groups.hung_disks(cx.now).collect(),
+        disk_hung,
+        disk_long_hung,
         memory_full: up().filter(|&server| !cx.has_memory(server)).collect(),
         disk_full: up().filter(|&server| !cx.has_room(server)).collect(),
         takes_deletes: up()
             .filter(|&s| cx.liveness.condition(s).is_some_and(|c| c.takes_deletes))
             .collect(),
     });
+}
+
+/// The servers whose disks have hung, and those whose disks have long been hung.
+pub fn hung_disks(cx: &MemberContext) -> [BTreeSet<ServerId>; 2] {
+    [LEASE, REQUEST_TIMEOUT].map(|span| cx.groups.hung_disks(span, cx.now).collect())
 }
 
 fn loads(cx: &MemberContext) -> BTreeMap<ServerId, f32> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::{Metadata, Settings};
 use trellis_node::{
-    ApiView, Config, Input, Lane, Node, Operation, Output, Reply, Request, RequestId, Write,
+    ApiView, Config, Input, Job, Lane, Node, Operation, Output, Reply, Request, RequestId, Write,
     WriteOutcome, WritePathReply,
 };
 use trellis_search::View;
@@ -36,6 +36,8 @@ pub struct Cluster {
     pub hung_disk: Option<&'static str>,
     /// A server whose log syncs never finish from now on, while its other jobs do.
     pub hung_log: Option<&'static str>,
+    /// The jobs that have hung, each with its server.
+    pub hung_jobs: Vec<(String, Job)>,
     /// How many log syncs the servers have finished.
     pub syncs: u64,
     /// A server whose messages, to it and from it, take this long.
@@ -117,6 +119,13 @@ impl Cluster {
         }
     }
 
+    pub fn resume_disks(&mut self) {
+        (self.hung_disk, self.hung_log) = (None, None);
+        for (address, job) in std::mem::take(&mut self.hung_jobs) {
+            self.give(&address, Input::Done(job.run()));
+        }
+    }
+
     pub fn step(&mut self) {
         self.now += STEP;
         let bytes = self.link_bytes_per_s.unwrap_or(0) * STEP.as_millis() as usize / 1000;
@@ -152,14 +161,16 @@ impl Cluster {
                             None => self.give(&to, Input::Message(message)),
                         }
                     }
-                    Output::Job(_) if self.hung_disk == Some(&address) => {}
-                    Output::Job(job) if job.lane() == Lane::Log => {
-                        if self.hung_log != Some(&address) {
-                            self.syncs += 1;
+                    Output::Job(job) => {
+                        let is_sync = job.lane() == Lane::Log;
+                        let hangs = |server: Option<&str>| server == Some(&address);
+                        if hangs(self.hung_disk) || is_sync && hangs(self.hung_log) {
+                            self.hung_jobs.push((address.clone(), job));
+                        } else {
+                            self.syncs += u64::from(is_sync);
                             self.give(&address, Input::Done(job.run()));
                         }
                     }
-                    Output::Job(job) => self.give(&address, Input::Done(job.run())),
                     Output::Link(ticket, _) => {
                         self.give(&address, Input::Linked(ticket, Some(Vec::new())))
                     }

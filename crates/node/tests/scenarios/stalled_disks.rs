@@ -81,8 +81,7 @@ fn with_one_server_dead_and_the_disk_of_another_hung_writes_are_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue A1")]
-fn known_issue_a1_with_two_disks_hung_writes_are_refused() {
+fn with_two_disks_hung_writes_are_refused() {
     let mut cluster = Cluster::of(&SERVERS);
     let collection = cluster.create();
     (cluster.hung_disk, cluster.hung_log) = (Some("b"), Some("c"));
@@ -90,7 +89,26 @@ fn known_issue_a1_with_two_disks_hung_writes_are_refused() {
     cluster.write("a", collection, upsert(0));
     cluster.run_for(GRACE.as_secs());
     let outcome = cluster.write("a", collection, upsert(1));
-    assert!(matches!(outcome, WriteOutcome::Refused(_)), "known issue A1: {outcome:?}");
+    assert!(matches!(outcome, WriteOutcome::Refused(_)), "{outcome:?}");
+
+    cluster.resume_disks();
+    cluster.run_for(GRACE.as_secs());
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+}
+
+#[test]
+fn a_write_waits_for_two_disks_that_stall_together_for_a_few_seconds() {
+    let mut cluster = Cluster::of(&SERVERS);
+    let collection = cluster.create();
+    (cluster.hung_disk, cluster.hung_log) = (Some("b"), Some("c"));
+    let write = |id| Request::Operate(collection, Operation::Write(vec![upsert(id)]), 3 * GRACE);
+    cluster.give("a", Input::Request(RequestId(u64::MAX), write(0)));
+    cluster.run_for(3);
+    cluster.give("a", Input::Request(RequestId(u64::MAX - 1), write(1)));
+    cluster.run_for(1);
+    cluster.resume_disks();
+    cluster.run_for(GRACE.as_secs());
+    assert_eq!(cluster.stored("a", collection).len(), 2);
 }
 
 #[test]

@@ -8,7 +8,7 @@ writes ended unknown where they should have been refused.
 
 | Fault | Cause | Fix |
 |---|---|---|
-| A lossy link | Only a silent link was relayed. | A link whose two ends report each other is relayed too (`node/src/member/relay_routes.rs`). It stays so until 6 s after the last probe over it that came late. Trips are now timed between all servers, since writes pass between servers that share no group. |
+| A lossy link | Only a silent link was relayed. | A link whose two ends report each other is relayed too (`node/src/member/relay_routes.rs`). It stays so while probes over it keep coming late. Trips are now timed between all servers, since writes pass between servers that share no group. |
 | A lossy zone | Two spiking peers meant a starved host, on which nobody is excluded, and a heartbeat could report only one. | A host is starved if over two thirds of a server's neighbours spike. A heartbeat lists them all. A report counts against a server only if its author has no more reports against itself. A server in a reported server's zone is judged sooner. |
 | A pausing server | Its pauses were too far apart to count, and hardly showed in trips. | Silences count. One of 0.8 to 1.6 s marks a server for 4 s. Two of 0.4 s or more within 10 s mark it for 12 s. |
 | A dead server and a hung disk | The majority was judged by who is up. | With one of a partition's servers down, another whose log has waited a second does not count (`replica/src/topology.rs`). |
@@ -43,27 +43,42 @@ A write with a replica down may wait a tick or two for an outside witness that s
 
 A server that has just paused can also win the election that its pause began. It then kept the leadership for a whole election time-out, and
 so into its next pause. That stalled 10 written items in seed 10 of `the_other_servers_clients_are_served_while_one_server_keeps_pausing`,
-whose limit is 12. A leader that is slow when it is elected is now challenged within three ticks. No test shows this by itself.
+whose limit is 12. A leader that is slow when it is elected is now challenged within three ticks
+(`a_leader_that_was_slow_already_when_it_was_elected_is_soon_voted_out`). Since then no request has failed or stalled in 133 seeds of that fault.
+
+**A detour that ended by luck.** At first a detour ended 6 s after the last late probe. At 15% loss each end sees one only every 4 s or so, and an end
+that had given up stopped looking. With real processes, 19 and 37 of 2,000 writes suffered in two runs of 40 s
+([the audit](../docs/audit.md#every-promise-at-8342024)). One of 60 simulated seeds showed it too. There are now three rules, each with a test in `relay_routes.rs`:
+
+- Each late probe adds 6 s, up to 18 s from then. Both ends watch the probes for as long as either goes round.
+- A probe is late only if relayed messages kept arriving meanwhile. Otherwise the pauses of a busy host would keep a detour going.
+- A lossy link with no way round counts as sound. Otherwise, among three servers, a link that had healed could not relay for a broken one for 18 s.
+
+Afterwards no write of 16,000 suffered in eight such runs, and none in four with a lossy zone or four with a pausing server.
+
+**Two hung disks.** With all of a partition's servers up, writes ended unknown for as long as two of its disks hung. Now a disk that has hung for 5 s, which is a
+write's time-out, does not count towards the majority (`with_two_disks_hung_writes_are_refused`). Disks that share a host stall together for a moment, and
+until then a write can still be saved by waiting (`a_write_waits_for_two_disks_that_stall_together_for_a_few_seconds`).
+
+**Late replies.** Earlier audits saw unharmed servers reply up to 79 ms late, on hosts that were 40% busy or more. On a quiet host none of 24,000 searches was
+late under the first three faults, and the slowest took 4 ms. A server keeps a twelfth of the deadline for its reply, which is 4 ms by default. So a search that runs out
+of time is late if its thread then waits longer than that for a core. That is the likely cause, and nothing was changed.
 
 **What is left.**
 - Loss is found statistically, and a lease then lasts a second more. So a few requests fail or stall just after the grace period:
-  `known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period`.
-- A link that goes on losing packets now and then disturbs writes again, for over a second, probably because the detour ends when no probe
-  has been late for 6 s. With real processes, 19 and 37 of 2,000 writes suffered in two runs of 40 s
-  ([the audit](../docs/audit.md#every-promise-at-8342024)). The simulator's test does not show it, but
-  `known_issue_a1_a_detour_outlasts_a_lucky_spell_of_a_link_that_has_long_been_lossy` shows the detour ending.
+  `known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period`. In 100 seeds, the last stalled write ended after 1.9 s at the median,
+  and after 2 s in 31. Two took over 3 s; in the one that we traced, two requests from the first second ended unknown at their deadlines. Sooner suspicion would misfire on a
+  busy host. Having the server give its lease back would change the rules that keep answers fresh, and was not tried.
 - While most servers keep stalling, one that becomes slow holds up writes for longer than the grace period:
-  `known_issue_a1_a_server_that_becomes_slow_while_all_keep_stalling_holds_up_writes_too_long`.
+  `known_issue_a1_a_server_that_becomes_slow_while_all_keep_stalling_holds_up_writes_too_long`. Excluding it after 0.8 s instead of 2.5 s passes that test, but makes 20
+  elections in `servers_that_are_slow_in_turn_soon_stop_deposing_each_other`, which allows none. With 1.5 s the writes are still held up.
 - Writes that a leader holds as it becomes very slow still wait for a trip to it and back:
   `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`.
-- With two of a partition's disks hung and all its servers up, writes end unknown. Disks that share a host stall together for a
-  moment, and refusing then would do more harm: `known_issue_a1_with_two_disks_hung_writes_are_refused`.
-- Since L1's fix drops silent witnesses sooner, one of the eleven seeds of the pausing server stalls writes at its second pause. We did not
-  find why. It failed the test with 13 items where 12 are allowed, and a later mend of something else left 10.
+- Writes that are sent in the first 5 s of two hung disks still end unknown, although the grace period is 2 s.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
-- The late replies of unharmed servers were not looked into.
 
 **Cost.** A heartbeat has a new field, in format 4. Until that is finalized, only one server of a lossy zone is reported. A server
 that was frozen or cut off for about a second takes no searches for 4 s after, or 12 s if it happens again, unless a group needs it.
 On a busy host several servers can now be excluded at once, where before that needed 2.5 s of slowness. A lossy link's traffic takes
-one more trip. None of these was measured.
+one more trip, for up to 18 s after it has healed. A write with a longer time-out than 5 s no longer waits out a longer stall of two disks.
+None of these was measured.

@@ -41,6 +41,12 @@ pub enum Failure {
     Copied { from: Endpoint },
     #[error("this data directory is a copy of the server at {of}, which is still running")]
     Duplicate { of: Endpoint },
+    #[error(
+        "this data directory is from when the cluster had one server, but {caller} has joined since. \
+         It may hold saved writes that the others lack, so it is kept. Move it away, and start this \
+         server with an empty one; see \"Two histories\" in docs/operations.md"
+    )]
+    Outgrown { caller: Endpoint },
 }
 
 pub struct Node {
@@ -166,8 +172,8 @@ impl Node {
             }
             NodeState::Member(member) => {
                 if let Some(ending) = member.poll(now, &mut self.outputs) {
-                    if matches!(ending, MemberEnding::OldCopy(_)) {
-                        // Neither the disk nor a peer may learn of the new incarnation.
+                    if matches!(ending, MemberEnding::OldCopy(_) | MemberEnding::Outgrown(_)) {
+                        // The disk must stay as it is, and no peer may learn of it.
                         self.outputs.retain(|output| matches!(output, Output::Reply(..)));
                     }
                     self.outputs.extend([Output::ApiView(None), Output::View(Arc::default())]);
@@ -176,6 +182,7 @@ impl Node {
                         MemberEnding::Incompatible(format) => self
                             .fail(Incompatible::new("the cluster is", &self.config, format).into()),
                         MemberEnding::OldCopy(from) => self.fail(Failure::Copied { from }),
+                        MemberEnding::Outgrown(caller) => self.fail(Failure::Outgrown { caller }),
                         MemberEnding::LogFailed => {
                             NodeState::Resting { until: now + RETRY_DISK_AFTER }
                         }

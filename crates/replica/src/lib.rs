@@ -54,5 +54,5 @@ pub use request::{
     CheckSummary, Error, GrowthProgress, Operation, Refusal, ReplicaFigures, RequestId,
     StoredVector, Write, WriteOutcome, WritePathReply, Written,
 };
-pub use state::IdPage;
+pub use state::{IdPage, may_begin_a_write};
 pub use topology::{KnownPlacement, Topology};

@@ -14,7 +14,11 @@ use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
 use crate::membership::MemberId;
 use crate::output::Checkpoint;
+use crate::wire::LogEntry;
 use crate::witness::Incarnation;
+
+/// A group begins in term 1, with no leader.
+const FIRST_LEADERS_TERM: u64 = 2;
 
 impl Group {
     /// Whether an append shows that the leader's log and this replica's have different histories.
@@ -41,6 +45,14 @@ impl Group {
     pub(super) fn is_contradicted_by_snapshot(&self, checkpoint: &Checkpoint) -> bool {
         let (committed, term) = self.node.raft.raft_log.commit_info();
         committed < checkpoint.index && checkpoint.terms.at(committed).is_some_and(|t| t != term)
+    }
+
+    /// Whether the log may have an entry that `counts` from after the term of the group's first leader.
+    pub fn may_have_entry_of_a_later_leader(&self, counts: impl Fn(&[u8]) -> bool) -> bool {
+        let tail = self.node.store();
+        let is_later = |entry: &LogEntry| entry.term > FIRST_LEADERS_TERM && !entry.data.is_empty();
+        tail.before().1 > FIRST_LEADERS_TERM
+            || tail.after(0).any(|e| is_later(e) && counts(&e.data))
     }
 
     /// Marks the replica as forked, so that it takes no part in the group until its server

@@ -211,7 +211,13 @@ impl Groups {
         }
         // The set must keep the witnesses that are still awaited, as they were.
         if self.is_admitted() {
+            let had_set = self.witnesses.list().is_some();
             self.witnesses.revise(&neighbours, &self.peers, self.effects.format);
+            // A disk from before the first set never leaps, so however long it runs alone, it stays
+            // behind what the witnesses learn from now on.
+            if !had_set && self.witnesses.list().is_some() {
+                self.effects.log.leap();
+            }
         }
         self.witnesses.tick();
 

@@ -443,8 +443,19 @@ impl Groups {
     /// Whether this server has restarted from its own log, in a directory not known to be a copy.
     /// Ask before the first poll.
     pub fn is_in_own_directory(&self) -> bool {
+        self.has_restarted() && self.directory.is_none_or(|known| known == self.config.directory)
+    }
+
+    /// Whether this server has started from a log. Ask before the first poll.
+    pub fn has_restarted(&self) -> bool {
         matches!(self.admission, Admission::Restarted(_))
-            && self.directory.is_none_or(|known| known == self.config.directory)
+    }
+
+    /// For a server that has always been its groups' only member, whether any may have taken an entry
+    /// that `counts` since a restart. If none has, none was taken after a rollback either.
+    pub fn may_have_entry_of_a_later_boot(&self, counts: impl Fn(GroupId, &[u8]) -> bool) -> bool {
+        let mut groups = self.groups.iter();
+        groups.any(|(&id, group)| group.may_have_entry_of_a_later_leader(|entry| counts(id, entry)))
     }
 
     /// This server's incarnation. A new one is durable, and may be named as an initial member, only

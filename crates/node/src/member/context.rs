@@ -1,13 +1,13 @@
 //! What all parts of a member share: what the server knows of its cluster, the two state machines
 //! that it hosts (`Groups` and `Partitions`), and the means to send, to reply and to start jobs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::Metadata;
 use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::{Endpoint, Metadata};
 use trellis_consensus::Groups;
 use trellis_replica::Partitions;
 use trellis_store::{Blobs, Disk};
@@ -38,6 +38,8 @@ pub struct MemberContext {
     /// taken to.
     pub collections: BTreeMap<CollectionId, Open>,
     pub liveness: LivenessTable,
+    /// The addresses that a restarted server has yet to hear from. See `lone_disk`.
+    pub awaited_addresses: BTreeSet<Endpoint>,
     pub sizes: PartitionSizes,
     pub groups: Groups,
     pub partitions: Partitions,
@@ -67,6 +69,7 @@ impl MemberContext {
             liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
             partitions: Partitions::new(me, seed, config.gate.clone()),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
+            awaited_addresses: BTreeSet::new(),
             sizes: PartitionSizes::default(),
             loopback: VecDeque::new(),
             outputs: Vec::new(),

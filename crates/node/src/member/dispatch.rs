@@ -63,6 +63,7 @@ impl Member {
     fn handle_envelope(&mut self, mut bytes: &[u8]) {
         match format::take(&mut bytes) {
             Ok(Envelope::JoinRequest { server, cookie }) => {
+                self.witnesses.hear_joiner(&mut self.cx, &server.endpoint);
                 admission::handle_join_request(&mut self.cx, &mut self.changes, server, cookie)
             }
             Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, true),
@@ -83,6 +84,10 @@ impl Member {
         }
         let from = header.from;
         if !self.addresses.screen(&mut self.cx, header) || self.stop_if_outdated(header.format) {
+            return;
+        }
+        if self.lone_disk.is_forked_from(&self.cx, header) {
+            self.ending = Some(MemberEnding::Outgrown(header.endpoint.clone()));
             return;
         }
         let cx = &mut self.cx;

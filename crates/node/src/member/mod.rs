@@ -8,7 +8,7 @@
 //! | For | Read |
 //! |---|---|
 //! | talking to peers | `messenger`, `addresses`, `relay_routes`, `liveness` |
-//! | coming and going | `admission`, `witnesses`, `departure`, `upgrade` |
+//! | coming and going | `admission`, `witnesses`, `lone_disk`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops` |
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership` |
@@ -32,6 +32,7 @@ mod heat;
 mod leadership;
 mod liveness;
 pub mod log_writer;
+mod lone_disk;
 mod long_vectors;
 mod lookups;
 pub(crate) mod lost_lists;
@@ -76,6 +77,8 @@ pub enum MemberEnding {
     LogFailed,
     /// The server has come from this address with a disk that is old, so it is probably a copy.
     OldCopy(Endpoint),
+    /// The server may have saved writes alone, on a disk from before the server at this address joined.
+    Outgrown(Endpoint),
     /// The cluster is in this format, which the server's build cannot read.
     Incompatible(FormatVersion),
 }
@@ -86,6 +89,7 @@ pub struct Member {
     addresses: addresses::Addresses,
     strangers: admission::Strangers,
     witnesses: witnesses::Witnesses,
+    lone_disk: lone_disk::LoneDisk,
     departure: departure::Departure,
     upgrade: upgrade::Upgrade,
     changes: changes::MetadataChanges,
@@ -116,11 +120,12 @@ impl Member {
     pub fn new(config: Arc<Config>, disk: Arc<dyn Disk>, found: Recovered, now: Moment) -> Self {
         let Recovered { enrolment, log, groups, lost_lists, seed } = found;
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
-        let cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
+        let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         let mut member = Self {
             addresses,
             strangers: Default::default(),
             witnesses: Default::default(),
+            lone_disk: lone_disk::LoneDisk::new(&mut cx),
             departure: Default::default(),
             upgrade: Default::default(),
             changes: changes::MetadataChanges::new(cx.me, seed),
@@ -294,6 +299,7 @@ impl Member {
         self.scrub.read_on(cx, &self.replicas);
         leadership::return_leaderships(cx);
         self.addresses.seek_silent_peers(cx);
+        self.lone_disk.complain_if_waiting(cx);
         self.changes.describe_self(cx);
         self.balancer.plan(cx, &mut self.changes);
         self.upgrade.finalize_when_due(cx, &mut self.changes);

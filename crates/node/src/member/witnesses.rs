@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 
+use trellis_cluster::Endpoint;
 use trellis_consensus::RequiredWitnesses;
 use trellis_types::ServerId;
 
@@ -34,14 +35,25 @@ impl Witnesses {
         }
     }
 
+    /// Notes that the server at this address has no data, and so can say nothing of this one's disk.
+    pub fn hear_joiner(&self, cx: &mut MemberContext, address: &Endpoint) {
+        if cx.awaited_addresses.remove(address) {
+            self.require(cx);
+        }
+    }
+
     /// Tells Raft which servers to wait for, and which are gone.
     pub fn require(&self, cx: &mut MemberContext) {
-        let MemberContext { me, metadata, config, groups, .. } = cx;
+        let MemberContext { me, metadata, config, groups, awaited_addresses, .. } = cx;
+        if metadata.servers.len() > 1 {
+            awaited_addresses.clear();
+        }
         let others = metadata.servers.keys().copied().filter(|server| server != me);
         let newer = || self.versions.values().filter(|(version, _)| *version > metadata.version);
         let required = RequiredWitnesses {
             servers: others.filter(|_| metadata.settings.require_witness).collect(),
-            is_incomplete: newer().any(|&(_, requires_witness)| requires_witness),
+            is_incomplete: !awaited_addresses.is_empty()
+                || newer().any(|&(_, requires_witness)| requires_witness),
             may_lack_servers: newer().next().is_some(),
             waived: config.without_witnesses.iter().copied().collect(),
         };

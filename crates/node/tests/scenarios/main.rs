@@ -7,6 +7,7 @@ mod damaged_logs;
 mod freshness;
 mod golden;
 mod identity;
+mod lone_disks;
 mod long_logs;
 mod lost_lists;
 mod memory;

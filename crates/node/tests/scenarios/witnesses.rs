@@ -207,23 +207,3 @@ fn a_server_that_waits_for_a_dead_witness_is_given_no_replicas() {
         assert!(placement.len() == 3 && placement.iter().all(|s| s.0 < 4), "{placement:?}");
     }
 }
-
-/// Such a disk knows of nobody to ask, and holds the same bytes as that of a cluster that never grew.
-#[test]
-#[should_panic(expected = "known issue L1")]
-fn known_issue_l1_a_disk_from_when_the_cluster_had_one_server_does_not_answer_alone() {
-    let mut cluster = Cluster::of(&["a"]);
-    let collection = cluster.create();
-    let old = cluster.hosts["a"].disk.image();
-    for address in ["b", "c"] {
-        cluster.start(address, config(address), Arc::default());
-        cluster.until_ready(address);
-    }
-    cluster.run_for(10);
-    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
-
-    ["a", "b", "c"].into_iter().for_each(|address| drop(cluster.kill(address)));
-    cluster.start("a", config("a"), Arc::new(old));
-    cluster.run_for(10);
-    assert!(!is_ready(&cluster, "a") || cluster.stored("a", collection) == [1], "known issue L1");
-}

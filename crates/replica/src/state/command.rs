@@ -71,6 +71,13 @@ impl Format for PartitionCommand {
     const NAME: &'static str = "partition command";
 }
 
+/// Whether an entry of a partition's log may begin a write. All others only finish writes, or keep up
+/// the graph.
+pub fn may_begin_a_write(entry: &[u8]) -> bool {
+    let Ok(commands) = PartitionCommand::decode_entry(entry) else { return true };
+    commands.iter().any(|command| command.ticket().is_some())
+}
+
 /// A vertex that was seen alive while its partition was in reclaim epoch `epoch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ObservedNeighbour {

@@ -27,6 +27,7 @@ use trellis_vector::Frame;
 
 pub(crate) use self::applied_layout::Advance;
 use self::applied_layout::AppliedLayout;
+pub use self::command::may_begin_a_write;
 pub(crate) use self::command::{ObservedNeighbour, PartitionCommand};
 pub use self::directory::IdPage;
 pub(crate) use self::directory::{

@@ -1,0 +1,175 @@
+//! A volume that is rolled back to when its cluster had one server, or none.
+
+use std::sync::Arc;
+
+use trellis_cluster::Settings;
+use trellis_node::{Config, Failure, Reply, Request, WriteOutcome};
+use trellis_store::MemoryDisk;
+use trellis_types::CollectionId;
+
+use crate::cluster::{Cluster, config, settings, upsert};
+
+const ALL: [&str; 3] = ["a", "b", "c"];
+
+/// The settings of the guide, in which every server lists all.
+fn listing_all(address: &str) -> Config {
+    Config { join: ALL.map(Into::into).into(), ..config(address) }
+}
+
+/// A cluster that has saved id 0 on one server and id 1 on three, and has then lost power.
+struct Grown {
+    cluster: Cluster,
+    collection: CollectionId,
+    /// Server a's volume from before the others joined.
+    old: Arc<MemoryDisk>,
+    disks: [Arc<MemoryDisk>; 3],
+}
+
+impl Grown {
+    fn new() -> Self {
+        let mut cluster = Cluster::of(&["a"]);
+        let collection = cluster.create();
+        assert_eq!(cluster.write("a", collection, upsert(0)), WriteOutcome::Saved);
+        let old = Arc::new(cluster.hosts["a"].disk.image());
+        for address in ["b", "c"] {
+            cluster.start(address, config(address), Arc::default());
+            cluster.until_ready(address);
+        }
+        cluster.run_for(10);
+        assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+        let disks = ALL.map(|address| cluster.kill(address));
+        Self { cluster, collection, old, disks }
+    }
+
+    fn start_old(&mut self, config: Config, seconds: u64) {
+        self.cluster.start("a", config, self.old.clone());
+        self.cluster.run_for(seconds);
+    }
+
+    fn start_others(&mut self) {
+        for (address, disk) in ALL.into_iter().zip(self.disks.clone()).skip(1) {
+            self.cluster.start(address, config(address), disk);
+        }
+    }
+
+    fn is_ready(&self) -> bool {
+        self.cluster.hosts["a"].api_view.as_ref().is_some_and(|api_view| api_view.ready)
+    }
+
+    fn assert_whole(&mut self) {
+        self.cluster.run_for(10);
+        for address in ALL {
+            self.cluster.until_ready(address);
+            assert_eq!(self.cluster.stored(address, self.collection), [0, 1]);
+            assert_eq!(self.cluster.metadata(address).collections.len(), 1);
+        }
+        assert_eq!(self.cluster.warnings("a"), [""; 0]);
+    }
+}
+
+#[test]
+fn a_disk_from_when_the_cluster_had_one_server_waits_for_its_join_list() {
+    let mut grown = Grown::new();
+    for _ in 0..2 {
+        grown.start_old(listing_all("a"), 40);
+        assert!(!grown.is_ready());
+        assert_ne!(grown.cluster.write("a", grown.collection, upsert(2)), WriteOutcome::Saved);
+    }
+    let warnings = grown.cluster.warnings("a");
+    assert!(warnings.iter().any(|text| text.contains("hears from b, c")), "{warnings:?}");
+    grown.start_others();
+    grown.assert_whole();
+}
+
+#[test]
+fn a_lone_server_goes_on_once_all_of_its_join_list_are_known_to_be_new() {
+    let mut grown = Grown::new();
+    grown.start_old(listing_all("a"), 5);
+    grown.cluster.start("b", listing_all("b"), Arc::default());
+    grown.cluster.run_for(40);
+    assert!(!grown.is_ready());
+    grown.cluster.start("c", listing_all("c"), Arc::default());
+    ALL.iter().for_each(|address| grown.cluster.until_ready(address));
+    assert_eq!(grown.cluster.stored("c", grown.collection), [0]);
+}
+
+#[test]
+fn a_lone_server_that_has_restarted_and_saved_writes_can_still_grow() {
+    let mut grown = Grown::new();
+    grown.start_old(config("a"), 3);
+    assert_eq!(grown.cluster.write("a", grown.collection, upsert(2)), WriteOutcome::Saved);
+    ["b", "c"].iter().for_each(|at| grown.cluster.start(at, config(at), Arc::default()));
+    ALL.iter().for_each(|address| grown.cluster.until_ready(address));
+    assert_eq!(grown.cluster.stored("c", grown.collection), [0, 2]);
+}
+
+/// Each start moves the log on, in the end further than it had got in the cluster.
+#[test]
+fn a_lone_disk_that_has_saved_nothing_is_rebuilt_however_often_it_has_started() {
+    for starts in [1, 60] {
+        let mut grown = Grown::new();
+        (0..starts).for_each(|_| grown.start_old(config("a"), 2));
+        grown.start_others();
+        grown.assert_whole();
+    }
+}
+
+#[test]
+fn a_lone_disk_that_has_saved_writes_is_kept_and_harms_nothing_when_the_others_return() {
+    for (is_running, creates) in [(true, 0), (false, 0), (true, 20), (false, 20)] {
+        let mut grown = Grown::new();
+        grown.start_old(config("a"), 3);
+        assert_eq!(grown.cluster.write("a", grown.collection, upsert(2)), WriteOutcome::Saved);
+        // These give its metadata a higher version than the cluster's.
+        for name in (0..creates).map(|n| format!("alone-{n}")) {
+            let reply = grown.cluster.ask("a", Request::Create(Settings { name, ..settings() }));
+            assert!(matches!(reply, Reply::Changed { .. }));
+        }
+        grown.start_others();
+        if !is_running {
+            grown.start_old(config("a"), 0);
+        }
+        for _ in 0..2 {
+            grown.cluster.run_for(3);
+            let failure = grown.cluster.hosts["a"].node.failure();
+            assert!(matches!(failure, Some(Failure::Outgrown { .. })), "{failure:?}");
+            grown.start_old(config("a"), 0);
+        }
+
+        // These are the steps of the guide.
+        grown.cluster.start("a", listing_all("a"), Arc::default());
+        grown.assert_whole();
+        grown.cluster.start("x", Config { join: Vec::new(), ..config("x") }, grown.old.clone());
+        grown.cluster.until_ready("x");
+        assert_eq!(grown.cluster.stored("x", grown.collection), [0, 2]);
+    }
+}
+
+#[test]
+fn a_disk_from_between_init_and_the_first_start_never_passes_for_the_cluster() {
+    for config in [listing_all("a"), config("a")] {
+        let mut grown = Grown::new();
+        let is_listing = config.join.len() > 1;
+        grown.old = Arc::default();
+        trellis_node::init(&(grown.old.clone() as _)).unwrap();
+        grown.start_old(config, 40);
+        assert_eq!(grown.is_ready(), !is_listing);
+        grown.start_others();
+        if !is_listing {
+            grown.cluster.run_for(10);
+            assert_ne!(grown.cluster.metadata("a").cluster, grown.cluster.metadata("b").cluster);
+            grown.cluster.start("a", listing_all("a"), Arc::default());
+        }
+        grown.assert_whole();
+    }
+}
+
+/// With no `join` list, the server has the same disk and settings as one whose cluster never grew.
+#[test]
+#[should_panic(expected = "known issue L1")]
+fn known_issue_l1_a_disk_from_when_the_cluster_had_one_server_does_not_answer_alone() {
+    let mut grown = Grown::new();
+    grown.start_old(config("a"), 10);
+    let is_right = !grown.is_ready() || grown.cluster.stored("a", grown.collection) == [0, 1];
+    assert!(is_right, "known issue L1");
+}

@@ -143,6 +143,8 @@ pub struct RequiredWitnesses {
     pub may_lack_servers: bool,
     /// An operator has said to do without these, at the risk that the disk is old.
     pub waived: BTreeSet<ServerId>,
+    /// An operator has asked for a revival, and so expects witnesses to have lost their disks.
+    pub expects_lost_disks: bool,
 }
 
 /// A restarted server's wait to hear that its disk is not old.
@@ -161,8 +163,6 @@ pub(crate) struct Probation {
     /// If the directory is a copy, the servers that share a group with it.
     partners_of_copy: BTreeSet<ServerId>,
     pub required: RequiredWitnesses,
-    /// An operator has asked for a revival, and so expects witnesses to have lost their disks.
-    pub is_reviving: bool,
     vouched: BTreeSet<ServerId>,
     waited_ticks: u32,
     /// The voters that have a group's membership, which is named by its digest.
@@ -178,7 +178,7 @@ impl Probation {
     }
 
     fn waits_for_all(&self) -> bool {
-        self.logged.is_none() || self.has_lost_a_witness && !self.is_reviving
+        self.logged.is_none() || self.has_lost_a_witness && !self.required.expects_lost_disks
     }
 
     /// The servers that must vouch for the disk, with no time-out, and have not yet done so.

@@ -2,6 +2,7 @@
 //! This module saves the enrolment, and reads it and the log at start-up. All of its functions
 //! block.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use trellis_types::{Moment, ServerId};
 
 use crate::member::lost_lists::SavedLists;
 use crate::unread_log::UnreadLog;
+use crate::waivers::{self, Waiver};
 use crate::{Config, wire};
 
 /// The enrolment is saved twice, because a server that cannot tell whose log it has must give up
@@ -78,6 +80,7 @@ pub struct Recovered {
     pub log: Log,
     pub groups: Groups,
     pub lost_lists: SavedLists,
+    pub waivers: BTreeSet<Waiver>,
     pub seed: u64,
 }
 
@@ -168,7 +171,8 @@ pub fn recover(
         opened => opened?,
     };
     let lost_lists = SavedLists::load(disk, enrolment.metadata.cluster);
-    Ok(Some(Recovered { enrolment, log, groups, lost_lists, seed }))
+    let waivers = waivers::in_force(config, &**disk)?;
+    Ok(Some(Recovered { enrolment, log, groups, lost_lists, waivers, seed }))
 }
 
 fn check_format(config: &Config, format: FormatVersion) -> Result<(), Incompatible> {

@@ -10,6 +10,7 @@ use trellis_types::{CollectionId, Moment, PartitionId};
 use crate::Lane;
 use crate::enrolment::{OpenError, Recovered};
 use crate::member::{collections, growth, log_writer, replicas, scrub, transfer};
+use crate::waivers::Waiver;
 
 pub struct Job {
     lane: Lane,
@@ -33,6 +34,10 @@ pub(crate) enum JobResult {
         is_saved: bool,
     },
     LostListsSaved {
+        is_saved: bool,
+    },
+    LapseSaved {
+        waiver: Waiver,
         is_saved: bool,
     },
     Partitions(trellis_replica::Done),

@@ -16,6 +16,7 @@ mod node;
 mod request;
 mod status;
 mod unread_log;
+mod waivers;
 mod wire;
 
 pub use config::{Config, Growth};

@@ -365,9 +365,6 @@ impl Groups {
     /// only the group `even_uncounted` is revived then.
     pub fn allow_revival(&mut self, even_uncounted: GroupId) {
         (self.may_revive, self.revivable_uncounted) = (true, Some(even_uncounted));
-        if let Admission::Restarted(probation) = &mut self.admission {
-            probation.is_reviving = true;
-        }
     }
 
     /// How often a group has been revived. A replica that leads knows of every time.

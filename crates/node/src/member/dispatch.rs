@@ -248,6 +248,9 @@ impl Member {
                 self.gossip.handle_saved(&mut self.cx, is_saved);
             }
             JobResult::LostListsSaved { is_saved } => self.long_vectors.handle_saved(cx, is_saved),
+            JobResult::LapseSaved { waiver, is_saved } => {
+                self.witnesses.handle_lapse_saved(waiver, is_saved)
+            }
             JobResult::Quick(began, job_result) => {
                 cx.disk_watch.end_job(began);
                 self.handle_job_result(*job_result);

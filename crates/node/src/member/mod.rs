@@ -118,13 +118,13 @@ pub struct Member {
 
 impl Member {
     pub fn new(config: Arc<Config>, disk: Arc<dyn Disk>, found: Recovered, now: Moment) -> Self {
-        let Recovered { enrolment, log, groups, lost_lists, seed } = found;
+        let Recovered { enrolment, log, groups, lost_lists, waivers, seed } = found;
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         let mut member = Self {
             addresses,
             strangers: Default::default(),
-            witnesses: Default::default(),
+            witnesses: witnesses::Witnesses::new(waivers),
             lone_disk: lone_disk::LoneDisk::new(&mut cx),
             departure: Default::default(),
             upgrade: Default::default(),
@@ -272,6 +272,7 @@ impl Member {
         if cx.disk_watch.has_overdue_job(cx.now) {
             cx.groups.probe_disk();
         }
+        self.witnesses.end_lapsed_waivers(cx);
         self.resource_monitor.measure_room(cx);
         self.metadata_voter.checkpoint_if_wanted(cx);
         self.replicas.checkpoint_next(cx);
@@ -292,6 +293,7 @@ impl Member {
         self.rounds_at = cx.now + ROUNDS_EVERY;
         self.routers.retry_failures();
         self.gossip.retry_failed_save(cx);
+        self.witnesses.save_lapses(cx);
         self.resource_monitor.inspect_disk(cx, &self.replicas, &self.gossip);
         let usage = self.usage.take_own(cx, &self.replicas);
         self.resource_monitor.inspect_memory(cx, &usage);

@@ -8,22 +8,55 @@
 //! envelope has the version of its sender's metadata, and says whether that has the setting. A server
 //! that waits for all others first fetches metadata as new as its peers', and takes its list from that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_cluster::Endpoint;
 use trellis_consensus::RequiredWitnesses;
 use trellis_types::ServerId;
 
 use super::MemberContext;
+use crate::Lane;
+use crate::job::JobResult;
+use crate::waivers::Waiver;
 use crate::wire::Header;
 
-#[derive(Default)]
 pub struct Witnesses {
     /// The version of the metadata at each peer, and whether it has `require_witness` set.
     versions: BTreeMap<ServerId, (u64, bool)>,
+    waivers: BTreeSet<Waiver>,
+    unsaved_lapses: Vec<Waiver>,
 }
 
 impl Witnesses {
+    pub fn new(waivers: BTreeSet<Waiver>) -> Self {
+        Self { versions: BTreeMap::new(), waivers, unsaved_lapses: Vec::new() }
+    }
+
+    pub fn end_lapsed_waivers(&mut self, cx: &mut MemberContext) {
+        let has_lapsed = |waiver: &Waiver| match *waiver {
+            Waiver::Witness(server) => cx.groups.peer(server).is_some_and(|peer| peer.up),
+            Waiver::LostDisks => cx.groups.is_admitted(),
+        };
+        let lapsed = Vec::from_iter(self.waivers.extract_if(.., has_lapsed));
+        if !lapsed.is_empty() {
+            self.unsaved_lapses.extend(lapsed);
+            self.require(cx);
+            self.save_lapses(cx);
+        }
+    }
+
+    pub fn save_lapses(&mut self, cx: &mut MemberContext) {
+        for waiver in self.unsaved_lapses.drain(..) {
+            let disk = cx.disk.clone();
+            let save = move || waiver.save_lapse(&disk).is_ok();
+            cx.spawn(Lane::Quick, move || JobResult::LapseSaved { waiver, is_saved: save() });
+        }
+    }
+
+    pub fn handle_lapse_saved(&mut self, waiver: Waiver, is_saved: bool) {
+        self.unsaved_lapses.extend((!is_saved).then_some(waiver));
+    }
+
     /// Notes a peer's metadata. This must be called before the messages that follow `header` are
     /// handled, since one of them may vouch for the disk.
     pub fn hear(&mut self, cx: &mut MemberContext, header: &Header) {
@@ -50,12 +83,14 @@ impl Witnesses {
         }
         let others = metadata.servers.keys().copied().filter(|server| server != me);
         let newer = || self.versions.values().filter(|(version, _)| *version > metadata.version);
+        let is_waived = |&server: &ServerId| self.waivers.contains(&Waiver::Witness(server));
         let required = RequiredWitnesses {
             servers: others.filter(|_| metadata.settings.require_witness).collect(),
             is_incomplete: !awaited_addresses.is_empty()
                 || newer().any(|&(_, requires_witness)| requires_witness),
             may_lack_servers: newer().next().is_some(),
-            waived: config.without_witnesses.iter().copied().collect(),
+            waived: config.without_witnesses.iter().copied().filter(is_waived).collect(),
+            expects_lost_disks: self.waivers.contains(&Waiver::LostDisks),
         };
         groups.require_witnesses(required, |server| metadata.has_removed(server));
     }

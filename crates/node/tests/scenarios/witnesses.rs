@@ -207,3 +207,67 @@ fn a_server_that_waits_for_a_dead_witness_is_given_no_replicas() {
         assert!(placement.len() == 3 && placement.iter().all(|s| s.0 < 4), "{placement:?}");
     }
 }
+
+/// The flag is first given while server a is up, or while it is down and has yet to return.
+#[test]
+fn a_forgotten_without_witness_lets_no_old_disk_through() {
+    for was_needed in [false, true] {
+        let mut cluster = Cluster::of(&["a", "b", "c"]);
+        let collection = cluster.create();
+        let flagged = || Config { without_witnesses: vec![ServerId(0)], ..config("b") };
+        let of_a = was_needed.then(|| cluster.kill("a"));
+        restart(&mut cluster, "b", flagged());
+        cluster.until_ready("b");
+        of_a.into_iter().for_each(|disk| cluster.start("a", config("a"), disk));
+        cluster.run_for(5);
+
+        cluster.cuts = vec![("a", "c"), ("b", "c")];
+        let old = Arc::new(cluster.hosts["b"].disk.image());
+        assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
+        let of_a = cluster.kill("a");
+        cluster.start("b", flagged(), old);
+        cluster.cuts.clear();
+        cluster.run_for(40);
+        assert!(!is_ready(&cluster, "b"));
+        cluster.start("a", config("a"), of_a);
+        cluster.until_ready("b");
+        assert_eq!(cluster.stored("b", collection), [1]);
+    }
+}
+
+#[test]
+fn without_witness_holds_while_its_server_is_gone_and_again_after_a_start_without_it() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    cluster.create();
+    require_witness(&mut cluster, true);
+    for _ in 0..2 {
+        let of_c = cluster.kill("c");
+        restart(&mut cluster, "b", config("b"));
+        for _ in 0..2 {
+            let flagged = Config { without_witnesses: vec![ServerId(2)], ..config("b") };
+            restart(&mut cluster, "b", flagged);
+            cluster.until_ready("b");
+        }
+        cluster.start("c", config("c"), of_c);
+        cluster.run_for(3);
+    }
+}
+
+/// A witness that has lost its disk may have been the only one to know that f is a witness too.
+#[test]
+fn a_forgotten_revive_does_not_shorten_the_wait_after_a_witness_has_lost_its_disk() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    cluster.create();
+    let flagged = || Config { revive: true, ..config("b") };
+    restart(&mut cluster, "b", flagged());
+    cluster.run_for(LONG_DEAD_S);
+    let (of_b, _, of_f) = (cluster.kill("b"), cluster.kill("c"), cluster.kill("f"));
+    cluster.start("c", config("c"), Arc::default());
+    cluster.start("b", flagged(), of_b);
+    cluster.run_for(40);
+    let awaited =
+        |cluster: &Cluster| cluster.hosts["b"].node.inspect().unwrap().0.awaited_witnesses();
+    assert_eq!(awaited(&cluster), [ServerId(5)]);
+    cluster.start("f", config("f"), of_f);
+    cluster.until("it waits no longer", |cluster| awaited(cluster).is_empty());
+}

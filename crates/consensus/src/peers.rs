@@ -11,6 +11,7 @@ use bytes::Bytes;
 use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, ticks};
 use trellis_types::{Moment, ServerId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::GroupId;
 use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, distant_heartbeat_ticks};
@@ -110,6 +111,12 @@ impl Peers {
     /// The cluster's other servers, or every peer if the host has not listed them.
     pub fn listed(&self) -> impl Iterator<Item = ServerId> {
         self.servers().filter(|id| self.listed.as_ref().is_none_or(|listed| listed.contains(id)))
+    }
+
+    /// A digest of the cluster's servers, once the host has listed them.
+    pub fn digest_of_servers(&self) -> Option<u64> {
+        let add = |digest, server: &ServerId| xxh3_64_with_seed(&server.0.to_le_bytes(), digest);
+        Some(self.listed.as_ref()?.iter().fold(0, add))
     }
 
     pub fn is_up(&self, server: ServerId) -> bool {
@@ -365,6 +372,8 @@ impl Peers {
                 spiking_peer: self.spiking_peers.first().copied(),
                 more_spiking_peers: more.unwrap_or_default().to_vec(),
                 verdict: peer.verdict,
+                proxy: None,
+                held_proxy: None,
                 roles: self.roles.clone(),
                 payload: self.payload.clone(),
             };

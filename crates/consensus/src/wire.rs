@@ -13,6 +13,7 @@ use crate::GroupId;
 use crate::lease::{Grant, LeaseReport, Stamp};
 use crate::membership::{GroupMember, MemberId};
 use crate::output::Snapshot;
+use crate::proxy::Proxy;
 use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
 
 /// The limit on an index or a term from the network or the disk. No real one comes near it, and
@@ -85,6 +86,12 @@ pub(crate) struct ServerHeartbeat {
     /// Any others like `spiking_peer`.
     #[serde(with = "Since::<4>")]
     pub more_spiking_peers: Vec<ServerId>,
+    /// The sender's own proxy, for the addressee to hold. See [`crate::proxy`].
+    #[serde(with = "Since::<4>")]
+    pub proxy: Option<Proxy>,
+    /// Another server's proxy about the addressee, which the sender holds.
+    #[serde(with = "Since::<4>")]
+    pub held_proxy: Option<Proxy>,
 }
 
 impl ServerHeartbeat {
@@ -196,6 +203,12 @@ pub(crate) enum SenderRole {
 }
 
 impl GroupEnvelope {
+    /// Whether this asks a server to confirm an addition to the sender's witnesses.
+    pub fn asks_for_addition(&self) -> bool {
+        matches!(self.message, GroupMessage::WitnessFromOutside(..))
+            && self.from == MemberId::outside_witness(self.from.server)
+    }
+
     fn raft_kind(&self) -> Option<MessageType> {
         let GroupMessage::Raft(message) = &self.message else { return None };
         KINDS.get(usize::from(message.kind)).copied()

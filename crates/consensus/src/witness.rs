@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::GroupId;
 use crate::membership::MemberId;
 use crate::peers::Peers;
+use crate::proxy::Proxy;
 use crate::witness_set::WitnessList;
 
 /// How many incarnations of each peer are remembered. Disks from earlier ones belong to members
@@ -61,6 +62,11 @@ pub(crate) struct Doubt {
 }
 
 impl Claim {
+    /// Whether a witness that knows `known`, of an earlier boot, would vouch for this claim.
+    pub fn follows(&self, known: &Claim) -> bool {
+        self.incarnation == known.incarnation && self.position_since(known) >= known.synced
+    }
+
     /// The position that must not be behind `known`, which is a claim of another boot.
     fn position_since(&self, known: &Claim) -> u64 {
         let doubt = self.doubt.filter(|_| self.doubt != known.doubt);
@@ -91,10 +97,8 @@ impl Witness {
         let incarnations = self.claims.entry(server).or_default();
         let mut old_disk = false;
         match incarnations.iter_mut().find(|known| known.incarnation == claim.incarnation) {
-            Some(known)
-                if known.boot_id != claim.boot_id && claim.position_since(known) < known.synced =>
-            {
-                old_disk = true;
+            Some(known) if known.boot_id != claim.boot_id && !claim.follows(known) => {
+                old_disk = true
             }
             Some(known) if known.boot_id == claim.boot_id && claim.synced <= known.synced => {}
             Some(known) => {
@@ -112,6 +116,11 @@ impl Witness {
 
     pub fn claim_of(&self, server: ServerId, incarnation: Incarnation) -> Option<Claim> {
         self.claims.get(&server)?.iter().copied().find(|claim| claim.incarnation == incarnation)
+    }
+
+    /// The furthest claim of the incarnation that was last to be heard of.
+    pub fn newest_claim(&self, server: ServerId) -> Option<Claim> {
+        self.claims.get(&server)?.first().copied()
     }
 
     pub fn restore(&mut self, server: ServerId, incarnations: Vec<Claim>) {
@@ -164,6 +173,8 @@ pub(crate) struct Probation {
     partners_of_copy: BTreeSet<ServerId>,
     pub required: RequiredWitnesses,
     vouched: BTreeSet<ServerId>,
+    /// The proxy that each peer holds, if it vouches for the disk.
+    pub proxies: BTreeMap<ServerId, Proxy>,
     waited_ticks: u32,
     /// The voters that have a group's membership, which is named by its digest.
     pub agreeing: BTreeSet<(GroupId, u64, MemberId)>,
@@ -183,12 +194,21 @@ impl Probation {
 
     /// The servers that must vouch for the disk, with no time-out, and have not yet done so.
     pub fn awaited(&self, peers: &Peers) -> BTreeSet<ServerId> {
-        let logged = self.logged.iter().flat_map(BTreeMap::keys);
-        let needed = logged.chain(&self.partners_of_copy).chain(&self.required.servers).copied();
-        let needed = needed.chain(peers.listed().filter(|_| self.waits_for_all()));
+        let logged = self.logged.iter().flat_map(BTreeMap::keys).copied();
+        let needed = logged.chain(peers.listed().filter(|_| self.waits_for_all()));
+        let needed = needed.filter(|&witness| !self.is_vouched_for_by_proxy(witness, peers));
+        let needed = needed.chain(self.partners_of_copy.union(&self.required.servers).copied());
         needed
             .filter(|id| !self.vouched.contains(id) && !self.required.waived.contains(id))
             .collect()
+    }
+
+    /// Whether every other server of the cluster has vouched, and holds the same proxy of `witness`.
+    fn is_vouched_for_by_proxy(&self, witness: ServerId, peers: &Peers) -> bool {
+        let Some(proxy) = self.proxies.values().find(|p| p.author == witness) else { return false };
+        !self.required.may_lack_servers
+            && peers.digest_of_servers() == Some(proxy.servers)
+            && peers.listed().all(|peer| peer == witness || self.proxies.get(&peer) == Some(proxy))
     }
 
     pub fn forget_removed(&mut self, is_removed: impl Fn(ServerId) -> bool) {

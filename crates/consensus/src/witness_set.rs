@@ -18,7 +18,7 @@ use trellis_types::ServerId;
 use trellis_types::format::FormatVersion;
 
 use crate::effects::Effects;
-use crate::log::LogRecord;
+use crate::log::{LogBatcher, LogRecord};
 use crate::membership::MemberId;
 use crate::peers::Peers;
 use crate::wire::{GroupEnvelope, GroupMessage};
@@ -73,6 +73,8 @@ pub(crate) struct WitnessSet {
     /// every server, and a restart waits for every server.
     list: Option<WitnessList>,
     is_unlogged: bool,
+    /// The batch in which this boot last logged the set.
+    logged_in: Option<u64>,
     addition: Option<Addition>,
     pending_ticks: u32,
     /// How long each witness has been of no use, while another was running.
@@ -95,6 +97,14 @@ impl WitnessSet {
 
     pub fn list(&self) -> Option<&WitnessList> {
         self.list.as_ref()
+    }
+
+    /// A silent server that the replicas do not listen to, and would not after a restart either.
+    pub fn absent(&self, peers: &Peers, log: &LogBatcher) -> Option<ServerId> {
+        let is_synced =
+            !self.is_unlogged && self.logged_in.is_none_or(|batch| log.is_synced(batch));
+        let list = self.list.as_ref().filter(|_| is_synced)?;
+        peers.listed().find(|&server| !list.contains(server) && !peers.is_heard(server))
     }
 
     /// Returns a message for a replica if its sender is a confirmed witness. Otherwise this begins
@@ -225,6 +235,7 @@ impl WitnessSet {
         let is_new_addition = self.addition.is_none() && !list.pending.is_empty();
         if std::mem::take(&mut self.is_unlogged) || is_new_addition {
             let batch = effects.log.push(LogRecord::Witnesses(list.clone()));
+            self.logged_in = Some(batch);
             if is_new_addition {
                 let token = boot_id.draw("witnesses").wrapping_add(batch);
                 self.addition = Some(Addition { batch, token, is_asked: false });

@@ -317,3 +317,21 @@ fn known_issue_l7_a_decoy_that_an_older_build_left_just_where_the_log_ends_is_be
     overwrite(&disk, "log-000000000002", 2, &forged(2, 2, 10, b"forged"));
     assert_eq!(open(&disk).unwrap().1.records.len(), 10, "known issue L7");
 }
+
+/// So no reader of these files can drop the one and keep the other.
+#[test]
+fn such_a_decoy_leaves_the_same_files_as_a_batch_that_was_saved() {
+    let (decoyed, honest) = (ten_batches(), ten_batches());
+    overwrite(&decoyed, "log-000000000002", 2, &forged(2, 2, 10, b"forged"));
+    open(&honest).unwrap().0.append(&[b"forged"]).unwrap();
+    // An older build leaves no marker.
+    let log_files = |disk: &MemoryDisk| {
+        let names = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+        Vec::from_iter(names.map(|name| {
+            let mut contents = Pages::zeroed(FILE_BYTES);
+            disk.open(&name).unwrap().read_at(&mut contents, 0).unwrap();
+            (name, contents.to_vec())
+        }))
+    };
+    assert!(log_files(&decoyed) == log_files(&honest));
+}

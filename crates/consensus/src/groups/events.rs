@@ -12,7 +12,8 @@ use crate::lease::Stamp;
 use crate::log::LogRecord;
 use crate::membership::MemberId;
 use crate::output::{GroupEvent, Output, Removal};
-use crate::wire::{GroupEnvelope, GroupMessage, Packet, Roles};
+use crate::proxy::Proxy;
+use crate::wire::{GroupEnvelope, GroupMessage, Packet, Roles, ServerHeartbeat};
 use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
 
 impl Groups {
@@ -31,10 +32,14 @@ impl Groups {
             return;
         }
         if let Some(heartbeat) = packet.heartbeat {
+            self.hear_proxies(from, packet.claim, &heartbeat);
             let received = Stamp { boot_id: self.boot_id, at: now };
             self.peers.handle_heartbeat(from, packet.claim.incarnation, heartbeat, received);
         }
         for envelope in packet.envelopes.into_iter().filter(|e| e.from.server == from) {
+            if envelope.asks_for_addition() {
+                self.proxies.give_up(from, packet.claim);
+            }
             // A server that is still waiting can help its peers to stop waiting.
             let is_waiting = matches!(self.admission, Admission::Restarted(_));
             let is_for_server = envelope.to == MemberId::outside_witness(self.config.server);
@@ -45,6 +50,41 @@ impl Groups {
             } else if self.admission.covers(envelope.group) || is_waiting && is_for_server {
                 self.deliver(envelope, now);
             }
+        }
+    }
+
+    fn hear_proxies(&mut self, from: ServerId, claim: Claim, heartbeat: &ServerHeartbeat) {
+        if heartbeat.echo.is_some_and(|echo| echo.sent.boot_id == self.boot_id) {
+            self.proxies.hear(from, claim, heartbeat.proxy);
+        }
+        let own = self.claim();
+        if let Admission::Restarted(probation) = &mut self.admission
+            && heartbeat.verdict == Some(DiskVerdict { boot_id: self.boot_id, old_disk: false })
+            && let Some(proxy) = heartbeat.held_proxy.filter(|proxy| own.follows(&proxy.claim))
+        {
+            probation.proxies.insert(from, proxy);
+        }
+    }
+
+    fn own_proxy(&self) -> Option<Proxy> {
+        let absent = self.witnesses.absent(&self.peers, &self.effects.log)?;
+        self.is_admitted().then_some(Proxy {
+            author: self.config.server,
+            incarnation: self.incarnation,
+            absent,
+            claim: self.effects.witness.newest_claim(absent)?,
+            servers: self.peers.digest_of_servers()?,
+        })
+    }
+
+    fn claim(&self) -> Claim {
+        let Self { incarnation, boot_id, started_at, doubt, .. } = *self;
+        Claim {
+            incarnation,
+            boot_id,
+            started_at,
+            synced: self.effects.log.synced_position(),
+            doubt,
         }
     }
 
@@ -369,12 +409,15 @@ impl Groups {
         if matches!(self.admission, Admission::New(_)) {
             return;
         }
-        let Self { incarnation, boot_id, started_at, doubt, .. } = *self;
-        let synced = self.effects.log.synced_position();
-        let claim = Claim { incarnation, boot_id, started_at, synced, doubt };
+        let (claim, boot_id) = (self.claim(), self.boot_id);
         let disk_wait = self.disk_wait(now);
         let mut heartbeats =
             self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait, self.effects.format);
+        let proxy = (!heartbeats.is_empty()).then(|| self.own_proxy()).flatten();
+        for (&to, heartbeat) in &mut heartbeats {
+            heartbeat.proxy = proxy;
+            heartbeat.held_proxy = self.proxies.held_for(to, &self.peers, &self.effects.witness);
+        }
         if matches!(self.admission, Admission::Left { .. }) {
             // Peers count a server as down if its heartbeats echo none of theirs. So leaving out
             // the echo tells them at once that this server has left.

@@ -20,6 +20,7 @@ use crate::output::{
     Checkpoint, GroupEvent, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Urgency,
 };
 use crate::peers::{PeerStatus, Peers};
+use crate::proxy::HeldProxies;
 use crate::wire::GroupEnvelope;
 use crate::witness::{BootId, Doubt, Incarnation, Probation, RequiredWitnesses};
 use crate::witness_set::WitnessSet;
@@ -38,6 +39,7 @@ pub struct Groups {
     doubt: Option<Doubt>,
     admission: Admission,
     witnesses: WitnessSet,
+    proxies: HeldProxies,
     groups: BTreeMap<GroupId, Group>,
     /// For each group, the serial of the last member that this incarnation has hosted and retired.
     retired: BTreeMap<GroupId, u32>,
@@ -105,6 +107,7 @@ impl Groups {
                 None => Admission::New(log.push(LogRecord::Directory(config.directory))),
             },
             witnesses,
+            proxies: HeldProxies::default(),
             groups,
             retired,
             peers,

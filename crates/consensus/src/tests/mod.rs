@@ -8,6 +8,7 @@ mod halting;
 mod host;
 mod lease_model;
 mod membership;
+mod proxies;
 mod random;
 mod replication;
 mod revival;

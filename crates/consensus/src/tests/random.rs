@@ -385,3 +385,63 @@ fn a_volume_that_goes_back_and_forth_amid_random_faults_never_loses_a_write() {
         assert_eq!(others(&trial.cluster), before, "a current disk was taken for an old one");
     }
 }
+
+/// Aims at proxies. A server is dropped, and is then taken back or not while links are cut and packets
+/// are lost or late. Then its volume goes back, and one of its partners dies.
+#[test]
+fn a_volume_that_is_rolled_back_after_a_long_absence_never_loses_a_write() {
+    let mut by_proxy = 0;
+    for seed in seeds() {
+        println!("seed {seed}");
+        let size = 4 + seed as usize % 3;
+        let mut cluster = Cluster::new(size, seed);
+        let last = Vec::from_iter((0..size).rev().take(3));
+        let placement = BTreeMap::from([(GROUPS[0], vec![0, 1, 2]), (GROUPS[1], last)]);
+        placement.iter().for_each(|(&group, servers)| cluster.create(group, servers));
+        let mut trial = Trial { cluster, placement, has_read_replicas: false };
+        for _ in 0..3 {
+            trial.recover();
+            let partner = trial.cluster.rng.random_range(0..2);
+            let mut snapshots = Vec::new();
+            for step in 0..trial.cluster.rng.random_range(2..7) {
+                let cluster = &mut trial.cluster;
+                snapshots.push(cluster.servers[2].disk.clone());
+                cluster.mishaps = [0.0, 0.0, 0.1][cluster.rng.random_range(0..3)];
+                let other = cluster.rng.random_range(0..size);
+                match cluster.rng.random_range(0..6) {
+                    0 | 1 if step % 2 == 0 => cluster.cuts.clear(),
+                    2 if other != partner => {
+                        cluster.hang_up(other);
+                        cluster.start(other);
+                    }
+                    _ => {}
+                }
+                if step % 3 == 0 {
+                    cluster.isolate(2);
+                } else {
+                    // The two are left more and more to themselves.
+                    cluster.cuts.retain(|&link| link != (2, partner) && link != (partner, 2));
+                    for other in (0..size).filter(|&other| other != partner) {
+                        if other != 2 && cluster.rng.random_bool(0.6) {
+                            cluster.cuts.extend([(partner, other), (other, partner)]);
+                        }
+                    }
+                }
+                let steps = [15, 60, 100][cluster.rng.random_range(0..3)];
+                trial.load(steps);
+            }
+            let cluster = &mut trial.cluster;
+            let old = snapshots.swap_remove(cluster.rng.random_range(0..snapshots.len()));
+            let incarnation = cluster.groups(2).incarnation();
+            cluster.hang_up(partner);
+            cluster.restart_with(2, old);
+            cluster.cuts.clear();
+            trial.load(200);
+            let groups = trial.cluster.groups(2);
+            by_proxy += usize::from(groups.is_admitted() && groups.incarnation() == incarnation);
+        }
+        trial.recover();
+    }
+    println!("{by_proxy} went on by proxy");
+    assert!(by_proxy > 0, "the trial did too little");
+}

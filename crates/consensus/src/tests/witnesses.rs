@@ -354,16 +354,3 @@ fn a_server_that_stops_in_good_order_will_not_wait_for_one_that_has_just_fallen_
     cluster.start(1);
     assert!(cluster.write() < GRACE);
 }
-
-/// Server 0 had stopped listening to server 2, and could not have begun again without telling one of
-/// the servers that are still up. But they cannot tell server 2 so.
-#[test]
-#[should_panic(expected = "known issue H10")]
-fn known_issue_h10_a_server_that_returns_need_not_wait_for_one_that_died_long_after_it() {
-    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
-    cluster.hang_up(2);
-    cluster.run_for(LONG);
-    cluster.hang_up(0);
-    cluster.start(2);
-    assert!(cluster.try_write(GROUP, LONG).is_some(), "known issue H10");
-}

@@ -195,6 +195,9 @@ fn a_server_that_waits_for_a_dead_witness_is_given_no_replicas() {
     let disk = cluster.kill("f");
     cluster.run_for(LONG_DEAD_S);
     cluster.kill("e");
+    // Server a forgets the proxy that e left, which would have ended the wait.
+    cluster.run_for(2);
+    restart(&mut cluster, "a", impatient("a"));
     cluster.start("f", impatient("f"), disk);
     cluster.run_for(10);
     create(&mut cluster, "later");

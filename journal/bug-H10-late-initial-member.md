@@ -10,9 +10,36 @@ placement. The others had deleted those blobs, and without a leader they could n
 (`node/src/member/replicas/arrival.rs`). It is then a damaged replica: it votes and keeps the log, and gets its state by a repair. This is
 as safe as any first start, since a member that has run before is never created again.
 
-**Tests.** The three in `sim/src/late_members.rs`. The two in which the placement gives the member up fail without the fix. The member
-is cut off in them. One that restarts instead, after another voter has died, first waits for that voter or for `--without-witness`, as
-[L1](bug-L1-old-disk.md#what-cannot-be-had) requires. On four or more servers a cleverer rule could avoid that wait, so it is
-still a known issue: `known_issue_h10_a_server_that_returns_need_not_wait_for_one_that_died_long_after_it`.
+**Tests.** Those in `sim/src/late_members.rs`. The two in which the placement gives the member up fail without the fix.
 
 **Cost.** No format changes. Such a replica is reported as damaged until it has been repaired or removed.
+
+## The wait for a witness that died later
+[L1's fix](bug-L1-old-disk.md) brought the symptom back. C has long been away, A dies, and C restarts. C waited for A, since it might have saved
+writes with A alone and been rolled back. But A had dropped C, and could not have taken it back without telling somebody.
+
+**The rule** (`consensus/src/proxy.rs`). While a silent server C is outside A's synced set of witnesses, A's heartbeats carry a *proxy*: the furthest
+claim that A has heard from C, and a digest of the cluster's servers. A peer holds the latest, in memory only, and gives it up when A asks it to confirm
+any addition. C does without A if **every** other server vouches for its disk and holds the same proxy, its metadata is as new as theirs and has that
+digest, and its own claim passes against the proxy's.
+
+**Why it is safe.** As in L1, an entry that C's going back could lose had a witness X whose replica listened to C, and who knew a later position of C.
+
+- If X is not A, it tells C, since C waits for all of them.
+- If A listened before it made the proxy, the proxy has that position, and C judges itself by it.
+- If A listened afterwards, it had added C, and some server D had confirmed that before C's present boot. D then gave the proxy up, and takes
+  none from a heartbeat with an earlier position than that request's. If D has restarted, with whatever disk, it has forgotten the proxy, and takes one only from
+  a heartbeat that echoes its new boot. If D was removed, the digest differs. So D holds no such proxy, and C waits.
+- If A has lost its disk, it can vote again only after a third server has heard of its new incarnation, and that one passes on no proxy of the old.
+
+A may also have added C unconfirmed, under `--without-witness D`. But then D is said to be gone, and C needs D's answer.
+
+**What still waits.** A cluster of three, where B cannot take C back. A second server that is down, or that has restarted since A died. A copied directory, and
+`require_witness`.
+
+**Tests.** `consensus/src/tests/proxies.rs`, `a_late_initial_member_that_restarts_makes_a_majority`, and
+`a_volume_that_is_rolled_back_after_a_long_absence_never_loses_a_write`. Each of six checks was taken out in turn, and a test failed each time: the giving up,
+the position and the echo of a heartbeat, the digest, the claim, and the need for every server. All three random tests of rollbacks passed on 1,200 fresh
+seeds, of which the one that goes back and forth takes every second.
+
+**Cost.** Two fields of a heartbeat in format 4, of about 50 bytes each, which are set only while a server is silent. Speed was not measured.

@@ -19,7 +19,7 @@ a restart it waits for exactly the set on its disk.
 | Dropping one | After 0.3 s if its connection has closed. If it is silent, after 1 s when two others are running or the server is stopping, and otherwise after 11 s. Only while another is running, so a server that is cut off drops nobody. |
 | Adding one | It is logged as pending. It counts once a present member has saved the position of that record. |
 | No set on the disk | Wait for every server, with metadata as new as any peer's. This is the rule until format 4 is finalized. |
-| A member was removed, or has lost its disk | The same, since it may have been the only one to know of an addition. `--revive` expects lost disks, and skips this. |
+| A member was removed, or has lost its disk | The same, since it may have been the only one to know of an addition. `--revive` expects lost disks, and skips this once. |
 
 **Why it is safe.** Let B's disk be from time *t*, with the set *W*. Suppose that an entry settled after *t*, and that B's going back
 could lose it. Then some voter lacks it, so before it settled a server *X* that B's replica listened to had saved a position of B from
@@ -51,17 +51,36 @@ In each row the servers that are up have the same disks, and hear the same, in b
 | C has long been away, A dies, and C returns to B | This one is a choice. If B and C went on, then A and B could never restart without C: B might have saved writes with C and been rolled back. A restart beside a dead server is far more common. |
 
 More servers do not help in the first two rows, since two replicas must go on saving writes when all others fail at once (promises 8
-and 9). In the third they do. With a fourth server to confirm it, B takes back a C that was only cut off. A C that has restarted still
-waits for A. That might be avoided too, if A, on dropping C, handed what it knows of C to its own witnesses, and they could then all
-attest that it never took C back. That is not built.
-
-It is a known issue, under H10.
+and 9). In the third they do. With a fourth server to confirm it, B takes back a C that was only cut off. A C that has restarted
+goes by A's [proxy](bug-H10-late-initial-member.md#the-wait-for-a-witness-that-died-later).
 
 Two cases cannot be told from honest runs, and there the choice is to go on.
-- A disk from when the cluster had one server, if it hears nobody, is that server's honest disk. Waiting for the addresses in `--join` would
-  catch some, but would stop every lone server that names peers which have yet to join. It is a known issue.
+- A disk from when the cluster had one server, with no `join` list: see below.
 - If B is rolled back while A is emptied, two of the partition's three disks are lost, and nobody is left who knows. It looks like a
   power cut after which one disk is empty, from which the cluster must resume.
+
+## A disk from a cluster of one
+It names no witness. It used to answer alone after 0.8 s. When the others returned it was rebuilt, which erased what it had saved. Worse, if it had
+changed its metadata often enough, they took that for the newer, and deleted the collections that it lacked. And after enough restarts its
+position passed the one that they remembered, and they vouched for it.
+
+- **The `join` list is not on the disk**, so the server now waits for each other address in it (`node/src/member/lone_disk.rs`). One that asks to
+  join has no data. A member brings newer metadata, and the wait for every server. A founder's first boot waits for nothing.
+- **With no list**, the disk, the settings and the silence are those of a cluster that never grew, which must resume. To refuse a second server
+  unless the first has a list would break every cluster that is started with `serve` and `serve --join`. This stays a known issue:
+  `known_issue_l1_a_disk_from_when_the_cluster_had_one_server_does_not_answer_alone`.
+- **The fork is found, and both sides are kept.** Only a lone server can admit the second, so a call from one that it never admitted shows that it is old. If its log
+  may have a write or a change of metadata from any boot but the first, it exits before it says a word. Otherwise it is rebuilt.
+- **A server's position leaps when it first logs a set of witnesses**, and a lone disk's never does.
+
+The tests are in `node/tests/scenarios/lone_disks.rs`. A lone disk that admits a new or emptied server before the others return is no longer
+lone, and these guards end there.
+
+## Flags that are forgotten
+`--without-witness` and `--revive` shortened the wait at every start for as long as they stayed in a unit file. Each now lapses, and a file in the data
+directory records that (`node/src/waivers.rs`): the first when its server is up, and the second when the wait has ended once. A disk from before
+that file is still let through, unless another witness has heard from the server since, because it looks just like the flag's first use.
+Tests: `a_forgotten_without_witness_lets_no_old_disk_through` and the two after it.
 
 ## What a second look found
 - **A volume that was rolled forward passed for current.** A leader that is cut off writes hundreds of batches that nobody hears of. Rolled
@@ -99,6 +118,7 @@ These tests asserted the loss, or a resumption from the table above, and were re
 | `a_moved_directory_needs_all_its_partners_only_once`, `a_server_that_is_down_holds_the_format_back_…`, `a_restarted_server_names_a_dead_witness_…` | Time passes between one server's death and another's restart. |
 | `a_witness_that_comes_late_is_still_believed`, `a_group_is_not_revived_without_a_voter_…`, `two_histories_are_reported_…`, `a_replica_with_lost_blobs_…` | Their set-up uses `--without-witness` where it used the time-out. |
 | `a_replica_that_missed_its_own_removal_revives_nothing` | The servers that failed together use `--without-witness`, so the same two resume. |
+| `a_server_that_waits_for_a_dead_witness_is_given_no_replicas` | Another server restarts in its set-up, since a proxy would end the wait. |
 | `a_list_of_ids_agrees_with_the_saved_writes_…` | A server that restarts does without those that are down. The limits are the same. With the wait, 460 of its 1,000 lists were answered, and without it 990. |
 
 ## Cost
@@ -107,6 +127,9 @@ These tests asserted the loss, or a resumption from the table above, and were re
   of its groups.
 - Until format 4 is finalized a restart waits for every server, so a dead one must be drained before an upgrade, or be named with
   `--without-witness`. Servers of an older build keep their time-out, and can still lose writes.
+- A lone server that restarts waits for every address in its `join` list, even one that has yet to be started. A lone disk that took writes after an
+  honest restart, and is restored once the cluster has grown, exits too, and an operator must empty it.
+- A flag that has lapsed works again only after a start without it.
 - A restart no longer waits 30 s when most of the cluster is silent.
 - **Speed.** The first message from a new partner waits for two syncs and a round trip. A write with a replica down logs its commit index
   in syncs that it already needed. Neither was measured by itself.

@@ -45,4 +45,6 @@ must add it. A lone server whose disk is lost no longer comes back empty by itse
 for each, if waiting servers of its list have lower addresses. No format changes, and an older build
 ignores the file. Speed was not measured, and nothing on the path of a request has changed.
 
-A volume that is rolled back to the moment between `init` and the first start has the file again. Only the old guards protect it.
+A volume that is rolled back to the moment between `init` and the first start has the file again, and is in every byte a new founder. With the
+guide's `join` list it waits, and is taken back. With no list, and its peers down, it founds a cluster. That has another id, so neither takes the
+other's data, and it logs an error when they call: `a_disk_from_between_init_and_the_first_start_never_passes_for_the_cluster`.

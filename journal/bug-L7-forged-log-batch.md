@@ -24,7 +24,20 @@ with the magic and is not the first of its batch.
 
 **What is left** concerns only files that an older build wrote, at the first start of this one. A decoy is still believed if it
 guesses the file, the very page at which the log ends, and the exact number of records, or if its author knows the incarnation.
-The founder's first incarnation can be worked out from the cluster's id. Nothing in those files tells such a decoy from a batch.
+The founder's first incarnation can be worked out from the cluster's id.
+
+**Why that cannot be closed.** Take a lone server of an older build, and two runs. In one it saves a write, as the last batch of its log. In the other
+it does not, and a client has left those very bytes in that page, which it can, since it knows the founder's incarnation. The files are then the same
+(`such_a_decoy_leaves_the_same_files_as_a_batch_that_was_saved`). An older build writes nothing when it stops, no other file says where the log ends, and there is no peer to
+ask. Promise 1 requires the batch in the first run, so any build believes it in the second, as the older build itself would at its next start.
+
+| Narrowing it by | Why not |
+|---|---|
+| Dropping a tail that names another incarnation | A server that was found old and rebuilt has just such a tail. Two of those, upgraded together, would cost a partition two disks with no attacker at all. |
+| Requiring a batch's padding to be zero | A long vector fills the page. |
+| Keeping only what a peer has heard of | An entry that is on all three disks is saved with no witness. After a power cut all three would drop it. |
+
+An operator who fears such a client can empty each server's directory as it is upgraded, one at a time, so that no old file is ever read.
 
 **Tests.** In `store/tests/log.rs`: `a_record_cannot_forge_a_batch_for_the_next_use_of_its_file` and the three after it. In
 `node/tests/scenarios/damaged_logs.rs`: `a_damaged_log_is_kept_until_the_server_has_been_rebuilt` and

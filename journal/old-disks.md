@@ -106,7 +106,7 @@ recovered and 21 passed. **With it, all 300 passed.**
 second restart it started beyond what its witnesses remembered, and they vouched for it. Its position now stands still until it is admitted.
 Without that, `an_old_disk_is_still_recognised_after_it_has_been_written_to_while_it_waited` loses a settled write.
 
-What is left is a volume from when the cluster had one server. If it hears nobody, it cannot be told from that server's honest disk.
+What is left is a volume from when the cluster had one server. If it hears nobody, only [its `join` list](bug-L1-old-disk.md#a-disk-from-a-cluster-of-one) tells it from that server's honest disk.
 
 ## When it happens anyway
 B and C elect a leader, and the log forks. It used to be silent: A either turned every append down for ever, or took entries

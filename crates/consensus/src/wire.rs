@@ -88,10 +88,10 @@ pub(crate) struct ServerHeartbeat {
     pub more_spiking_peers: Vec<ServerId>,
     /// The sender's own proxy, for the addressee to hold. See [`crate::proxy`].
     #[serde(with = "Since::<4>")]
-    pub proxy: Option<Proxy>,
+    pub proxy: Option<Box<Proxy>>,
     /// Another server's proxy about the addressee, which the sender holds.
     #[serde(with = "Since::<4>")]
-    pub held_proxy: Option<Proxy>,
+    pub held_proxy: Option<Box<Proxy>>,
 }
 
 impl ServerHeartbeat {

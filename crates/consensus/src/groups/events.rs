@@ -55,12 +55,13 @@ impl Groups {
 
     fn hear_proxies(&mut self, from: ServerId, claim: Claim, heartbeat: &ServerHeartbeat) {
         if heartbeat.echo.is_some_and(|echo| echo.sent.boot_id == self.boot_id) {
-            self.proxies.hear(from, claim, heartbeat.proxy);
+            self.proxies.hear(from, claim, heartbeat.proxy.as_deref().copied());
         }
         let own = self.claim();
         if let Admission::Restarted(probation) = &mut self.admission
             && heartbeat.verdict == Some(DiskVerdict { boot_id: self.boot_id, old_disk: false })
-            && let Some(proxy) = heartbeat.held_proxy.filter(|proxy| own.follows(&proxy.claim))
+            && let Some(&proxy) =
+                heartbeat.held_proxy.as_deref().filter(|proxy| own.follows(&proxy.claim))
         {
             probation.proxies.insert(from, proxy);
         }
@@ -415,8 +416,9 @@ impl Groups {
             self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait, self.effects.format);
         let proxy = (!heartbeats.is_empty()).then(|| self.own_proxy()).flatten();
         for (&to, heartbeat) in &mut heartbeats {
-            heartbeat.proxy = proxy;
-            heartbeat.held_proxy = self.proxies.held_for(to, &self.peers, &self.effects.witness);
+            heartbeat.proxy = proxy.map(Box::new);
+            heartbeat.held_proxy =
+                self.proxies.held_for(to, &self.peers, &self.effects.witness).map(Box::new);
         }
         if matches!(self.admission, Admission::Left { .. }) {
             // Peers count a server as down if its heartbeats echo none of theirs. So leaving out

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use trellis_graph::SLAB_SLOTS;
 use trellis_routing::{NearCell, RoutingLayout, SPREAD_NEAR_CELLS, add};
 use trellis_types::format::Since;
 use trellis_types::{Address, CellId, CollectionId, Datatype, MAX_K, PartitionId, ServerId};
@@ -347,6 +348,14 @@ impl Baton {
             // Most edges go to the nearest third of the candidates.
             Purpose::Linking => (self.k / 3).max(FEWEST_JUDGED),
         }
+    }
+
+    /// Whether a linking search should stop looking for vertices that are not copies of each other.
+    /// Among equal vectors there may be none, and every insert would scan the whole collection.
+    pub fn settles_for_copies(&self, copies_here: usize) -> bool {
+        self.purpose == Purpose::Linking
+            && self.copies.max(copies_here) >= self.k
+            && self.result_set.trace.scanned as usize >= SLAB_SLOTS
     }
 
     /// Whether the search has too few hits although its walk found enough vertices. That happens

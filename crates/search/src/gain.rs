@@ -86,7 +86,7 @@ pub(crate) fn estimate(
     // With too few vertices, every unsearched partition is needed. A second try needs more than k
     // vertices, because the first found some that gave no hit.
     let fewest = if baton.is_second_try { baton.ranks_to_list() } else { baton.k };
-    if baton.beam.len() < fewest {
+    if baton.beam.len() < fewest && !baton.settles_for_copies(0) {
         let unsearched =
             layout.partitions_in_use().iter().filter(|p| !baton.searched.contains(&p.id));
         unsearched.for_each(|placement| add(&mut gains, placement.id, CERTAIN));

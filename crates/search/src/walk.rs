@@ -67,6 +67,9 @@ const LEAST_SCANNING: f32 = 5.0;
 /// ones after them matter as much.
 const ALIKE: f32 = 0.8;
 const FEW_NEAR_CELLS: usize = 64;
+/// A linking search that has met this many copies is in a region of its own, such as one tenant's,
+/// and not in a clump. It then tells them apart as any search does.
+const CROWD: usize = 1024;
 
 /// What a walk keeps from one slice to the next, besides its baton and its [`Scratch`].
 pub(crate) struct WalkProgress {
@@ -534,8 +537,10 @@ impl<'a> Walk<'a> {
         };
         // Vertices that are about as near to the query as to each other do not count as copies.
         // Linking is the exception, because its vertex needs edges that lead out of its own clump.
-        let sees_distances = baton.purpose == Purpose::Hits && local_graph.scoring() == Scoring::L2;
+        let (is_linking, is_l2) =
+            (baton.purpose == Purpose::Linking, local_graph.scoring() == Scoring::L2);
         let mut is_copy = |vertex, score| {
+            let sees_distances = is_l2 && (!is_linking || progress.copies.all.len() >= CROWD);
             let distance = if sees_distances { score } else { f32::INFINITY };
             let is_copy = progress.copies.take(local_graph, vertex, score, distance);
             *slice_edges = slice_edges.saturating_sub(usize::from(is_copy));
@@ -601,8 +606,10 @@ impl<'a> Walk<'a> {
     /// edges, in a collection that is tiny or nearly all deleted.
     fn scan_next_cell(&mut self, replicas: &LockedReplicas) -> bool {
         let wanted = self.baton.ranks_to_list().max(self.baton.judged() + 1);
-        let WalkProgress { beam, scans_all, .. } = &self.progress;
-        if scans_all.is_none() && beam.live().len() >= wanted.min(beam.depth()) {
+        let WalkProgress { beam, scans_all, copies, .. } = &self.progress;
+        if scans_all.is_none() && beam.live().len() >= wanted.min(beam.depth())
+            || self.baton.settles_for_copies(copies.all.len())
+        {
             return false;
         }
         let last = self.progress.last_scanned_cell;

@@ -6,7 +6,6 @@
 
 use super::Walk;
 use super::start::sampled;
-use crate::baton::Purpose;
 use crate::local_graph::WalkVertex;
 use crate::stopping::SAMPLES_PER_SLAB;
 
@@ -34,8 +33,7 @@ impl Walk<'_> {
     /// Gives an infinite score to a scanned slab's equal vectors, if they cannot improve the
     /// results. Each would otherwise be decoded, only to be found a copy.
     pub(super) fn drop_surplus_equals(&mut self, slab_number: usize, scores: &mut [f32]) {
-        if self.baton.purpose == Purpose::Hits
-            && !self.progress.copies.all.is_empty()
+        if !self.progress.copies.all.is_empty()
             && let Some(Equals { score, .. }) = self.equals_on(slab_number)
             && score >= self.last_listed_score()
         {

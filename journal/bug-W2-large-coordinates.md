@@ -43,14 +43,6 @@ order the hits. An older Rust client is sent no router that has a frame, and sta
 partitions, which an older build ignores, so its answers are as wrong as before. Every walk makes two more checks, whose time
 was not measured.
 
-**What is left.** Sifting takes about a microsecond for each cached record. So with no frame that suits it, and tens of thousands of
-vectors within the blur, a search is partial at the default deadline (`known_issue_w2_...`). That is so if an older build made the collection,
-or if its first vectors were unlike the rest. A frame cannot change, since every code and home depends on it. Exporting and importing
-gives the collection a new one.
-
-Upserts into `tenants-and-months`, which has twelve large groups, were linked very slowly on a busy host, and that load was not finished.
-Most of the time went on linking searches that took a group's vertices for copies of each other. Its searches were full meanwhile.
-
 ## What an attack on the fix found
 
 - **Equal vectors hid others, in full replies with a recall of 0.** After 256 records at one distance, a sifting took equal codes for equal
@@ -65,9 +57,48 @@ Most of the time went on linking searches that took a group's vertices for copie
   reading. `RoutesRequest` has a new field for the format that the client reads. Test: `a_client_is_sent_no_router_...`.
 - **The test of real processes failed on a very busy host**, because it took a refusal for overload as a failure. It now sends those points
   again, as a client should, and accepts no other outcome.
-- **Still open:** a query whose large coordinate differs from that of its neighbours weighs that axis so much that the codes rank nothing, even in
-  a frame. The replies are right, but every vector with the nearest value is read (`known_issue_w2_a_query_with_a_time_...`). A fix needs
-  the axes that are not rotated to be scored apart from the code. That was not tried.
 
 Full replies kept the target on 19 kinds of scale and offset, imported (120,000 rows) or upserted after one vector, on 18 of them after nine
 vectors unlike the rest, and on 63 mixes of metric, size and number of tags with no frame.
+
+## Searches that were right but late
+
+Sifting took about a microsecond for each record, so among tens of thousands it was partial at the default deadline, and could lack the
+very vector that was sought. That happened with no frame that suits the data, and in a frame if the query's large coordinate was not its
+neighbours', or was large under `dot`.
+
+- **Records in RAM are measured where they lie** (`store/src/records/in_ram.rs`), a block at a time. Only those that beat the last hit
+  are read in the usual way. This needs nothing of the codes, so it serves every metric, and what older builds stored.
+- **A large coordinate is scored apart from the code** (`vector/src/apart.rs`), under L2. Unix times are 128 apart in f32, so a point
+  that is nearer than that to its anchor has exactly the anchor's time. The rest is scored from a query that has that time too.
+- **A large home is first searched for the query's own vector**, by comparing each record as far as its first difference. So a saved
+  vector is found even if the reply is partial.
+- Hits keep their precise distances while a search sifts. Two that were equal in f32 could come in either order.
+
+Three real servers on a busy host, with 24 small components and one time, at k = 10 and the default deadline:
+
+| Collection and query | Partial or errors of 60, before | and after | CPU for a search |
+|---|---|---|---|
+| 60,000 upserted after nine unlike them; a saved vector | 30 (25 lacked it) | 0 | 10 ms |
+| 100,000 imported; a time 1,280 s later | 50 | 0 | 6 ms |
+| 100,000 imported under `dot`; a weight of 1 for the time | 47 | 0 | 16 ms |
+
+The last kind had 18 partial replies in another set of 60, while the host had four times as many busy threads as cores.
+
+**Linking was slow, but no wedge.** A linking search took all the vectors of one tenant, or all equal points, for copies. Its beam never
+filled, so it scanned every cell of every server, and a load took quadratic time. After 1,024 copies it now tells them apart as any search
+does. If they are truly equal, it stops looking for others once it has scanned 4,096 slots. Loading 60,000 rows of that
+shape took 259 s of CPU before, and 101 s after.
+
+**Tests.** In `search/tests/searches/magnitudes.rs`: `a_large_collection_with_no_frame_...`, `a_query_with_a_time_...`, `a_query_whose_large_...`,
+`a_saved_vector_is_found_in_time_...` and `linking_...`.
+
+**Cost.** One more field of a sifting in format 4. A visit that sifts holds the gate for up to about 2 ms.
+
+**What is left.** Such a search still takes time in proportion to the vectors that share the large value. Going by CPU times, it is partial
+beyond about 300,000 short vectors or 70,000 of 384 dimensions, or if their records are not in the cache (`known_issue_w2_...`). It can then lack a saved
+vector whose record is not in the cache, or that is among about a million equal points. Exporting and importing gives the collection a frame.
+
+- Scoring apart does not help under `dot`, whose frame rotates every axis, or with numbers so small that f32 has values between them and their
+  neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
+- A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.

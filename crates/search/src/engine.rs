@@ -9,9 +9,11 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
+use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_routing::{OWN_PAUSE, RoutingLayout};
+use trellis_store::BlockCache;
 use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, ServerId};
 
@@ -85,6 +87,7 @@ pub struct Engine {
     queue_len: usize,
     work: WorkCounts,
     scratch: Scratch,
+    cache: Option<Arc<BlockCache>>,
     outputs: VecDeque<Output>,
     /// Set this to record what the stopping rule sees, for fitting its model.
     pub recorder: Option<Recorder>,
@@ -124,9 +127,15 @@ impl Engine {
             queue_len: 0,
             work: WorkCounts::default(),
             scratch: Scratch::default(),
+            cache: None,
             outputs: VecDeque::new(),
             recorder: None,
         }
+    }
+
+    /// Lets a search that sifts measure records where they lie in the host's cache.
+    pub fn with_cache(self, cache: Arc<BlockCache>) -> Self {
+        Self { cache: Some(cache), ..self }
     }
 
     /// Sets how many edges a walk follows before it is suspended. Tests use very small slices.
@@ -342,7 +351,7 @@ impl Engine {
         let Some(collection) = view.collections.get(&baton.collection) else {
             return self.reject(view, &baton, SearchError::UnknownCollection, now);
         };
-        baton.result_set.lighten(view.format);
+        baton.result_set.lighten(view.format, baton.sifting.is_some());
         let is_here = |partition| collection.local.contains_key(&partition);
         if baton.sifting.is_some() {
             sifting::narrow(&mut baton, &collection.in_frame().layout, is_here);
@@ -441,7 +450,7 @@ impl Engine {
         sifting::unpack(&mut baton, &collection.layout);
         if baton.sifting.is_some() {
             let point = baton.point(&collection.layout);
-            let holder = (self.me.server, self.shortlist_room);
+            let holder = (self.me.server, self.shortlist_room, self.cache.as_deref());
             let shortlist = sifting::sift(&mut baton, collection, &point, holder, now);
             self.report_progress(view, &baton, now);
             return self.begin_rerank(view, baton, &point, shortlist, collection, now);

@@ -47,6 +47,11 @@ pub(crate) struct VersionedHit {
 }
 
 impl VersionedHit {
+    /// The precise distance, or the most that it can have been if it was left behind.
+    pub fn greatest_distance(&self) -> f64 {
+        if self.precise == 0.0 { self.hit.distance.next_up().into() } else { self.precise }
+    }
+
     fn order(&self) -> (f32, f64, u64) {
         let precise = if self.precise == 0.0 { self.hit.distance.into() } else { self.precise };
         (self.hit.distance, precise, self.hit.id)
@@ -99,9 +104,10 @@ impl ResultSet {
         Some(self.neighbours.unpack(point)).filter(|found| !(self.partial && found.is_empty()))
     }
 
-    /// Drops the precise distances before the hits travel, unless f32 cannot order the hits and the
-    /// cluster's `format` has room for them. Drops anything else that the format has no room for.
-    pub fn lighten(&mut self, format: FormatVersion) {
+    /// Drops the precise distances before the hits travel, unless the cluster's `format` has room
+    /// for them, and f32 cannot order the hits or those that a search which `is_sifting` may add.
+    /// Drops anything else that the format has no room for.
+    pub fn lighten(&mut self, format: FormatVersion, is_sifting: bool) {
         self.pointers_go_back_ms.take_if(|_| format < FormatVersion::SAFEGUARDS);
         let has_ties =
             self.hits.windows(2).any(|pair| pair[0].hit.distance == pair[1].hit.distance);
@@ -109,17 +115,21 @@ impl ResultSet {
         // Without its precise distance, a hit this near cannot be compared with later ones.
         let is_lost = |found: &VersionedHit| found.precise != 0.0 && found.precise.abs() < 1e-41;
         self.partial |= format < FormatVersion::SAFEGUARDS && self.hits.iter().any(is_lost);
-        if format < FormatVersion::SAFEGUARDS || !has_ties && !is_tiny {
+        if format < FormatVersion::SAFEGUARDS || !has_ties && !is_tiny && !is_sifting {
             self.hits.iter_mut().for_each(|found| found.precise = 0.0);
         }
     }
 
     pub fn add_ranked(&mut self, k: usize) {
         while let Some(found) = self.ranked.pop() {
-            let (least, most) = self.ranked_between.unwrap_or((found.precise, found.precise));
-            self.ranked_between = Some((least.min(found.precise), most.max(found.precise)));
+            self.note_measured(found.precise);
             self.add_hit(found, k);
         }
+    }
+
+    pub fn note_measured(&mut self, distance: f64) {
+        let (least, most) = self.ranked_between.unwrap_or((distance, distance));
+        self.ranked_between = Some((least.min(distance), most.max(distance)));
     }
 
     /// Keeps `found` if it is among the `k` nearest.

@@ -4,6 +4,8 @@
 //! the others, from the points or from their codes, and then the edges are no guide either. A walk
 //! that [sees this](crate::walk) stops. The search then scans every cell that can hold a result, and
 //! reads every record that its code cannot rule out. No beam is involved, so no tie is cut.
+//! There may be very many such records. So one that is in RAM is measured where it lies, and is
+//! listed only if it beats the last hit.
 //!
 //! Each visit lists one batch, and the baton keeps the place. So the work between two looks at the
 //! deadline is bounded, and each batch's exact distances narrow the next. A search that cannot sift
@@ -15,12 +17,13 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{SLAB_SLOTS, Slab};
 use trellis_routing::{RoutingLayout, add};
-use trellis_store::VectorIndex;
+use trellis_store::{BlockCache, Located, RecordsInRam, VectorIndex};
 use trellis_types::{CellId, Metric, Moment, PartitionId, ServerId};
-use trellis_vector::{Scorer, Scoring, fingerprint};
+use trellis_vector::{Apart, Scorer, Scoring, fingerprint};
 
 use crate::baton::{Baton, MOST_NEAR_CELLS, Purpose};
 use crate::gain::CERTAIN;
+use crate::result_set::VersionedHit;
 use crate::shortlist::{Shortlist, usual_length};
 use crate::view::CollectionView;
 
@@ -31,6 +34,18 @@ const TIE: f32 = 5e-7;
 /// The most records that one visit lists, and the most components of codes that it scans.
 const BATCH_RECORDS: usize = 1024;
 const BATCH_COMPONENTS: usize = 1 << 22;
+/// The most components of records that one visit measures in place.
+const BATCH_MEASURED: usize = 1 << 20;
+/// So many records that are measured in place count as one that is listed.
+const MEASURED_PER_LISTED: usize = 16;
+/// A slab is scored [apart](Apart) if that suits any of this many vertices.
+const PROBED: usize = 16;
+/// A home with more components than this may not be sifted in time. It is first searched for the
+/// query's own vector, which takes only a glance at each record.
+const LARGE_HOME: usize = 1 << 22;
+/// The most records that one visit glances at, and how many at once.
+const BATCH_GLANCES: usize = 1 << 14;
+const GLANCED_TOGETHER: usize = 16;
 /// The most records that a search reads by sifting, however long its deadline.
 const MOST_RECORDS: usize = 1 << 18;
 /// A search stops sifting when one part in this many of its time is left, to reply with its hits.
@@ -68,6 +83,14 @@ struct CellToSift {
     /// None of its points is nearer to the query's than this.
     gap: f32,
     next_slot: u32,
+    /// Whether only the query's own vector is sought, in this pass over the cell.
+    is_for_own: bool,
+}
+
+impl CellToSift {
+    fn new(cell: CellId, gap: f32) -> Self {
+        Self { cell, gap, next_slot: 0, is_for_own: false }
+    }
 }
 
 impl Sifting {
@@ -77,7 +100,7 @@ impl Sifting {
         let is_changing = layout.former.is_some() && baton.generation >= layout.version.generation;
         let latest = is_changing.then_some(&layout.router);
         let (mut sifting, mut known) = (Self::default(), FxHashSet::default());
-        let mut home = None;
+        let mut homes = Vec::new();
         for router in [layout.starting_router()].into_iter().chain(latest) {
             let likely = router.nearest(scoring, &own, LIKELY_HOMES);
             let reach = scoring.score(point, router.centroid(likely[0].0)).abs().sqrt();
@@ -92,14 +115,19 @@ impl Sifting {
             let all = likely.iter().map(|&(cell, _)| (cell, 0.0));
             let all = all.chain(others.into_iter().map(|(cell, score)| (cell, gap(score))));
             let new = all.filter(|&(cell, _)| known.insert(cell));
-            sifting.cells.extend(new.map(|(cell, gap)| CellToSift { cell, gap, next_slot: 0 }));
-            home = Some(likely[0].0);
+            sifting.cells.extend(new.map(|(cell, gap)| CellToSift::new(cell, gap)));
+            homes.push(likely[0].0);
         }
         // A reassigned vector is put in its new home before it leaves the old, so the new home is
         // sifted last.
-        if let Some(cell) = home.filter(|&home| home != sifting.cells[0].cell) {
+        homes.dedup();
+        if let Some(&cell) = homes.get(1) {
             sifting.cells.retain(|other| other.cell != cell);
-            sifting.cells.push(CellToSift { cell, gap: 0.0, next_slot: 0 });
+            sifting.cells.push(CellToSift::new(cell, 0.0));
+        }
+        if scoring == Scoring::L2 && !baton.is_shadow {
+            let for_own = |cell| CellToSift { is_for_own: true, ..CellToSift::new(cell, 0.0) };
+            sifting.cells.splice(..0, homes.into_iter().map(for_own));
         }
         sifting
     }
@@ -223,7 +251,7 @@ pub(crate) fn sift(
     baton: &mut Baton,
     collection: &CollectionView,
     point: &[f32],
-    (me, shortlist_room): (ServerId, usize),
+    (me, shortlist_room, cache): (ServerId, usize, Option<&BlockCache>),
     now: Moment,
 ) -> Shortlist {
     let layout = &collection.layout;
@@ -240,13 +268,17 @@ pub(crate) fn sift(
         blur: layout.space.blur(point),
         own: fingerprint(&baton.own_point(layout, point)),
         to_beat: if to_beat.is_finite() { to_beat - TIE * to_beat.abs() } else { to_beat },
+        last_hit: kth.map_or(f64::INFINITY, VersionedHit::greatest_distance),
+        cache,
         shortlist: Shortlist::to_read_at_once(),
         listed: 0,
+        measured: 0,
+        glanced: 0,
         room,
         scanned: 0,
     };
-    let (mut at, mut has_progressed) = (0, false);
-    while let Some(&CellToSift { cell, next_slot, .. }) = sifting.ready(layout).get(at)
+    let (mut at, mut has_progressed, width) = (0, false, point.len().max(64));
+    while let Some(&CellToSift { cell, next_slot, is_for_own, .. }) = sifting.ready(layout).get(at)
         && !batch.is_full()
     {
         let Some((partition, replica)) = collection.leased(cell, now) else {
@@ -270,10 +302,17 @@ pub(crate) fn sift(
             baton.searched.push(partition);
         }
         let (number, first) = (next_slot as usize / SLAB_SLOTS, next_slot as usize % SLAB_SLOTS);
-        let Some(slab) = index.graph.slabs(cell).get(number) else {
+        let slabs = index.graph.slabs(cell);
+        let is_large = || slabs.iter().map(|slab| slab.slots()).sum::<usize>() * width > LARGE_HOME;
+        let Some(slab) = slabs.get(number).filter(|_| !is_for_own || is_large()) else {
             sifting.cells.remove(at);
             continue;
         };
+        if is_for_own {
+            batch.list_own(baton, (partition, &index), slab);
+            sifting.cells[at].next_slot = ((number + 1) * SLAB_SLOTS) as u32;
+            continue;
+        }
         let is_unproven = sifting.last_cell.is_none_or(|last| last == cell);
         let reads_all = baton.is_shadow && is_unproven && sifting.listed < SHADOW_RECORDS;
         let doubt = match sifting.cell_of_equals == Some(cell) {
@@ -281,10 +320,10 @@ pub(crate) fn sift(
             false if reads_all => Doubt::Everything,
             false => Doubt::WithinError,
         };
-        let listed = batch.listed;
+        let read = batch.listed + batch.measured;
         let next = batch.list(baton, (partition, &index), slab, first, doubt);
         sifting.cells[at].next_slot = (number * SLAB_SLOTS + next) as u32;
-        if batch.listed > listed {
+        if batch.listed + batch.measured > read {
             sifting.last_cell = Some(cell);
         }
     }
@@ -294,11 +333,16 @@ pub(crate) fn sift(
     }
     // The clock is not read again in a visit that reads nothing from disk, so its work is charged
     // by estimate: a nanosecond for ten components of a code, and one for each of a record.
-    let components = (batch.scanned / 10 + baton.result_set.ranked.len()) * point.len().max(64);
-    baton.time_left = baton.time_left.saturating_sub(Duration::from_nanos(components as u64));
+    if batch.shortlist.len() == 0 {
+        let records = batch.measured + baton.result_set.ranked.len();
+        let components = (batch.scanned / 10 + records) * width + batch.glanced * 64;
+        baton.time_left = baton.time_left.saturating_sub(Duration::from_nanos(components as u64));
+    }
     let trace = &mut baton.result_set.trace;
     trace.scanned = trace.scanned.saturating_add(batch.scanned as u32);
-    (sifting.listed, sifting.last_batch) = (sifting.listed + batch.listed, batch.listed);
+    trace.cache_hits = trace.cache_hits.saturating_add(batch.measured as u32);
+    sifting.last_batch = batch.listed + batch.measured / MEASURED_PER_LISTED;
+    sifting.listed += sifting.last_batch;
     baton.sifting = Some(sifting);
     batch.shortlist
 }
@@ -320,15 +364,59 @@ struct Batch<'a> {
     /// The fingerprint of the query's own vector.
     own: u16,
     to_beat: f32,
+    /// A record must be nearer than this to improve the results.
+    last_hit: f64,
+    cache: Option<&'a BlockCache>,
     shortlist: Shortlist,
     listed: usize,
+    /// How many records were measured in place, and not listed.
+    measured: usize,
+    glanced: usize,
     room: usize,
     scanned: usize,
 }
 
 impl Batch<'_> {
     fn is_full(&self) -> bool {
-        self.listed >= self.room || self.scanned * self.point.len().max(64) >= BATCH_COMPONENTS
+        self.has_read_enough()
+            || self.glanced >= BATCH_GLANCES
+            || self.scanned * self.point.len().max(64) >= BATCH_COMPONENTS
+    }
+
+    fn has_read_enough(&self) -> bool {
+        self.listed >= self.room || self.measured * self.point.len().max(64) >= BATCH_MEASURED
+    }
+
+    /// Lists the records of a slab that are in RAM and have the query's own vector.
+    fn list_own(
+        &mut self,
+        baton: &mut Baton,
+        (partition, index): (PartitionId, &VectorIndex),
+        slab: &Slab,
+    ) {
+        let (space, cache) = (&self.layout.space, self.cache);
+        let Ok(own) = space.restore(&baton.query) else { return };
+        let matches = Vec::from_iter(slab.with_fingerprint(self.own));
+        self.glanced += matches.len();
+        let mut records = Vec::with_capacity(GLANCED_TOGETHER);
+        for together in matches.chunks(GLANCED_TOGETHER) {
+            records.extend(together.iter().filter_map(|&at| index.records.locate(slab.place(at))));
+            for record in &records {
+                if let (Located::Disk(handle), Some(cache)) = (record, cache) {
+                    cache.prefetch_start(handle);
+                }
+            }
+            for record in records.drain(..) {
+                let is_own = match &record {
+                    Located::Memory(record) => record.vector == own,
+                    Located::Disk(handle) => cache.is_some_and(|it| it.has_vector(handle, &own)),
+                };
+                if is_own && self.listed < self.room {
+                    self.shortlist.add(baton, space, f32::NEG_INFINITY, 0.0, (partition, record));
+                    self.listed += 1;
+                }
+            }
+        }
     }
 
     /// Lists vertices of a slab from index `first` on, and returns the index to go on from.
@@ -341,35 +429,66 @@ impl Batch<'_> {
         doubt: Doubt,
     ) -> usize {
         let (space, slots) = (&self.layout.space, first.min(slab.slots())..slab.slots());
-        let scores = slab.scan(space.scoring(), self.point, slots.clone());
-        let scorer = |anchor| Scorer::new(space.scoring(), self.point, anchor);
-        let scorers = Vec::from_iter(slab.anchors().map(scorer));
+        let apart = Apart::new(space, self.point, slab.main_anchor());
+        let is_covered =
+            |apart: &Apart, at| apart.covers(slab.anchor(slab.anchor_number(at)), slab.code(at));
+        let apart =
+            apart.filter(|apart| slots.clone().take(PROBED).any(|at| is_covered(apart, at)));
+        let scanned_from = apart.as_ref().map_or(self.point, |apart| &apart.moved);
+        let scores = slab.scan(space.scoring(), scanned_from, slots.clone());
+        let scorers = |point| {
+            Vec::from_iter(slab.anchors().map(|at| Scorer::new(space.scoring(), point, at)))
+        };
+        let (scorers, moved) = (scorers(self.point), apart.as_ref().map(|of| scorers(&of.moved)));
         let mut matches = slab.with_fingerprint(self.own).filter(|&at| at >= first).peekable();
         // Under the dot product, all vectors are as good as each other for a query of zero.
         let are_all_tied = space.scoring() == Scoring::Dot && self.point.iter().all(|&x| x == 0.0);
         let likeness = |at, score| (score, (!are_all_tied).then(|| slab.fingerprint(at)));
-        let mut last_listed = None;
+        let (mut last_listed, mut in_ram) = (None, RecordsInRam::new(&index.records, self.cache));
         self.scanned += scores.len();
         for (at, score) in slots.zip(scores) {
-            if self.listed >= self.room {
+            if self.has_read_enough() {
                 return at;
             }
-            let scorer = &scorers[usize::from(slab.anchor_number(at))];
-            let least = score - SIGMAS * scorer.blurred_sigma(slab.code(at), score, self.blur);
+            let may_be_result = || {
+                let (anchor, code) = (usize::from(slab.anchor_number(at)), slab.code(at));
+                let least = |scorer: &Scorer, score| {
+                    score - SIGMAS * scorer.blurred_sigma(code, score, self.blur)
+                };
+                match apart.as_ref().zip(moved.as_ref()) {
+                    Some((apart, moved)) if is_covered(apart, at) => {
+                        apart.shared + f64::from(least(&moved[anchor], score)) < self.last_hit
+                    }
+                    Some(_) => least(&scorers[anchor], scorers[anchor].score(code)) <= self.to_beat,
+                    None => score <= self.to_beat || least(&scorers[anchor], score) <= self.to_beat,
+                }
+            };
             let is_wanted = match doubt {
                 _ if matches.next_if_eq(&at).is_some() => true,
                 Doubt::Everything => true,
                 Doubt::EachPointOnce if last_listed == Some(likeness(at, score)) => false,
-                _ => least <= self.to_beat,
+                _ => may_be_result(),
             };
-            if is_wanted && let Some(record) = index.locate(slab.id().address(at)) {
+            if !is_wanted || !slab.state(at).is_live() {
+                continue;
+            }
+            // The first record is always listed, because reading it charges the visit's true time.
+            let may_skip = self.listed > 0 && doubt != Doubt::Everything;
+            let distance = may_skip
+                .then(|| in_ram.get(slab.place(at)))
+                .flatten()
+                .map(|record| space.precise_distance(&baton.query, record.vector));
+            if let Some(distance) = distance.filter(|&distance| distance >= self.last_hit) {
+                baton.result_set.note_measured(distance);
+                self.measured += 1;
+            } else if let Some(record) = index.locate(slab.id().address(at)) {
                 self.shortlist.add(baton, space, f32::NEG_INFINITY, 0.0, (partition, record));
                 self.listed += 1;
-                let is_sharp = doubt == Doubt::EachPointOnce
-                    && space.hidden_score(self.point, &slab.point(at))
-                        <= HIDDEN * f64::from(score.abs());
-                last_listed = is_sharp.then(|| likeness(at, score));
             }
+            let is_sharp = doubt == Doubt::EachPointOnce
+                && space.hidden_score(self.point, &slab.point(at))
+                    <= HIDDEN * f64::from(score.abs());
+            last_listed = is_sharp.then(|| likeness(at, score));
         }
         SLAB_SLOTS
     }

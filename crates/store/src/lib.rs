@@ -34,6 +34,7 @@ pub use index::{Provisional, SharedIndex, VectorIndex};
 pub use log::{Log, Replay, Signature};
 pub use reader::{Reader, read_depth};
 pub use records::{
-    Located, LostRecord, OwnedRecord, Record, RecordHandle, Records, SegmentEntry, SegmentWriter,
+    Located, LostRecord, OwnedRecord, Record, RecordHandle, Records, RecordsInRam, SegmentEntry,
+    SegmentWriter,
 };
 pub use small_file::{read_small_file, write_small_file};

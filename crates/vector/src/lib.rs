@@ -9,6 +9,7 @@
 //! Replicas compute points and codes for themselves and must agree, so every result here is the
 //! same to the bit on every CPU.
 
+mod apart;
 mod code;
 mod columns;
 mod distance;
@@ -21,6 +22,7 @@ mod select;
 mod simd;
 mod space;
 
+pub use apart::Apart;
 pub use code::{code_bytes, code_signs, decode, encode, squared_offset};
 pub use columns::{COLUMNS, ColumnTable, Columns};
 pub use distance::{Scoring, dot, squared_distance};

@@ -1,5 +1,7 @@
 //! A collection's vectors: which ones are acceptable, how they are stored, and their points.
 
+use std::ops::Range;
+
 use half::f16;
 use half::slice::HalfFloatSliceExt;
 use smallvec::{SmallVec, smallvec};
@@ -197,6 +199,12 @@ impl Space {
             Scoring::L2 => rounding * rounding,
             Scoring::Dot => rounding * length(query),
         }
+    }
+
+    /// The axes of a point that are not rotated, and so hold a vector's components exactly.
+    pub(crate) fn exact_axes(&self) -> Range<usize> {
+        let dim = self.schema.dim;
+        if self.schema.metric == Metric::L2 { self.rotation.dim()..dim } else { dim..dim }
     }
 
     /// The least score that the vectors of these two points can have, given their rounding.

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use trellis_graph::{Graph, Longest, Router};
 use trellis_import::{BuildOptions, Plan, build_in_process};
-use trellis_search::{Answer, EngineRequest, recall};
-use trellis_store::VectorIndex;
+use trellis_search::{Answer, EngineRequest, LinkingRequest, recall};
+use trellis_store::{BlockCache, Located, Reader, VectorIndex};
 use trellis_types::format::{FormatVersion, newest_encoded_by};
-use trellis_types::{CellId, Datatype, Metric, Schema, ServerId};
-use trellis_vector::Space;
+use trellis_types::{Address, CellId, Datatype, Metric, Moment, Schema, ServerId};
+use trellis_vector::{Space, squared_distance};
 
 use crate::ids;
 use crate::rig::{COLLECTION, Rig, request};
@@ -67,6 +67,31 @@ impl Collection {
 
     fn old(rows: &[Vec<f32>], metric: Metric) -> Self {
         Self::new(rows, metric, Datatype::F32, FormatVersion::OLDEST)
+    }
+
+    /// Puts every record in a cache that all the engines share.
+    fn cache_all(&mut self) {
+        let cache = Arc::new(BlockCache::new(1 << 26));
+        cache.set_budget(1 << 26);
+        let mut reader = Reader::with_threads(cache.clone(), 1).unwrap();
+        for view in self.rig.views.values() {
+            for replica in view.collections[&COLLECTION].local.values() {
+                let index = replica.read();
+                let first = index.graph.all_slabs().map(|slab| slab.id().address(0)).next();
+                if let Some(Located::Disk(record)) = first.and_then(|at| index.locate(at)) {
+                    reader.request(record, Moment::ZERO, ());
+                }
+            }
+        }
+        reader.submit();
+        while reader.pending() > 0 {
+            reader.complete(|(), record| assert!(record.is_ok()));
+            std::thread::yield_now();
+        }
+        while cache.preload() {}
+        let engines = std::mem::take(&mut self.rig.engines).into_iter();
+        self.rig.engines =
+            engines.map(|(id, engine)| (id, engine.with_cache(cache.clone()))).collect();
     }
 
     /// Requires full replies in their true order and the target recall. Returns the mean reads.
@@ -177,25 +202,109 @@ fn a_search_sifts_before_an_upgrade_is_finalized_in_messages_that_older_builds_c
 }
 
 #[test]
+fn a_large_collection_with_no_frame_is_searched_within_the_default_deadline() {
+    let rows = rows_of(12_000, 1, |noise| noise.tagged(&TIMES[..1]));
+    for (metric, time) in [(Metric::L2, TIMES[0]), (Metric::Cosine, TIMES[0]), (Metric::Dot, 0.0)] {
+        let mut collection = Collection::old(&rows, metric);
+        collection.cache_all();
+        let queries = rows_of(QUERIES, 2, |noise| noise.tagged(&[time]));
+        assert!(collection.assert_recall(&queries, &format!("{metric:?}")) < 600);
+        // This stands for five times as many records, at a microsecond each.
+        collection.rig.read_time = Duration::from_micros(5);
+        for id in [0, 11_999] {
+            let answer = collection.rig.search(request(&rows[id], 10)).unwrap();
+            assert!(!answer.partial && (metric == Metric::Dot || ids(&answer)[0] == id as u64));
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue W2")]
-fn known_issue_w2_a_large_collection_with_no_frame_is_searched_within_the_default_deadline() {
+fn known_issue_w2_a_large_collection_with_no_frame_is_searched_in_time_from_the_disk() {
     let rows = rows_of(12_000, 1, |noise| noise.tagged(&TIMES[..1]));
     let Collection { mut rig, .. } = Collection::old(&rows, Metric::L2);
-    // This stands for five times as many records, at a microsecond each.
     rig.read_time = Duration::from_micros(5);
     assert!(!rig.search(request(&rows[0], 10)).unwrap().partial, "known issue W2");
 }
 
 #[test]
-#[should_panic(expected = "known issue W2")]
-fn known_issue_w2_a_query_with_a_time_that_no_vector_has_is_answered_within_the_default_deadline() {
+fn a_query_with_a_time_that_no_vector_has_is_answered_within_the_default_deadline() {
     let rows = rows_of(12_000, 1, |noise| noise.tagged(&TIMES[..1]));
     let Collection { mut rig, .. } =
         Collection::new(&rows, Metric::L2, Datatype::F32, FormatVersion::NEWEST);
     // This stands for five times as many records, at a microsecond each.
     rig.read_time = Duration::from_micros(5);
     let query = Noise(2).tagged(&[TIMES[0] + 1280.0]);
-    assert!(!rig.search(request(&query, 10)).unwrap().partial, "known issue W2");
+    assert!(!rig.search(request(&query, 10)).unwrap().partial);
+}
+
+#[test]
+fn a_query_whose_large_coordinate_differs_from_its_neighbours_has_the_right_results() {
+    // The last kinds have values so close in f32 that a code cannot show them to be its anchor's.
+    let kinds: [(&[f32], &[f32], usize); 4] = [
+        (&TIMES, &[TIMES[0] + 128.0, TIMES[1] - 259_200.0, 1.6e9 + 1e6], 600),
+        (&[1.5e9, 1.5e9 + 256.0], &[1.5e9 + 128.0, 1.5e9 + 1280.0], 9000),
+        (&[20_260_102.0, 20_260_104.0, 20_260_202.0], &[20_260_120.0, 20_261_202.0], 9000),
+        (&[5e5, 5e5 + 0.125, 9e5], &[5e5 + 30.0, 6e5], 9000),
+    ];
+    for (tags, querys_tags, most_reads) in kinds {
+        let rows = rows_of(9000, 1, |noise| noise.tagged(tags));
+        let queries = rows_of(QUERIES, 2, |noise| noise.tagged(querys_tags));
+        let reads = Collection::new(&rows, Metric::L2, Datatype::F32, FormatVersion::NEWEST)
+            .assert_recall(&queries, &format!("{tags:?}"));
+        assert!(reads <= most_reads, "{tags:?}: {reads}");
+    }
+}
+
+#[test]
+fn a_saved_vector_is_found_in_time_among_more_equal_points_than_can_be_sifted() {
+    let rows = rows_of(20_000, 1, |noise| [noise.vector(340), vec![1.8e12]].concat());
+    let mut collection = Collection::old(&rows, Metric::L2);
+    collection.cache_all();
+    // Each batch begins with a read, so this leaves time for only some of them.
+    collection.rig.read_time = Duration::from_micros(300);
+    for (id, row) in (0..).zip(&rows).step_by(1999) {
+        let answer = collection.rig.search(request(row, 10)).unwrap();
+        assert_eq!((answer.partial, ids(&answer)[0]), (true, id));
+    }
+}
+
+#[test]
+fn linking_among_equal_points_does_not_scan_the_collection() {
+    let times = Vec::from_iter((0..16).map(|month| 1.5e9 + 2_592_000.0 * month as f32));
+    let rows = rows_of(32_000, 1, |noise| noise.tagged(&times));
+    let Collection { mut rig, .. } = Collection::old(&rows, Metric::L2);
+    // Each scan of a slab then takes a microsecond.
+    let engines = std::mem::take(&mut rig.engines).into_iter();
+    rig.engines = engines.map(|(id, engine)| (id, engine.with_slice(1))).collect();
+    rig.slice_time = Duration::from_micros(1);
+    for row in &rows[..10] {
+        let (vertex, point) = (Address { cell: CellId(0), slot: 0 }, rig.layout.space.point(row));
+        let linking = LinkingRequest { collection: COLLECTION, vertex, point, count: 96 };
+        assert!(!rig.link_via(ServerId(1), linking).unwrap().is_empty());
+    }
+    assert!(rig.now - Moment::ZERO < 10 * 15 * rig.slice_time, "{:?}", rig.now);
+}
+
+#[test]
+fn linking_does_not_take_the_vectors_of_one_large_tenant_for_copies() {
+    let rows = rows_of(9000, 1, |noise| noise.tagged(&TIMES));
+    let schema = Schema { dim: 17, metric: Metric::L2, datatype: Datatype::F32 };
+    let frame = Space::new(schema).choose_frame(&rows.concat());
+    let space = Space::in_frame(schema, &frame);
+    let (mut index, mut vertex) = (VectorIndex::new(schema, Graph::new(17, 8)), None);
+    for (id, row) in (0..).zip(&rows) {
+        let place = index.records.append(id, 1, &space.store(row).unwrap());
+        vertex = Some(index.graph.insert(CellId(0), &space.point(row), place));
+    }
+    let router = Arc::new(Router::single(17).in_frame(frame));
+    let plan = Plan { router, owners: vec![0], placement: vec![vec![ServerId(1)]] };
+    let (vertex, point) = (vertex.unwrap(), space.point(&rows[8999]));
+    let linking =
+        LinkingRequest { collection: COLLECTION, vertex, point: point.clone(), count: 96 };
+    let found = Rig::new(schema, &plan, &[index]).link_via(ServerId(1), linking).unwrap();
+    let own = found.iter().filter(|found| squared_distance(&found.point, &point) < 1e4).count();
+    assert!(own > 48, "{own} of {}", found.len());
 }
 
 #[test]

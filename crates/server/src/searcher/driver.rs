@@ -211,7 +211,8 @@ impl Driver {
             && let Some((cluster, server)) = self.shared.handle.identity()
         {
             let first_ticket = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
-            let engine = Engine::new(ThreadId { server, thread: self.thread }, first_ticket);
+            let engine = Engine::new(ThreadId { server, thread: self.thread }, first_ticket)
+                .with_cache(self.shared.handle.memory.cache.clone());
             let (handle, searcher) = (self.shared.handle.clone(), self.searcher.clone());
             let links = Links::new(cluster, engine.endpoint(), handle, searcher);
             let spans = Spans::new(engine.endpoint(), self.shared.handle.slow_log.clone());

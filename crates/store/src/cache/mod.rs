@@ -81,6 +81,39 @@ impl BlockCache {
         Some(Record::parse(buffer))
     }
 
+    /// Whether the record is cached and has this vector. It looks only as far as the first difference.
+    pub fn has_vector(&self, handle: &RecordHandle, vector: &[u8]) -> bool {
+        let (mut header, mut rest) = (handle.bytes_in_file().len() - vector.len(), vector);
+        parts_of(handle).all(|(slot, part)| {
+            let skipped = header.min(part.len());
+            let (expected, mut is_equal) = (rest.split_off(..part.len() - skipped), false);
+            header -= skipped;
+            self.arena.read(slot, |page| is_equal = expected == Some(&page[part][skipped..]));
+            is_equal
+        })
+    }
+
+    /// Prefetches the beginning of a cached record, for [`Self::has_vector`].
+    pub fn prefetch_start(&self, handle: &RecordHandle) {
+        if let Some((slot, part)) = parts_of(handle).next() {
+            self.arena.read(slot, |page| prefetch(&page[part.start]));
+        }
+    }
+
+    /// Counts a use of a block and copies it into `buffer`, which is left empty unless all of the
+    /// block is cached.
+    pub(crate) fn copy_block(&self, segment: &Segment, block: u32, buffer: &mut Vec<u8>) {
+        let pages = segment.blob.id().block_bytes() / PAGE_BYTES;
+        let slots = segment.slots.pages.iter().skip(block as usize * pages).take(pages);
+        buffer.clear();
+        for slot in slots {
+            if self.arena.read(slot, |page| buffer.extend_from_slice(page)).is_none() {
+                return buffer.clear();
+            }
+            slot.warm();
+        }
+    }
+
     /// Offers a block that a search has just read from the disk. The cache may keep it.
     pub(crate) fn offer(&self, handle: &RecordHandle, payload: &[u8]) {
         let Some(mut state) = self.state.try_lock() else { return };

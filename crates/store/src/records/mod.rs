@@ -5,6 +5,7 @@
 //! record's **place** is its segment and row, packed into a `u32`. This module does not track which
 //! records are live: a record is live if a live vertex of the graph holds its place.
 
+mod in_ram;
 mod merge;
 mod salvage;
 mod segment;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use trellis_types::Schema;
 
+pub use self::in_ram::RecordsInRam;
 pub(crate) use self::merge::{Merge, MovedRecord};
 pub use self::salvage::LostRecord;
 pub(crate) use self::segment::Segment;

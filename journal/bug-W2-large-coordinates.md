@@ -83,7 +83,8 @@ Three real servers on a busy host, with 24 small components and one time, at k =
 | 100,000 imported; a time 1,280 s later | 50 | 0 | 6 ms |
 | 100,000 imported under `dot`; a weight of 1 for the time | 47 | 0 | 16 ms |
 
-The last kind had 18 partial replies in another set of 60, while the host had four times as many busy threads as cores.
+The last kind had 18 partial replies in another set of 60, while the host had four times as many busy threads as cores. With six clusters
+on an otherwise idle host, three collections had 3 to 6 in their first 60 searches, probably while the cache filled, and none later.
 
 **Linking was slow, but no wedge.** A linking search took all the vectors of one tenant, or all equal points, for copies. Its beam never
 filled, so it scanned every cell of every server, and a load took quadratic time. After 1,024 copies it now tells them apart as any search
@@ -101,4 +102,6 @@ vector whose record is not in the cache, or that is among about a million equal 
 
 - Scoring apart does not help under `dot`, whose frame rotates every axis, or with numbers so small that f32 has values between them and their
   neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
+- Under `dot` with no frame, a query that weighs a time which all vectors share gives them all one distance in f32. They count as ties, so a full
+  reply need not have the ten that are best in f64.
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.

@@ -99,7 +99,8 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-L12-local-tools.md](bug-L12-local-tools.md): the local commands and `export` acted on the wrong data.
 - [bug-L13-three-damaged-replicas.md](bug-L13-three-damaged-replicas.md): three replicas that were damaged in different blobs could not be repaired.
 - [bug-L13-unknown-outcomes.md](bug-L13-unknown-outcomes.md): unknown outcomes that were reported as failures.
-- [bug-L14-no-survivor.md](bug-L14-no-survivor.md): a group with no surviving replica cannot be revived (open).
+- [bug-L14-no-survivor.md](bug-L14-no-survivor.md): a group with no surviving replica could not be revived.
+- [bug-L15-matching-counts.md](bug-L15-matching-counts.md): a revived partition took another history for its own.
 - [bug-W1-unsettled-outbox.md](bug-W1-unsettled-outbox.md): outbox messages left before their entry had settled.
 - [bug-W2-large-coordinates.md](bug-W2-large-coordinates.md): a large coordinate, or only tiny ones, hid saved vectors.
 - [bug-W3-deadline.md](bug-W3-deadline.md): hard searches missed the default deadline.

@@ -1,14 +1,29 @@
-# L14: a group with no surviving replica cannot be revived (open)
+# L14: a group with no surviving replica could not be revived
 
-**How it shows.** Three of five disks are lost, so that one partition has no replica left and others have one. `--revive` gives those
-others a leader, but they wait for ever to compare themselves with the lost one, and answer nothing meanwhile. Nothing can be exported,
-since a list needs every directory. If the collection is sealed, none of its partitions answers. Likewise the metadata stays without a
-leader if all of its voters lose their disks, although every other server has a copy.
+**How it showed.** Three of five disks were lost, so that one partition had no replica left and others had one. `--revive` gave those
+others a leader, but they waited for ever to compare themselves with the lost one. Nothing could be exported, since a list needs every
+directory. Likewise the metadata stayed without a leader if all of its voters lost their disks, although every other server has a copy.
 
-**Why it is open.** Going on without the lost partition is not safe while it may only be down ([L2](bug-L2-revival-that-missed-writes.md),
-[W10](bug-W10-searches-after-a-revival.md)). The likely fix is to found it again, empty and counted as revived, which would seal the
-collection and let the rest be exported. That needs proof that no server has a replica, and today only a replica can ask for that. It has
-not been tried. Nothing on the surviving disks is erased.
+**Cause.** Only a replica could ask for a revival.
 
-**Tests**, both expected to fail: `known_issue_l14_what_survives_the_loss_of_a_whole_partition_can_be_exported` and
-`known_issue_l14_the_metadata_is_revived_from_a_copy_when_no_voter_survives`.
+**Fix** (`node/src/member/refounding.rs`). A server with `--revive` asks about each group that has no leader and no replica there. If
+*every* server answers three times that it has none and cannot start one, with the same version of the metadata, the group is founded
+again. Its members' serials leap, so that none is taken for a former one.
+- The metadata's first voter founds that group from its copy, which is then the newest. That counts as a [revival](bug-H2-metadata-majority.md).
+- A partition gets a new, empty origin through the metadata's log. It seals itself, and so the [collection](bug-L2-revival-that-missed-writes.md).
+  Its directory is worked out from the others' records, so an id survives if its vector does.
+- It is never searched, so a search that needs it is partial. Under the dot product that is every search, since its long vectors are unknown.
+- The pages of a list say that they are partial. That comes with the records, and not from the metadata, of which a server's copy may be old.
+  A server refuses such a page unless the request allows it, so no older client or script can take it for a whole list. The export's file is marked too.
+
+**Tests.** `what_survives_the_loss_of_a_whole_partition_can_be_exported` and `the_metadata_is_revived_from_a_copy_when_no_voter_survives` were
+expected failures. Beside them are tests of a loss under load, of a last replica that is only down, and of the newest copy on a server that is
+down. `what_is_left_after_the_loss_of_a_partition_never_passes_for_a_whole_backup` uses real processes. The guide was also followed on four,
+five and nine real servers, the last losing five disks. Each time exactly the other partitions' vectors were rescued.
+
+**Cost.**
+- Format 4 has a command, three messages and four fields more. The poll for the metadata is sent even in format 3, if every server can read it.
+- The collection takes no more writes, where those that did not need the lost partition used to go on.
+- Every server must answer, so one that is dead must first be replaced or drained.
+- `--revive` cannot tell three empty disks from three that failed to mount, or from three logs that were set aside.
+- A partition whose last replica has lost its files, but not its log, is not given up until that server's directory is emptied.

@@ -27,6 +27,6 @@ breaches before the fix, and one had none after it.
 **Cost.**
 - Searches of a sealed collection are partial until every partition has had a leader, and has read its records once. That time was not
   measured on a large collection. A revived partition is not searched while another partition is down. If that one is lost for good,
-  both states last for ever ([L14](bug-L14-no-survivor.md)).
+  both states last until `--revive` gives it up ([L14](bug-L14-no-survivor.md)).
 - Each record's id, version and address cross the network twice, and not once.
 - Format 4 has two more commands, two messages and two fields.

@@ -51,6 +51,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .type_attribute(".trellis.v1.Point", "#[serde(deny_unknown_fields)]")
         .field_attribute(".trellis.v1.Point.vector", vector)
         .field_attribute("SearchReply.trace", omit_if_none)
+        .field_attribute("IdPage.partial", omit_if_none)
+        .field_attribute("GetReply.partial", omit_if_none)
         .type_attribute(".trellis.v1.ClusterSettings", "#[serde(deny_unknown_fields)]")
         .field_attribute("IdPage.ids", "#[schema(schema_with = crate::point::list_of_ids)]");
     Ok(builder.compile_fds(protox::compile(PROTO_FILES, ["proto"])?)?)

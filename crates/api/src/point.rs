@@ -43,6 +43,9 @@ pub struct ListIdsRequest {
     #[serde(default)]
     #[schema(format = "uint64")]
     pub from: u64,
+    /// Without this, the call fails if the collection has lost a partition for good.
+    #[serde(default)]
+    pub allow_partial: bool,
 }
 
 /// How the write of one id ended.

@@ -138,7 +138,18 @@ impl Client {
 
     /// A page of ids, in ascending order from `from`. Its `next` is where the following one begins.
     pub async fn list_ids(&self, collection: &str, from: u64) -> Result<IdPage> {
-        let request = proto::ListIdsRequest { collection: collection.to_owned(), from };
+        self.list(collection, from, false).await
+    }
+
+    /// As [`list_ids`](Self::list_ids), even if the collection has lost a partition for good. The page
+    /// then says that it is partial.
+    pub async fn list_surviving_ids(&self, collection: &str, from: u64) -> Result<IdPage> {
+        self.list(collection, from, true).await
+    }
+
+    async fn list(&self, collection: &str, from: u64, allow_partial: bool) -> Result<IdPage> {
+        let request =
+            proto::ListIdsRequest { collection: collection.to_owned(), from, allow_partial };
         Ok(call!(self, list_ids(request), Always, READ_TIMEOUT)?)
     }
 

@@ -87,6 +87,8 @@ pub enum MetadataCommand {
     Resume(Resumption),
     /// Sets memory aside for the replicas of partitions that are being imported. Since format 4.
     Expect(Vec<(PartitionId, u64)>),
+    /// Gives a new origin to a partition that has lost all of its replicas. Since format 4.
+    Refound(PartitionId, PartitionOrigin),
 }
 
 /// The result of a command. On success it names the collection that the command concerned, if any.
@@ -185,6 +187,7 @@ impl Metadata {
             HoldFormat(is_held) => self.is_format_held = is_held,
             Configure(settings) => self.settings = settings,
             Resume(resumption) => self.resume(resumption)?,
+            Refound(id, origin) => self.refound(id, origin)?,
         }
         self.version += 1;
         Ok(collection)
@@ -363,7 +366,7 @@ impl Metadata {
         self.collections.get_mut(&id).ok_or(Rejection::NoSuchCollection)
     }
 
-    fn partition_mut(&mut self, id: PartitionId) -> Result<&mut PartitionMetadata> {
+    pub(crate) fn partition_mut(&mut self, id: PartitionId) -> Result<&mut PartitionMetadata> {
         self.partitions.get_mut(&id).ok_or(Rejection::NoSuchCollection)
     }
 

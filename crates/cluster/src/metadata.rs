@@ -186,6 +186,9 @@ pub struct PartitionOrigin {
     pub manifest: Bytes,
     /// The server that wrote the checkpoint's blobs.
     pub builder: ServerId,
+    /// How often the partition has lost all of its replicas, and been founded again with no vectors.
+    #[serde(with = "Since::<4>")]
+    pub losses: u32,
 }
 
 impl Metadata {

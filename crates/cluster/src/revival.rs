@@ -4,13 +4,16 @@
 //! on. So the new leader's first command replaces the metadata with the newest copy that it can
 //! find. A server that is down may have a newer one still. The version therefore leaps, so that
 //! every copy from before the revival is older than any from after it.
+//!
+//! The metadata also records which partitions had no replica left to be revived from.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trellis_types::PartitionId;
 
 use crate::command::Result;
-use crate::{Metadata, Rejection};
+use crate::{Metadata, PartitionOrigin, Rejection};
 
 /// The bits of a version above these count the revivals.
 const CHANGE_BITS: u32 = 32;
@@ -30,7 +33,27 @@ pub struct Resumption {
 impl Metadata {
     /// Whether this version is from after the group's revival with this number.
     pub fn follows_revival(&self, revivals: u32) -> bool {
-        self.version >> CHANGE_BITS >= revivals.into()
+        self.revivals() >= revivals
+    }
+
+    /// How many revivals this version is from after.
+    pub fn revivals(&self) -> u32 {
+        (self.version >> CHANGE_BITS) as u32
+    }
+
+    /// How often a partition has lost all of its replicas.
+    pub fn losses(&self, id: PartitionId) -> u32 {
+        let origin = self.partitions.get(&id).and_then(|partition| partition.origin.as_ref());
+        origin.map_or(0, |origin| origin.losses)
+    }
+
+    /// Several servers may find the same loss, and only the first of their commands counts.
+    pub(crate) fn refound(&mut self, id: PartitionId, origin: PartitionOrigin) -> Result<()> {
+        if origin.losses.checked_sub(1) != Some(self.losses(id)) {
+            return Err(Rejection::OutOfOrder);
+        }
+        self.partition_mut(id)?.origin = Some(Arc::new(origin));
+        Ok(())
     }
 
     pub(crate) fn resume(&mut self, resumption: Resumption) -> Result<()> {

@@ -34,6 +34,7 @@ mod witness_set;
 pub use config::{Config, MAX_PROMPT_SERVERS, longest_heartbeat_period};
 pub use groups::Groups;
 pub use log::{BadLog, Recovery};
+pub use membership::Refounded;
 pub use output::{
     Checkpoint, GroupEvent, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, ReplicaStatus,
     Snapshot, Urgency,

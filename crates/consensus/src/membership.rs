@@ -15,6 +15,9 @@ use crate::witness::Incarnation;
 /// one must count as removed.
 const SERIALS_SKIPPED_BY_REVIVAL: u32 = 1 << 10;
 
+/// How many serials lie between one founding of a group and the next, for the same reason.
+const SERIALS_PER_FOUNDING: u32 = 1 << 20;
+
 /// One replica of a group. A replica that is rebuilt, even on the same server, gets a new serial,
 /// so it inherits none of the votes, acknowledgements and grants that it has forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -111,14 +114,33 @@ pub(crate) enum MembershipChange {
     Record,
 }
 
+/// How a group that is founded again, after it has lost every replica, differs from a new one. The
+/// default is a new group's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Refounded {
+    /// Higher than at any earlier founding, so that no member is mistaken for a former one.
+    pub number: u32,
+    /// How many revivals the group begins with.
+    pub revivals: u32,
+}
+
+impl Refounded {
+    /// The count of revivals of a group that has lost all of its state. No later revival changes it.
+    pub const FROM_NOTHING: u32 = u32::MAX;
+}
+
 impl Membership {
     pub fn founding(initial_members: &[(ServerId, Incarnation)]) -> Self {
+        Self::refounding(initial_members, Refounded::default())
+    }
+
+    pub fn refounding(initial_members: &[(ServerId, Incarnation)], after: Refounded) -> Self {
         let mut membership = Self {
             infos: BTreeMap::new(),
-            last_serial: 0,
+            last_serial: after.number.min(u32::MAX / SERIALS_PER_FOUNDING) * SERIALS_PER_FOUNDING,
             is_closed: false,
             placement_version: 0,
-            revivals: 0,
+            revivals: after.revivals,
         };
         for &(server, incarnation) in initial_members {
             assert!(membership.on(server).is_none(), "two replicas on server {server}");

@@ -88,6 +88,7 @@ fn even_out(schema: Schema, plan: &Plan, from: u32, to: u32) -> Placement {
     let placements = plan.placement.clone();
     let (_, metadata) = apply(MetadataCommand::LayOut { collection, router, owners, placements });
     let origin = PartitionOrigin {
+        losses: 0,
         initial_members: Vec::new(),
         manifest: Default::default(),
         builder: ServerId(0),

@@ -11,7 +11,7 @@ use trellis_cluster::read_replicas::Usage;
 use trellis_cluster::{
     ClusterId, CommandOutcome, Endpoint, Metadata, MetadataCommand, ProposalTicket, ServerMetadata,
 };
-use trellis_consensus::Packet;
+use trellis_consensus::{Incarnation, Packet};
 use trellis_graph::{Frame, LongVectors};
 use trellis_replica::{GrowthProgress, ReplicaFigures};
 use trellis_store::BlobId;
@@ -113,9 +113,16 @@ pub enum Message {
     PeerCheckpoint(PeerCheckpointMessage),
     Growth(GrowthMessage),
     Usage(Usage),
-    StatusPoll { round: u64 },
-    Summary { round: u64, summary: ServerSummary },
+    StatusPoll {
+        round: u64,
+    },
+    Summary {
+        round: u64,
+        summary: ServerSummary,
+    },
     LongVectors(PartitionId, LongVectorsMessage),
+    /// Since format 4.
+    Refounding(RefoundingMessage),
 }
 
 impl Format for Message {
@@ -198,6 +205,27 @@ pub enum LastSeen {
     Serving,
     /// It took no writes, and these were its longest vectors.
     Lost(Arc<LongVectors>),
+}
+
+/// About groups that may have lost all of their replicas.
+#[derive(Serialize, Deserialize)]
+pub enum RefoundingMessage {
+    Ask {
+        round: u64,
+        groups: Vec<PartitionId>,
+    },
+    /// The answer to `Ask`: those groups of which the sender has no replica and knows no leader, and
+    /// its version of the metadata.
+    Lacks {
+        round: u64,
+        version: u64,
+        groups: Vec<PartitionId>,
+    },
+    /// Tells the metadata's first voter, in this incarnation, to found its group from this version.
+    FoundMetadata {
+        version: u64,
+        founder: Incarnation,
+    },
 }
 
 /// How far a server has got with one collection.

@@ -83,7 +83,7 @@ pub enum Refusal {
     /// Since format 4.
     #[error(
         "the collection is read-only, because a partition was revived from a replica that had \
-         missed writes; export the collection, and import it again"
+         missed writes, or from none; export the collection, and import it again"
     )]
     Sealed,
 }

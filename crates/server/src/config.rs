@@ -95,7 +95,8 @@ pub struct Config {
     #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
     pub reserve_disk: Option<ByteSize>,
     /// Go on from the surviving replicas of any partition, or of the metadata, that has lost the
-    /// disks of a majority; writes that only those had are lost
+    /// disks of a majority; writes that only those had are lost. A partition with no replica left
+    /// is given up, so that the rest of its collection can be exported
     #[serde(skip)]
     #[arg(long)]
     pub revive: bool,

@@ -240,7 +240,8 @@ fn write_and_check(world: &mut World) -> Result<Revived, Breach> {
 mod tests {
     use rayon::prelude::*;
     use trellis_node::{Growth, PartitionStatus, StoredVector};
-    use trellis_types::PartitionId;
+    use trellis_search::Answer;
+    use trellis_types::ServerId;
 
     use super::*;
     use crate::rng::SeededRng;
@@ -294,51 +295,149 @@ mod tests {
         }
     }
 
-    /// Loses all three disks of one partition, and returns the partitions that were revived.
-    fn lose_a_whole_partition() -> (World, Vec<PartitionId>) {
-        let mut world = start(1, |_| None);
+    fn get_all(world: &mut World) -> Vec<StoredVector> {
+        match operate(world, Operation::Get((0..world.workload.ids).collect())).unwrap() {
+            Reply::Operated(WritePathReply::Found(found)) => found,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// The ids, which fit one page, and whether the list says that it is partial.
+    fn list_all(world: &mut World) -> (Vec<u64>, bool) {
+        match operate(world, Operation::List(0)).unwrap() {
+            Reply::Operated(WritePathReply::Listed(page)) if page.next.is_none() => {
+                (Vec::from_iter(page.ids), page.is_partial)
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn search(world: &mut World, vector: Vec<f32>, k: usize) -> Answer {
+        // A call is not made if it draws a server that is down.
+        let search = ClientCall::Search { vector, k };
+        let call = |_| world.call_about(world.workload.collection, search.clone());
+        let search = (0..100).find_map(call).unwrap();
+        let response = |world: &World| Some(world.history.operations[search].response()?.1.clone());
+        match world.wait_for("a search", PATIENCE, |world| response(world)).unwrap() {
+            Response::Hits(answer) => answer,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn at_rest_after_writes(seed: u64) -> World {
+        let mut world = start(seed, |_| None);
         world.start_clients();
         world.run_for(GRACE);
         world.workload.is_running = false;
         world.run_for(GRACE);
-        let before = partitions(&mut world, 0);
-        let lost = &before[0].replicas;
-        let machines = Vec::from_iter((0..5).map(|at| (at, world.api_view(at).unwrap().server)));
-        machines.iter().for_each(|&(machine, _)| world.crash(machine));
+        world
+    }
+
+    fn machines_of(world: &World, servers: &[ServerId]) -> Vec<usize> {
+        let is_in = |&at: &usize| servers.contains(&world.api_view(at).unwrap().server);
+        (0..world.scenario.servers).filter(is_in).collect()
+    }
+
+    /// Restarts all machines but the one that is `down` with `--revive`, some with empty disks.
+    fn restart_reviving(world: &mut World, wiped: &[usize], down: Option<usize>) {
+        let machines = Vec::from_iter((0..world.scenario.servers).filter(|&at| Some(at) != down));
+        machines.iter().for_each(|&machine| world.crash(machine));
+        wiped.iter().for_each(|&machine| world.machines[machine].disk = MemoryDisk::new());
         world.is_reviving = true;
-        for (machine, server) in machines {
-            if lost.contains(&server) {
-                world.machines[machine].disk = MemoryDisk::new();
-            }
-            world.start(machine).unwrap();
-        }
+        machines.iter().for_each(|&machine| world.start(machine).unwrap());
         world.run_for(PATIENCE / 2);
-        let losses = |p: &PartitionStatus| p.replicas.iter().filter(|s| lost.contains(s)).count();
-        let revived = Vec::from_iter(before.iter().filter(|p| losses(p) == 2).map(|p| p.id));
-        let after = partitions(&mut world, 0);
-        assert!(!revived.is_empty());
-        assert!(after.iter().all(|p| p.leader.is_some() || !revived.contains(&p.id)), "{after:?}");
-        (world, revived)
     }
 
     #[test]
     fn a_revived_partition_is_not_searched_until_it_has_heard_from_all_the_others() {
-        let (mut world, revived) = lose_a_whole_partition();
-        let everything =
-            ClientCall::Search { vector: vec![1.0; world.scenario.schema.dim], k: 999 };
-        let search = world.call_about(world.workload.collection, everything).unwrap();
+        let world = &mut at_rest_after_writes(1);
+        let (stored, before) = (get_all(world), partitions(world, 0));
+        let shared = |p: &PartitionStatus| {
+            Vec::from_iter(p.replicas.iter().copied().filter(|s| before[0].replicas.contains(s)))
+        };
+        let lost = before.iter().map(shared).find(|shared| shared.len() == 2).unwrap();
+        let revived = Vec::from_iter(before.iter().filter(|p| shared(p) == lost).map(|p| p.id));
+        let wiped = machines_of(world, &lost);
+        let down = machines_of(world, &before[0].replicas).into_iter().find(|m| !wiped.contains(m));
+        world.crash(down.unwrap());
         world.run_for(GRACE);
-        let response = world.history.operations[search].response();
-        let Some((_, Response::Hits(answer))) = response else { panic!("{response:?}") };
+        restart_reviving(world, &wiped, down);
+
+        let after = partitions(world, wiped[0]);
+        assert!(after.iter().all(|p| p.leader.is_some() || !revived.contains(&p.id)), "{after:?}");
+        let answer = search(world, vec![1.0; world.scenario.schema.dim], 999);
         assert!(revived.iter().all(|id| answer.missing_partitions.contains(id)), "{answer:?}");
+
+        // The first partition's last replica was only down, so it has not been given up.
+        assert_eq!(after[0].leader, None);
+        world.start(down.unwrap()).unwrap();
+        wait_until_whole(world).unwrap();
+        assert_eq!(get_all(world), stored);
+        assert!(!list_all(world).1);
+    }
+
+    fn lose_a_whole_partition(seed: u64) {
+        let world = &mut at_rest_after_writes(seed);
+        let (stored, before) = (get_all(world), partitions(world, 0));
+        let gone = &before.iter().find(|p| p.id == stored[0].partition).unwrap().replicas;
+        let is_lost = |p: &&PartitionStatus| p.replicas.iter().all(|server| gone.contains(server));
+        let lost = Vec::from_iter(before.iter().filter(is_lost).map(|p| p.id));
+        let (dead, left): (Vec<_>, Vec<_>) =
+            stored.into_iter().partition(|stored| lost.contains(&stored.partition));
+        let layout = world.layout.clone().unwrap();
+        assert!(left.iter().any(|stored| lost.contains(&layout.directory_owner(stored.id))));
+
+        // The second time, the servers have restarted and the lost partition has been lost again.
+        let wiped = machines_of(world, gone);
+        for _ in 0..2 {
+            restart_reviving(world, &wiped, None);
+            assert_eq!(list_all(world), (left.iter().map(|stored| stored.id).collect(), true));
+            assert_eq!(get_all(world), left, "seed {seed}");
+            for StoredVector { vector, partition, .. } in &dead {
+                let answer = search(world, vector.clone(), 3);
+                assert!(answer.missing_partitions.contains(partition), "seed {seed}: {answer:?}");
+                assert!(answer.partial && !answer.hits.is_empty(), "seed {seed}: {answer:?}");
+            }
+            for StoredVector { id, vector, .. } in &left {
+                let Answer { hits, .. } = search(world, vector.clone(), 999);
+                assert!(hits.iter().any(|hit| hit.id == *id), "seed {seed}: {id}");
+                assert!(hits.iter().all(|hit| left.iter().any(|stored| stored.id == hit.id)));
+            }
+            assert_eq!(write_and_check(world).unwrap(), Revived::ReadOnly);
+        }
     }
 
     #[test]
-    #[should_panic(expected = "known issue L14")]
-    fn known_issue_l14_what_survives_the_loss_of_a_whole_partition_can_be_exported() {
-        let (mut world, _) = lose_a_whole_partition();
-        let listed = operate(&mut world, Operation::List(0)).unwrap();
-        assert!(matches!(listed, Reply::Operated(_)), "known issue L14: {listed:?}");
+    fn what_survives_the_loss_of_a_whole_partition_can_be_exported() {
+        (0..4).into_par_iter().for_each(lose_a_whole_partition);
+    }
+
+    #[test]
+    fn a_partition_that_is_lost_under_load_leaves_lists_gets_and_searches_in_agreement() {
+        (0..4).into_par_iter().for_each(|seed| {
+            let world = &mut start(seed, |drawn| drawn);
+            world.start_clients();
+            world.run_for(GRACE);
+            pause(world);
+            let before = partitions(world, 0);
+            let first = before.iter().find(|p| p.collection == world.workload.collection).unwrap();
+            let wiped = machines_of(world, &first.replicas);
+            restart_reviving(world, &wiped, None);
+            world.workload.is_running = false;
+            let (listed, found) = (list_all(world), get_all(world));
+            assert_eq!(listed, (found.iter().map(|stored| stored.id).collect(), true), "{seed}");
+            let metric = world.scenario.schema.metric;
+            for StoredVector { vector: query, .. } in &found {
+                for hit in search(world, query.clone(), 3).hits {
+                    let stored = found.iter().find(|stored| stored.id == hit.id);
+                    assert!(
+                        stored.is_some_and(|s| is_at(metric, query, &s.vector, &hit)),
+                        "{seed}"
+                    );
+                }
+            }
+            assert_eq!(write_and_check(world).unwrap(), Revived::ReadOnly);
+        });
     }
 
     #[test]
@@ -387,6 +486,45 @@ mod tests {
         home.iter().for_each(|&machine| world.start(machine).unwrap());
         wait_until_whole(world).unwrap();
         assert!(get(world, vec![id]).is_empty());
+    }
+
+    /// The survivor and the lost majority each sent one message to the same partition, under the
+    /// same number.
+    #[test]
+    fn a_deposed_leader_that_is_revived_does_not_take_its_successors_messages_for_its_own() {
+        let world = &mut at_rest_after_writes(3);
+        let collection = world.workload.collection;
+        operate(world, Operation::Check).unwrap();
+        let (placed, layout) = (partitions(world, 0), world.layout.clone().unwrap());
+        let status = |id| placed.iter().find(|p| p.id == id).unwrap();
+        let route = |stored: &StoredVector| (layout.directory_owner(stored.id), stored.partition);
+        let all = get_all(world);
+        let pairs = all.iter().flat_map(|one| all.iter().map(move |other| (one, other)));
+        let mut pairs =
+            pairs.filter(|(one, other)| one.id != other.id && route(one) == route(other));
+        let is_apart = |(directory, home)| {
+            status(directory).replicas.iter().all(|server| !status(home).replicas.contains(server))
+        };
+        let (unsaved, saved) = pairs.find(|(one, _)| is_apart(route(one))).unwrap();
+        let directory = status(route(saved).0);
+        let deposed = machines_of(world, &[directory.leader.unwrap()])[0];
+        let mut wiped = machines_of(world, &directory.replicas);
+        wiped.retain(|&machine| machine != deposed);
+        let delete = |id| {
+            Request::Operate(collection, Operation::Write(vec![Write::Delete { id }]), PATIENCE)
+        };
+
+        let others = (0..world.scenario.servers).filter(|&other| other != deposed);
+        world.network.cuts.extend(others.flat_map(|other| [(deposed, other), (other, deposed)]));
+        world.tell(deposed, delete(unsaved.id));
+        world.run_for(GRACE);
+        world.crash(deposed);
+        world.network.cuts.clear();
+        world.ask(wiped[0], delete(saved.id)).unwrap();
+        restart_reviving(world, &wiped, None);
+        wait_until_whole(world).unwrap();
+        assert!(get_all(world).iter().all(|stored| stored.id != saved.id));
+        assert_eq!(write_and_check(world).unwrap(), Revived::ReadOnly);
     }
 
     #[test]

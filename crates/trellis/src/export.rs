@@ -4,6 +4,7 @@
 //! written exactly once, however often it is overwritten or moved meanwhile. The rows go to a
 //! temporary file, which gets its checksum and then its name only when all of them have been read.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -13,13 +14,17 @@ use futures::{Stream, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use tempfile::NamedTempFile;
 use trellis::files::Export;
-use trellis_client::{Access, Client, Collection, Error};
+use trellis_client::{Access, Client, Collection, Error, IdPage};
 
 use crate::output::print;
 
 const BATCH_BYTES: usize = 1 << 20;
 const MAX_BATCH_IDS: usize = 1024;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const NOT_WHOLE: &str =
+    " This is NOT a whole backup: the collection has lost a partition, whose vectors are missing.";
+const MAY_LACK_WRITES: &str =
+    " The collection is read-only since a revival, and lacks any writes that were lost then.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,6 +41,9 @@ pub struct Args {
     /// How long to wait for a partition that is down, before failing
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     patience_s: u64,
+    /// If the collection has lost a partition for good, write out the rest, marked as partial
+    #[arg(long)]
+    allow_partial: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -48,15 +56,25 @@ pub async fn run(args: Args) -> Result<()> {
     let file = destination(&args.file).with_context(unwritable)?;
     let dir = file.parent().map(Path::to_owned).unwrap_or_default();
     let draft = NamedTempFile::new_in(&dir).with_context(unwritable)?;
-    let rows = tokio::select! {
-        rows = copy(&client, &args, &collection, &draft) => rows.context("nothing was exported")?,
+    let (rows, is_partial) = tokio::select! {
+        copied = copy(&client, &args, &collection, &draft) => copied.context("nothing was exported")?,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted; nothing was exported"),
     };
     draft.persist(&file).with_context(unwritable)?;
     std::fs::File::open(dir)?.sync_all()?;
     let rows = HumanCount(rows);
     let seconds = began.elapsed().as_secs_f64();
-    print(&format!("Wrote {rows} vectors to {} in {seconds:.1} s.", args.file.display()))
+    let caveat = match is_partial {
+        true => NOT_WHOLE,
+        false if is_read_only(&client, &args.collection).await => MAY_LACK_WRITES,
+        false => "",
+    };
+    print(&format!("Wrote {rows} vectors to {} in {seconds:.1} s.{caveat}", args.file.display()))
+}
+
+async fn is_read_only(client: &Client, name: &str) -> bool {
+    let partitions = client.cluster().await.map(|status| status.partitions).unwrap_or_default();
+    partitions.iter().any(|partition| partition.read_only && partition.collection == name)
 }
 
 /// The file that `path` leads to, which need not exist. Renaming onto `path` itself would replace a
@@ -76,37 +94,62 @@ fn destination(path: &Path) -> Result<PathBuf> {
     Ok(path)
 }
 
+/// Returns how many rows were written, and whether the collection had lost others.
 async fn copy(
     client: &Client,
     args: &Args,
     collection: &Collection,
     draft: &NamedTempFile,
-) -> Result<u64> {
+) -> Result<(u64, bool)> {
     let mut export = Export::new(draft.reopen()?, &collection.settings())?;
     let batch_ids = (BATCH_BYTES / (size_of::<f32>() * collection.dim as usize)).min(MAX_BATCH_IDS);
     let get =
         async |ids: Vec<u64>| insist(args, || client.get(&args.collection, ids.clone())).await;
-    let batches = ids(client, args).try_chunks(batch_ids).map_err(|failed| failed.1);
+    let is_partial = Cell::new(false);
+    let batches = ids(client, args, &is_partial).try_chunks(batch_ids).map_err(|failed| failed.1);
     let mut batches = pin!(batches.map_ok(get).try_buffered(args.parallel as usize));
     let progress = ProgressBar::new(collection.count);
     while let Some(points) = batches.try_next().await? {
         points.iter().try_for_each(|point| export.push(point.id, &point.vector))?;
         progress.inc(points.len() as u64);
     }
+    // A partition may have been given up since the last page was listed, and its ids then seemed deleted.
+    list(client, args, u64::MAX, &is_partial).await?;
     // Reads identify the collection by name, so if it was dropped and recreated meanwhile, some
     // rows came from the new one.
     let id_now = insist(args, || client.collection(&args.collection)).await?.id;
     ensure!(id_now == collection.id, "the collection was replaced by another");
-    export.finish().map(|()| progress.position())
+    if is_partial.get() {
+        export.mark_partial();
+    }
+    export.finish().map(|()| (progress.position(), is_partial.get()))
 }
 
-fn ids(client: &Client, args: &Args) -> impl Stream<Item = Result<u64, Error>> {
+fn ids(
+    client: &Client,
+    args: &Args,
+    is_partial: &Cell<bool>,
+) -> impl Stream<Item = Result<u64, Error>> {
     let pages = stream::try_unfold(Some(0), async move |from| {
         let Some(from) = from else { return Ok::<_, Error>(None) };
-        let page = insist(args, || client.list_ids(&args.collection, from)).await?;
+        let page = list(client, args, from, is_partial).await?;
         Ok(Some((stream::iter(page.ids.into_iter().map(Ok)), page.next)))
     });
     pages.try_flatten()
+}
+
+async fn list(
+    client: &Client,
+    args: &Args,
+    from: u64,
+    is_partial: &Cell<bool>,
+) -> Result<IdPage, Error> {
+    let page = match args.allow_partial {
+        true => insist(args, || client.list_surviving_ids(&args.collection, from)).await?,
+        false => insist(args, || client.list_ids(&args.collection, from)).await?,
+    };
+    is_partial.set(is_partial.get() || page.partial());
+    Ok(page)
 }
 
 /// Retries a read for up to `--patience-s` seconds, unless the request itself is at fault.

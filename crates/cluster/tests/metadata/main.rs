@@ -166,6 +166,7 @@ fn settings(name: &str) -> Settings {
 
 fn origin() -> PartitionOrigin {
     PartitionOrigin {
+        losses: 0,
         initial_members: Vec::new(),
         manifest: Default::default(),
         builder: ServerId(0),

@@ -15,7 +15,7 @@ use crate::config::Config;
 use crate::effects::Effects;
 use crate::group::Group;
 use crate::log::{BadLog, LogRecord, Recovery};
-use crate::membership::{GroupMember, Membership};
+use crate::membership::{GroupMember, Membership, Refounded};
 use crate::output::{
     Checkpoint, GroupEvent, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Urgency,
 };
@@ -142,7 +142,22 @@ impl Groups {
         initial_members: &[(ServerId, Incarnation)],
         manifest: Bytes,
     ) -> bool {
-        let membership = Membership::founding(initial_members);
+        self.found(group, Membership::founding(initial_members), manifest)
+    }
+
+    /// As [`create`](Self::create), for a group that may have existed before. The host must have made
+    /// sure that no server has a replica of it.
+    pub fn create_again(
+        &mut self,
+        group: GroupId,
+        initial_members: &[(ServerId, Incarnation)],
+        manifest: Bytes,
+        after: Refounded,
+    ) -> bool {
+        self.found(group, Membership::refounding(initial_members, after), manifest)
+    }
+
+    fn found(&mut self, group: GroupId, membership: Membership, manifest: Bytes) -> bool {
         let Some(to) = membership.on(self.config.server) else { return false };
         let checkpoint =
             Checkpoint { index: 1, term: 1, membership, manifest, terms: Default::default() };

@@ -261,5 +261,5 @@ pub fn origin(
         ))),
     };
     let initial_members = placement.iter().map(initial_member).collect::<Result<_, _>>()?;
-    Ok(PartitionOrigin { initial_members, manifest, builder: cx.me })
+    Ok(PartitionOrigin { initial_members, manifest, builder: cx.me, losses: 0 })
 }

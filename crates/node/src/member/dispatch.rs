@@ -119,6 +119,10 @@ impl Member {
             Message::PeerCheckpoint(what) => self.replicas.handle_message(cx, from, what),
             Message::Growth(what) => self.grower.handle_message(cx, &mut self.routers, from, what),
             Message::LongVectors(id, what) => self.long_vectors.handle_message(cx, from, id, what),
+            Message::Refounding(what) => {
+                let Self { refounding, replicas, metadata_voter, changes, .. } = self;
+                refounding.handle_message(cx, replicas, metadata_voter, changes, from, what)
+            }
             Message::Usage(usage) => self.usage.handle_report(cx, from, usage),
             Message::StatusPoll { round } => {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use trellis_cluster::{
     METADATA_GROUP, Metadata, MetadataCommand, ProposalTicket, Registry, Resumption,
 };
-use trellis_consensus::{Snapshot, Urgency};
-use trellis_types::format::{self, Format};
+use trellis_consensus::{Refounded, Snapshot, Urgency};
+use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{Moment, ServerId, misfit};
 
 use super::MemberContext;
@@ -65,6 +65,18 @@ impl MetadataVoter {
             Some(Ok(registry)) => self.start(cx, registry),
             Some(Err(error)) => _ = halt(cx, METADATA_GROUP, "its checkpoint", &error),
             None => {}
+        }
+    }
+
+    /// Founds the metadata's group again from this server's copy, after the loss of all its replicas.
+    /// That counts as a revival, in a format that counts them.
+    pub fn refound(&mut self, cx: &mut MemberContext) {
+        let (registry, number) = (Registry::new(cx.metadata.clone()), cx.metadata.revivals() + 1);
+        let revivals = if cx.format >= FormatVersion::SAFEGUARDS { number } else { 0 };
+        let (me, after) = ((cx.me, cx.groups.incarnation()), Refounded { number, revivals });
+        if cx.groups.create_again(METADATA_GROUP, &[me], wire::encode(&registry), after) {
+            tracing::warn!("no voter of the metadata is left; reviving it from this server's copy");
+            self.start(cx, registry);
         }
     }
 

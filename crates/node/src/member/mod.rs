@@ -11,7 +11,7 @@
 //! | coming and going | `admission`, `witnesses`, `lone_disk`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops` |
-//! | a replica's life cycle | `replicas`, `transfer`, `leadership` |
+//! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding` |
 //! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `unreadable` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
 //! | what others see | `publish`, `long_vectors`, `status_poll`, `status` |
@@ -39,6 +39,7 @@ pub(crate) mod lost_lists;
 mod messenger;
 mod metadata_voter;
 mod publish;
+mod refounding;
 mod relay_routes;
 pub mod replicas;
 mod report;
@@ -98,6 +99,7 @@ pub struct Member {
     routers: collections::Routers,
     lookups: lookups::Lookups,
     replicas: replicas::Replicas,
+    refounding: refounding::Refounding,
     transfers: transfer::Transfers,
     log: log_writer::LogWriter,
     resource_monitor: resource_monitor::ResourceMonitor,
@@ -134,6 +136,7 @@ impl Member {
             routers: Default::default(),
             lookups: lookups::Lookups::new(seed),
             replicas: replicas::Replicas::recover(&cx.groups),
+            refounding: refounding::Refounding::new(seed),
             transfers: Default::default(),
             log: log_writer::LogWriter::new(log),
             resource_monitor: Default::default(),
@@ -304,6 +307,7 @@ impl Member {
         self.lone_disk.complain_if_waiting(cx);
         self.changes.describe_self(cx);
         self.balancer.plan(cx, &mut self.changes);
+        self.refounding.poll(cx, &self.replicas);
         self.upgrade.finalize_when_due(cx, &mut self.changes);
         self.usage.report(cx, &mut self.changes, usage);
         // A group's voters can change without any change in the heartbeats.

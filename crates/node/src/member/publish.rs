@@ -8,7 +8,7 @@ use trellis_cluster::planner::ClusterHealth;
 use trellis_replica::Topology;
 use trellis_search::{CollectionView, RoutingLayout, ServingReplicas, View};
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
-use trellis_types::{PartitionId, ServerId};
+use trellis_types::{Metric, PartitionId, ServerId};
 
 use super::MemberContext;
 use super::collections::Open;
@@ -50,7 +50,7 @@ impl Published {
         for (id, collection) in &mut view.collections {
             if let Some(open) = cx.collections.get(id) {
                 collection.long = long.of(&open.layout.partitions);
-                collection.unlisted = long.unlisted(open).collect();
+                collection.unlisted = unlisted(cx, open, long);
             }
         }
         self.set_view(cx, view);
@@ -129,13 +129,24 @@ fn searchable(cx: &MemberContext, open: &Open, long: &LongVectorLists) -> Collec
     };
     let local = partitions.iter().filter_map(|&id| Some((id, cx.partitions.index(id)?.clone())));
     let target_recall = cx.metadata.collections[&open.layout.collection].target_recall;
-    let (unlisted, long) = (long.unlisted(open).collect(), long.of(partitions));
+    let (unlisted, long) = (unlisted(cx, open, long), long.of(partitions));
     CollectionView { layout, target_recall, long, unlisted, local: local.collect() }
 }
 
+/// The partitions whose long vectors are unknown, and which every search therefore needs. The list of
+/// a lost partition is empty, and says nothing of the vectors that it had.
+fn unlisted(cx: &MemberContext, open: &Open, long: &LongVectorLists) -> Vec<PartitionId> {
+    let by_dot = open.layout.space.schema().metric == Metric::Dot;
+    let lost = open.layout.partitions.iter().filter(|&&id| by_dot && cx.metadata.losses(id) > 0);
+    Vec::from_iter(BTreeSet::from_iter(long.unlisted(open).chain(lost.copied())))
+}
+
 /// The servers to send a partition's searches to. One that is leaving or has a bad block is a
-/// last resort.
+/// last resort. A lost partition has none.
 fn searchers_of(cx: &MemberContext, partition: PartitionId) -> Vec<ServerId> {
+    if cx.metadata.losses(partition) > 0 {
+        return Vec::new();
+    }
     let is_fit = |&server: &ServerId| {
         cx.liveness.condition(server).is_some_and(|c| !c.leaving && !c.damaged.contains(&partition))
     };

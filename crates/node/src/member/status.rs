@@ -17,6 +17,7 @@ const TWO_SERVERS: &str =
     "no redundancy: the cluster has two servers, and stops if either fails; add one more";
 const NO_METADATA_LEADER: &str =
     "the metadata has no leader: collections cannot be created or deleted, nor servers added";
+const LOST: &str = "whose vectors are lost; `trellis export --allow-partial` rescues the rest";
 
 pub fn status(
     cx: &MemberContext,
@@ -141,6 +142,7 @@ fn warnings(cx: &MemberContext, partitions: &[PartitionStatus]) -> Vec<String> {
     };
     let wanted = REPLICAS.min(cx.metadata.servers.len());
     warn_of("with no leader, which refuse writes", &|partition| partition.leader.is_none());
+    warn_of(LOST, &|partition| cx.metadata.losses(partition.id) > 0);
     warn_of(&format!("with fewer than {wanted} replicas serving"), &|partition| {
         partition.serving.len() < wanted
     });

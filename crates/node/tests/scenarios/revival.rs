@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trellis_cluster::Settings;
-use trellis_node::{Config, Reply, Request, WriteOutcome};
+use trellis_node::{Config, Refusal, Reply, Request, WriteOutcome};
 use trellis_store::MemoryDisk;
 use trellis_types::CollectionId;
 use trellis_types::format::FormatVersion;
@@ -103,8 +103,7 @@ fn a_newer_copy_that_turns_up_after_a_revival_undoes_nothing_and_shares_no_id() 
 }
 
 #[test]
-#[should_panic(expected = "known issue L14")]
-fn known_issue_l14_the_metadata_is_revived_from_a_copy_when_no_voter_survives() {
+fn the_metadata_is_revived_from_a_copy_when_no_voter_survives() {
     let voters = ["a", "b", "c", "d", "e"];
     let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
     let disk = cluster.kill("f");
@@ -114,7 +113,97 @@ fn known_issue_l14_the_metadata_is_revived_from_a_copy_when_no_voter_survives() 
     cluster.run_for(20);
     let warnings = cluster.warnings("f");
     let is_leaderless = warnings.iter().any(|warning| warning.contains("metadata has no leader"));
-    assert!(!is_leaderless, "known issue L14: {warnings:?}");
+    assert!(!is_leaderless, "{warnings:?}");
+    let collection = create(&mut cluster, "b", "new");
+    assert_eq!(cluster.write("c", collection, upsert(1)), WriteOutcome::Saved);
+    ["a", "b", "c", "d", "e"].iter().for_each(|address| cluster.until_ready(address));
+    cluster.kill("a");
+    cluster.run_for(3);
+    create(&mut cluster, "f", "another");
+}
+
+#[test]
+fn the_metadata_is_revived_from_a_copy_in_the_oldest_format() {
+    let (mut cluster, voters) = (Cluster::default(), ["a", "b", "c", "d", "e"]);
+    for address in voters.into_iter().chain(["f"]) {
+        let mut config = config(address);
+        config.server.build.formats = FormatVersion::OLDEST..=FormatVersion::OLDEST;
+        cluster.start(address, config, Arc::default());
+        cluster.until_ready(address);
+    }
+    let disk = cluster.kill("f");
+    cluster.hosts.clear();
+    start_reviving(&mut cluster, "f", "a", disk);
+    voters.iter().for_each(|at| start_reviving(&mut cluster, at, "f", Arc::default()));
+    cluster.run_for(20);
+    create(&mut cluster, "b", "new");
+    assert_eq!(cluster.metadata("b").format, FormatVersion::OLDEST);
+}
+
+#[test]
+fn the_metadata_is_revived_from_the_newest_copy_and_only_once_every_server_has_answered() {
+    let voters = ["a", "b", "c", "d", "e"];
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f", "g"]);
+    let behind = cluster.kill("f");
+    cluster.run_for(2);
+    let missed = create(&mut cluster, "a", "missed");
+    cluster.run_for(2);
+    let ahead = cluster.kill("g");
+    cluster.hosts.clear();
+    start_reviving(&mut cluster, "f", "a", behind);
+    voters.iter().for_each(|at| start_reviving(&mut cluster, at, "f", Arc::default()));
+    cluster.run_for(20);
+    assert!(cluster.warnings("a").iter().any(|warning| warning.contains("metadata has no leader")));
+
+    cluster.start("g", config("g"), ahead);
+    cluster.run_for(20);
+    assert!(create(&mut cluster, "f", "new") > missed);
+    assert_eq!(names(&cluster, "f"), ["missed", "new"]);
+}
+
+/// Returns the collection, and the servers of its one partition.
+fn one_partition_among_six() -> (Cluster, CollectionId, Vec<String>) {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    let metadata = cluster.metadata("a");
+    let placement = metadata.partitions.values().flat_map(|partition| &partition.placement);
+    let holders = placement.map(|server| metadata.servers[server].endpoint.to_string()).collect();
+    (cluster, collection, holders)
+}
+
+fn is_any_lost(cluster: &mut Cluster, asked: &str) -> bool {
+    cluster.warnings(asked).iter().any(|warning| warning.contains("vectors are lost"))
+}
+
+#[test]
+fn a_partition_is_given_up_only_under_revive_and_then_takes_no_write() {
+    let (mut cluster, collection, holders) = one_partition_among_six();
+    holders.iter().for_each(|at| drop(cluster.kill(at)));
+    for at in &holders {
+        cluster.start(at, Config { join: vec!["f".into()], ..config(at) }, Arc::default());
+    }
+    cluster.run_for(20);
+    assert!(!is_any_lost(&mut cluster, "f"));
+
+    let disk = cluster.kill("d");
+    start_reviving(&mut cluster, "d", "f", disk);
+    cluster.run_for(20);
+    assert!(is_any_lost(&mut cluster, "f"));
+    assert_eq!(cluster.write("f", collection, upsert(2)), WriteOutcome::Refused(Refusal::Sealed));
+}
+
+#[test]
+fn a_partition_is_not_given_up_while_a_server_that_answers_has_a_replica() {
+    let (mut cluster, collection, holders) = one_partition_among_six();
+    holders[1..].iter().for_each(|at| drop(cluster.kill(at)));
+    holders[1..].iter().for_each(|at| start_reviving(&mut cluster, at, "f", Arc::default()));
+    cluster.run_for(30);
+    assert!(!is_any_lost(&mut cluster, "f"));
+    let disk = cluster.kill(&holders[0]);
+    start_reviving(&mut cluster, &holders[0], "f", disk);
+    holders.iter().for_each(|address| cluster.until_ready(address));
+    assert_eq!(cluster.stored("f", collection), [1]);
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! After a revival it takes no requests and no outbox messages, and asks every other partition how
 //! far that has got with this one. If none has acted on an entry that was lost, the partition
-//! resumes. Otherwise it is sealed (see `state::revival`), and so are all the others.
+//! resumes. Otherwise it is sealed (see `state::revival`), and so are all the others. A
+//! partition that was founded again with nothing is sealed without asking.
 //!
 //! A sealed partition refuses writes. It answers gets and lists from a [`Relisting`], so that the
 //! collection can be exported, and discards the vectors that those no longer return.
@@ -11,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_consensus::Groups;
+use trellis_consensus::{Groups, Refounded};
 use trellis_store::Result;
 use trellis_types::{Moment, PartitionId};
 
@@ -108,7 +109,7 @@ impl Custodian {
             RevivalMessage::Compared { revivals, position }
                 if revivals != self.revivals || position.layout_version > state.layout.version => {}
             RevivalMessage::Compared { position, .. }
-                if position.is_sealed || state.is_behind(from, position) =>
+                if position.is_sealed || state.is_behind(from, &position) =>
             {
                 self.seal(state)
             }
@@ -171,7 +172,7 @@ impl Custodian {
         let (partition, revivals) = (state.partition, self.revivals);
         let is_awaited = |other: &_| *other != partition && !self.agreed.contains(other);
         let awaited: Vec<_> = state.layout.partitions.iter().copied().filter(is_awaited).collect();
-        if state.is_behind_layout() {
+        if self.is_lost() || state.is_behind_layout() {
             self.seal(state);
         } else if awaited.is_empty() {
             tracing::info!(%partition, "the revived partition agrees with the others, and resumes");
@@ -197,7 +198,12 @@ impl Custodian {
             self.has_decided = true;
             tracing::error!(partition = %state.partition, "{}", Refusal::Sealed);
             let is_behind = Self::is_needed(state, self.revivals);
-            self.proposals.push(PartitionCommand::Seal(Seal { is_behind }));
+            self.proposals
+                .push(PartitionCommand::Seal(Seal { is_behind, is_lost: self.is_lost() }));
         }
+    }
+
+    fn is_lost(&self) -> bool {
+        self.revivals == Refounded::FROM_NOTHING
     }
 }

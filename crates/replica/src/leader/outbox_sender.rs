@@ -15,7 +15,7 @@ use super::outbox_flow::OutboxFlow;
 use crate::context::WriteContext;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::state::{
-    Outbox, OutboxAck, OutboxBatch, OutboxMessage, PartitionCommand, PartitionState,
+    LogPoint, Outbox, OutboxAck, OutboxBatch, OutboxMessage, PartitionCommand, PartitionState,
 };
 
 /// Messages are sent again after this long without an ack.
@@ -35,6 +35,8 @@ struct SendState {
     sent: u64,
     /// The messages before this one were enqueued by entries that have settled.
     released: u64,
+    /// The last of those entries, unless the destination is this partition itself.
+    follows: Option<LogPoint>,
     /// Those before this one are released, or wait for their entries in `held`.
     noted: u64,
     /// The clients of the messages before this one have been told that their writes are stalled.
@@ -182,9 +184,10 @@ impl OutboxSender {
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState, settled: u64) {
         let from = state.partition;
-        while let Some(Owed { to, next, .. }) = self.owed.pop_front_if(|o| o.index <= settled) {
+        while let Some(Owed { index, to, next }) = self.owed.pop_front_if(|o| o.index <= settled) {
             if let Some(server) = cx.topology.leader(to) {
-                let ack = state.protocol.mailboxes.inboxes[&to].ack(next);
+                let follows = state.protocol.epochs.point_at(index).filter(|_| to != from);
+                let ack = OutboxAck { follows, ..state.protocol.mailboxes.inboxes[&to].ack(next) };
                 cx.send(server, ReplicaMessage::Ack { from, to, ack });
             }
         }
@@ -205,9 +208,11 @@ impl OutboxSender {
                 self.has_urgent_held |= outbox.has_urgent_from(noted.max(outbox.first()));
             }
         }
-        while let Some(Held { to, end, .. }) = self.held.pop_front_if(|held| held.index <= settled)
+        while let Some(Held { index, to, end }) =
+            self.held.pop_front_if(|held| held.index <= settled)
         {
-            self.routes.entry(to).or_default().released = end;
+            let route = self.routes.entry(to).or_default();
+            (route.released, route.follows) = (end, state.protocol.epochs.point_at(index));
             self.to_visit.push(to);
         }
         for to in self.to_visit.drain(..) {
@@ -267,7 +272,8 @@ impl SendState {
             };
             let unsent = outbox.messages_from(self.sent).take((end - self.sent) as usize);
             let messages: Vec<_> = unsent.take_while(fits).cloned().collect();
-            let batch = OutboxBatch { first: self.sent, recorded: outbox.first(), messages };
+            let (first, recorded, follows) = (self.sent, outbox.first(), self.follows);
+            let batch = OutboxBatch { first, messages, recorded, follows };
             self.sent += batch.messages.len() as u64;
             cx.send(server, ReplicaMessage::Batch { from, to, batch });
         }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use trellis_consensus::{Groups, Urgency};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId};
 
 use crate::context::WriteContext;
@@ -31,6 +32,7 @@ pub(crate) struct Proposals {
     due: Option<Moment>,
     unapplied: VecDeque<u64>,
     paused_until: Moment,
+    has_begun_epoch: bool,
 }
 
 impl Proposals {
@@ -80,6 +82,10 @@ impl Proposals {
             return None;
         }
         let (mut entry, mut count, mut urgency) = (Vec::new(), 0, Urgency::Lazy);
+        let begins_epoch = !self.has_begun_epoch && cx.format >= FormatVersion::SAFEGUARDS;
+        if begins_epoch {
+            PartitionCommand::BeginEpoch(cx.number()).encode(&mut entry);
+        }
         while let Some(command) = self.commands.get(count).filter(|_| entry.len() < MAX_ENTRY_BYTES)
         {
             command.encode(&mut entry);
@@ -93,6 +99,7 @@ impl Proposals {
             cx.wake_at(self.paused_until);
             return None;
         };
+        self.has_begun_epoch |= begins_epoch;
         self.unapplied.push_back(index);
         let tickets = self.commands.drain(..count).filter_map(|command| command.ticket()).collect();
         if self.commands.is_empty() {

@@ -38,6 +38,8 @@ pub(crate) struct RecordPage {
     pub records: Vec<(u64, DirectoryEntry)>,
     /// The first id of the next page, if there is one.
     next: Option<u64>,
+    /// Whether the sender has lost all of its records.
+    is_lost: bool,
 }
 
 /// A directory's answer to a [`RecordPage`].
@@ -69,13 +71,25 @@ pub(super) struct Relisting {
     unjudged: BTreeMap<usize, u64>,
     /// The records of `holdings` that have been discarded since it was read.
     discarded: BTreeSet<Address>,
+    /// Whether some partition has said that it is lost.
+    is_partial: bool,
 }
 
 impl Relisting {
     pub fn new(cx: &mut WriteContext) -> Self {
         let (found, next, unjudged, discarded) = Default::default();
-        let job = cx.number();
-        Self { job, is_reading: false, holdings: None, shares: 0, found, next, unjudged, discarded }
+        let (job, is_reading, is_partial) = (cx.number(), false, false);
+        Self {
+            job,
+            is_reading,
+            holdings: None,
+            shares: 0,
+            found,
+            next,
+            unjudged,
+            discarded,
+            is_partial,
+        }
     }
 
     pub fn gather_again(&mut self) {
@@ -127,12 +141,12 @@ impl Relisting {
         asker: PartitionId,
         wanted: WantedRecords,
     ) {
-        if let Some(page) = self.page(wanted) {
+        if let Some(page) = self.page(state, wanted) {
             RevivalMessage::Records(wanted, page).send(cx, state.partition, asker);
         }
     }
 
-    fn page(&self, wanted: WantedRecords) -> Option<RecordPage> {
+    fn page(&self, state: &PartitionState, wanted: WantedRecords) -> Option<RecordPage> {
         let Holdings { records, .. } = self.holdings.as_ref().filter(|_| wanted.shares > 0)?;
         let rest = &records[records.partition_point(|&(id, _)| id < wanted.first)..];
         let is_wanted = |&(id, entry): &(u64, DirectoryEntry)| {
@@ -141,7 +155,7 @@ impl Relisting {
         };
         let mut rest = rest.iter().copied().filter(is_wanted);
         let records = rest.by_ref().take(PAGE_IDS).collect();
-        Some(RecordPage { records, next: rest.next().map(|(id, _)| id) })
+        Some(RecordPage { records, next: rest.next().map(|(id, _)| id), is_lost: state.is_lost() })
     }
 
     pub fn handle_page(
@@ -169,6 +183,7 @@ impl Relisting {
                 *newest = std::cmp::max_by_key(*newest, dir_entry, |entry| entry.version);
             }
         }
+        self.is_partial |= page.is_lost;
         self.next.insert(from, page.next);
         self.ask_of(cx, state, from);
     }
@@ -218,7 +233,8 @@ impl Relisting {
 
     fn ask_for_verdict(&self, cx: &mut WriteContext, state: &PartitionState, share: usize) {
         let wanted = WantedRecords { share, shares: self.shares, first: self.unjudged[&share] };
-        if let Some((page, &to)) = self.page(wanted).zip(state.layout.partitions.get(share)) {
+        if let Some((page, &to)) = self.page(state, wanted).zip(state.layout.partitions.get(share))
+        {
             RevivalMessage::Judge(wanted, page).send(cx, state.partition, to);
         }
     }
@@ -237,7 +253,7 @@ impl Relisting {
         }
         let mut rest = self.found.range(from..).map(|(&id, _)| id);
         let ids = rest.by_ref().take(PAGE_IDS).collect();
-        ItemResponse::Listed(IdPage { ids, next: rest.next() })
+        ItemResponse::Listed(IdPage { ids, next: rest.next(), is_partial: self.is_partial })
     }
 
     fn is_whole(&self, state: &PartitionState) -> bool {

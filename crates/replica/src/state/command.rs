@@ -65,6 +65,8 @@ pub(crate) enum PartitionCommand {
     Discard(Vec<Address>),
     /// Record that no such vertex is left, if the ids are divided among so many directories.
     Tidied { shares: usize },
+    /// A leader's first command, with a name for its entries (see `epochs`). Since format 4.
+    BeginEpoch(u64),
 }
 
 impl Format for PartitionCommand {
@@ -109,7 +111,7 @@ impl PartitionCommand {
             Self::Free | Self::Pack(_) | Self::Excuse(_) => "free",
             Self::Advance(_) | Self::HandOver(_) | Self::SetFrame(_) => "growth",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",
-            Self::Discard(_) | Self::Tidied { .. } => "write",
+            Self::Discard(_) | Self::Tidied { .. } | Self::BeginEpoch(_) => "write",
         }
     }
 

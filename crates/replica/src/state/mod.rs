@@ -9,6 +9,7 @@ mod applied_layout;
 mod command;
 mod directory;
 mod edges;
+mod epochs;
 mod frame;
 mod handover;
 mod outbox;
@@ -35,6 +36,8 @@ pub(crate) use self::directory::{
     LostRows, TableWriter,
 };
 use self::edges::Offer;
+use self::epochs::Epochs;
+pub(crate) use self::epochs::LogPoint;
 use self::handover::Handover;
 pub(crate) use self::handover::{IdRange, Ownership};
 use self::outbox::Mailboxes;
@@ -85,6 +88,8 @@ pub(crate) struct ProtocolState {
     pub frame: Frame,
     #[serde(with = "Since::<4>")]
     pub revivals: Revivals,
+    #[serde(with = "Since::<4>")]
+    pub epochs: Epochs,
 }
 
 impl Format for ProtocolState {
@@ -140,6 +145,7 @@ impl PartitionState {
             self.index.begin_activity(command.name());
             self.apply_command(command);
         }
+        self.protocol.epochs.extend_to(index);
         self.index.begin_activity("raft");
         Ok(())
     }
@@ -170,7 +176,10 @@ impl PartitionState {
                 self.intend(ticket, id, old, new, is_reassignment, coalesced_in);
             }
             PartitionCommand::Deliver { from, batch } => self.deliver(from, batch),
-            PartitionCommand::Acknowledge { from, ack } => self.acknowledge(from, &ack),
+            PartitionCommand::Acknowledge { from, ack } => {
+                self.protocol.epochs.note_seen(from, ack.follows);
+                self.acknowledge(from, &ack)
+            }
             PartitionCommand::Link { vertex, edges } => self.link(vertex, edges),
             PartitionCommand::Advance(advance) => self.advance(advance),
             PartitionCommand::HandOver(id_range) => self.hand_over(id_range),
@@ -189,10 +198,12 @@ impl PartitionState {
             PartitionCommand::Seal(seal) => self.seal(seal),
             PartitionCommand::Discard(addresses) => self.discard(addresses),
             PartitionCommand::Tidied { shares } => self.finish_tidying(shares),
+            PartitionCommand::BeginEpoch(name) => self.protocol.epochs.begin(name, self.applied),
         }
     }
 
     fn deliver(&mut self, sender: PartitionId, batch: OutboxBatch) {
+        self.protocol.epochs.note_seen(sender, batch.follows);
         for (number, message) in self.protocol.mailboxes.inbox(sender).open(batch) {
             match message {
                 OutboxMessage::Put(put) => {

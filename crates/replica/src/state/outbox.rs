@@ -11,9 +11,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_graph::Neighbour;
+use trellis_types::format::Since;
 use trellis_types::{Address, CellId, PartitionId};
 
-use super::{DirectoryEntry, IdRange};
+use super::{DirectoryEntry, IdRange, LogPoint};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum OutboxMessage {
@@ -99,6 +100,9 @@ pub(crate) struct OutboxBatch {
     /// The source has recorded the acks of all messages before this number, so the destination may
     /// forget their answers.
     pub recorded: u64,
+    /// An entry of the source's log by which it had enqueued all of the messages.
+    #[serde(with = "Since::<4>")]
+    pub follows: Option<LogPoint>,
 }
 
 impl OutboxBatch {
@@ -117,6 +121,9 @@ pub(crate) struct OutboxAck {
     pub next: u64,
     /// The address at which each `Put` was stored, by the number of its message, ascending.
     pub answers: Vec<(u64, Address)>,
+    /// An entry of the destination's log by which it had applied those messages.
+    #[serde(with = "Since::<4>")]
+    pub follows: Option<LogPoint>,
 }
 
 impl OutboxAck {
@@ -217,7 +224,7 @@ impl Inbox {
     pub fn ack(&self, next: u64) -> OutboxAck {
         assert!(next <= self.next, "an ack is only for messages that have been applied");
         let answers = self.answers.iter().copied().take_while(|&(number, _)| number < next);
-        OutboxAck { next, answers: answers.collect() }
+        OutboxAck { next, answers: answers.collect(), follows: None }
     }
 }
 
@@ -258,6 +265,7 @@ mod tests {
             first,
             messages: numbers.map(|epoch| OutboxMessage::Swept { epoch }).collect(),
             recorded,
+            follows: None,
         }
     }
 

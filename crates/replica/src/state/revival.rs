@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 use trellis_types::{Address, LayoutVersion, PartitionId, Phase};
 
-use super::PartitionState;
+use super::{LogPoint, PartitionState};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Revivals {
@@ -26,15 +26,19 @@ pub(crate) struct Revivals {
 pub(crate) struct Seal {
     /// The partition may have lost entries itself, so its directory may lack ids that exist.
     pub is_behind: bool,
+    /// The partition lost all of its replicas, and was founded again with nothing.
+    pub is_lost: bool,
 }
 
 /// How far one partition has got with another.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Position {
     /// How many of the other's outbox messages it has applied.
     received: u64,
     /// For how many of its own messages it has recorded the other's ack.
     acked: u64,
+    /// The entries of the other's log from which those messages and acks followed.
+    seen: Vec<LogPoint>,
     pub layout_version: LayoutVersion,
     pub is_sealed: bool,
 }
@@ -44,10 +48,15 @@ impl PartitionState {
         self.protocol.revivals.seal.is_some()
     }
 
-    /// Whether searches must keep out, given how often the partition's group has been revived.
+    pub fn is_lost(&self) -> bool {
+        self.protocol.revivals.seal.is_some_and(|seal| seal.is_lost)
+    }
+
+    /// Whether searches must keep out, given how often the partition's group has been revived. They
+    /// keep out of a lost partition for good, so that those that need it are partial.
     pub fn may_contradict_gets(&self, revivals: u32) -> bool {
         let Revivals { harmless, seal, tidied_shares } = self.protocol.revivals;
-        if seal.is_some() { tidied_shares == 0 } else { revivals > harmless }
+        if seal.is_some() { tidied_shares == 0 || self.is_lost() } else { revivals > harmless }
     }
 
     pub fn position_with(&self, other: PartitionId) -> Position {
@@ -55,16 +64,19 @@ impl PartitionState {
         Position {
             received: mailboxes.expected(other),
             acked: mailboxes.outboxes.get(&other).map_or(0, |outbox| outbox.first()),
+            seen: self.protocol.epochs.seen_of(other),
             layout_version: self.layout_version(),
             is_sealed: self.is_sealed(),
         }
     }
 
     /// Whether `other` has had messages or acks from this partition that its log does not explain.
-    pub fn is_behind(&self, other: PartitionId, position: Position) -> bool {
+    pub fn is_behind(&self, other: PartitionId, position: &Position) -> bool {
         let mailboxes = &self.protocol.mailboxes;
         let sent = mailboxes.outboxes.get(&other).map_or(0, |outbox| outbox.end());
-        position.received > sent || position.acked > mailboxes.expected(other)
+        position.received > sent
+            || position.acked > mailboxes.expected(other)
+            || position.seen.iter().any(|&point| !self.protocol.epochs.has(point))
     }
 
     /// Whether the collection has gone on from a layout version that this log has not finished.

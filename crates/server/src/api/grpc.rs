@@ -73,8 +73,8 @@ impl Trellis for Grpc {
     }
 
     async fn list_ids(&self, request: Request<ListIdsRequest>) -> GrpcResult<IdPage> {
-        let ListIdsRequest { collection, from } = request.into_inner();
-        reply(self.0.list_ids(&collection, from).await)
+        let ListIdsRequest { collection, from, allow_partial } = request.into_inner();
+        reply(self.0.list_ids(&collection, from, allow_partial).await)
     }
 
     async fn search(&self, request: Request<SearchRequest>) -> GrpcResult<SearchReply> {

@@ -27,6 +27,8 @@ use crate::Handle;
 const BYTES_PER_ID: usize = 512;
 /// A float that a get returns takes four bytes, and up to sixteen more as JSON.
 const BYTES_PER_FLOAT: usize = 20;
+const LOST_A_PARTITION: &str = "has lost a partition for good, so it cannot be listed whole; for \
+                                the rest, export with --allow-partial, or set `allow_partial`";
 
 pub struct Service {
     pub handle: Arc<Handle>,
@@ -87,14 +89,23 @@ impl Service {
             vector,
             partition: partition.0,
         };
-        Ok(GetReply { points: found.into_iter().map(point).collect() })
+        let metadata = self.handle.metadata()?;
+        let partial = metadata.partitions_of(id).any(|id| metadata.losses(id) > 0).then_some(true);
+        Ok(GetReply { points: found.into_iter().map(point).collect(), partial })
     }
 
-    pub async fn list_ids(&self, name: &str, from: u64) -> Result<IdPage> {
+    pub async fn list_ids(&self, name: &str, from: u64, allow_partial: bool) -> Result<IdPage> {
         let id = self.resolve(name, LOOKUP_TIMEOUT, |_| Ok(())).await?;
         let listed = self.handle.operate(id, Operation::List(from)).await;
         let WritePathReply::Listed(page) = listed.map_err(about(name))? else { unreachable!() };
-        Ok(IdPage { ids: page.ids.into_iter().collect(), next: page.next })
+        if page.is_partial && !allow_partial {
+            return Err(Error::new(
+                ErrorCode::InvalidArgument,
+                format!("`{name}` {LOST_A_PARTITION}"),
+            ));
+        }
+        let partial = page.is_partial.then_some(true);
+        Ok(IdPage { ids: page.ids.into_iter().collect(), next: page.next, partial })
     }
 
     pub async fn check(&self, name: &str) -> Result<CheckReport> {

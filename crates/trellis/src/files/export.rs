@@ -22,6 +22,8 @@ const SCHEMA: &str = "message trellis {
 const SCHEMA_NAME: &str = "trellis";
 const SETTINGS_KEY: &str = "trellis.settings";
 const CHECKSUM_KEY: &str = "trellis.checksum";
+/// Present if the collection had lost a partition, so that the file is not a whole backup.
+const PARTIAL_KEY: &str = "trellis.partial";
 /// A row group waits in RAM until it has this many components.
 const GROUP_FLOATS: usize = 8 << 20;
 
@@ -51,6 +53,12 @@ impl Export {
         self.group.ids.push(id);
         self.group.vectors.extend(vector);
         Ok(())
+    }
+
+    /// Records that the collection has lost vectors, which the file therefore lacks.
+    pub fn mark_partial(&mut self) {
+        let mark = KeyValue::new(PARTIAL_KEY.to_owned(), "true".to_owned());
+        self.writer.append_key_value_metadata(mark);
     }
 
     /// Returns once the file is on disk.
@@ -97,6 +105,11 @@ pub fn verify(file: &File, footer: &FileMetaData) -> Result<()> {
          --skip-checksum only if another tool rewrote it, or if it is older than checksums"
     );
     Ok(())
+}
+
+/// Whether a file is an export of a collection that had lost a partition.
+pub fn is_partial(footer: &FileMetaData) -> bool {
+    value_of(footer, PARTIAL_KEY).is_some()
 }
 
 /// The settings of the collection that a file was exported from, if it was.

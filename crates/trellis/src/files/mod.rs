@@ -30,6 +30,9 @@ pub struct ReadOptions {
     /// Import an export without verifying it: one that another tool rewrote, or an older one with no checksum
     #[arg(long)]
     skip_checksum: bool,
+    /// Import an export of a collection that had lost a partition, which is not a whole backup
+    #[arg(long)]
+    allow_partial: bool,
 }
 
 pub struct Opened {

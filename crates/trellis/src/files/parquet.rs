@@ -61,6 +61,11 @@ impl Parquet {
         if !options.skip_checksum {
             export::verify(&raw, footer)?;
         }
+        ensure!(
+            options.allow_partial || !export::is_partial(footer),
+            "it is not a whole backup, because its collection had lost a partition; give \
+             --allow-partial to import the vectors that survived"
+        );
         let settings = export::settings(footer)?;
         let (vector_column, id_column) = options.columns.choose(footer.schema_descr())?;
         let mut groups: Vec<Range<u64>> = Vec::new();

@@ -7,7 +7,7 @@ use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::json;
+use serde_json::{Value, json};
 use trellis::files::{self, ReadOptions};
 
 use crate::harness::*;
@@ -53,6 +53,45 @@ fn an_export_restores_the_same_ids_vectors_and_settings() {
             assert_eq!(original[field], restored[field]);
         }
     }
+}
+
+#[test]
+fn what_is_left_after_the_loss_of_a_partition_never_passes_for_a_whole_backup() {
+    let mut cluster = Cluster::up(4);
+    let vectors = Vectors::base(8000, 8);
+    cluster.import("c", &vectors, &[]);
+    let status = json(&succeed(&mut trellis(["status", "--json", "--url", cluster.url(0)])));
+    let partitions = status["partitions"].as_array().unwrap();
+    let holds = |partition: &Value, server: &Value| {
+        partition["replicas"].as_array().unwrap().contains(&server["id"])
+    };
+    let servers = status["servers"].as_array().unwrap();
+    let survivor = servers.iter().find(|server| !holds(&partitions[0], server)).unwrap();
+    let stored = cluster.http(0).post("c", "get", json!({"ids": Vec::from_iter(0..8000)})).ok();
+    let survives = |point: &&Value| {
+        partitions.iter().any(|p| p["id"] == point["partition"] && holds(p, survivor))
+    };
+    let left = stored["points"].as_array().unwrap().iter().filter(survives);
+    let left = left.map(|point| point["id"].as_u64().unwrap());
+    let expected: BTreeMap<_, _> = left.map(|id| (id, bits(vectors.row(id)))).collect();
+    assert!((1..8000).contains(&expected.len()));
+
+    cluster.down().unwrap();
+    for server in cluster.servers().iter().filter(|server| survivor["url"] != server.url) {
+        fs::remove_dir_all(&server.data_dir).unwrap();
+    }
+    cluster.set_flags(&["--revive"]);
+    cluster.start().unwrap();
+
+    let file = cluster.path("c.parquet");
+    fail(cluster.command("export", "c").arg(&file), "--allow-partial");
+    assert!(!file.exists());
+    let said = succeed(cluster.command("export", "c").arg(&file).arg("--allow-partial"));
+    assert!(said.contains("NOT a whole backup"), "{said}");
+    fail(cluster.command("import", "copy").arg(&file), "not a whole backup");
+    succeed(cluster.command("import", "copy").arg(&file).arg("--allow-partial"));
+    succeed(cluster.command("export", "copy").arg(&file).arg("--allow-partial"));
+    assert!(contents(&file) == expected);
 }
 
 #[test]

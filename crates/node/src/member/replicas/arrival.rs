@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trellis_cluster::{PartitionOrigin, REPLICAS};
-use trellis_consensus::Snapshot;
+use trellis_consensus::{Refounded, Snapshot};
 use trellis_replica::Stored;
 use trellis_types::{PartitionId, ServerId};
 
@@ -113,7 +113,7 @@ impl Replicas {
         {
             return false;
         }
-        self.founded.insert(id);
+        self.founded.insert(id, origin.losses);
         if cx.groups.create(id, &origin.initial_members, origin.manifest.clone()) {
             tracing::info!(partition = %id, "starting the replica without its files, to vote");
             let first = cx.groups.checkpoints().filter(|&(group, _)| group == id);
@@ -172,8 +172,10 @@ impl Replicas {
     fn accept(&mut self, cx: &mut MemberContext, id: PartitionId, arrival: Arrival) -> bool {
         match arrival {
             Arrival::First(origin) => {
-                self.founded.insert(id);
-                cx.groups.create(id, &origin.initial_members, origin.manifest.clone())
+                self.founded.insert(id, origin.losses);
+                let revivals = if origin.losses > 0 { Refounded::FROM_NOTHING } else { 0 };
+                let after = Refounded { number: origin.losses, revivals };
+                cx.groups.create_again(id, &origin.initial_members, origin.manifest.clone(), after)
             }
             Arrival::Snapshot(snapshot) => {
                 let index = snapshot.checkpoint.index;

@@ -9,13 +9,13 @@ mod checkpoints;
 mod repair;
 mod replica;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_cluster::METADATA_GROUP;
+use trellis_cluster::{METADATA_GROUP, PartitionOrigin};
 use trellis_consensus::{GroupEvent, Groups};
 use trellis_replica::{Stored, WriteLayout};
 use trellis_store::{BlobId, Error, Manifest};
@@ -41,9 +41,9 @@ pub struct Replicas {
     file_tasks: BTreeMap<PartitionId, FileTask>,
     /// When to try again to create or load each replica that has failed to start.
     retry_at: BTreeMap<PartitionId, Moment>,
-    /// The partitions that this server has had a replica of. It must not create their Raft groups a
-    /// second time.
-    founded: BTreeSet<PartitionId>,
+    /// The partitions that this server has had a replica of, each with its count of losses at the
+    /// time. It must not create their Raft groups a second time from the same origin.
+    founded: BTreeMap<PartitionId, u32>,
     /// The blobs that failed arrivals have copied. The next attempt may need some of them.
     abandoned: BTreeMap<PartitionId, Vec<BlobId>>,
     /// Replicas take turns to checkpoint, starting after this one.
@@ -87,7 +87,7 @@ impl Replicas {
         let found = groups.checkpoints().filter(|&(id, _)| id != METADATA_GROUP);
         let all: BTreeMap<_, _> =
             found.map(|(id, at)| (id, LocalReplica::on_disk(id, at))).collect();
-        Self { founded: all.keys().copied().collect(), all, ..Self::default() }
+        Self { founded: all.keys().map(|&id| (id, 0)).collect(), all, ..Self::default() }
     }
 
     pub fn all(&self) -> &BTreeMap<PartitionId, LocalReplica> {
@@ -186,21 +186,18 @@ impl Replicas {
     pub fn retire_dropped(&mut self, cx: &mut MemberContext) {
         let is_kept = |id: &PartitionId| !cx.metadata.is_dropped(*id);
         self.all.keys().filter(|id| !is_kept(id)).for_each(|&id| cx.groups.retire(id));
-        self.founded.retain(is_kept);
+        self.founded.retain(|id, _| is_kept(id));
         self.retry_at.retain(|id, _| is_kept(id));
     }
 
     /// Loads the replicas that are on disk, and creates those of which this server is an initial
     /// member.
     pub fn start_missing(&mut self, cx: &mut MemberContext) {
-        let me = (cx.me, cx.groups.incarnation());
         for (&id, partition) in &cx.metadata.clone().partitions {
             match (self.all.get(&id), &partition.origin) {
                 _ if self.retry_at.get(&id).is_some_and(|&at| cx.now < at) => {}
                 (Some(replica), _) if replica.presence() == Presence::OnDisk => self.load(cx, id),
-                (None, Some(origin))
-                    if origin.initial_members.contains(&me) && !self.founded.contains(&id) =>
-                {
+                (None, Some(origin)) if self.is_to_found(cx, id, origin) => {
                     let has_begun = self.begin_without_files(cx, id, origin);
                     if !has_begun {
                         self.receive(cx, id, origin.builder, Arrival::First(origin.clone()))
@@ -209,6 +206,18 @@ impl Replicas {
                 _ => {}
             }
         }
+    }
+
+    /// Whether a replica is arriving, or is yet to be created here.
+    pub fn may_start(&self, cx: &MemberContext, id: PartitionId) -> bool {
+        let origin = cx.metadata.partitions.get(&id).and_then(|p| p.origin.as_ref());
+        self.file_tasks.get(&id) == Some(&FileTask::Arrive)
+            || origin.is_some_and(|origin| self.is_to_found(cx, id, origin))
+    }
+
+    fn is_to_found(&self, cx: &MemberContext, id: PartitionId, origin: &PartitionOrigin) -> bool {
+        origin.initial_members.contains(&(cx.me, cx.groups.incarnation()))
+            && self.founded.get(&id).is_none_or(|&losses| losses < origin.losses)
     }
 
     /// Applies one turn's share of the entries that replaying replicas have queued.
@@ -248,7 +257,7 @@ impl Replicas {
             replica.begin_replay_after(index);
             cx.partitions.start(layout.collection, id, index, stored);
             cx.follow_placement(id);
-            self.founded.insert(id);
+            self.founded.entry(id).or_default();
         }
     }
 

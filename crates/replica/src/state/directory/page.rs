@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::Result;
+use trellis_types::format::Since;
 
 use super::range_scan::ID_RANGE_ROWS;
 use super::{Directory, RangeScan};
@@ -14,12 +15,16 @@ use super::{Directory, RangeScan};
 pub struct IdPage {
     pub ids: BTreeSet<u64>,
     pub next: Option<u64>,
+    /// A partition of the collection is lost, and its vectors' ids are missing from every page.
+    #[serde(with = "Since::<4>")]
+    pub is_partial: bool,
 }
 
 impl IdPage {
     /// Merges in another directory's page from the same first id. The result ends where the shorter
     /// page does.
     pub(crate) fn merge(&mut self, other: Self) {
+        self.is_partial |= other.is_partial;
         self.ids.extend(other.ids);
         self.end_before(other.next);
     }
@@ -56,7 +61,7 @@ impl UnreadPage {
     pub fn read(self) -> Result<IdPage> {
         let Self { range_scan, writing, next } = self;
         let ids = range_scan.read()?.into_iter().map(|(id, _)| id).collect();
-        let mut page = IdPage { ids, next };
+        let mut page = IdPage { ids, next, is_partial: false };
         for (id, exists) in writing {
             if exists {
                 page.ids.insert(id);

@@ -181,7 +181,7 @@ async fn list_ids(
     name: Name,
     JsonBody(request): JsonBody<ListIdsRequest>,
 ) -> HttpResult<IdPage> {
-    Ok(Json(service.list_ids(&name.collection, request.from).await?))
+    Ok(Json(service.list_ids(&name.collection, request.from, request.allow_partial).await?))
 }
 
 /// Find the nearest points

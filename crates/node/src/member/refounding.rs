@@ -1,0 +1,163 @@
+//! Founding a Raft group again after all of its replicas have been lost, when an operator has given
+//! `--revive`.
+//!
+//! A replica that is only down or cut off must never be taken for lost. So *every* server of the
+//! cluster has to answer, several times over, that it has no replica of the group and cannot start
+//! one, and all must have the same version of the metadata.
+//!
+//! - The metadata begins again from that version. Only its first voter may found it, so that two
+//!   servers with the flag cannot found two groups.
+//! - A partition begins again empty, and marked as lost. It then seals its collection, whose other
+//!   partitions can be searched and exported (see `replica::leader::custodian`).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::{METADATA_GROUP, MetadataCommand};
+use trellis_types::format::FormatVersion;
+use trellis_types::{PartitionId, ServerId};
+
+use super::MemberContext;
+use super::changes::{self, MetadataChanges};
+use super::metadata_voter::MetadataVoter;
+use super::replicas::Replicas;
+use crate::wire::{Message, RefoundingMessage};
+
+/// How many polls must find no replica. The answers to one poll are not given at one moment, so one
+/// alone could miss a replica that was on the move.
+const UNANIMOUS_POLLS: u32 = 3;
+/// A reason not to go on is logged once in so many polls.
+const POLLS_PER_COMPLAINT: u64 = 10;
+
+pub struct Refounding {
+    /// Starts from a random number, so that an answer to an earlier boot does not count.
+    round: u64,
+    /// The groups that may be lost, each with how many polls in a row have found no replica.
+    suspects: BTreeMap<PartitionId, u32>,
+    /// The servers that have yet to answer this round.
+    awaited: BTreeSet<ServerId>,
+    /// The version of the metadata that they must have.
+    version: u64,
+}
+
+impl Refounding {
+    pub fn new(seed: u64) -> Self {
+        Self { round: seed, suspects: BTreeMap::new(), awaited: BTreeSet::new(), version: 0 }
+    }
+
+    /// Asks every server about the groups that have no leader, and no replica here.
+    pub fn poll(&mut self, cx: &mut MemberContext, replicas: &Replicas) {
+        let is_in_service = |group: &PartitionId| {
+            let partition = cx.metadata.partitions.get(group);
+            let collection = partition.and_then(|p| cx.metadata.collections.get(&p.collection));
+            collection.is_none_or(|collection| collection.is_visible())
+        };
+        let suspects = (cx.metadata.groups().filter(|_| cx.config.revive))
+            .filter(|group| is_in_service(group) && has_no_trace_of(cx, replicas, *group));
+        let polls = |group| (group, self.suspects.get(&group).copied().unwrap_or(0));
+        self.suspects = suspects.map(polls).collect();
+        let silent = std::mem::take(&mut self.awaited);
+        if self.suspects.is_empty() {
+            return;
+        }
+        self.round = self.round.wrapping_add(1);
+        let may_complain = self.round.is_multiple_of(POLLS_PER_COMPLAINT);
+        let too_early =
+            Vec::from_iter(self.suspects.extract_if(.., |&id, _| !may_ask_about(cx, id)));
+        if may_complain && !too_early.is_empty() {
+            tracing::warn!(
+                groups = ?Vec::from_iter(too_early.into_iter().map(|(group, _)| group)),
+                "not reviving the group if no replica is left: every server must be up with the \
+                 new build, and for a partition the cluster's upgrade must be finalized"
+            );
+        }
+        let groups = Vec::from_iter(self.suspects.keys().copied());
+        if groups.is_empty() {
+            return;
+        }
+        if may_complain && !silent.is_empty() {
+            tracing::warn!(
+                ?groups,
+                servers = ?silent,
+                "not reviving the group if no replica is left: these servers have not answered; \
+                 start them, with empty data directories if their disks are lost"
+            );
+        }
+        self.version = cx.metadata.version;
+        self.awaited = cx.metadata.servers.keys().copied().collect();
+        for &server in &self.awaited {
+            let ask = RefoundingMessage::Ask { round: self.round, groups: groups.clone() };
+            cx.send(server, Message::Refounding(ask));
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        cx: &mut MemberContext,
+        replicas: &Replicas,
+        metadata_voter: &mut MetadataVoter,
+        changes: &mut MetadataChanges,
+        from: ServerId,
+        message: RefoundingMessage,
+    ) {
+        match message {
+            RefoundingMessage::Ask { round, mut groups } => {
+                groups.retain(|&group| has_no_trace_of(cx, replicas, group));
+                let answer =
+                    RefoundingMessage::Lacks { round, version: cx.metadata.version, groups };
+                cx.send(from, Message::Refounding(answer));
+            }
+            RefoundingMessage::Lacks { round, version, groups } if round == self.round => {
+                self.suspects.retain(|group, _| groups.contains(group));
+                let is_current = version == self.version && version == cx.metadata.version;
+                if is_current && self.awaited.remove(&from) && self.awaited.is_empty() {
+                    self.conclude(cx, changes);
+                }
+            }
+            RefoundingMessage::FoundMetadata { version, founder }
+                if (version, founder) == (cx.metadata.version, cx.groups.incarnation())
+                    && has_no_trace_of(cx, replicas, METADATA_GROUP) =>
+            {
+                metadata_voter.refound(cx)
+            }
+            RefoundingMessage::Lacks { .. } | RefoundingMessage::FoundMetadata { .. } => {}
+        }
+    }
+
+    /// Every server has answered that it lacks all of the suspects.
+    fn conclude(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
+        self.suspects.values_mut().for_each(|polls| *polls += 1);
+        for (group, _) in self.suspects.extract_if(.., |_, polls| *polls >= UNANIMOUS_POLLS) {
+            let Ok(mut origin) = changes::origin(cx, cx.metadata.voters(group), Bytes::new())
+            else {
+                continue;
+            };
+            if group == METADATA_GROUP {
+                let (to, founder) = origin.initial_members[0];
+                let found = RefoundingMessage::FoundMetadata { version: self.version, founder };
+                cx.send(to, Message::Refounding(found));
+            } else if cx.has_leader(METADATA_GROUP) {
+                tracing::error!(
+                    partition = %group,
+                    "no server has a replica, so the partition's vectors are given up for lost"
+                );
+                origin.losses = cx.metadata.losses(group) + 1;
+                changes.propose_unasked(cx, MetadataCommand::Refound(group, origin));
+            }
+        }
+    }
+}
+
+/// The poll is in format 4. No upgrade can be finalized without the metadata, so for that it is enough
+/// that every server can read the poll. Nothing of it is saved, so a roll-back stays possible.
+fn may_ask_about(cx: &MemberContext, group: PartitionId) -> bool {
+    let heartbeats = cx.liveness.heartbeats();
+    let readers = heartbeats.filter(|(_, beat)| beat.newest_format >= FormatVersion::SAFEGUARDS);
+    cx.format >= FormatVersion::SAFEGUARDS
+        || group == METADATA_GROUP && readers.count() == cx.metadata.servers.len()
+}
+
+fn has_no_trace_of(cx: &MemberContext, replicas: &Replicas, group: PartitionId) -> bool {
+    !cx.has_leader(group) && cx.groups.status(group).is_none() && !replicas.may_start(cx, group)
+}

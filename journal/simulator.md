@@ -58,7 +58,16 @@ The bugs that earlier runs found are in [bugs-found.md](bugs-found.md#the-simula
 | | | 6229 | Refilling a server one replica at a time outlasted the limit of 30 s. A server with few replicas now receives two at a time. |
 
 Since 1567302 each run on changed code has found one to three seeds like these, all of them about time and none a wrong answer. So other ranges of
-seeds are likely to hold a few more.
+seeds are likely to hold a few more. The 600 seeds from 9,200,000 at 28a1cac held two: [A10](bug-A10-jitter-taken-for-loss.md) and
+[W13](bug-W13-sifting-skipped-a-home.md).
+
+A run prints how often disks lost data. These are the counts for each 1,000 seeds, over 3,600 from 9,200,400:
+
+| | |
+|---|---|
+| Volumes rolled back | 386, of which 161 were started with every witness down |
+| Synced writes lost | 203 to blobs and 193 to logs. Only those that changed a file are counted. |
+| Two disks lost, and `--revive` | 273. The collection then took writes in 251, and was read-only in 22. |
 
 ## Planted bugs
 Each is a patch in `crates/sim/planted`. At 12996a2 `scripts/planted-bugs` caught all 38 that there were. This is the first seed that failed, and the check that failed it.
@@ -103,6 +112,10 @@ instead of the seeds. It has seen each test pass without the bug, and fail with 
 | `restarted-versions` | `an_ids_versions_go_on_rising_after_a_new_partition_has_taken_over_its_directory_entry` | An overwrite gets a lower version, and a search that meets both vectors prefers the old. The test checks the versions. |
 | `stale-observation` | `a_slow_linking_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile` | An edge points at a freed slot. |
 
+Four more have directed tests, because so few seeds reach them that a catch would depend on luck: `no-forwarding-pointers`,
+`repeated-message`, `stale-homes` and `unconfirmed-read`. Seeds 0 to 39 caught each of the other 33 at 28a1cac or soon after. So
+`SEEDS=40 scripts/planted-bugs` is a quick first pass. It spares most of the run with no bug planted.
+
 ## Where the test was wrong
 The checks of what clients are told have only been added to. Three things about availability were changed after they failed, and a
 second reader found two of the changes too lenient:
@@ -126,6 +139,7 @@ Seed 4657 at 04ffff0 left the fault model. It rolled a volume back while one pee
 that server without the witness. That is the [documented limit](old-disks.md#exactly-what-is-assumed) of the default, which the model includes only under
 `require_witness`. Such a server now stays down until the episode's other faults are over (0ef3688). That at first held back too much, and was narrowed twice:
 to images of a volume, and only while most servers are up (53082df), and then to starts at which no running server knows that the disk is old.
+Since [L1](bug-L1-old-disk.md) was fixed, nothing is held back.
 
 The check of zones excuses the removal of a voter whose replica is lost, and took any replica on the voter's server to be that one. But a server that had
 been wiped, rebuilt, and then given its first disk back holds a replica of an earlier member, and the voter is lost all the same. The check now

@@ -15,9 +15,8 @@ refused for lack of memory. And a round of reclaiming waited for every partition
 - The command `Excuse` lets a round go on without a partition that has been unable to commit for 30 s. The slots that it misses are
   kept as one bit each, and are added to its next `Condemn`s once it answers. `check` waits for that.
 
-Between its return and its sweep, such a partition has edges that lead to a free slot, which a search ignores, or to another vertex,
-which is just a poor edge. It then loses any good edge that it has made to a reused slot meanwhile, and links again as after any sweep.
-Those edges break promise 13, which is [W12](bug-W12-edges-after-a-long-outage.md).
+Until it has swept, such a partition's edges to those slots are revoked, which is the fix of [W12](bug-W12-edges-after-a-long-outage.md).
+It then loses any good edge that it has made to a reused slot meanwhile, and links again as after any sweep.
 
 **Tests.** `deleting_makes_room_on_a_server_whose_memory_is_full`, `a_change_of_cells_ends_even_though_memory_is_full`,
 `slots_level_off_while_a_partition_is_lost_and_no_edge_dangles_after_it_returns`, and

@@ -1,17 +1,30 @@
-# W12: a partition that returns after a long outage has dangling edges for a moment (open)
+# W12: a partition that returned after a long outage had dangling edges
 
-**How it showed.** By reading [H3](bug-H3-full-memory.md)'s fix, which caused it, and then in
-`known_issue_w12_a_partition_that_returns_after_long_answers_with_no_dangling_edge`. The other partitions go on freeing slots once one has
-had no majority for 30 s. When it returns, it gets its leases before it has been told which slots, and has swept its edges to them.
+**How it showed.** By reading [H3](bug-H3-full-memory.md)'s fix, which caused it. The other partitions go on freeing slots once one has been
+unable to commit for 30 s. When it returned, its edges to those slots were followed until it had swept them, even to a slot's next tenant. No hit was
+wrong, since each is read from its own partition, but promise 13 forbids such an edge.
 
-**What a user sees.** Nothing, as far as we have found. A walk ignores an edge to a free slot, an edge to a reused one is only a poor edge, and a
-hit is always read from its own partition. `check` waits for the sweep. But promise 13 forbids such an edge.
+**What cannot be done.** Let P be lost, Q free a slot that P points at, and then Q be lost and P return. P cannot learn what to remove. Either Q must
+not have freed the slot, which was H3, or P must stay silent although it has a majority, against promises 8 and 9. Even with Q up, keeping
+searches out of P until it has swept would outlast the grace period in a large partition. Nor would it help a P that was only cut off from Q, or
+had full disks, since that keeps its leases throughout.
 
-**Why it is open.** No fix was tried. Three things are wanted, and in general only two can be had. Let P be lost, Q free a slot that P points at,
-and then Q be lost and P return. Either Q must not have freed the slot, and so grows without bound during an outage, which was H3. Or P must
-stay silent until Q is back, although it has a majority, against promises 8 and 9. Or P has the edge.
+**Fix.** An edge is only ever followed in a replica of its far end, so that end can cancel it alone. The log entry that lets Q go on without P also
+*revokes* P's edges to the slots, before any is freed (`store/src/revoked_edges.rs`). A walk drops a revoked edge before it scores or counts
+it. After a hand-off it drops a remote candidate that is revoked for any partition that the baton has searched. The revocation ends when P's answer
+says that all of its replicas have swept. No clock or message is needed, and nothing waits.
 
-The usual case, in which Q is up, could be closed: P would keep searches out until every partition that it can reach has answered it, as
-a revived partition does ([W10](bug-W10-searches-after-a-revival.md)). That would lengthen the recovery from every long outage and restart.
+So the three bytes of such an edge stay in P's slab until the sweep, as a deleted record stays in its segment, but they lead nowhere.
 
-H3's fix stays, because the old bug was worse: one lost partition ended with every upsert refused, everywhere.
+**Tests.** `a_revoked_edge_is_followed_neither_on_its_own_server_nor_after_a_hand_off` shows what a walk does.
+`a_partition_that_returns_after_long_answers_with_no_dangling_edge` shows that every stored edge to a freed slot is revoked on every replica of that slot
+until it is gone, also when the slots are reused and a replica restarts. As an expected failure it counted stored edges, revoked or not, which by the
+argument above no fix could bring to zero in general. `saved_writes_survive_and_no_edge_dangles_after_long_outages_of_partitions` now also looks
+while partitions return. The simulator's check is unchanged, and allows no stored edge to a free slot at all.
+
+Its faults are too short for a partition to be excused, so for one trial that took 0.1 s instead of 30. Then 23 of 150 seeds had a stored edge to a free slot.
+With revoked edges left out, all of 300 seeds passed every check.
+
+**Cost.** Format 4's arrears also hold the slots that have been sent and not answered, and walks have a copy: two bits for each missed slot, in words of 64.
+A good edge that P makes to a reused slot is ignored too, until the sweep that removes it anyway. A step of a walk looks at one more list, which is
+usually empty. That was not measured.

@@ -166,6 +166,8 @@ pub(crate) struct LocalGraph<'a> {
     unfound: Vec<(usize, PartitionId, &'a VectorIndex)>,
     /// A cache of `index_of`, by the partition's position in the layout.
     indexes: Vec<Option<Option<&'a VectorIndex>>>,
+    /// The partitions of which any of `indexes` has revoked edges.
+    revoked_sources: Vec<PartitionId>,
     scratch: &'a mut Scratch,
 }
 
@@ -193,6 +195,7 @@ impl<'a> LocalGraph<'a> {
             codes: Vec::with_capacity(512),
             unfound: Vec::with_capacity(40),
             indexes: vec![None; layout.partitions.len()],
+            revoked_sources: Vec::new(),
             scratch,
         };
         local_graph.find_slabs(0..local_graph.scratch.spans.len());
@@ -290,8 +293,12 @@ impl<'a> LocalGraph<'a> {
         for (number, id) in numbers.zip(ids) {
             let Some(&position) = self.layout.cells.get(id.cell.0 as usize) else { continue };
             let Some(partition) = self.layout.partitions.get(position as usize) else { continue };
-            let index = &mut self.indexes[position as usize];
-            if let Some(index) = *index.get_or_insert_with(|| (self.index_of)(partition.id)) {
+            let look_up = || {
+                let index = (self.index_of)(partition.id)?;
+                self.revoked_sources.extend(index.revoked.sources());
+                Some(index)
+            };
+            if let Some(index) = *self.indexes[position as usize].get_or_insert_with(look_up) {
                 self.unfound.push((number, partition.id, index));
             }
         }
@@ -300,6 +307,19 @@ impl<'a> LocalGraph<'a> {
             slab.inspect(|slab| slab.prefetch_header());
             self.local_slabs[number] = slab.map(|slab| LocalSlab { slab, index, partition });
         }
+    }
+
+    /// Whether a replica that has been looked up has revoked any of a partition's edges.
+    #[inline]
+    pub fn has_revoked(&self, from: PartitionId) -> bool {
+        self.revoked_sources.contains(&from)
+    }
+
+    /// Whether a partition's edges to a vertex, which must have been looked up, are revoked. For a
+    /// vertex on another server, only a holder there can tell.
+    pub fn is_revoked(&self, from: PartitionId, to: WalkVertex) -> bool {
+        let local_slab = self.local_slabs[to.slab_number()];
+        local_slab.is_some_and(|local| local.index.revoked.contains(from, self.address(to)))
     }
 
     /// Whether a vertex's slab is on this server. The slot need not exist.

@@ -27,7 +27,7 @@ use crate::beam::{Beam, Candidate, Entrant};
 use crate::budget::slots_per_step;
 use crate::copies::Copies;
 use crate::effort::MAX_BEAM;
-use crate::local_graph::{LocalGraph, LockedReplicas, Scratch, WalkVertex};
+use crate::local_graph::{LocalGraph, LocalSlab, LockedReplicas, Scratch, WalkVertex};
 use crate::shortlist::Shortlist;
 use crate::stopping::{
     self, Assessment, EdgeCounts, Evidence, History, NearSlab, Question, RecordedAssessment,
@@ -486,7 +486,10 @@ impl<'a> Walk<'a> {
                     .iter()
                     .for_each(|edge| prefetch(&dictionary[edge.entry()]));
             }
-            stride.drain(..).for_each(|(vertex, score)| self.expand(vertex, score));
+            stride.iter().for_each(|&(vertex, score)| self.expand(vertex, score));
+            self.local_graph.look_up();
+            self.drop_revoked_edges(&stride);
+            stride.clear();
             self.follow_edges();
             if self.baton.result_set.trace.steps >= MAX_STEPS {
                 self.baton.result_set.partial = true;
@@ -503,9 +506,23 @@ impl<'a> Walk<'a> {
         self.local_graph.mention_neighbours(vertex, score, &mut self.edges);
     }
 
+    /// Removes those of `self.edges` that their far ends have revoked. They end with the edges of
+    /// `expanded`, in order.
+    fn drop_revoked_edges(&mut self, expanded: &[(WalkVertex, f32)]) {
+        let (graph, mut end) = (&self.local_graph, self.edges.len());
+        for &(vertex, _) in expanded.iter().rev() {
+            let LocalSlab { slab, partition, .. } = graph.local_slab(vertex);
+            let own = end - slab.edges(vertex.index()).len()..end;
+            end = own.start;
+            if graph.has_revoked(partition) {
+                let is_revoked = |&mut (to, _): &mut _| graph.is_revoked(partition, to);
+                self.edges.extract_if(own, is_revoked).for_each(drop);
+            }
+        }
+    }
+
     /// As [`Self::score_unseen`], for real edges, which the stopping rule counts.
     fn follow_edges(&mut self) {
-        self.local_graph.look_up();
         self.progress.edges.add_targets(&self.edges, self.local_graph.slab_count());
         self.score_unseen();
         self.progress.edges.add_outcome(self.repeats.len(), &self.scores);

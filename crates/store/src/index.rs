@@ -11,7 +11,7 @@ use trellis_types::{Address, Moment, Schema};
 use trellis_vector::Space;
 
 use crate::checkpoint::SavedLayers;
-use crate::{ForwardingPointers, Gate, Located, NoGate, Records};
+use crate::{ForwardingPointers, Gate, Located, NoGate, Records, RevokedEdges};
 
 /// One replica's graph and records. A clone is cheap, and is not affected by later changes.
 #[derive(Clone)]
@@ -23,6 +23,7 @@ pub struct VectorIndex {
     pub generation: u32,
     /// No vertex has been removed after this index of the partition's log.
     pub last_removal: u64,
+    pub revoked: RevokedEdges,
     pub(crate) saved: SavedLayers,
 }
 
@@ -31,7 +32,8 @@ impl VectorIndex {
     pub fn new(schema: Schema, mut graph: Graph) -> Self {
         graph.rotate_journal();
         let records = Records::new(schema);
-        Self { graph, records, generation: 0, last_removal: 0, saved: SavedLayers::default() }
+        let (revoked, saved) = Default::default();
+        Self { graph, records, generation: 0, last_removal: 0, revoked, saved }
     }
 
     /// Finds the record of the vertex at `address`, if that is live.

@@ -19,6 +19,7 @@ mod log;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "only a host makes one")]
 mod reader;
 mod records;
+mod revoked_edges;
 mod small_file;
 mod tiers;
 
@@ -37,4 +38,5 @@ pub use records::{
     Located, LostRecord, OwnedRecord, Record, RecordHandle, Records, RecordsInRam, SegmentEntry,
     SegmentWriter,
 };
+pub use revoked_edges::{RevokedEdges, SlotSet};
 pub use small_file::{read_small_file, write_small_file};

@@ -10,13 +10,15 @@
 //! A partition that has long been unable to answer is *excused*, since tombstones would otherwise
 //! fill the memory. Rounds go on without it, and record the slots that it has missed as its
 //! *arrears*. Once it answers, those are added to its next `Condemn`s. Until it has swept them, its
-//! edges to them lead nowhere, or to another vertex, which can cost a search only a wasted step.
+//! edges to them are *revoked*: every replica that frees such a slot first tells its walks that no
+//! edge of that partition leads there. That needs no message, so it holds whoever is up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{EdgeRef, SlabId};
+use trellis_store::{RevokedEdges, SlotSet};
 use trellis_types::format::Since;
 use trellis_types::{Address, CellId, PartitionId};
 
@@ -37,33 +39,24 @@ pub(crate) struct Reclaim {
     arrears: BTreeMap<PartitionId, Arrears>,
 }
 
-/// The slots that were freed without waiting for one partition, and that it has not been sent.
+/// The slots that were freed without waiting for one partition, and that it has not swept. Slots
+/// are reused, so this stays small however long the partition is away.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Arrears {
-    /// A bit for each slot, in words that are keyed by their first. Slots are reused, so this stays
-    /// small however long the partition is away.
-    words: BTreeMap<Address, u64>,
+    unsent: SlotSet,
+    /// Those in the `Condemn` that it has yet to answer.
+    sent: SlotSet,
     /// The partition has yet to answer the `Condemn` of a round that went on without it. It is sent
     /// no other meanwhile, because it keeps only one sweep for each owner.
     is_excused: bool,
 }
 
 impl Arrears {
-    fn add(&mut self, slots: &[Address]) {
-        for &Address { cell, slot } in slots {
-            *self.words.entry(Address { cell, slot: slot & !63 }).or_default() |= 1 << (slot & 63);
-        }
-    }
-
-    /// Removes about a round's worth of slots, and returns them with `others`, ascending.
-    fn take_with(&mut self, others: &[Address]) -> Arc<[Address]> {
-        let mut slots = others.to_vec();
-        while slots.len() < others.len() + MAX_ROUND_SLOTS
-            && let Some((first, word)) = self.words.pop_first()
-        {
-            let bits = (0..64).filter(|bit| word >> bit & 1 == 1);
-            slots.extend(bits.map(|bit| Address { slot: first.slot + bit, ..first }));
-        }
+    /// Counts about a round's worth of slots as sent, and returns them with `others`, ascending.
+    fn send_with(&mut self, others: &[Address]) -> Arc<[Address]> {
+        let mut slots = self.unsent.take(MAX_ROUND_SLOTS);
+        self.sent.add(&slots);
+        slots.extend(others);
         slots.sort_unstable();
         slots.dedup();
         slots.into()
@@ -117,6 +110,11 @@ impl Reclaim {
         self.round.iter().flat_map(|round| &round.unanswered).copied()
     }
 
+    pub fn revoked_edges(&self) -> RevokedEdges {
+        let unswept = |arrears: &Arrears| arrears.unsent.union(&arrears.sent);
+        self.arrears.iter().map(|(&partition, arrears)| (partition, unswept(arrears))).collect()
+    }
+
     pub fn has_arrears(&self) -> bool {
         !self.arrears.is_empty()
     }
@@ -142,25 +140,38 @@ impl PartitionState {
         for partition in BTreeSet::from_iter(self.partitions().iter().copied()) {
             let slots = match self.protocol.reclaim.arrears.get_mut(&partition) {
                 Some(arrears) if arrears.is_excused => {
-                    arrears.add(&slots);
+                    arrears.unsent.add(&slots);
                     continue;
                 }
-                Some(arrears) => arrears.take_with(&slots),
+                Some(arrears) => arrears.send_with(&slots),
                 None => slots.clone(),
             };
             unanswered.insert(partition);
             self.enqueue(partition, OutboxMessage::Condemn { epoch, slots });
         }
-        let reclaim = &mut self.protocol.reclaim;
-        reclaim.arrears.retain(|_, arrears| *arrears != Arrears::default());
-        reclaim.round = Some(ReclaimRound { slots, unanswered, freed: 0 });
+        self.protocol.reclaim.round = Some(ReclaimRound { slots, unanswered, freed: 0 });
+        if self.protocol.reclaim.has_arrears() {
+            self.revoke_edges();
+        }
     }
 
     pub(super) fn excuse(&mut self, partition: PartitionId) {
         let Reclaim { round, arrears, .. } = &mut self.protocol.reclaim;
-        if round.as_mut().is_some_and(|round| round.unanswered.remove(&partition)) {
-            arrears.entry(partition).or_default().is_excused = true;
+        if let Some(round) = round
+            && round.unanswered.remove(&partition)
+        {
+            let arrears = arrears.entry(partition).or_default();
+            arrears.is_excused = true;
+            arrears.sent.add(&round.slots);
+            self.revoke_edges();
         }
+    }
+
+    /// Shows the walks the arrears as they are now.
+    fn revoke_edges(&mut self) {
+        self.index.open_gate();
+        let revoked = self.protocol.reclaim.revoked_edges();
+        self.index.write().revoked = revoked;
     }
 
     pub(super) fn pack(&mut self, slab: Address) {
@@ -243,9 +254,15 @@ impl PartitionState {
     }
 
     pub(super) fn count_swept(&mut self, by: PartitionId, epoch: u64) {
-        let arrears = self.protocol.reclaim.arrears.get_mut(&by);
-        if arrears.is_some_and(|arrears| std::mem::take(&mut arrears.is_excused)) {
-            return;
+        let arrears = &mut self.protocol.reclaim.arrears;
+        if let Some(Arrears { unsent, is_excused, .. }) = arrears.remove(&by) {
+            if unsent != SlotSet::default() {
+                arrears.insert(by, Arrears { unsent, ..Arrears::default() });
+            }
+            self.revoke_edges();
+            if is_excused {
+                return;
+            }
         }
         assert_eq!(epoch, self.index.read().graph.epoch, "a round ends before the next begins");
         if let Some(round) = &mut self.protocol.reclaim.round {

@@ -10,7 +10,7 @@ use trellis_types::{PartitionId, ServerId};
 
 use crate::assert_sound;
 use crate::cluster::{Cluster, SERVERS, TIMEOUT};
-use crate::lost_partitions::finalize;
+use crate::lost_partitions::{assert_no_edge_dangles, finalize};
 
 const IDS: u64 = 300;
 
@@ -147,6 +147,9 @@ fn run_with_long_outages(seed: u64) {
             }
             cluster.run_for(Duration::from_millis(30));
             registers.values_mut().for_each(|register| _ = register.follow(&mut cluster));
+            if step < up_steps + 10 {
+                assert_no_edge_dangles(&cluster);
+            }
         }
         lost.into_iter().for_each(|server| cluster.restart(server));
     }

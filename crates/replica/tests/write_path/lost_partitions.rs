@@ -1,5 +1,6 @@
 //! What goes on in the other partitions while one has no majority.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_graph::SlotState;
@@ -72,33 +73,80 @@ fn known_issue_a4_inserts_that_are_stored_outside_a_lost_partition_are_saved() {
     assert!(refused.is_empty(), "known issue A4: {} of {far} inserts are refused", refused.len());
 }
 
-#[test]
-#[should_panic(expected = "known issue W12")]
-fn known_issue_w12_a_partition_that_returns_after_long_answers_with_no_dangling_edge() {
-    let (mut cluster, lost, other) = (Cluster::new(4), PartitionId(1), PartitionId(3));
-    finalize(&mut cluster);
-    insert(&mut cluster, 0..600);
-    assert_sound(&mut cluster, 600);
-    let dead = [0, 1].map(ServerId);
-    dead.into_iter().for_each(|server| cluster.crash(server));
-    cluster.run_for(Duration::from_secs(3));
-    cluster.write(deletes(0..600));
-    cluster.run_for(Duration::from_secs(100));
-    let freed = cluster.searchable(other).next().unwrap().read().graph.clone();
+/// Whether the slot has been freed, without a revocation of the edges of `from`, on every replica
+/// that may answer. One that lags may have yet to fill it.
+fn dangles(cluster: &Cluster, from: PartitionId, to: Address) -> bool {
+    let far_ends = || cluster.searchable(cluster.layout.owner(to.cell)).map(|index| index.read());
+    far_ends().count() == 3
+        && far_ends().all(|index| index.graph.state(to) == SlotState::Free)
+        && far_ends().any(|index| !index.revoked.contains(from, to))
+}
 
-    dead.into_iter().for_each(|server| cluster.restart(server));
-    finalize(&mut cluster);
-    let owners = cluster.layout.owners.clone();
-    let is_freed =
-        |&to: &Address| owners[to.cell.0 as usize] == other && freed.state(to) == SlotState::Free;
-    let mut dangling = 0;
-    for _ in 0..100 {
-        cluster.run_for(Duration::from_millis(100));
-        for index in cluster.searchable(lost) {
-            let graph = &index.read().graph;
-            let edges = graph.addresses(SlotState::Linked).flat_map(|from| graph.neighbours(from));
-            dangling = edges.filter(is_freed).count().max(dangling);
-        }
+/// The far ends of the edges of all replicas of a partition that may answer.
+fn targets(cluster: &Cluster, partition: PartitionId) -> BTreeSet<Address> {
+    let mut targets = BTreeSet::new();
+    for index in cluster.searchable(partition) {
+        let graph = &index.read().graph;
+        targets.extend(graph.addresses(SlotState::Linked).flat_map(|from| graph.neighbours(from)));
     }
-    assert_eq!(dangling, 0, "known issue W12");
+    targets
+}
+
+pub fn assert_no_edge_dangles(cluster: &Cluster) {
+    for &from in cluster.placement.keys() {
+        let dangling = targets(cluster, from).into_iter().find(|&to| dangles(cluster, from, to));
+        assert_eq!(dangling, None, "an edge of {from:?}");
+    }
+}
+
+#[test]
+fn a_partition_that_returns_after_long_answers_with_no_dangling_edge() {
+    for (is_refilled, other_restarts) in [(false, false), (true, false), (true, true)] {
+        let (mut cluster, lost, other) = (Cluster::new(4), PartitionId(1), PartitionId(3));
+        finalize(&mut cluster);
+        insert(&mut cluster, 0..600);
+        assert_sound(&mut cluster, 600);
+        let dead = [0, 1].map(ServerId);
+        dead.into_iter().for_each(|server| cluster.crash(server));
+        cluster.run_for(Duration::from_secs(3));
+        cluster.write(deletes(0..600));
+        cluster.run_for(Duration::from_secs(100));
+        let freed = cluster.searchable(other).next().unwrap().read().graph.clone();
+        if is_refilled {
+            let writes = upserts(&mut cluster, 600..1200);
+            cluster.write(writes);
+        }
+        if other_restarts {
+            cluster.servers.get_mut(&ServerId(3)).unwrap().checkpoint(other);
+            cluster.run_for(Duration::from_secs(1));
+            cluster.crash(ServerId(3));
+            cluster.restart(ServerId(3));
+            let loaded = cluster.servers[&ServerId(3)].partitions.index(other).unwrap();
+            assert!(loaded.read().revoked.sources().any(|source| source == lost));
+        }
+
+        dead.into_iter().for_each(|server| cluster.restart(server));
+        finalize(&mut cluster);
+        let owners = cluster.layout.owners.clone();
+        let is_freed = |&to: &Address| {
+            owners[to.cell.0 as usize] == other && freed.state(to) == SlotState::Free
+        };
+        // Otherwise good edges to the slots' new tenants would be made, and look like the old ones.
+        cluster.searches_fail = is_refilled;
+        let mut revoked = 0;
+        for _ in 0..1000 {
+            cluster.run_for(Duration::from_millis(10));
+            for to in targets(&cluster, lost).into_iter().filter(is_freed) {
+                for index in cluster.searchable(other) {
+                    assert!(index.read().revoked.contains(lost, to), "{to:?} would be followed");
+                    revoked += 1;
+                }
+            }
+        }
+        assert!(revoked > 0 && !targets(&cluster, lost).iter().any(is_freed));
+        cluster.searches_fail = false;
+        let live = cluster.list().unwrap().len();
+        assert_sound(&mut cluster, live);
+        assert!(cluster.searchable(other).all(|index| index.read().revoked.sources().count() == 0));
+    }
 }

@@ -109,6 +109,11 @@ impl Walk<'_> {
                     self.mark_searched(partition);
                 }
             }
+            // A candidate does not say whose edge led to it. It was one of the searched partitions'.
+            let graph = &self.local_graph;
+            for &from in self.baton.searched.iter().filter(|&&from| graph.has_revoked(from)) {
+                self.edges.retain(|&(to, _)| !graph.is_revoked(from, to));
+            }
             self.follow_edges();
             self.check_slice()?;
         }

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use trellis_graph::SlotState;
+use trellis_graph::{Neighbour, SlotState};
 use trellis_search::{EngineRequest, LinkingRequest};
 use trellis_standin::{DIM, exact_neighbours};
-use trellis_types::{Address, Metric, Moment, ServerId};
+use trellis_store::SlotSet;
+use trellis_types::{Address, CellId, Metric, Moment, PartitionId, ServerId};
+use trellis_vector::squared_distance;
 
-use crate::rig::{COLLECTION, request};
+use crate::rig::{COLLECTION, Rig, request};
 use crate::{
     BASE, BUILT, QUERIES, ROWS, build, home_partition, ids, insert, partition_of, queries, recall,
     replicas, rig_of,
@@ -104,7 +106,7 @@ fn linking_brings_back_near_points_from_several_partitions_but_not_the_vertex_it
     let partition = |address: Address| rig.layout.cells[address.cell.0 as usize];
     assert!(neighbours.iter().any(|neighbour| partition(neighbour.address) != partition(vertex)));
     let nearest = exact_neighbours(Metric::L2, DIM, &BASE, query, 1)[0][0].distance;
-    let found = trellis_vector::squared_distance(&neighbours[0].point, &point);
+    let found = squared_distance(&neighbours[0].point, &point);
     assert!((found / nearest - 1.0).abs() < 0.1, "{found} against {nearest}");
 }
 
@@ -121,4 +123,53 @@ fn linking_tells_a_vertex_that_is_alone_from_a_search_that_failed() {
     let partition = partition_of(&rig, vertex.cell);
     replicas(&rig, partition).for_each(|replica| replica.set_lease_until(Moment::ZERO));
     assert!(rig.link_via(via, linking()).is_none());
+}
+
+#[test]
+fn a_revoked_edge_is_followed_neither_on_its_own_server_nor_after_a_hand_off() {
+    for shares_server in [true, false] {
+        let mut rig = rig_of(&BUILT);
+        let query = &QUERIES[..DIM];
+        let (vertex, point) = (insert(&rig, ROWS, 1, query), rig.layout.space.point(query));
+        let from = partition_of(&rig, vertex.cell);
+        let via = rig.layout.servers_of(from)[0];
+        // The slot's new tenant is near the query, but only the edges of `from` lead to it.
+        let suits = |&cell: &CellId| {
+            let owner = partition_of(&rig, cell);
+            let has_from = |server| rig.layout.servers_of(from).contains(server);
+            let is_apart = !rig.layout.servers_of(owner).iter().any(has_from);
+            let is_beside = owner != from && rig.layout.servers_of(owner).contains(&via);
+            if shares_server { is_beside } else { is_apart }
+        };
+        let away = |&cell: &CellId| squared_distance(rig.layout.router.centroid(cell), &point);
+        let cells = (0..rig.layout.cells.len() as u32).map(CellId).filter(suits);
+        let cell = cells.min_by_key(|cell| away(cell).to_bits()).unwrap();
+        let (owner, stored) = (partition_of(&rig, cell), rig.layout.space.store(query).unwrap());
+        let tenants = replicas(&rig, owner).map(|shared| {
+            let mut index = shared.write();
+            let place = index.records.append(ROWS + 1, 1, &stored);
+            let tenant = index.graph.insert(cell, &point, place);
+            index.graph.link(tenant, &[]);
+            tenant
+        });
+        let tenant = tenants.last().unwrap();
+        for shared in replicas(&rig, from) {
+            let graph = &mut shared.write().graph;
+            for source in Vec::from_iter(graph.addresses(SlotState::Linked)) {
+                graph.link(source, &[Neighbour { address: tenant, distance: 0.0 }]);
+            }
+        }
+        let is_found_if_revoked_for = |rig: &mut Rig, partition| {
+            let mut slots = SlotSet::default();
+            slots.add(&[tenant]);
+            for shared in replicas(rig, owner) {
+                shared.write().revoked = [(partition, slots.clone())].into_iter().collect();
+            }
+            let linking =
+                LinkingRequest { collection: COLLECTION, vertex, point: point.clone(), count: 64 };
+            rig.link_via(via, linking).unwrap().iter().any(|found| found.address == tenant)
+        };
+        assert!(is_found_if_revoked_for(&mut rig, PartitionId(u32::MAX)), "{shares_server}");
+        assert!(!is_found_if_revoked_for(&mut rig, from), "shares a server: {shares_server}");
+    }
 }

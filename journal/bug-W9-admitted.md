@@ -26,11 +26,29 @@ have been reassigned during the poll. No clock is involved.
 
 **Cost.** `count_is_current` is false for as long as a generation reassigns vectors. The version in a report is new in format 4.
 
-## A machine that is paused with its clock: still open
-It wakes with a lease that its own clock says is good, while the others have waited it out and saved a delete. Nothing on that machine
-differs from a run with no pause, and a search can reach it before any other message does. So no rule that answers from local state alone
-can be right in both runs. Every search would have to hear from a majority of each partition that it uses, or writes would have to wait
-for a silent replica without limit, so that one dead server would stop them.
+## A machine that is paused with its clock: narrowed, and still open
+It wakes with a lease that its own clock says is good, while the others have waited it out and saved a delete. Leases use `CLOCK_BOOTTIME`, which
+counts through a stopped process and a suspended machine, but not through every pause of a virtual machine or a restored container.
+
+**Fix.** The server now heeds the two signs that it can get. Neither can lengthen a lease or shorten a grant.
+- *A peer's clock.* A heartbeat's echo says when one of this server's arrived there. If a later heartbeat shows that far more time has passed for the peer
+  since then than has passed here, the server drops all its grants (`Peers::shows_clock_stopped`). Delays cannot feign that. So stale answers end
+  with the first heartbeat from any peer.
+- *The date.* If it gains 40 ms on the clock, searches use no lease that was asked for before (`server/src/searcher/date_watch.rs`). Each search thread
+  looks before each turn, so a machine that is told the time as it wakes gives no stale search at all, even if it is cut off. A date that was merely
+  set looks the same, and must not show. So grantors are asked to answer at once, and searches wait for that, for up to 20 ms.
+
+A client's or a baton's time was not used. It would have to be compared with this server's, and then a wrong date would stop searches.
+
+**Tests.** `a_server_that_was_paused_with_its_clock_stops_answering_once_it_hears_a_peer`, `a_lease_that_is_in_doubt_is_renewed_in_one_round_trip`, and the
+two in `date_watch.rs`. No real virtual machine was paused.
+
+**Cost.** One byte in each group's heartbeat, in format 4, and three readings of a clock in each turn of a search thread. Before the upgrade is
+finalized a grant takes up to 100 ms, so if all servers' dates jump ahead at once, searches can be partial for that long.
+
+**What is left.** If all of its clocks stood still and no heartbeat has reached it, nothing on that machine differs from a run with no pause. So no
+rule that answers from local state alone can be right in both runs. Every search would have to hear from a majority of each partition that it uses, or
+writes would have to wait for a silent replica without limit, so that one dead server would stop them.
 
 The first of those was built and measured earlier ([read-leases.md](read-leases.md)): it took 1.6 times the CPU, and missed the rated
 load. It was not tried again. `known_issue_w9_...` shows the stale answer.

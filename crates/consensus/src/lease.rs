@@ -161,6 +161,11 @@ impl Leases {
         }
     }
 
+    /// Gives up the grants that this replica holds, which is always safe.
+    pub fn drop_held(&mut self) {
+        self.held.clear();
+    }
+
     /// Forgets the grants that nobody can be using any more.
     pub fn expire(&mut self, now: Moment) {
         self.given.retain(|_, given| given.until > now);

@@ -1,6 +1,6 @@
 //! What heartbeats tell about the other servers: who is up or slow, who leads, and who may answer.
 //!
-//! All of this is only a hint, apart from the list of servers. Nothing here decides what is committed, or whether an answer is up
+//! All of this is only a hint, apart from the list of servers. Nothing here decides what is committed, or that an answer is up
 //! to date.
 
 use std::cmp::Reverse;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_types::format::FormatVersion;
-use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, ticks};
+use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, despite_drift, ticks};
 use trellis_types::{Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -43,6 +43,8 @@ struct Peer {
     /// The peer's incarnation and its latest heartbeat.
     heard: Option<(Incarnation, ServerHeartbeat)>,
     heard_at: Moment,
+    /// By the latest echo: when this server sent a heartbeat, and when that arrived by the peer's clock.
+    last_trip: Option<(Moment, Stamp)>,
     silent_ticks: u32,
     /// All neighbours have been silent since this one was last heard, so the fault was probably here.
     is_silence_excused: bool,
@@ -277,6 +279,24 @@ impl Peers {
         }
     }
 
+    /// Whether a heartbeat shows that this server's clock has stood still, after `since`. It does if
+    /// far more time has passed for the peer since it got a message than has passed here since that was
+    /// sent. Delays can only hide this, and never feign it.
+    pub fn shows_clock_stopped(
+        &self,
+        from: ServerId,
+        heartbeat: &ServerHeartbeat,
+        now: Moment,
+        since: Option<Moment>,
+    ) -> bool {
+        let trip = self.peers.get(&from).and_then(|peer| peer.last_trip);
+        trip.is_some_and(|(sent, arrived)| {
+            Some(sent) > since
+                && arrived.boot_id == heartbeat.sent.boot_id
+                && heartbeat.sent.at - arrived.at > despite_drift(now - sent) + TICK
+        })
+    }
+
     pub fn handle_heartbeat(
         &mut self,
         from: ServerId,
@@ -297,6 +317,10 @@ impl Peers {
         }
         let echo = heartbeat.echo.filter(|echo| echo.sent.boot_id == now.boot_id);
         if let Some(echo) = echo {
+            let held_since =
+                heartbeat.sent.at.as_nanos().saturating_sub(echo.held.as_nanos() as u64);
+            let arrived = Stamp { at: Moment::from_nanos(held_since), ..heartbeat.sent };
+            peer.last_trip = Some((echo.sent.at, arrived));
             // At most one period of the holding time is subtracted. The next heartbeat was sent
             // then, so if the peer was still echoing this one after that, the next one was delayed.
             let period = if peer.shares_group { TICK } else { TICK * distant_ticks.into() };

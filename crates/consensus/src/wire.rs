@@ -190,6 +190,9 @@ pub(crate) struct GroupHeartbeat {
     pub asked: Option<Stamp>,
     pub grant: Option<Grant>,
     pub report: LeaseReport,
+    /// The sender doubts its lease, and wants the grant at once and not at the next tick.
+    #[serde(with = "Since::<4>")]
+    pub is_urgent: bool,
 }
 
 /// The Raft role of a heartbeat's sender. It is `Follower` only if the addressee is its leader.

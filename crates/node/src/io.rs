@@ -29,6 +29,8 @@ pub enum Input {
     /// The part of that load which is for clients' searches, and not for linking or the recall
     /// monitor.
     SearchLoad(f32),
+    /// The date has jumped ahead, so searches wait for new leases.
+    DateJumped,
     /// Hand over leadership, and then give [`Output::Stopped`].
     Shutdown,
 }

@@ -64,6 +64,8 @@ pub struct SharedIndex {
     index: RwLock<VectorIndex>,
     gate: Arc<dyn Gate>,
     lease_until_nanos: AtomicU64,
+    /// Searches do not trust a lease that ends by this time.
+    doubted_until_nanos: AtomicU64,
     settled: AtomicU64,
     leads: AtomicBool,
     has_had_lease: AtomicBool,
@@ -86,6 +88,7 @@ impl SharedIndex {
             index: RwLock::new(index),
             gate: Arc::new(NoGate),
             lease_until_nanos: AtomicU64::new(0),
+            doubted_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
             leads: AtomicBool::new(false),
             has_had_lease: AtomicBool::new(false),
@@ -195,7 +198,13 @@ impl SharedIndex {
 
     /// Whether a search that began by `now` may read the index.
     pub fn is_searchable(&self, now: Moment) -> bool {
-        now < self.lease_until() && !self.is_withheld.load(Ordering::SeqCst)
+        let doubted_until = Moment::from_nanos(self.doubted_until_nanos.load(Ordering::SeqCst));
+        now.max(doubted_until) < self.lease_until() && !self.is_withheld.load(Ordering::SeqCst)
+    }
+
+    /// Keeps searches out until the replica has a lease that ends after `until`.
+    pub fn doubt_lease(&self, until: Moment) {
+        self.doubted_until_nanos.fetch_max(until.as_nanos(), Ordering::SeqCst);
     }
 
     /// Until it has, no search can have read the index.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, STAGGER_TICKS};
 use trellis_types::{Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -44,6 +45,7 @@ pub(super) struct Timers {
     last_leader: u64,
     last_vote: (u64, u64),
     pub heartbeat_due: bool,
+    is_renewal_urgent: bool,
     /// This replica's applied index at each of the leader's latest heartbeats, oldest first. A
     /// member that is behind the oldest is lagging. The list does not advance while there is no
     /// leader, so no member counts as lagging for want of entries that nobody is sending.
@@ -245,10 +247,24 @@ impl Group {
         self.needs_advance = true;
     }
 
+    /// Asks for new grants, and to be answered at once.
+    pub fn renew_lease(&mut self) {
+        self.timers.is_renewal_urgent = true;
+        self.heartbeat_soon();
+    }
+
+    /// Answers nothing until it has new grants.
+    pub fn replace_lease(&mut self) {
+        self.leases.drop_held();
+        self.renew_lease();
+    }
+
     pub(super) fn heartbeat_if_due(&mut self, now: Moment, effects: &mut Effects) {
         if !std::mem::take(&mut self.timers.heartbeat_due) {
             return;
         }
+        let is_urgent = std::mem::take(&mut self.timers.is_renewal_urgent)
+            && effects.format >= FormatVersion::SAFEGUARDS;
         let raft = &self.node.raft;
         // A replica that is far behind may follow a leader that its membership has yet to include.
         let leader = self.leader();
@@ -268,6 +284,7 @@ impl Group {
                 asked: asks.then_some(Stamp { boot_id: self.boot_id, at: now }),
                 grant: self.leases.grant_for(to),
                 report: self.leases.report(&self.membership),
+                is_urgent,
             };
             self.send(to, GroupMessage::Heartbeat(heartbeat), effects);
         }
@@ -324,11 +341,13 @@ impl Group {
             && self.membership.may_hold_lease(from)
             && self.keeps_up(heartbeat.report.applied)
             && !self.slow.contains(&from.server)
-            && self.leases.grant(from, asked, now)
+            && (self.leases.grant(from, asked, now) || heartbeat.is_urgent)
         {
             self.heartbeat_soon();
         }
-        if let Some(grant) = heartbeat.grant {
+        if let Some(grant) = heartbeat.grant
+            && Some(grant.asked.at) > effects.clock_stopped_at
+        {
             self.leases.handle_grant(from, grant, self.boot_id);
         }
         self.leases.handle_report(from, heartbeat.report);

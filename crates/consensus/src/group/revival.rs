@@ -229,6 +229,7 @@ impl Group {
                 asked: None,
                 grant: None,
                 report: self.leases.report(&self.membership),
+                is_urgent: false,
             };
             self.send(to, GroupMessage::Heartbeat(heartbeat), effects);
         }

@@ -34,6 +34,12 @@ impl Groups {
         if let Some(heartbeat) = packet.heartbeat {
             self.hear_proxies(from, packet.claim, &heartbeat);
             let received = Stamp { boot_id: self.boot_id, at: now };
+            if self.peers.shows_clock_stopped(from, &heartbeat, now, self.effects.clock_stopped_at)
+            {
+                tracing::warn!(peer = %from, "this server's clock has stood still; it renews its leases");
+                self.effects.clock_stopped_at = Some(now);
+                self.groups.values_mut().for_each(Group::replace_lease);
+            }
             self.peers.handle_heartbeat(from, packet.claim.incarnation, heartbeat, received);
         }
         for envelope in packet.envelopes.into_iter().filter(|e| e.from.server == from) {
@@ -87,6 +93,11 @@ impl Groups {
             synced: self.effects.log.synced_position(),
             doubt,
         }
+    }
+
+    /// Has every lease renewed within a round trip, because the host doubts those that it has.
+    pub fn renew_leases(&mut self) {
+        self.groups.values_mut().for_each(Group::renew_lease);
     }
 
     /// `incarnation` is that of the witness, or `None` if its own disk is old.

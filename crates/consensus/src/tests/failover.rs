@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use trellis_types::timing::LEASE;
 use trellis_types::{PartitionId, ServerId};
 
-use super::cluster::{Cluster, GROUP, SYNC, ms};
+use super::cluster::{Cluster, DELAY, GROUP, SYNC, ms};
 use crate::Urgency;
 
 const GRACE: Duration = ms(2000);
@@ -29,6 +30,43 @@ fn writes_resume_within_the_grace_period_whoever_fails_and_however() {
             println!("fault {kind} on server {victim} stalled writes for {stall:?}");
             assert!(stall < GRACE);
         }
+    }
+}
+
+#[test]
+fn a_server_that_was_paused_with_its_clock_stops_answering_once_it_hears_a_peer() {
+    for (victim, pause) in (0..3).flat_map(|victim| [1500, 60_000].map(|pause| (victim, ms(pause))))
+    {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.run_for(ms(1000));
+        let wakes_at = cluster.now + pause;
+        cluster.isolate(victim);
+        cluster.freeze(victim, pause + Duration::from_nanos(1));
+        cluster.write();
+        cluster.run_for(wakes_at - cluster.now);
+        (cluster.servers[victim].clock_lag, cluster.servers[victim].is_misled) = (pause, true);
+        assert!(cluster.answers(victim));
+
+        // It is not heard, so it cannot catch up.
+        cluster.cuts.retain(|&(from, _)| from == victim);
+        cluster.run_for(ms(110));
+        cluster.servers[victim].is_misled = false;
+        cluster.keep("it answers nothing", ms(2000), |c| !c.answers(victim));
+        cluster.cuts.clear();
+        cluster.wait_until("it answers again", |c| c.answers(victim));
+    }
+}
+
+#[test]
+fn a_lease_that_is_in_doubt_is_renewed_in_one_round_trip() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    for server in (0..3).cycle().take(10) {
+        cluster.run_for(ms(230));
+        let asked = cluster.now;
+        cluster.act(server, |process| process.groups.renew_leases());
+        cluster.run_for(2 * DELAY);
+        let process = cluster.servers[server].process.as_ref().unwrap();
+        assert!(process.replicas[&GROUP].lease_until + ms(1) > asked + LEASE);
     }
 }
 

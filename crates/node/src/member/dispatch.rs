@@ -31,6 +31,7 @@ impl Member {
             }
             Input::Damaged(blob) => self.replicas.handle_bad_blob(cx, &blob),
             Input::Load(load) => cx.liveness.set_load(load),
+            Input::DateJumped => cx.groups.renew_leases(),
             Input::SearchLoad(load) => {
                 self.usage.set_search_load(load);
                 growth::pace_reassignments(cx, load);

@@ -20,6 +20,7 @@ use trellis_search::{
 use trellis_store::{Reader, RecordHandle};
 use trellis_types::Moment;
 
+use super::date_watch::Reading;
 use super::links::{self, Links};
 use super::spans::{Mark, Part, Spans};
 use super::stalls::StallWatch;
@@ -104,6 +105,7 @@ impl Driver {
                 tokio::task::yield_now().await;
                 events.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
             }
+            self.outwait_date_jump().await;
             let wake = self.turn(events.drain(..), due);
             // Reset the timer only if it has fired or must fire sooner. Waking too early is
             // harmless.
@@ -111,6 +113,20 @@ impl Driver {
                 timer_at = wake;
                 timer.as_mut().reset(Instant::now() + (wake - now()).min(MAX_SLEEP));
             }
+        }
+    }
+
+    /// After a jump of the date, waits a moment for new leases, and keeps searches out of the
+    /// replicas that have got none. Call this after taking a turn's events, and before handling any.
+    async fn outwait_date_jump(&self) {
+        let Shared { handle, date, .. } = &*self.shared;
+        let renew = || handle.inbox.input(Input::DateJumped);
+        while let Some(jump) = date.recent_jump(Reading::now(), renew) {
+            let view = handle.view.load_full();
+            if jump.is_dealt_with(view.collections.values().flat_map(|c| c.local.values()), now()) {
+                return;
+            }
+            sleep(Duration::from_millis(1)).await;
         }
     }
 

@@ -1,6 +1,7 @@
 //! The search threads. Each has its own runtime, API connections, baton connections, disk queue and
 //! [`Engine`](trellis_search::Engine), so a search never moves between the threads of one server.
 
+mod date_watch;
 mod driver;
 mod links;
 mod recall;
@@ -24,6 +25,7 @@ use trellis_search::{
 use trellis_store::Reader;
 use trellis_types::{Moment, ServerId};
 
+use self::date_watch::DateWatch;
 use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
 pub use self::recall::RecallMonitors;
@@ -43,6 +45,7 @@ struct Shared {
     handle: Arc<Handle>,
     api: Arc<Api>,
     gate: Arc<WalkGate>,
+    date: DateWatch,
 }
 
 enum SearcherEvent {
@@ -122,7 +125,8 @@ impl Searchers {
         gate: Arc<WalkGate>,
         read_depth: usize,
     ) -> io::Result<Self> {
-        let shared = Arc::new(Shared { handle, api: Arc::new(api), gate });
+        let shared =
+            Arc::new(Shared { handle, api: Arc::new(api), gate, date: DateWatch::default() });
         let mut searchers = Self::default();
         for number in 0..shared.handle.threads() as u16 {
             let runtime = Builder::new_current_thread().enable_all().build()?;

@@ -227,7 +227,8 @@ impl Cluster {
     fn check_leases(&self) {
         for (&group, history) in &self.histories {
             let settled = history.entry_at(history.settled);
-            for server in (0..self.servers.len()).filter(|&s| self.answers_for(s, group)) {
+            let is_checked = |&s: &usize| self.answers_for(s, group) && !self.servers[s].is_misled;
+            for server in (0..self.servers.len()).filter(is_checked) {
                 self.assert_fresh(server, group, settled);
             }
         }

@@ -38,6 +38,10 @@ pub struct Server {
     pub link_delay: Duration,
     /// Its clock's speed, in hundredths of the true one.
     pub clock_rate: u64,
+    /// For how long its clock has stood still.
+    pub clock_lag: Duration,
+    /// Its leases are not checked, because its clock has stood still and it cannot know yet.
+    pub is_misled: bool,
     /// The server halts when it is told to apply this entry.
     pub cannot_decode: &'static [u8],
     frozen_until: Moment,
@@ -112,6 +116,8 @@ impl Cluster {
             tail_bytes: 16 << 10,
             link_delay: Duration::ZERO,
             clock_rate: 100,
+            clock_lag: Duration::ZERO,
+            is_misled: false,
             cannot_decode: b"",
             frozen_until: Moment::ZERO,
         };
@@ -222,7 +228,8 @@ impl Cluster {
     }
 
     fn clock(&self, server: usize) -> Moment {
-        Moment::from_nanos(self.now.as_nanos() / 100 * self.servers[server].clock_rate)
+        let Server { clock_rate, clock_lag, .. } = self.servers[server];
+        Moment::from_nanos((self.now.as_nanos() - clock_lag.as_nanos() as u64) / 100 * clock_rate)
     }
 
     pub fn groups(&self, server: usize) -> &Groups {

@@ -27,4 +27,5 @@ host was badly overloaded, so the times are only rough.
 No server died, although one with a hard limit would have at 661 MiB.
 
 A read-only key at the client's own address could pass the limit on connections. The server then closed the client's lasting connection while
-it was idle, as [the guide](../docs/operations.md#limits) says it will, and 9 of 34 calls on it failed. From another address none did.
+it was idle, and 9 of 34 calls on it failed. From another address none did. That, and replayed hellos from the client's own address, have
+[since been mended](bug-S1-callers-with-no-key.md).

@@ -24,14 +24,30 @@ accepted, so the kernel's queue filled. Now hellos from addresses that have neve
 where the rule above applies, and none is answered if its caller has left.
 
 **What cannot be told apart.** A flood that stalls at the very stage where a newcomer is, from the newcomer's own address or from everywhere,
-displaces it if it stays there while some hundreds of newer connections arrive. A client stays at each for about one round trip. A flood of hellos
-from an address that has also shown a key can still fill the kernel's queue, and delay new connections, by 2.7 s in
-[one trial](attacks-on-the-limits.md). That is a known issue. Queueing those hellos too would free other addresses, but would turn away most
-new connections of the client that shares the flood's address, where now they only wait.
+displaces it if it stays there while some hundreds of newer connections arrive. A client stays at each for about one round trip.
 
-**Tests.** `hostile::strangers` in the tests of processes, and the tests of strangers in `server/src/connections/tests.rs`.
+**Hellos from a client's own address**, as behind one NAT or load balancer, are answered at once, and so could fill the kernel's queue. No client sends
+the same random bytes twice, so a copy of a recent hello is now closed before it is parsed. Hellos that all differ cannot be told from a client's, because
+a key is shown only after the handshake. **That is a known issue.** We tried giving each such address a credit of 1,024 hellos, which keys topped
+up, and queueing the rest. In floods of 5 s on loopback, a client with a key made new connections from the flood's address and from another:
+
+| Flood | Build | Served at the flood's address | The slowest from another |
+|---|---|---|---|
+| Copies, on 12,000 open sockets | before | 3 of 3, within 3.5 s | 3.5 s |
+| | with copies closed | 123 of 123, within 0.07 s | 0.07 s |
+| All different, on 12,000 | before | 3 of 3, within 3.1 s | 3.1 s |
+| | with the credit | 64 of 68, within 1.1 s | 0.8 s |
+| All different, on 3,000 | before | 35 of 35, within 0.14 s | 0.14 s |
+| | with the credit | **23 of 48** | 0.18 s |
+
+The server's queue is bounded, so it turned away clients that the kernel's had only delayed, even in a flood that had done no harm. The credit was taken out.
+
+**Keys at one address.** At the limit on connections, the server closed one from the address that had the most. So a read-only key could have the idle
+connections of another key at its address closed. It now takes one from the pair of address and key that has the most.
+
+**Tests.** `hostile::strangers` in the tests of processes, and the tests of strangers and of floods in `server/src/connections/tests.rs`.
 
 ## Cost
 A client's bytes now pass through a scanner that finds where headers end. Its time was not measured. A client with a wrong key and over 64
 calls at once on one connection sees the later ones fail as a broken connection. Handshakes still take the time of the thread that accepts
-connections, which does no searches.
+connections, which does no searches. Remembering hellos takes up to about half a MiB.

@@ -64,8 +64,16 @@ impl Keys {
     /// The right of the presented key, if it is known. The comparison takes constant time, so that
     /// timing does not reveal how much of a guess was right.
     pub fn right_of(&self, shown: &[u8]) -> Option<Right> {
-        let matches = self.0.iter().filter(|(_, key)| key.as_bytes().ct_eq(shown).into());
-        matches.map(|&(right, _)| right).min()
+        self.positions_of(shown).map(|position| self.0[position].0).min()
+    }
+
+    /// A number that tells the presented key from the others, if it is known.
+    pub fn number_of(&self, shown: &[u8]) -> Option<usize> {
+        self.positions_of(shown).min()
+    }
+
+    fn positions_of(&self, shown: &[u8]) -> impl Iterator<Item = usize> {
+        (0..self.0.len()).filter(move |&at| self.0[at].1.as_bytes().ct_eq(shown).into())
     }
 }
 

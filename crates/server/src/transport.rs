@@ -4,6 +4,7 @@
 
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +24,8 @@ use crate::connections::{ConnectionPermit, Stage};
 
 /// The first byte of every TLS connection.
 const TLS_HANDSHAKE: u8 = 0x16;
+/// Where the client's random bytes are in the first message of TLS.
+const HELLO_RANDOM: Range<usize> = 11..43;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -73,14 +76,17 @@ impl Transport {
         permit: &ConnectionPermit,
     ) -> io::Result<Option<Accepted>> {
         socket.set_nodelay(true)?;
-        let mut first = [0];
-        let Ok(1) = socket.peek(&mut first).await else { return Ok(None) };
-        let (stream, trust, first_byte) = match (&self.0, first) {
+        let mut first = [0; HELLO_RANDOM.end];
+        let Ok(peeked @ 1..) = socket.peek(&mut first).await else { return Ok(None) };
+        let (stream, trust, first_byte) = match (&self.0, [first[0]]) {
             (None, [TLS_HANDSHAKE]) => {
                 return Err(io::Error::other("it speaks TLS, and this server has no --tls"));
             }
             (None, [byte]) => (Either::Left(socket), Trust::Peer, byte),
             (Some(identity), [TLS_HANDSHAKE]) => {
+                if first[..peeked].get(HELLO_RANDOM).is_some_and(|bytes| permit.is_replay(bytes)) {
+                    return Err(io::Error::other("it replays another connection's TLS hello"));
+                }
                 let handshake = async {
                     let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
                     permit.await_handshake().await;

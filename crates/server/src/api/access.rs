@@ -26,6 +26,11 @@ pub fn trust(headers: &HeaderMap, connection: Trust, keys: Option<&Keys>) -> Tru
     }
 }
 
+/// Which key a request shows, if it shows a known one.
+pub fn key_number(headers: &HeaderMap, keys: Option<&Keys>) -> Option<usize> {
+    keys?.number_of(bearer(headers)?)
+}
+
 /// Fails unless a caller with this trust may make this request.
 pub fn admit<B>(request: &Request<B>, trust: Trust) -> Result<()> {
     let (code, message) = match (trust, needed(request.method(), request.uri().path())) {

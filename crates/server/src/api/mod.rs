@@ -167,8 +167,9 @@ impl ApiSession {
     ) -> BoxFuture<'static, Result<Response<ReplyBody>>> {
         self.connection.note_request(request.version() == Version::HTTP_2);
         let trust = access::trust(request.headers(), self.trust, self.api.keys.as_ref());
-        if trust >= Trust::Reader {
-            self.connections.recognize(&self.connection);
+        if trust >= Trust::Reader && self.connection.is_stranger() {
+            let key = access::key_number(request.headers(), self.api.keys.as_ref());
+            self.connections.recognize(&self.connection, key);
         }
         let waits = self.connection.is_stranger() && self.note_keyless_request();
         let is_importing = || self.api.handle.is_importing();

@@ -2,16 +2,16 @@
 //! neither, and how much memory it holds.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use trellis_types::Moment;
 
-use super::Budget;
+use super::{Budget, Caller};
 use crate::clock::now;
 use crate::refusals;
 
@@ -31,6 +31,8 @@ pub struct Connection {
     pub(super) is_stranger: AtomicBool,
     /// Whether it has reached [`Stage::Keyless`](super::Stage::Keyless).
     pub(super) is_keyless: AtomicBool,
+    /// The number of the first API key that it showed.
+    pub(super) key: OnceLock<usize>,
     calls: AtomicUsize,
     is_closing: AtomicBool,
     closing: Notify,
@@ -90,6 +92,7 @@ impl Connection {
             state: Mutex::new(state),
             is_stranger: AtomicBool::default(),
             is_keyless: AtomicBool::default(),
+            key: OnceLock::new(),
             calls: AtomicUsize::default(),
             is_closing: AtomicBool::default(),
             closing: Notify::new(),
@@ -119,6 +122,10 @@ impl Connection {
     pub fn note_request(&self, is_http2: bool) {
         let mut state = self.state.lock();
         (state.first_due_since, state.is_http2) = (None, is_http2);
+    }
+
+    pub(super) fn caller(&self) -> Caller {
+        (self.client.ip(), self.key.get().copied())
     }
 
     pub fn is_stranger(&self) -> bool {

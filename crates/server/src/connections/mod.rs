@@ -77,9 +77,12 @@ pub struct Connections {
     table: Mutex<ConnectionTable>,
 }
 
+/// An address, and the number of a key. Clients behind one NAT or load balancer differ only in the key.
+type Caller = (IpAddr, Option<usize>);
+
 #[derive(Default)]
 struct ConnectionTable {
-    by_address: FxHashMap<IpAddr, BTreeMap<u64, Arc<Connection>>>,
+    by_caller: FxHashMap<Caller, BTreeMap<u64, Arc<Connection>>>,
     count: usize,
     strangers: Strangers,
     next_number: u64,
@@ -167,9 +170,11 @@ impl Connections {
         }
     }
 
-    /// Makes a client of a stranger that has shown a key or a server's certificate.
-    pub fn recognize(&self, connection: &Connection) {
+    /// Makes a client of a stranger that has shown a key or a server's certificate. `key` is the
+    /// key's number.
+    pub fn recognize(&self, connection: &Connection, key: Option<usize>) {
         if connection.is_stranger() {
+            _ = key.map(|key| connection.key.set(key));
             connection.is_stranger.store(false, Relaxed);
             self.handshakes.note_familiar(connection.client.ip());
             let mut table = self.table.lock();
@@ -201,7 +206,7 @@ impl Connections {
         let mut table = self.table.lock();
         table.strangers.end_loans(self.stranger_places, now);
         let strangers = table.strangers.0.values().map(|stranger| &stranger.connection);
-        for connection in table.by_address.values().flat_map(BTreeMap::values).chain(strangers) {
+        for connection in table.by_caller.values().flat_map(BTreeMap::values).chain(strangers) {
             match connection.activity(now, SLOWEST_BYTES_PER_S) {
                 (Activity::Transferring, lag) if lag > TRANSFER_TIMEOUT => {
                     connection.close("it was too slow to send a request, or to read a reply");
@@ -229,20 +234,20 @@ impl ConnectionTable {
             self.evict(now());
         }
         self.count += 1;
-        let crowd = self.by_address.entry(connection.client.ip()).or_default();
+        let crowd = self.by_caller.entry(connection.caller()).or_default();
         crowd.insert(connection.number, connection);
     }
 
-    /// Evicts a connection from the IP address that has the most, so that a flooding client
+    /// Evicts a connection from the [`Caller`] that has the most, so that a flooding client
     /// displaces only its own. It prefers a connection in the middle of a transfer, then an idle
     /// one, and last one with a request in progress. Within each class it takes the one that has
     /// been in that state longest.
     ///
     /// The exception is that transfers come last while they are at most about a quarter of the
-    /// address's connections. Every new connection begins as a transfer, so in a table full of idle
+    /// caller's connections. Every new connection begins as a transfer, so in a table full of idle
     /// connections each new one would otherwise evict the one before it.
     fn evict(&mut self, now: Moment) {
-        let Some(crowd) = self.by_address.values().max_by_key(|crowd| crowd.len()) else { return };
+        let Some(crowd) = self.by_caller.values().max_by_key(|crowd| crowd.len()) else { return };
         let activity = |connection: &Connection| connection.activity(now, SLOWEST_BYTES_PER_S);
         let activities: Vec<_> = crowd.iter().map(|(&number, c)| (number, activity(c))).collect();
         let transfers =
@@ -254,15 +259,15 @@ impl ConnectionTable {
         if let Some(&(number, _)) = victim {
             let connection = crowd[&number].clone();
             connection.close("a newer connection needed its place; see --max-connections");
-            self.remove(connection.client.ip(), number);
+            self.remove(connection.caller(), number);
         }
     }
 
-    fn remove(&mut self, address: IpAddr, number: u64) {
-        let Some(crowd) = self.by_address.get_mut(&address) else { return };
+    fn remove(&mut self, caller: Caller, number: u64) {
+        let Some(crowd) = self.by_caller.get_mut(&caller) else { return };
         self.count -= usize::from(crowd.remove(&number).is_some());
         if crowd.is_empty() {
-            self.by_address.remove(&address);
+            self.by_caller.remove(&caller);
         }
     }
 }
@@ -270,6 +275,11 @@ impl ConnectionTable {
 impl ConnectionPermit {
     pub fn note_stage(&self, stage: Stage) {
         self.connections.note_stage(&self.connection, stage);
+    }
+
+    /// Whether another connection has lately begun its handshake with the same random bytes.
+    pub fn is_replay(&self, random: &[u8]) -> bool {
+        self.connections.handshakes.is_replay(random)
     }
 
     /// Waits until the first message of this connection's handshake may be answered.
@@ -285,7 +295,7 @@ impl Drop for ConnectionPermit {
         self.connection.abandon();
         let (mut table, number) = (self.connections.table.lock(), self.connection.number);
         table.strangers.0.remove(&number);
-        table.remove(self.connection.client.ip(), number);
+        table.remove(self.connection.caller(), number);
     }
 }
 

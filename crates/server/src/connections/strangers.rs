@@ -5,11 +5,13 @@
 //! is the one that looks most like part of a flood. See journal/bug-S1-callers-with-no-key.md.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use trellis_types::Moment;
 
@@ -30,6 +32,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// How many connections may be accepted for each handshake with an unfamiliar address.
 const ACCEPTS_PER_HANDSHAKE: usize = 16;
 const MAX_FAMILIAR: usize = 4096;
+const REMEMBERED_HELLOS: u64 = 1 << 14;
 
 /// How far a stranger has got. A flood that stalls at one stage displaces nobody at the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +121,9 @@ fn octets(address: IpAddr) -> [u8; 16] {
 pub struct Handshakes {
     /// Addresses from which a key or a server's certificate has been shown.
     familiar: Mutex<BTreeSet<IpAddr>>,
+    /// The hashes of recent hellos' random bytes, each in the place that it names.
+    hellos: Mutex<FxHashMap<u64, u64>>,
+    hasher: RandomState,
     pub(super) queue: tokio::sync::Mutex<()>,
 }
 
@@ -128,6 +134,13 @@ impl Handshakes {
             familiar.clear();
         }
         familiar.insert(address);
+    }
+
+    /// Remembers a hello's random bytes, and returns whether they were known. No client sends the
+    /// same twice, so a flood of copies can be told from the clients at its own address.
+    pub fn is_replay(&self, random: &[u8]) -> bool {
+        let hash = self.hasher.hash_one(random);
+        self.hellos.lock().insert(hash % REMEMBERED_HELLOS, hash) == Some(hash)
     }
 
     /// Waits until a handshake with `address` may be answered.

@@ -161,7 +161,7 @@ fn strangers_have_a_few_places_of_their_own_and_displace_no_client() {
     let connections = secured(400);
     let client = |_| {
         let permit = stranger(&connections, 1, Stage::Secured);
-        connections.recognize(&permit.connection);
+        connections.recognize(&permit.connection, None);
         permit
     };
     let clients: Vec<_> = (0..400).map(client).collect();
@@ -239,7 +239,7 @@ fn frames_that_have_waited_at_once_stay_charged_and_those_that_were_taken_in_tur
 #[test]
 fn handshakes_queue_unless_their_address_has_shown_a_key_or_a_certificate() {
     let connections = secured(400);
-    connections.recognize(&stranger(&connections, 1, Stage::Secured).connection);
+    connections.recognize(&stranger(&connections, 1, Stage::Secured).connection, None);
     stranger(&connections, 2, Stage::Peer);
     let _flood = connections.handshakes.queue.try_lock().unwrap();
     let is_answered = |address| {
@@ -252,11 +252,30 @@ fn handshakes_queue_unless_their_address_has_shown_a_key_or_a_certificate() {
 #[should_panic(expected = "known issue S1")]
 fn known_issue_s1_a_flood_of_hellos_queues_even_if_its_address_has_shown_a_key() {
     let connections = secured(400);
-    connections.recognize(&stranger(&connections, 1, Stage::Secured).connection);
+    connections.recognize(&stranger(&connections, 1, Stage::Secured).connection, None);
     let _queue = connections.handshakes.queue.try_lock().unwrap();
     let is_answered_at_once = |_: &u32| {
         stranger(&connections, 1, Stage::Connected).await_handshake().now_or_never().is_some()
     };
     let answered = (0..4096).take_while(is_answered_at_once).count();
     assert!(answered < 4096, "known issue S1: the kernel's queue waits for every one");
+}
+
+#[test]
+fn a_flood_with_one_key_spares_the_idle_connections_of_another_key_at_its_address() {
+    let connections = secured(100);
+    let idle_with = |key| {
+        let permit = stranger(&connections, 1, Stage::Secured);
+        permit.connection.note_request(false);
+        connections.recognize(&permit.connection, Some(key));
+        permit
+    };
+    let lasting = [0; 8].map(idle_with);
+    let mut flood = Vec::new();
+    for _ in 0..1000 {
+        flood.push(idle_with(1));
+        flood.retain(|permit| !permit.connection.is_closing());
+        assert!(lasting.iter().all(|permit| !permit.connection.is_closing()));
+    }
+    assert_eq!(flood.len(), 92);
 }

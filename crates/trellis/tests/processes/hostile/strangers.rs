@@ -115,3 +115,12 @@ fn no_body_is_asked_of_a_caller_with_no_key() {
     let request = b"POST /healthz HTTP/1.1\r\nContent-Length: 9999\r\nExpect: 100-continue\r\n\r\n";
     assert_eq!(status_of(&Secured::start().target.send(request)), 405);
 }
+
+#[test]
+fn a_replayed_hello_is_not_answered() {
+    let (server, mut hello) = (Secured::start(), Vec::new());
+    server.connect().conn.write_tls(&mut hello).unwrap();
+    let is_answered = || server.target.send(&hello).read_exact(&mut [0]).is_ok();
+    assert!(is_answered() && !is_answered());
+    assert!(server.lists(&mut server.connect()));
+}

@@ -195,16 +195,19 @@ pub enum LongVectorsMessage {
     Announce(u64),
     Want,
     List(Arc<LongVectors>),
-    /// The answer to `Want` from a server that has no list in use. Since format 4.
+    /// The answer to `Recall`, without the lists that the asker has. Since format 4.
     LastSeen(Option<LastSeen>),
+    /// Asks about a partition that is not serving, giving the digests of the lists that the sender
+    /// has. Since format 4.
+    Recall(Vec<u64>),
 }
 
 /// The state in which a server last saw a partition.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum LastSeen {
     Serving,
-    /// It took no writes, and these were its longest vectors.
-    Lost(Arc<LongVectors>),
+    /// It took no writes, and these are all the lists that the server has found of it since.
+    Lost(Vec<Arc<LongVectors>>),
 }
 
 /// About groups that may have lost all of their replicas.

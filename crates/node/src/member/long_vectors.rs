@@ -22,7 +22,7 @@ use super::MemberContext;
 use super::collections::Open;
 use super::lost_lists::{LostLists, SavedLists, is_silent};
 use crate::Channel;
-use crate::wire::{LastSeen, LongVectorsMessage, Message};
+use crate::wire::{LongVectorsMessage, Message};
 
 /// Repeating the announcements makes up for any message that was lost.
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(500);
@@ -84,10 +84,10 @@ impl LongVectorLists {
 
     /// Saves the lists of lost partitions, and decides which saved lists are used.
     pub fn review_lost(&mut self, cx: &mut MemberContext) {
-        self.lost.observe(cx, &self.lists);
         let recall = |id| Some((id, self.lost.recall(cx, id, self.lists.get(&id))?));
         let recalled = cx.collections.values().flat_map(by_dot).filter_map(recall).collect();
         self.is_unpublished |= std::mem::replace(&mut self.recalled, recalled) != self.recalled;
+        self.lost.observe(cx, &self.lists, &self.recalled);
     }
 
     pub fn handle_saved(&mut self, cx: &mut MemberContext, is_saved: bool) {
@@ -105,21 +105,34 @@ impl LongVectorLists {
             by_dot(open).map(move |partition| (partition, is_in_use))
         });
         for (partition, is_in_use) in Vec::from_iter(partitions) {
-            let (mut servers, mut asked) = (Vec::from_iter(cx.servers_serving(partition)), vec![]);
+            let mut servers = Vec::from_iter(cx.servers_serving(partition));
             if servers.is_empty() && is_in_use {
                 servers = cx.liveness.live_servers();
                 if cx.format >= FormatVersion::SAFEGUARDS {
-                    asked = self.lost.unheard(cx, partition);
+                    self.ask_about_lost(cx, partition);
                 }
             }
-            if asked.is_empty() && self.is_unlisted(partition) {
-                let next = servers.get(self.attempts % servers.len().max(1));
-                asked.extend(next.filter(|&&server| server != cx.me));
-            }
-            for server in asked {
+            let next = servers.get(self.attempts % servers.len().max(1));
+            if let Some(&server) = next.filter(|&&to| to != cx.me && self.is_unlisted(partition)) {
                 cx.send(server, Message::LongVectors(partition, LongVectorsMessage::Want));
                 self.ask_at = cx.now + ASK_AGAIN_AFTER;
             }
+        }
+    }
+
+    /// Asks the servers that have yet to answer, or else the next in turn. An old answer is not
+    /// enough, as the partition may have come and gone while this server was cut off or paused.
+    fn ask_about_lost(&mut self, cx: &mut MemberContext, partition: PartitionId) {
+        let mut asked = self.lost.unheard(cx, partition);
+        if asked.is_empty() {
+            let peers = Vec::from_iter(cx.liveness.live_peers());
+            asked.extend(peers.get((self.attempts + cx.me.0 as usize) % peers.len().max(1)));
+        }
+        let known = Vec::from_iter(self.lost.known(partition).into_keys());
+        for server in asked {
+            let recall = LongVectorsMessage::Recall(known.clone());
+            cx.send(server, Message::LongVectors(partition, recall));
+            self.ask_at = cx.now + ASK_AGAIN_AFTER;
         }
     }
 
@@ -150,9 +163,11 @@ impl LongVectorLists {
         let answer = match (message, own) {
             (LongVectorsMessage::Want, own) => match own.or(self.lists.get(&partition)) {
                 Some(list) => LongVectorsMessage::List(list.clone()),
-                None if cx.format < FormatVersion::SAFEGUARDS => return,
-                None => LongVectorsMessage::LastSeen(self.lost.last_seen(partition).cloned()),
+                None => return,
             },
+            (LongVectorsMessage::Recall(known), _) => {
+                LongVectorsMessage::LastSeen(self.lost.last_seen(partition, &known))
+            }
             (LongVectorsMessage::LastSeen(seen), None) => {
                 return self.lost.handle_answer(from, partition, seen);
             }
@@ -160,12 +175,10 @@ impl LongVectorLists {
                 LongVectorsMessage::Want
             }
             (LongVectorsMessage::List(list), None) => {
-                let is_silent = is_silent(cx, partition);
-                if !is_silent || !self.lists.contains_key(&partition) {
+                if is_silent(cx, partition) && self.lists.contains_key(&partition) {
+                    self.lost.add(partition, list);
+                } else {
                     self.keep(partition, &list);
-                }
-                if is_silent {
-                    self.lost.handle_answer(from, partition, Some(LastSeen::Lost(list)));
                 }
                 return;
             }

@@ -8,6 +8,9 @@
 //! A server may have been down or cut off while the partition was serving. So the saved lists count
 //! only when every live server has said what it last saw, and none last saw the partition serving.
 //! Searches then use all of them. So do those of a server that still has a list of its own.
+//!
+//! No server can tell which of two lists is the later. So each saves all that it uses, adds that of
+//! its own replica, and keeps asking the others in turn whether they have more.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -54,8 +57,16 @@ pub struct LostLists {
     own: SavedLists,
     is_unsaved: bool,
     is_saving: bool,
-    /// What other servers last saw of the partitions that are not serving.
-    answers: BTreeMap<PartitionId, BTreeMap<ServerId, Option<LastSeen>>>,
+    answers: BTreeMap<PartitionId, Answers>,
+}
+
+/// What other servers have said of a partition that is not serving.
+#[derive(Default)]
+struct Answers {
+    /// For each that has answered, whether it last saw the partition serving.
+    saw_serving: BTreeMap<ServerId, bool>,
+    /// By their digests.
+    lists: BTreeMap<u64, Arc<LongVectors>>,
 }
 
 impl LostLists {
@@ -63,15 +74,30 @@ impl LostLists {
         Self { own, is_unsaved: false, is_saving: false, answers: BTreeMap::new() }
     }
 
-    pub fn last_seen(&self, partition: PartitionId) -> Option<&LastSeen> {
-        self.own.partitions.get(&partition)
+    /// What this server last saw of a partition, without the lists whose digests are `known`.
+    pub fn last_seen(&self, partition: PartitionId, known: &[u64]) -> Option<LastSeen> {
+        let mut seen = self.own.partitions.get(&partition)?.clone();
+        if let LastSeen::Lost(lists) = &mut seen {
+            lists.retain(|list| !known.contains(&list.digest()));
+        }
+        Some(seen)
     }
 
-    /// Notes which partitions are serving, and the `lists` of those that are not.
+    /// The lists of a partition that this server has saved or been sent, by their digests.
+    pub fn known(&self, partition: PartitionId) -> BTreeMap<u64, Arc<LongVectors>> {
+        let mut known = self.answers.get(&partition).map(|a| a.lists.clone()).unwrap_or_default();
+        if let Some(LastSeen::Lost(saved)) = self.own.partitions.get(&partition) {
+            known.extend(saved.iter().map(|list| (list.digest(), list.clone())));
+        }
+        known
+    }
+
+    /// Notes which partitions are serving, and saves the lists of those that are not.
     pub fn observe(
         &mut self,
         cx: &mut MemberContext,
         lists: &BTreeMap<PartitionId, Arc<LongVectors>>,
+        recalled: &BTreeMap<PartitionId, Vec<Arc<LongVectors>>>,
     ) {
         self.answers.retain(|id, _| cx.metadata.partitions.contains_key(id) && is_silent(cx, *id));
         if cx.format < FormatVersion::SAFEGUARDS {
@@ -79,17 +105,16 @@ impl LostLists {
         }
         self.own.partitions.retain(|id, _| cx.metadata.partitions.contains_key(id));
         for id in cx.collections.values().flat_map(by_dot) {
-            let seen = match lists.get(&id) {
-                Some(list) if is_lost(cx, id) => LastSeen::Lost(list.clone()),
+            let seen = match (recalled.get(&id), lists.get(&id)) {
+                (Some(recalled), _) => LastSeen::Lost(recalled.clone()),
                 _ if is_silent(cx, id) => continue,
+                // A lone replica answers searches until its lease runs out.
+                (_, Some(list)) if has_minority_up(cx, id) => LastSeen::Lost(vec![list.clone()]),
                 _ => LastSeen::Serving,
             };
-            if cx.metadata.partitions.contains_key(&id) && self.last_seen(id) != Some(&seen) {
-                let earlier = self.own.partitions.insert(id, seen);
-                // The list that was saved may be newer than the one that a peer has given.
-                if is_silent(cx, id) && matches!(earlier, Some(LastSeen::Lost(_))) {
-                    self.answers.entry(id).or_default().insert(cx.me, earlier);
-                }
+            let is_news = self.own.partitions.get(&id) != Some(&seen);
+            if is_news && cx.metadata.partitions.contains_key(&id) {
+                self.own.partitions.insert(id, seen);
                 self.is_unsaved = true;
             }
         }
@@ -120,12 +145,20 @@ impl LostLists {
         partition: PartitionId,
         seen: Option<LastSeen>,
     ) {
-        self.answers.entry(partition).or_default().insert(from, seen);
+        let answers = self.answers.entry(partition).or_default();
+        answers.saw_serving.insert(from, seen == Some(LastSeen::Serving));
+        if let Some(LastSeen::Lost(lists)) = seen {
+            lists.into_iter().for_each(|list| self.add(partition, list));
+        }
+    }
+
+    pub fn add(&mut self, partition: PartitionId, list: Arc<LongVectors>) {
+        self.answers.entry(partition).or_default().lists.insert(list.digest(), list);
     }
 
     /// The live servers that have yet to say what they last saw of a partition.
     pub fn unheard(&self, cx: &MemberContext, partition: PartitionId) -> Vec<ServerId> {
-        let answers = self.answers.get(&partition);
+        let answers = self.answers.get(&partition).map(|answers| &answers.saw_serving);
         let is_unheard = |server: &ServerId| answers.is_none_or(|all| !all.contains_key(server));
         cx.liveness.live_peers().filter(is_unheard).collect()
     }
@@ -138,19 +171,28 @@ impl LostLists {
         id: PartitionId,
         in_use: Option<&Arc<LongVectors>>,
     ) -> Option<Vec<Arc<LongVectors>>> {
-        if !is_silent(cx, id) || in_use.is_none() && !self.unheard(cx, id).is_empty() {
+        let is_reliable = || {
+            let mut answers =
+                self.answers.get(&id).into_iter().flat_map(|a| a.saw_serving.values());
+            self.unheard(cx, id).is_empty()
+                && self.own.partitions.get(&id) != Some(&LastSeen::Serving)
+                && answers.all(|saw_serving| !saw_serving)
+                && !self.known(id).is_empty()
+        };
+        if !is_silent(cx, id) || in_use.is_none() && !is_reliable() {
             return None;
         }
-        let answers = self.answers.get(&id).into_iter().flat_map(BTreeMap::values).flatten();
-        let mut lists = BTreeMap::from_iter(in_use.map(|list| (list.digest(), list.clone())));
-        for seen in self.last_seen(id).into_iter().chain(answers) {
-            match seen {
-                LastSeen::Lost(list) => _ = lists.insert(list.digest(), list.clone()),
-                LastSeen::Serving => _ = in_use?,
-            }
-        }
-        (!lists.is_empty()).then(|| lists.into_values().collect())
+        let mut lists = self.known(id);
+        let own = in_use.into_iter().chain(final_list_of_replica(cx, id));
+        lists.extend(own.map(|list| (list.digest(), list.clone())));
+        Some(lists.into_values().collect())
     }
+}
+
+/// The list of this server's replica of a partition, once that has no more writes to apply.
+fn final_list_of_replica(cx: &MemberContext, id: PartitionId) -> Option<&Arc<LongVectors>> {
+    let is_final = has_minority_up(cx, id) && !cx.liveness.condition(cx.me)?.unloaded.contains(&id);
+    cx.partitions.long_vectors().find(|&(of, _)| of == id && is_final).map(|(_, list)| list)
 }
 
 /// Whether no replica of a partition answers searches.
@@ -158,11 +200,10 @@ pub fn is_silent(cx: &MemberContext, partition: PartitionId) -> bool {
     cx.servers_serving(partition).next().is_none()
 }
 
-/// Whether a partition takes no writes. A lone replica answers searches until its lease runs out.
-fn is_lost(cx: &MemberContext, partition: PartitionId) -> bool {
+fn has_minority_up(cx: &MemberContext, partition: PartitionId) -> bool {
     let voters = cx.metadata.voters(partition);
     let up = voters.iter().filter(|&&server| cx.liveness.is_up(server)).count();
-    2 * up <= voters.len() || is_silent(cx, partition)
+    2 * up <= voters.len()
 }
 
 #[cfg(test)]

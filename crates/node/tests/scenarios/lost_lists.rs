@@ -86,6 +86,46 @@ fn a_server_that_was_cut_off_learns_of_a_lost_partitions_later_vectors_from_the_
 }
 
 #[test]
+fn an_outdated_list_does_not_displace_a_later_one_in_rolling_restarts() {
+    for outdated in ["a", "d", "e"] {
+        let (mut cluster, collection) = cluster();
+        cut_off(&mut cluster, outdated);
+        save(&mut cluster, collection, 5.0);
+        cluster.run_for(1);
+        lose_majority(&mut cluster);
+        cluster.run_for(2);
+        cluster.cuts.clear();
+        cluster.run_for(2);
+        let others = ["a", "d", "e"].into_iter().filter(|&at| at != outdated);
+        for address in others.cycle().take(4).chain([outdated]) {
+            restart(&mut cluster, &[address]);
+            assert_eq!(longest(&cluster, address, collection), Some(5.0), "{outdated}, {address}");
+        }
+    }
+}
+
+#[test]
+fn a_server_that_missed_a_lost_partitions_return_and_second_loss_asks_for_its_list_again() {
+    for is_frozen in [false, true] {
+        let (mut cluster, collection) = cluster();
+        let disks = ["b", "c"].map(|address| (address, cluster.kill(address)));
+        cluster.run_for(3);
+        let frozen = is_frozen.then(|| cluster.hosts.remove_entry("d").unwrap());
+        cut_off(&mut cluster, "d");
+        disks.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
+        cluster.until_ready("b");
+        save(&mut cluster, collection, 5.0);
+        cluster.run_for(1);
+        lose_majority(&mut cluster);
+        cluster.run_for(2);
+        cluster.cuts.clear();
+        cluster.hosts.extend(frozen);
+        cluster.run_for(2);
+        assert_eq!(longest(&cluster, "d", collection), Some(5.0), "frozen: {is_frozen}");
+    }
+}
+
+#[test]
 fn a_saved_list_is_not_used_if_a_server_last_saw_its_partition_serving() {
     let (mut cluster, collection) = cluster();
     cut_off(&mut cluster, "a");
@@ -115,5 +155,48 @@ fn known_issue_a3_a_list_outlasts_a_failure_of_all_from_which_a_majority_does_no
     let (mut cluster, collection) = cluster();
     lose_majority(&mut cluster);
     restart(&mut cluster, &["a", "d", "e"]);
+    assert!(longest(&cluster, "d", collection).is_some(), "known issue A3");
+}
+
+#[test]
+fn a_surviving_replica_adds_its_list_to_that_of_a_server_that_was_cut_off() {
+    let (mut cluster, collection) = cluster();
+    cut_off(&mut cluster, "d");
+    save(&mut cluster, collection, 5.0);
+    cluster.run_for(1);
+    lose_majority(&mut cluster);
+    cluster.cuts.clear();
+    restart(&mut cluster, &["a", "e"]);
+    assert_eq!(["a", "d", "e"].map(|at| longest(&cluster, at, collection)), [Some(5.0); 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue A3")]
+fn known_issue_a3_an_outdated_list_is_not_used_after_all_who_knew_a_later_one_have_failed() {
+    let (mut cluster, collection) = cluster();
+    cut_off(&mut cluster, "d");
+    save(&mut cluster, collection, 5.0);
+    cluster.run_for(1);
+    cluster.kill("a");
+    lose_majority(&mut cluster);
+    cluster.cuts.clear();
+    restart(&mut cluster, &["e"]);
+    assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue A3");
+}
+
+#[test]
+#[should_panic(expected = "known issue A3")]
+fn known_issue_a3_a_list_outlasts_a_restart_of_all_with_a_server_that_was_down_at_the_loss() {
+    let (mut cluster, collection) = cluster();
+    let disk = cluster.kill("e");
+    cluster.run_for(LONG_DEAD_S);
+    lose_majority(&mut cluster);
+    cluster.run_for(3);
+    let disks = ["a", "d"].map(|address| (address, cluster.kill(address)));
+    disks
+        .into_iter()
+        .chain([("e", disk)])
+        .for_each(|(at, disk)| cluster.start(at, config(at), disk));
+    cluster.run_for(5);
     assert!(longest(&cluster, "d", collection).is_some(), "known issue A3");
 }

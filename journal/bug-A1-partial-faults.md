@@ -74,7 +74,8 @@ of time is late if its thread then waits longer than that for a core. That is th
   elections in `servers_that_are_slow_in_turn_soon_stop_deposing_each_other`, which allows none. With 1.5 s the writes are still held up.
 - Writes that a leader holds as it becomes very slow still wait for a trip to it and back:
   `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`.
-- Writes that are sent in the first 5 s of two hung disks still end unknown, although the grace period is 2 s.
+- Writes that are sent in the first 5 s of two hung disks still end unknown, although the grace period is 2 s:
+  `known_issue_a1_with_two_disks_hung_no_write_after_the_grace_period_ends_unknown`. The 5 s count from when the logs first have something to sync.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
 
 **Cost.** A heartbeat has a new field, in format 4. Until that is finalized, only one server of a lossy zone is reported. A server

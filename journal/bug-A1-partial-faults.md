@@ -78,6 +78,10 @@ of time is late if its thread then waits longer than that for a core. That is th
   `known_issue_a1_with_two_disks_hung_no_write_after_the_grace_period_ends_unknown`. The 5 s count from when the logs first have something to sync.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
 
+**Attack on the refusal.** Five servers took small batches and batches of 2,000 while the syncs of two, three or all were held for 3 to 12 s. None of 9,549
+refused writes took effect, and no saved insert was lost. In the run that recorded reasons, no write was refused for want of a majority unless the stall lasted
+over 5 s. A batch of 2,000 has 9 s, and can fare worse than before: in one pair of runs with two disks stalled for 7 s, 935 of its items were refused, where before 108 ended unknown.
+
 **Cost.** A heartbeat has a new field, in format 4. Until that is finalized, only one server of a lossy zone is reported. A server
 that was frozen or cut off for about a second takes no searches for 4 s after, or 12 s if it happens again, unless a group needs it.
 On a busy host several servers can now be excluded at once, where before that needed 2.5 s of slowness. A lossy link's traffic takes

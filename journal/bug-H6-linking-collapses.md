@@ -16,6 +16,9 @@ The three servers still bound the rate of linking until the new generation is in
 **Tests.** `a_baton_that_has_expired_in_the_queue_is_not_walked`, and
 `leaders_whose_searches_all_queue_for_one_thread_run_no_more_than_it_can_finish`, which fails without the window.
 
+**Attack.** Nine servers with 256 dimensions on an overloaded host, with one paused for 1.5 s every 7.5 s. None of 20,500 upserts was refused. Afterwards the
+backlog fell steadily, by about 215 a second, with three servers busy. Meanwhile 15 of 100 searches at the default deadline were not full.
+
 **Cost.** A new leader begins with 16 searches instead of up to 192. On a starved host, a writer that is held back for linking waits longer,
 and so is refused sooner. Nine servers of three clusters shared one core, and each cluster took 16,000 rows in batches of 250, with one
 server paused for 2 s. In five runs the slowest batch took 1.5 to 3.2 s with the window and 0.9 to 1.2 s without it, and the whole load took 4 to

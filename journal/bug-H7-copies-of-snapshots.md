@@ -20,4 +20,7 @@ restarts forgets its failed attempts, whose blobs then stay until the replica is
 
 **Tests.** `a_copy_that_keeps_failing_fills_no_disk` and `a_move_ends_although_its_rate_makes_it_wait_long_between_chunks`.
 
+**Attack.** A drain of two collections under overwrites, at `--rebuild-rate 2MiB`, while the receiver was killed and paused for 12 s and another server was killed.
+It ended within 40 s, also when the drained server ran e9ff9b4. No server held more than twice the 5 MiB that its replicas need, and after a restart of all every saved vector was there.
+
 **Cost.** One small message a second for each waiting copy. No format changed.

@@ -12,15 +12,17 @@ rows all share one cell. And an empty collection's router takes 256 bytes a dime
 - Sealing keeps one point for all rows with the same code, and assembling works a slab at a time. That file now peaks at 163 MiB.
 - A create is refused if any live server lacks the memory. Of the 500, 176 are created, and take 237 MiB of 256.
 - A builder may have as little as 16 MiB and one thread, where it took at least 64 MiB and two.
+- A builder also held a slab's rows and points whole, 32 KB a row at 4,096 dimensions, just when the replicas were being loaded. It now reads
+  them in pieces that fit what the replicas will leave, and routes a batch of rows in pieces too. The graph is the same.
+- Sealing must hold a cell's different rows. If those would not fit, the import is refused.
 
-**Still open.** A builder needs one cell or slab in several forms, about 20 KB for each dimension, and takes that even if it is not
-spare. Refusing such imports would leave a server of 64 MiB unable to import long vectors at all.
-`known_issue_h8_building_long_vectors_keeps_within_the_smallest_memory` shows it. Creates that arrive at different servers at the same
+**What is left.** Linking holds the codes of all of one cell's candidates, which nothing checks. Creates that arrive at different servers at the same
 moment do not see each other.
 
-**Tests.** `an_import_that_would_not_fit_is_refused_and_leaves_its_name_free`, `a_cell_of_equal_rows_is_imported_without_being_held_whole`
+**Tests.** `building_long_vectors_keeps_within_the_smallest_memory`, `a_cell_that_is_assembled_in_pieces_is_the_same_as_one_that_is_held_whole`,
+`an_import_that_would_not_fit_is_refused_and_leaves_its_name_free`, `a_cell_of_equal_rows_is_imported_without_being_held_whole`
 and `a_collection_that_does_not_fit_is_refused_until_another_is_dropped`.
 
 **Cost.** Format 4: one command and one field of the metadata. Before the upgrade is finalized an import is checked, but sets nothing aside.
-An import makes one more change of the metadata for each partition, writes the rows of a cell of over 4,096 once more, and is slower on a
+An import makes one more change of the metadata for each partition, writes and reads again the rows of a cell that it cannot hold, and is slower on a
 server with little memory to spare. None of that was measured.

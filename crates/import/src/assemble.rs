@@ -1,10 +1,13 @@
 //! The last stage of an import: merges each vertex's own edges with the back-edges offered to it,
 //! and writes a partition's records in slot order.
 
+use std::borrow::Cow;
+use std::cell::OnceCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Graph, SLAB_SLOTS, Slab, SlabId, build_slab};
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SLAB_SLOTS, Slab, SlabId, build_slab};
 use trellis_store::{Blobs, SegmentEntry, SegmentWriter};
 use trellis_types::Address;
 
@@ -18,6 +21,8 @@ use crate::spool::Spool;
 const EDGES_KEPT: usize = 11;
 /// Each duplicate has edges to this many of the duplicates that follow it in its group.
 const DUPLICATE_EDGES: usize = 4;
+/// Cells are assembled several at once only if each can have this much memory.
+const MIN_BYTES_PER_CELL: usize = 4 << 20;
 
 /// All that a partition's first checkpoint is made from.
 pub struct Assembled {
@@ -27,24 +32,38 @@ pub struct Assembled {
     pub directory: Vec<(u64, Address)>,
 }
 
-/// A cell that is being assembled. That is done a slab at a time, because equal rows all share one
-/// cell, which may then be far larger than memory.
+/// A cell that is being assembled. Its rows are read a *piece* of consecutive slots at a time, because
+/// a cell of long or equal rows may be far larger than memory.
 struct LinkedCell<'a> {
     cell: CellBuild<'a>,
     slots: Vec<SealedSlot>,
     /// The final edges of the distinct vertices, before any duplicates are chained to them.
     neighbours: Vec<Vec<Address>>,
-    /// The rows in a bucket for each slab, if there are several.
-    rows_by_slab: Option<Spool>,
+    rows: Pieces,
 }
 
-/// A slab, and its rows in the order of its slots.
-type AssembledSlab = (Arc<Slab>, Vec<u8>);
+enum Pieces {
+    /// The rows of a cell that is one piece, in the order of its slots.
+    One(Vec<u8>),
+    /// A bucket for each piece. Its `slots` are a power of two, so a slab is whole pieces.
+    Several { spool: Spool, slots: usize },
+}
 
 impl Builder {
     /// Builds one partition's graph, records and directory. Call this for each of
     /// [`Self::partitions`], once every builder has linked.
     pub fn assemble(&self, partition: u32, blobs: &Blobs) -> Result<Assembled> {
+        self.assemble_within(partition, blobs, self.memory_bytes)
+    }
+
+    /// As [`Self::assemble`], on a server where only `spare_bytes` will be left once it has loaded its
+    /// replicas.
+    pub fn assemble_within(
+        &self,
+        partition: u32,
+        blobs: &Blobs,
+        spare_bytes: usize,
+    ) -> Result<Assembled> {
         // The codes are dropped now, and this partition's spools on return, to free disk and memory
         // for the results.
         let build = self.partition_build(partition)?;
@@ -56,23 +75,20 @@ impl Builder {
         let cells = self.cells_of(&build);
         let mut graph = Graph::new(schema.dim, DEFAULT_MAX_DEGREE);
         let mut writer = SegmentWriter::new(blobs, &schema)?;
-        for cells in cells.chunks(2 * rayon::current_num_threads()) {
-            let begin = |&cell| {
-                let linked = self.open_cell(cell)?;
-                let first = (cell.rows > 0).then(|| self.assemble_slab(&linked, 0)).transpose()?;
-                Ok((linked, first))
+        let memory_bytes = self.memory_bytes.min(spare_bytes).max(MIN_BYTES_PER_CELL);
+        let at_once = (memory_bytes / MIN_BYTES_PER_CELL).min(2 * rayon::current_num_threads());
+        for cells in cells.chunks(at_once) {
+            let assemble = |&cell| {
+                let linked = self.open_cell(cell, memory_bytes / at_once)?;
+                let slabs = 0..linked.slots.len().div_ceil(SLAB_SLOTS);
+                let slabs = slabs.map(|number| self.assemble_slab(&linked, number));
+                Ok((slabs.collect::<Result<Vec<_>>>()?, linked))
             };
-            for (linked, first) in cells.par_iter().map(begin).collect::<Result<Vec<_>>>()? {
-                let rest = 1..linked.slots.len().div_ceil(SLAB_SLOTS);
-                let rest = rest.map(|number| self.assemble_slab(&linked, number));
-                let mut slabs = Vec::new();
-                for assembled in first.map(Ok).into_iter().chain(rest) {
-                    let (slab, rows) = assembled?;
-                    for (id, stored) in rows.chunks_exact(row_bytes).map(split_row) {
+            for (slabs, linked) in cells.par_iter().map(assemble).collect::<Result<Vec<_>>>()? {
+                for rows in self.pieces(&linked, 0..linked.slots.len()) {
+                    for (id, stored) in rows?.chunks_exact(row_bytes).map(split_row) {
                         writer.push(id, 0, stored)?;
                     }
-                    self.advance(slab.slots())?;
-                    slabs.push(slab);
                 }
                 graph.put_cell(linked.cell.cell, slabs);
             }
@@ -83,57 +99,104 @@ impl Builder {
         Ok(Assembled { graph, segment: writer.finish()?, directory: self.directory(&build)? })
     }
 
-    fn open_cell<'a>(&self, cell: CellBuild<'a>) -> Result<LinkedCell<'a>> {
+    fn open_cell<'a>(&self, cell: CellBuild<'a>, memory_bytes: usize) -> Result<LinkedCell<'a>> {
         let slots: Vec<SealedSlot> = cell.build.slots.read(cell.position)?;
         expect(cell.rows == slots.len(), "rows came after sealing")?;
-        let is_large = slots.len() > SLAB_SLOTS;
-        let rows_by_slab = is_large.then(|| self.divide_rows(cell, &slots)).transpose()?;
-        Ok(LinkedCell { cell, slots, neighbours: self.neighbours(cell)?, rows_by_slab })
+        // A piece is held both as rows and as points.
+        let slot_bytes = self.record_bytes(Payload::Rows) + 4 * self.space.schema().dim;
+        let fitting = (memory_bytes / slot_bytes).clamp(1, SLAB_SLOTS);
+        let rows = match slots.len() <= fitting {
+            true => Pieces::One(self.read_piece(&cell.build.rows, cell.position, &slots)?),
+            false => self.divide_rows(cell, &slots, 1 << fitting.ilog2(), memory_bytes)?,
+        };
+        Ok(LinkedCell { cell, slots, neighbours: self.neighbours(cell)?, rows })
     }
 
-    /// Copies a cell's rows to a bucket for each slab, where they stay in their order of arrival.
-    fn divide_rows(&self, cell: CellBuild, slots: &[SealedSlot]) -> Result<Spool> {
-        let mut slab_of_row = vec![0; slots.len()];
-        for (number, slots) in (0u32..).zip(slots.chunks(SLAB_SLOTS)) {
-            slots.iter().for_each(|slot| slab_of_row[slot.arrival.get() as usize] = number);
+    /// Copies a cell's rows to a bucket for each piece, where they stay in their order of arrival.
+    fn divide_rows(
+        &self,
+        cell: CellBuild,
+        slots: &[SealedSlot],
+        piece_slots: usize,
+        memory_bytes: usize,
+    ) -> Result<Pieces> {
+        let mut piece_of_row = vec![0; slots.len()];
+        for (number, slots) in (0u32..).zip(slots.chunks(piece_slots)) {
+            slots.iter().for_each(|slot| piece_of_row[slot.arrival.get() as usize] = number);
         }
-        let slabs = slots.len().div_ceil(SLAB_SLOTS);
-        let (spool, mut numbers) = (Spool::new(&self.disk, slabs)?, slab_of_row.into_iter());
-        let buffer_bytes = (self.memory_bytes / 16 / slabs).clamp(8 << 10, 256 << 10);
-        cell.build.rows.for_each(cell.position, |piece| {
-            let mut rows = piece.chunks_exact(self.record_bytes(Payload::Rows)).zip(&mut numbers);
+        let pieces = slots.len().div_ceil(piece_slots);
+        let (spool, mut numbers) = (Spool::new(&self.disk, pieces)?, piece_of_row.into_iter());
+        let buffer_bytes = (memory_bytes / 4 / pieces).clamp(8 << 10, 256 << 10);
+        cell.build.rows.for_each(cell.position, |some| {
+            let mut rows = some.chunks_exact(self.record_bytes(Payload::Rows)).zip(&mut numbers);
             rows.try_for_each(|(row, number)| spool.append(number as usize, row, buffer_bytes))
         })?;
-        Ok(spool)
+        Ok(Pieces::Several { spool, slots: piece_slots })
     }
 
-    fn assemble_slab(&self, linked: &LinkedCell, number: usize) -> Result<AssembledSlab> {
-        let CellBuild { build, cell, position, first_row, .. } = linked.cell;
-        let first = number * SLAB_SLOTS;
-        let slots = first..linked.slots.len().min(first + SLAB_SLOTS);
+    /// Reads a bucket that holds just the rows of `slots`, into the order of those.
+    fn read_piece(&self, spool: &Spool, bucket: usize, slots: &[SealedSlot]) -> Result<Vec<u8>> {
         let row_bytes = self.record_bytes(Payload::Rows);
-        let mut by_arrival = Vec::from_iter(slots.clone());
-        by_arrival.sort_unstable_by_key(|&slot| linked.slots[slot].arrival.get());
+        let mut by_arrival = Vec::from_iter(0..slots.len());
+        by_arrival.sort_unstable_by_key(|&slot| slots[slot].arrival.get());
         let (mut rows, mut by_arrival) = (vec![0; slots.len() * row_bytes], by_arrival.into_iter());
-        let (spool, bucket) =
-            linked.rows_by_slab.as_ref().map_or((&build.rows, position), |spool| (spool, number));
-        spool.for_each(bucket, |piece| {
-            for (row, slot) in piece.chunks_exact(row_bytes).zip(&mut by_arrival) {
-                rows[(slot - first) * row_bytes..][..row_bytes].copy_from_slice(row);
+        spool.for_each(bucket, |some| {
+            for (row, slot) in some.chunks_exact(row_bytes).zip(&mut by_arrival) {
+                rows[slot * row_bytes..][..row_bytes].copy_from_slice(row);
             }
             Ok(())
         })?;
+        Ok(rows)
+    }
 
-        let point = |row| self.space.point_of_stored(split_row(row).1);
-        let points: Vec<Vec<f32>> = rows.chunks_exact(row_bytes).map(point).collect();
+    /// The rows of `slots`, which must be whole slabs.
+    fn pieces<'a>(
+        &'a self,
+        linked: &'a LinkedCell,
+        slots: Range<usize>,
+    ) -> impl Iterator<Item = Result<Cow<'a, [u8]>>> {
+        let step = match linked.rows {
+            Pieces::One(_) => SLAB_SLOTS,
+            Pieces::Several { slots, .. } => slots,
+        };
+        slots.step_by(step).map(move |first| match &linked.rows {
+            Pieces::One(rows) => Ok(rows.into()),
+            Pieces::Several { spool, .. } => {
+                self.carry_on()?;
+                let slots = &linked.slots[first..linked.slots.len().min(first + step)];
+                self.read_piece(spool, first / step, slots).map(Cow::Owned)
+            }
+        })
+    }
+
+    fn assemble_slab(&self, linked: &LinkedCell, number: usize) -> Result<Arc<Slab>> {
+        let CellBuild { cell, first_row, .. } = linked.cell;
+        let first = number * SLAB_SLOTS;
+        let slots = first..linked.slots.len().min(first + SLAB_SLOTS);
         let neighbours: Vec<_> = slots.clone().map(|slot| linked.edges(slot)).collect();
-        let mut vertices = Vec::with_capacity(slots.len());
-        for (slot, (point, neighbours)) in slots.zip(points.iter().zip(&neighbours)) {
-            let place = SegmentWriter::place_of_row((first_row + slot) as u32);
-            vertices.push(BuiltVertex { point, neighbours, place });
-        }
-        let id = SlabId { cell, number: number as u32 };
-        Ok((Arc::new(build_slab(id, DEFAULT_MAX_DEGREE, &vertices)), rows))
+        let places =
+            slots.clone().map(|slot| SegmentWriter::place_of_row((first_row + slot) as u32));
+        let vertices = Vec::from_iter(neighbours.iter().map(Vec::as_slice).zip(places));
+        let (id, dim) = (SlabId { cell, number: number as u32 }, self.space.schema().dim);
+
+        let points_of = |rows: &[u8]| {
+            let rows = rows.chunks_exact(self.record_bytes(Payload::Rows));
+            Vec::from_iter(rows.map(|row| self.space.point_of_stored(split_row(row).1)))
+        };
+        let failure = OnceCell::new();
+        let slab = if let Pieces::One(rows) = &linked.rows {
+            let points = points_of(rows);
+            build_slab(id, dim, DEFAULT_MAX_DEGREE, &vertices, || points.iter())
+        } else {
+            let read = |rows: Result<Cow<[u8]>>| {
+                rows.map(|rows| points_of(&rows)).map_err(|error| failure.set(error)).ok()
+            };
+            let points = || self.pieces(linked, slots.clone()).map_while(read).flatten();
+            build_slab(id, dim, DEFAULT_MAX_DEGREE, &vertices, points)
+        };
+        failure.into_inner().map_or(Ok(()), Err)?;
+        self.advance(slab.slots())?;
+        Ok(Arc::new(slab))
     }
 
     /// The final edges of each of a cell's distinct vertices.

@@ -57,6 +57,10 @@ impl CellRows {
         self.kind_of_row.push(kind);
     }
 
+    pub fn kinds(&self) -> usize {
+        self.kinds.len()
+    }
+
     pub fn code(&self, row: u32) -> &[u8] {
         &self.kind(row).code
     }

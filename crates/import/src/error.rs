@@ -15,6 +15,11 @@ pub enum Error {
     NoRows,
     #[error("one import can hold {} rows at most; upsert the rest", u32::MAX)]
     TooManyRows,
+    #[error(
+        "the collection would not fit in memory: over {0} different rows share a cell, and a cell is \
+         built whole; raise --memory, or upsert the rows"
+    )]
+    CellTooLarge(usize),
     #[error(transparent)]
     Store(#[from] trellis_store::Error),
     #[error("server {server} could not do its part: {reason}")]

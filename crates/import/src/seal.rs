@@ -57,6 +57,11 @@ impl Builder {
     /// Seals this builder's cells. Call this once every [`Self::route`], on every builder, has
     /// returned.
     pub fn seal(&self, peers: &dyn BuilderPeers) -> Result<Sealed> {
+        self.seal_within(peers, usize::MAX)
+    }
+
+    /// As [`Self::seal`], but fails if one cell would take more than `cell_bytes`.
+    pub fn seal_within(&self, peers: &dyn BuilderPeers, cell_bytes: usize) -> Result<Sealed> {
         let builds: Vec<_> = self.builds.lock().values().cloned().collect();
         let cells: Vec<_> = builds.iter().flat_map(|build| self.cells_of(build)).collect();
         let rows: usize = cells.iter().map(|cell| cell.rows).sum();
@@ -67,7 +72,7 @@ impl Builder {
         let cells_in_memory = cells.len() * (self.memory_bytes / 3 / size) / rows.max(1);
         let (spool, mut sizes) = (self.code_spool()?, vec![0; self.positions.len()]);
         let seal = |(number, &unsealed): (usize, &CellBuild)| {
-            let (codes, entries) = self.seal_cell(unsealed)?;
+            let (codes, entries) = self.seal_cell(unsealed, cell_bytes)?;
             let cell = unsealed.cell.0 as usize;
             let buffer_bytes = if number < cells_in_memory { codes.len() } else { 0 };
             spool.append(cell, &codes, buffer_bytes)?;
@@ -103,17 +108,28 @@ impl Builder {
     }
 
     /// Returns the codes of the cell's distinct vertices, and the addresses of all its rows.
-    fn seal_cell(&self, unsealed: CellBuild) -> Result<(Vec<u8>, Vec<DirectoryRow>)> {
+    fn seal_cell(
+        &self,
+        unsealed: CellBuild,
+        most_bytes: usize,
+    ) -> Result<(Vec<u8>, Vec<DirectoryRow>)> {
         let CellBuild { build, cell, position, first_row, .. } = unsealed;
         let centroid = self.plan.router.centroid(cell);
         let mut rows = CellRows::default();
+        // Each kind is held as a point, in several copies of its code, and with its nearest others.
+        let most_kinds = most_bytes / (7 * centroid.len() + 300);
         build.rows.for_each(position, |piece| {
             for (id, stored) in piece.chunks_exact(self.record_bytes(Payload::Rows)).map(split_row)
             {
-                rows.add(id, self.space.point_of_stored(stored), centroid);
+                if rows.kinds() <= most_kinds {
+                    rows.add(id, self.space.point_of_stored(stored), centroid);
+                }
             }
             Ok(())
         })?;
+        if rows.kinds() > most_kinds {
+            return Err(Error::CellTooLarge(most_kinds));
+        }
         let groups = duplicates::group(&rows, centroid);
         let arrivals: Vec<u32> = groups.iter().map(|group| group.original).collect();
         let codes_of =

@@ -140,6 +140,19 @@ fn scarce_memory_changes_nothing_but_the_time() {
 }
 
 #[test]
+fn a_cell_that_is_assembled_in_pieces_is_the_same_as_one_that_is_held_whole() {
+    const LONG: usize = 4096;
+    let vectors = uniform(300 * LONG);
+    let shape = Some(Shape { cells: 1, partitions: 1 });
+    let build = |memory_bytes| {
+        let options = BuildOptions { shape, memory_bytes, ..BuildOptions::new(l2(LONG), 1) };
+        Subject::new(&options, &vectors).digests()
+    };
+    // The least memory in which every row still fits in the sample, so that the two plans agree.
+    assert_eq!(build(300 * (8 * LONG + 300)), build(1 << 30));
+}
+
+#[test]
 fn a_builder_with_almost_no_memory_works_from_its_spools() {
     let options = BuildOptions { memory_bytes: 64 << 10, ..BuildOptions::new(l2(DIM), 2) };
     let subject = Subject::new(&options, &standin(4000));

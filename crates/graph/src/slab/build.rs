@@ -21,20 +21,30 @@ pub struct BuiltVertex<'a> {
 
 /// The slabs of a cell in which `vertices[i]` is linked and has slot `i`.
 pub fn build_cell(cell: CellId, max_degree: usize, vertices: &[BuiltVertex]) -> Vec<Arc<Slab>> {
-    let build = |(number, vertices)| build_slab(SlabId { cell, number }, max_degree, vertices);
+    let build = |(number, vertices): (u32, &[BuiltVertex])| {
+        let rest = Vec::from_iter(vertices.iter().map(|vertex| (vertex.neighbours, vertex.place)));
+        let points = || vertices.iter().map(|vertex| vertex.point);
+        build_slab(SlabId { cell, number }, vertices[0].point.len(), max_degree, &rest, points)
+    };
     (0..).zip(vertices.chunks(SLAB_SLOTS)).map(build).map(Arc::new).collect()
 }
 
-/// One slab of [`build_cell`].
-pub fn build_slab(id: SlabId, max_degree: usize, vertices: &[BuiltVertex]) -> Slab {
-    let anchor = mean(vertices[0].point.len(), vertices.iter().map(|vertex| vertex.point));
-    let mut slab = Slab::new(id, anchor, max_degree);
+/// One slab of [`build_cell`], from each vertex's neighbours and place. The points are eight times
+/// the size of the slab, so they need not all be in memory: `points` is called for each pass over them.
+pub fn build_slab<I: Iterator<Item: AsRef<[f32]>>>(
+    id: SlabId,
+    dim: usize,
+    max_degree: usize,
+    vertices: &[(&[Address], u32)],
+    points: impl Fn() -> I,
+) -> Slab {
+    let mut slab = Slab::new(id, mean(dim, points()), max_degree);
     slab.reserve(vertices.len());
     slab.set_dictionary(&most_used_slabs(vertices));
     let entries: FxHashMap<SlabId, usize> = slab.dictionary.iter().copied().zip(0..).collect();
-    for vertex in vertices {
-        let (index, _) = slab.insert(vertex.point, vertex.place);
-        let edges: Vec<Edge> = (vertex.neighbours.iter().map(|&target| SlabId::of(target)))
+    for (point, &(neighbours, place)) in points().zip(vertices) {
+        let (index, _) = slab.insert(point.as_ref(), place);
+        let edges: Vec<Edge> = (neighbours.iter().map(|&target| SlabId::of(target)))
             .filter_map(|(slab, index)| Some(Edge::new(*entries.get(&slab)?, index)))
             .collect();
         slab.set_edges(index, &edges);
@@ -42,17 +52,17 @@ pub fn build_slab(id: SlabId, max_degree: usize, vertices: &[BuiltVertex]) -> Sl
     }
     // A clump's first vertices were encoded before it had an anchor.
     if slab.has_clumps() {
-        for (index, vertex) in vertices.iter().enumerate() {
-            slab.encode(index, vertex.point, slab.nearest_anchor(vertex.point).0);
+        for (index, point) in points().take(slab.slots()).enumerate() {
+            slab.encode(index, point.as_ref(), slab.nearest_anchor(point.as_ref()).0);
         }
     }
     slab
 }
 
 /// The slabs that edges lead to. If a dictionary cannot hold them all, the rarest are left out.
-fn most_used_slabs(vertices: &[BuiltVertex]) -> Vec<SlabId> {
+fn most_used_slabs(vertices: &[(&[Address], u32)]) -> Vec<SlabId> {
     let mut uses = FxHashMap::<SlabId, u32>::default();
-    for &target in vertices.iter().flat_map(|vertex| vertex.neighbours) {
+    for &target in vertices.iter().flat_map(|&(neighbours, _)| neighbours) {
         *uses.entry(SlabId::of(target).0).or_default() += 1;
     }
     let mut slabs: Vec<SlabId> = uses.keys().copied().collect();

@@ -85,14 +85,15 @@ impl Importer {
                 Step::Start(_) | Step::Alive(_) => return Err(out_of_turn()),
             };
             batch.verify()?;
-            let vectors = unpack_vector(&batch.vectors)?;
-            if vectors.len() != batch.ids.len() * dim {
+            if batch.vectors.len() != batch.ids.len() * 4 * dim {
                 return Err(Error::invalid(format!("send {dim} floats for each id")));
             }
             // The importer may send more rows than were asked for. The rest are ignored.
             let wanted = batch.ids.len().min(rows as usize - sample.ids.len());
             sample.ids.extend(&batch.ids[..wanted]);
-            sample.vectors.extend(&vectors[..wanted * dim]);
+            for vector in batch.vectors.chunks(4 * dim).take(wanted) {
+                sample.vectors.extend(unpack_vector(vector)?);
+            }
         }
     }
 }

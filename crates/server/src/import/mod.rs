@@ -101,6 +101,7 @@ fn build_failed(error: trellis_import::Error) -> Error {
         BadRow { .. } | RepeatedId(_) | NoRows | TooManyRows | Malformed(_) => {
             ErrorCode::InvalidArgument
         }
+        CellTooLarge(_) => ErrorCode::TooLarge,
         Store(_) | Peer { .. } | Cancelled => ErrorCode::Unavailable,
     };
     Error::new(code, error.to_string())

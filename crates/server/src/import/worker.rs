@@ -27,6 +27,8 @@ const NICENESS: i32 = 10;
 /// The least memory that a build gets, even if the server then exceeds its budget. With less, a
 /// build would be far too slow.
 const MIN_MEMORY_BYTES: usize = 16 << 20;
+/// A cell of this size fits in what every server keeps back from its replicas, or nearly.
+const MIN_CELL_BYTES: usize = 32 << 20;
 /// How many requests from other builders are served at once. Each holds a thread and a buffer.
 const REQUESTS_AT_ONCE: usize = 8;
 
@@ -36,6 +38,8 @@ pub struct Worker {
     builders: Arc<RemoteBuilders>,
     pool: ThreadPool,
     requests: Semaphore,
+    /// How much of a batch of rows is routed at once, since that takes several copies.
+    route_bytes: usize,
     loan: Mutex<Option<MemoryLoan>>,
 }
 
@@ -120,19 +124,42 @@ impl Worker {
         let builder = on_pool(&pool, open).await?;
         let builders = Arc::new(RemoteBuilders { me, builder, connections, runtime, _stop });
         let requests = Semaphore::new(REQUESTS_AT_ONCE);
-        Ok(Arc::new(Self { handle, layout, builders, pool, requests, loan }))
+        Ok(Arc::new(Self {
+            handle,
+            layout,
+            builders,
+            pool,
+            requests,
+            route_bytes: memory_bytes / 32,
+            loan,
+        }))
     }
 
     pub async fn route(&self, rows: RowBatch) -> Result<()> {
-        let vectors = unpack_vector(&rows.vectors)?;
-        self.stage(move |builder, peers| builder.route(&rows.ids, &vectors, peers)).await
+        let row_bytes = 4 * self.layout.space.schema().dim;
+        if rows.vectors.len() != rows.ids.len() * row_bytes {
+            return Err(build_failed(trellis_import::Error::Malformed("the rows' length")));
+        }
+        let at_once = (self.route_bytes / row_bytes).max(1);
+        for (ids, vectors) in rows.ids.chunks(at_once).zip(rows.vectors.chunks(at_once * row_bytes))
+        {
+            let (ids, vectors) = (ids.to_vec(), unpack_vector(vectors)?);
+            self.stage(move |builder, peers| builder.route(&ids, &vectors, peers)).await?;
+        }
+        Ok(())
     }
 
     /// Performs a task, and returns the body of the reply.
     pub async fn perform(&self, task: BuildTask, body: Bytes) -> Result<Vec<u8>> {
         let nothing = |()| Vec::new();
         match task {
-            BuildTask::Seal => Ok(encode(&self.stage(|builder, peers| builder.seal(peers)).await?)),
+            BuildTask::Seal => {
+                // Loans are ignored, so that imports that run together do not refuse each other.
+                let bytes = (self.handle.memory.unused_bytes() as usize).max(MIN_CELL_BYTES);
+                Ok(encode(
+                    &self.stage(move |builder, peers| builder.seal_within(peers, bytes)).await?,
+                ))
+            }
             BuildTask::Link { sizes } => {
                 self.stage(move |builder, peers| builder.link(&sizes, peers)).await.map(nothing)
             }
@@ -154,10 +181,11 @@ impl Worker {
 
     async fn write(&self) -> Result<()> {
         for position in self.builders.builder.partitions() {
+            let spare_bytes = self.handle.room().await?.free_bytes(self.builders.me).max(0);
             let partition = self.layout.partitions[position as usize];
             let blobs = self.handle.blobs(partition);
             let written = self.stage(move |builder, _| {
-                let assembled = builder.assemble(position, &blobs)?;
+                let assembled = builder.assemble_within(position, &blobs, spare_bytes as usize)?;
                 let manifest = Manifest::first(&blobs, &assembled.graph, assembled.segment)?;
                 let bytes = assembled.graph.memory_bytes() as u64;
                 Ok((complete_first_checkpoint(&blobs, manifest, assembled.directory)?, bytes))

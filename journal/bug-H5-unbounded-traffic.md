@@ -34,8 +34,10 @@ Messages, packets and envelopes are closed at 64 KiB. Heartbeats and votes go in
 a connection's queue (`server/src/peers/queue.rs`), and the kernel may hold only 128 KiB that it has not sent. That queue holds 16 MiB,
 and drops a message that has waited 10 s or is too long for its receiver.
 
-**What is not bounded in bytes.** A search thread's queue of batons is bounded in number, and by what their coordinators may have
-under way. A heartbeat cannot overtake a log entry that has begun to leave, and that can be 256 KiB, so links of a few Mbit/s can still
+The batons that wait for the search threads may take a 32nd of the memory, or 2 MiB for each thread, and those of linking as much again
+(`server/src/searcher/quota.rs`). One more is dropped, and its coordinator sends another copy. Only the arithmetic of that has a test.
+
+**What is left.** A heartbeat cannot overtake a log entry that has begun to leave, and that can be 256 KiB, so links of a few Mbit/s can still
 lose leaders under a burst. The back-off for blobs and samples has no test of its own.
 
 **Tests.** `a_follower_whose_disk_has_hung_is_sent_what_it_lacks_about_once_and_in_small_packets` and

@@ -22,6 +22,7 @@ use trellis_types::Moment;
 
 use super::date_watch::Reading;
 use super::links::{self, Links};
+use super::quota::QueueQuota;
 use super::spans::{Mark, Part, Spans};
 use super::stalls::StallWatch;
 use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared};
@@ -54,9 +55,11 @@ pub(super) struct Driver {
     /// time at which each can afford to start.
     queue: BTreeMap<(Moment, u64), (SearcherEvent, Mark)>,
     enqueued: u64,
+    quota: QueueQuota,
     /// A separate queue for the walks of linking and of shadow searches. A bulk load sends as many
     /// as the thread can run, so in one queue they would delay clients' searches or get them shed.
     background_queue: VecDeque<(SearcherEvent, Mark)>,
+    background_quota: QueueQuota,
     answers: FxHashMap<SearchTicket, Callback<Result<Answer, SearchError>>>,
     linkings: FxHashMap<SearchTicket, Callback<Option<Vec<LinkCandidate>>>>,
 }
@@ -68,8 +71,11 @@ impl Driver {
         searcher: Searcher,
         reader: Reader<ReadTag>,
     ) -> Self {
+        let quota = || QueueQuota::new(shared.handle.server.memory_bytes, shared.handle.threads());
         Self {
             thread,
+            quota: quota(),
+            background_quota: quota(),
             stalls: StallWatch::new(shared.handle.slow_log.clone()),
             shared,
             searcher,
@@ -145,21 +151,24 @@ impl Driver {
                 SearcherEvent::Search(request, _) => {
                     (request.is_shadow, Some(affordable_wait(request.deadline)))
                 }
-                SearcherEvent::Message(message) => {
+                SearcherEvent::Message(message, _) => {
                     (message.is_background(), message.affordable_wait())
                 }
                 event => (matches!(event, SearcherEvent::Link(..)), None),
             };
             match (event, affordable) {
-                (SearcherEvent::Message(_), _)
-                    if is_background && self.background_queue.len() >= MAX_QUEUED => {}
+                (SearcherEvent::Message(_, bytes), _)
+                    if is_background
+                        && (self.background_queue.len() >= MAX_QUEUED
+                            || !self.background_quota.admit(bytes)) => {}
                 (event, _) if is_background => self.background_queue.push_back((event, arrived)),
                 (event, None) => self.handle(&view, event, None),
                 (SearcherEvent::Search(_, reply), _) if self.queue.len() >= MAX_QUEUED => {
                     reply(Err(SearchError::Overloaded));
                 }
                 // Drop the message. If it is a baton, its coordinator will send another copy.
-                (SearcherEvent::Message(_), _) if self.queue.len() >= 2 * MAX_QUEUED => {}
+                (SearcherEvent::Message(_, bytes), _)
+                    if self.queue.len() >= 2 * MAX_QUEUED || !self.quota.admit(bytes) => {}
                 (event, Some(affordable)) => {
                     self.stalls.record_search(arrived.at);
                     self.enqueued += 1;
@@ -174,6 +183,7 @@ impl Driver {
         while time - began < TURN
             && let Some((_, (event, arrived))) = self.queue.pop_first()
         {
+            self.quota.release(event.message_bytes());
             self.handle(&view, event, Some(arrived));
             self.reader.submit();
             time = now();
@@ -186,6 +196,7 @@ impl Driver {
         while let Some((event, arrived)) = self.background_queue.pop_front_if(|(_, arrived)| {
             self.queue.is_empty() || time - arrived.at > BACKGROUND_WAIT
         }) {
+            self.background_quota.release(event.message_bytes());
             self.handle(&view, event, Some(arrived));
             time = now();
             if time - began >= TURN {
@@ -270,7 +281,7 @@ impl Driver {
             (SearcherEvent::Link(request, reply), Some((engine, _))) => {
                 self.linkings.insert(engine.link(view, request, now), reply);
             }
-            (SearcherEvent::Message(mut message), Some((engine, spans))) => {
+            (SearcherEvent::Message(mut message, _), Some((engine, spans))) => {
                 message.spend(waited);
                 if !message.is_background() {
                     engine.set_queue_wait(waited);
@@ -285,7 +296,7 @@ impl Driver {
             }
             (SearcherEvent::Search(_, reply), None) => reply(Err(SearchError::UnknownCollection)),
             (SearcherEvent::Link(_, reply), None) => reply(None),
-            (SearcherEvent::Message(_) | SearcherEvent::PeerLost(_), None) => {}
+            (SearcherEvent::Message(..) | SearcherEvent::PeerLost(_), None) => {}
             (SearcherEvent::ApiConnection(client), _) => {
                 tokio::spawn(
                     self.shared.api.clone().serve_connection(client, self.searcher.clone()),
@@ -358,7 +369,7 @@ impl Driver {
                     if let Some(ticket) = message.ends_visit() {
                         spans.switch(ticket, Part::Queue, mark);
                     }
-                    self.searcher.send(SearcherEvent::Message(message));
+                    self.searcher.send(SearcherEvent::Message(message, 0));
                 }
                 Output::Send { to, message } => {
                     if let Some(ticket) = message.ends_visit() {

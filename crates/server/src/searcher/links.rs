@@ -225,7 +225,7 @@ async fn receive(reader: impl AsyncRead + Unpin, searcher: &Searcher) -> io::Res
     while let Some(frame) = frames.next().await.transpose()? {
         let message = frame::verify(&frame).map_err(io::Error::other)?;
         let message = format::decode(message).inspect_err(|error| refusals::report(None, error));
-        searcher.send(SearcherEvent::Message(message.map_err(io::Error::other)?));
+        searcher.send(SearcherEvent::Message(message.map_err(io::Error::other)?, frame.len()));
     }
     Ok(())
 }

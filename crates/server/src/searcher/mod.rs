@@ -4,6 +4,7 @@
 mod date_watch;
 mod driver;
 mod links;
+mod quota;
 mod recall;
 mod spans;
 mod stalls;
@@ -51,13 +52,20 @@ struct Shared {
 enum SearcherEvent {
     Search(EngineRequest, Callback<Result<Answer, SearchError>>),
     Link(LinkingRequest, Callback<Option<Vec<LinkCandidate>>>),
-    Message(SearchMessage),
+    /// A message, and its size if it came from another thread.
+    Message(SearchMessage, usize),
     PeerLost(ServerId),
     ApiConnection(ApiClient),
     /// A baton connection whose greeting has yet to be read. It keeps its permit until then.
     Ungreeted(Stream, ConnectionPermit),
     /// A baton connection from the given thread, whose greeting has been read and names this one.
     BatonConnection(Stream, ThreadId),
+}
+
+impl SearcherEvent {
+    fn message_bytes(&self) -> usize {
+        if let Self::Message(_, bytes) = self { *bytes } else { 0 }
+    }
 }
 
 /// A handle for submitting searches to one search thread.

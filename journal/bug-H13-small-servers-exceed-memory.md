@@ -1,15 +1,38 @@
-# H13: upserts take a small, nearly full server past `--memory` (open)
+# H13: upserts took a nearly full server past `--memory` (open for the smallest)
 
-**How it showed.** Three servers of 128 MiB held 144,000 vectors of 1,024 dimensions, in 121 MiB each. 12,000 upserts were all saved, and
-took a server to 153 MiB, and to 138 once it was idle. The build of e9ff9b4 did the same.
-In another run, which also rebuilt a server, the peak was 206 MiB.
-Servers of 256 MiB that were about as full peaked at 263. These figures include about 20 MiB of the program's own pages.
+**How it showed.** Three servers of 128 MiB held 132,000 vectors of 1,024 dimensions. 40,000 upserts were saved, and took them to 170 MiB.
 
-**Cause.** Upserts are refused once replicas take 90% of the memory. On a small server the tenth that is left is less than the program,
-the Raft logs' tails, requests and the allocator need. How much each takes was not measured.
+**Cause.** Upserts were refused once replicas took 90% of the memory. The rest of the process needs more than a small server's tenth.
 
-**Why it is open.** No fix was tried. The plain one is to refuse upserts where placing stops, which leaves 32 MiB or a quarter. But a server
-that a rebuild or an import has filled to that mark would then refuse every upsert, which was [H4](bug-H4-placement-ignores-memory.md).
-Both marks would have to be lowered, and a server of 64 MiB would hold next to nothing.
+| Beside the replicas | MiB |
+|---|---|
+| The program's own pages | 22 |
+| With all else of an idle server | 33 |
+| Under heavy upserts: requests, linking, checkpoints, the logs' tails, and what the allocators hold | 45 to 60 |
+| At the peak, when cells also change, since reassignments go on in a full server | 60 to 98 |
 
-**Test.** `known_issue_h13_upserts_keep_a_small_server_within_its_memory`.
+No one part is large: a profile of the heap found 21 MiB in use at its peak, of which linking's candidates were the most, at 6.
+
+**Fix.** Replicas leave 88 MiB (`full_at_bytes`), and are placed 6 MiB short of that, so that a rebuild stops no upserts
+([H4](bug-H4-placement-ignores-memory.md)). Below 384 MiB, glibc gets one arena and maps its larger buffers. Near the budget, free pages
+are released every 100 ms.
+
+| `--memory` | Upserts stop at, before | Now |
+|---|---|---|
+| 64 MiB | 58 | 58 |
+| 128 | 115 | 67 |
+| 256 | 230 | 168 |
+| 512 | 461 | 424 |
+| 880 and more | the same | |
+
+RESULT
+
+**Why it is still open.** An idle server of 64 MiB has 30 for replicas, and a busy one next to none. Keeping that budget would leave it unable to
+store anything, so servers below 128 MiB keep back less, and warn when they start. Marks that kept three quarters for replicas were tried:
+128 MiB then peaked at 189, and 256 at 290.
+
+**Tests.** `upserts_are_refused_before_a_small_server_exceeds_its_memory`, and `known_issue_h13_upserts_keep_a_small_server_within_its_memory`
+for 64 MiB.
+
+**Cost.** The capacity in the table. A server that is over the new mark refuses upserts after the upgrade. Below 384 MiB allocation may be
+slower, which was not measured.

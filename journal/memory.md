@@ -34,7 +34,7 @@ Upserts stopped when the replicas left a tenth of `--memory`. The rest of a serv
 the slack above the cache at most 64 MiB. By the arithmetic in [disk-layout.md](disk-layout.md), 30M vectors then fit the profile with room to grow.
 
 ## What is left
-**A server with under 1 GiB can still pass its budget,** as both did above. Under heavy writes the rest of the process takes about 100 MiB: 49 in
+**A server with under 1 GiB could pass its budget,** as both did above, until [H13](bug-H13-small-servers-exceed-memory.md) kept more back. Under heavy writes the rest of the process takes about 100 MiB: 49 in
 the system's allocator, 18 in mimalloc, and 14 for the program. A tenth of a small budget does not cover that. With 658 MiB and more, where the cache
 had room to give, no server passed its budget in any of our runs.
 

@@ -122,6 +122,17 @@ pub fn tune() {
     }
 }
 
+/// Has glibc keep as little free memory as it can, at some cost in speed. Call this after [`tune`],
+/// and before starting threads.
+pub fn be_frugal() {
+    // SAFETY: `mallopt` takes no pointer, and locks what it changes.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
+    }
+}
+
 pub fn release_free_pages() {
     // SAFETY: `malloc_trim` takes no pointer, and touches only memory that is free.
     #[cfg(target_env = "gnu")]

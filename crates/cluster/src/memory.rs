@@ -12,11 +12,20 @@ use crate::balance::{even_out, sharers};
 use crate::planner::{ClusterHealth, replica_counts};
 use crate::{Metadata, REPLICAS, moves};
 
-/// Replicas are placed within this share of a server's memory, which is below the 90% at which it
-/// refuses upserts.
+/// Replicas must leave the memory divided by this to the rest of the process. The rest hardly grows
+/// with the replicas, so on a large server the headroom is a fixed amount.
+const HEADROOM_DIVISOR: u64 = 10;
+const MAX_HEADROOM_BYTES: u64 = 256 << 20;
+/// What the rest of the process takes under heavy writes, with the program's own pages.
+const WORKING_BYTES: u64 = 88 << 20;
+/// A server that is too small to spare [`WORKING_BYTES`] keeps back seven eighths of what it has beyond
+/// this, so that the smallest can still store something.
+const SMALLEST_STORE_BYTES: u64 = 58 << 20;
+/// Replicas are placed within this share of a server's memory.
 const PLACED_SHARE: f64 = 0.87;
-/// What a small server keeps back for the rest of the process, up to a quarter of its memory.
-const MIN_HEADROOM_BYTES: u64 = 32 << 20;
+/// Placing also leaves this much for upserts, or else the share of the memory.
+const GROWTH_BYTES: u64 = 6 << 20;
+const GROWTH_SHARE: f64 = 0.15;
 /// What a replica takes apart from its vectors, mostly for its Raft group.
 pub const REPLICA_BYTES: u64 = 24 << 10;
 /// A server is given a first share only if it could hold this many times as much. Otherwise one
@@ -25,6 +34,19 @@ const JOINING_MARGIN: f64 = 1.2;
 /// A server counts as no smaller than another if it has this share of its memory, since machines of
 /// one kind do not report quite the same.
 const SAME_SIZE_SHARE: f64 = 0.98;
+
+/// What a server's replicas may take before it refuses upserts.
+pub fn full_at_bytes(memory_bytes: u64) -> u64 {
+    let working_bytes =
+        WORKING_BYTES.min(memory_bytes.saturating_sub(SMALLEST_STORE_BYTES) / 8 * 7);
+    memory_bytes - (memory_bytes / HEADROOM_DIVISOR).clamp(working_bytes, MAX_HEADROOM_BYTES)
+}
+
+/// What may be placed on a server. It is less than [`full_at_bytes`], so that placing stops no upserts.
+fn capacity_bytes(memory_bytes: u64) -> u64 {
+    let share = |share: f64| (share * memory_bytes as f64) as u64;
+    (full_at_bytes(memory_bytes) - GROWTH_BYTES.min(share(GROWTH_SHARE))).min(share(PLACED_SHARE))
+}
 
 /// What a collection takes on every server, even with no vectors: its rotation and its router,
 /// which keeps its groups in tables of 64.
@@ -56,11 +78,8 @@ pub struct Room {
 impl Room {
     pub fn of(metadata: &Metadata, health: &impl ClusterHealth) -> Self {
         let shared = signed(all_collections_bytes(metadata));
-        let capacity = metadata.servers.iter().map(|(&id, server)| {
-            let bytes = server.memory_bytes;
-            let headroom = MIN_HEADROOM_BYTES.min(bytes / 4);
-            (id, signed((bytes - headroom).min((PLACED_SHARE * bytes as f64) as u64)) - shared)
-        });
+        let capacity = (metadata.servers.iter())
+            .map(|(&id, server)| (id, signed(capacity_bytes(server.memory_bytes)) - shared));
         let (mut placed, mut lent, mut sizes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (&id, partition) in &metadata.partitions {
             let expected = Some(partition.expected_bytes).filter(|&bytes| bytes > 0);

@@ -36,7 +36,7 @@ const MIN_HOT_SECONDS: f32 = 20.0;
 const BYTES_PER_HOT_SECOND: f32 = 3e6;
 const COLD_SECONDS: f32 = 300.0;
 /// A server gets a read replica only if all its replicas would then fit in this share of its
-/// memory. That keeps it below the 90% at which it refuses upserts.
+/// memory, and in its [`Room`]. That keeps it below the mark at which it refuses upserts.
 const MEMORY_SHARE: f64 = 0.87;
 const DROP_DEAD_AFTER: Duration = Duration::from_secs(10);
 

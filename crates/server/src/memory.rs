@@ -18,6 +18,12 @@ const PRELOAD_FOR: Duration = Duration::from_millis(40);
 /// Releasing the allocator's free pages locks its arenas in turn, so it is done seldom, and only
 /// while memory is short.
 const RELEASE_EVERY: Duration = Duration::from_secs(5);
+/// The same, once the process has used up half of its slack.
+const RELEASE_URGENTLY_EVERY: Duration = Duration::from_millis(100);
+/// Below this budget, what the allocator keeps for speed would be too large a share.
+const FRUGAL_BELOW_BYTES: u64 = 384 << 20;
+/// The least budget that has room for the replicas of a full server beside the rest of the process.
+const LEAST_KEPT_BYTES: u64 = 128 << 20;
 /// The slack that is left unused below the budget: the budget divided by this, within the two
 /// limits. The cache can shrink at once, so the slack need only cover what is allocated between two
 /// measurements.
@@ -33,6 +39,7 @@ const HOLES_PER_SPARE_BYTE: u64 = 4;
 pub struct Memory {
     /// The cache grows until the process is this large.
     pub target_bytes: u64,
+    slack_bytes: u64,
     pub cache: Arc<BlockCache>,
     /// What imports have borrowed, and what requests in flight have been charged.
     lent_bytes: AtomicU64,
@@ -49,7 +56,7 @@ impl Memory {
         let slack_bytes = (budget_bytes / SLACK_DIVISOR).clamp(MIN_SLACK_BYTES, MAX_SLACK_BYTES);
         let target_bytes = budget_bytes - slack_bytes;
         let cache = Arc::new(BlockCache::new(target_bytes as usize));
-        Self { target_bytes, cache, lent_bytes: AtomicU64::new(0) }
+        Self { target_bytes, slack_bytes, cache, lent_bytes: AtomicU64::new(0) }
     }
 
     /// What the process would have left if the cache were emptied.
@@ -97,7 +104,10 @@ impl Memory {
             let hole_bytes = self.target_bytes / HOLES_DIVISOR;
             release_holes(hole_bytes.min(HOLES_PER_SPARE_BYTE * spare_bytes) as usize);
             let is_short = self.cache.tend() || spare_bytes == 0;
-            if is_short && released.elapsed() >= RELEASE_EVERY {
+            let is_urgent =
+                spare_bytes == 0 && resident_bytes() > self.target_bytes + self.slack_bytes / 2;
+            let period = if is_urgent { RELEASE_URGENTLY_EVERY } else { RELEASE_EVERY };
+            if is_short && released.elapsed() >= period {
                 release_free_pages();
                 released = Instant::now();
             }
@@ -111,6 +121,17 @@ impl Drop for MemoryLoan {
     fn drop(&mut self) {
         self.memory.remove_lent(self.bytes);
         release_free_pages();
+    }
+}
+
+/// Suits the allocator to a budget. Call this before starting threads.
+pub fn tune_for(budget_bytes: u64) {
+    if budget_bytes < FRUGAL_BELOW_BYTES {
+        trellis_allocator::be_frugal();
+    }
+    if budget_bytes < LEAST_KEPT_BYTES {
+        let mib = LEAST_KEPT_BYTES >> 20;
+        tracing::warn!("with less than {mib} MiB, a server that fills up will exceed --memory");
     }
 }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
-use trellis_cluster::memory::{REPLICA_BYTES, all_collections_bytes};
+use trellis_cluster::memory::{REPLICA_BYTES, all_collections_bytes, full_at_bytes};
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::read_replicas::Usage;
 use trellis_store::{Blobs, Log};
@@ -16,11 +16,7 @@ use super::replicas::Replicas;
 use crate::Lane;
 use crate::job::JobResult;
 
-/// Replicas must leave the memory divided by this to the rest of the process. The rest hardly grows
-/// with the replicas, so on a large server the headroom is a fixed amount.
-const HEADROOM_DIVISOR: u64 = 10;
-const MAX_HEADROOM_BYTES: u64 = 256 << 20;
-/// The headroom covers this much of what collections take apart from their vectors.
+/// A server's headroom covers this much of what collections take apart from their vectors.
 const FIXED_BYTES_IN_HEADROOM: u64 = 4 << 20;
 /// Deletes may use the reserved room, since they are how an operator makes more, but not the last
 /// of it.
@@ -77,9 +73,7 @@ impl ResourceMonitor {
             REPLICA_BYTES * usage.replicas.len() as u64 + all_collections_bytes(&cx.metadata);
         let replica_bytes =
             usage.memory_bytes() + fixed_bytes.saturating_sub(FIXED_BYTES_IN_HEADROOM);
-        let budget_bytes = cx.config.server.memory_bytes;
-        let headroom_bytes = (budget_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES);
-        self.is_short_of_memory = replica_bytes > budget_bytes - headroom_bytes;
+        self.is_short_of_memory = replica_bytes > full_at_bytes(cx.config.server.memory_bytes);
     }
 
     /// Sets room aside for the log, and looks for blobs that belong to no replica.

@@ -41,17 +41,34 @@ fn a_cell_of_equal_rows_is_imported_without_being_held_whole() {
     assert_eq!(cluster.check("c")["live"], 300_000);
 }
 
-/// The rows are few, but a builder needs a whole slab of them at once, in several forms.
+/// The rows are few, but their one slab is larger than the memory in the forms that build it.
 #[test]
-#[should_panic(expected = "known issue H8")]
-fn known_issue_h8_building_long_vectors_keeps_within_the_smallest_memory() {
+fn building_long_vectors_keeps_within_the_smallest_memory() {
     let cluster = cluster(1, 64);
     cluster.import("c", &Vectors { dim: 4096, values: vec![1.0; 2000 * 4096] }, &[]);
     let peak_mib = peak_mib(&cluster);
-    assert!(peak_mib <= 64, "known issue H8: the server took {peak_mib} MiB");
+    println!("the server took at most {peak_mib} MiB");
+    assert!(peak_mib <= 64, "the server took {peak_mib} MiB");
 }
 
-/// Upserts are refused only when a tenth is left, which is less than the rest of the process needs.
+#[test]
+fn upserts_are_refused_before_a_small_server_exceeds_its_memory() {
+    let cluster = cluster(1, 128);
+    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 600_000] }, &[]);
+    let http = cluster.http(0);
+    http.create("more", json!({"dim": 4096})).ok();
+    let is_refused = |batch: u64| {
+        let point = |id: u64| json!({"id": id, "vector": vec![id % 9; 4096]});
+        let points = Vec::from_iter((50 * batch..50 * (batch + 1)).map(point));
+        http.post("more", "upsert", json!({"points": points})).text.contains("no memory")
+    };
+    assert!((0..200).any(is_refused), "the server took {} MiB", peak_mib(&cluster));
+    let peak_mib = peak_mib(&cluster);
+    println!("the server took at most {peak_mib} MiB");
+    assert!(peak_mib <= 128, "the server took {peak_mib} MiB");
+}
+
+/// The smallest servers keep back less than the rest of the process needs.
 #[test]
 #[should_panic(expected = "known issue H13")]
 fn known_issue_h13_upserts_keep_a_small_server_within_its_memory() {

@@ -131,6 +131,11 @@ impl ReplicaCheckpoint {
     pub fn manifest(&self) -> &Manifest {
         &self.index.manifest
     }
+
+    /// Whether the disk had no room for a merge, so that another checkpoint should follow.
+    pub fn is_cramped(&self) -> bool {
+        self.index.is_cramped()
+    }
 }
 
 /// One replica's progress from checkpoint to checkpoint.

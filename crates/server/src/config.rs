@@ -12,6 +12,7 @@ use serde::Deserialize;
 use trellis_cluster::{Build, Endpoint, ServerMetadata};
 use trellis_node::Growth;
 use trellis_security::{Identity, Keys};
+use trellis_store::Log;
 use trellis_types::ServerId;
 
 use crate::memory;
@@ -91,7 +92,7 @@ pub struct Config {
     #[serde(alias = "move_rate")]
     #[arg(long, alias = "move-rate", env = "TRELLIS_REASSIGN_RATE", value_name = "VECTORS")]
     pub reassign_rate: Option<u32>,
-    /// Refuse upserts once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]
+    /// Refuse upserts once less than this is free [default: about 2% of the disk, from 16MiB to 512MiB]
     #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
     pub reserve_disk: Option<ByteSize>,
     /// Go on from the surviving replicas of any partition, or of the metadata, that has lost the
@@ -160,8 +161,10 @@ impl Config {
         let shared_dir = self.share_files.then(|| std::path::absolute(data_dir));
         let join = self.peers().map(self::endpoint);
         let cluster = self.cluster.as_deref().map(str::parse).transpose();
-        let reserve =
-            self.reserve_disk.map_or_else(|| default_reserve_bytes(data_dir), |size| Ok(size.0));
+        let log_bytes = (memory_bytes / 8).min(256 << 20);
+        let reserve = self
+            .reserve_disk
+            .map_or_else(|| default_reserve_bytes(data_dir, log_bytes), |size| Ok(size.0));
         ensure!(self.rebuild_rate != Some(ByteSize(0)), "with --rebuild-rate 0, no copy would end");
         let growth = Growth::default();
         let reassignments_per_s = self.reassign_rate.unwrap_or(growth.reassignments_per_s);
@@ -189,7 +192,7 @@ impl Config {
                 .rebuild_rate
                 .map_or(defaults.rebuild_bytes_per_s, |size| size.0),
             reserved_disk_bytes: reserve?,
-            log_bytes: (memory_bytes / 8).min(256 << 20),
+            log_bytes,
             tail_bytes: (memory_bytes / 128).min(64 << 20),
             growth: (reassignments_per_s > 0).then_some(Growth { reassignments_per_s, ..growth }),
             ..defaults
@@ -229,9 +232,12 @@ impl Config {
     }
 }
 
-fn default_reserve_bytes(data_dir: &Path) -> Result<u64> {
+fn default_reserve_bytes(data_dir: &Path, log_bytes: u64) -> Result<u64> {
     let usage = rustix::fs::statvfs(data_dir).context("cannot measure the disk")?;
-    Ok((usage.f_blocks * usage.f_frsize / 50).clamp(16 << 20, 512 << 20))
+    let disk_bytes = usage.f_blocks * usage.f_frsize;
+    // The log can be cut only once what is unsaved has been written again, in checkpoints.
+    let to_cut_log = (log_bytes / 2 + Log::FILE_BYTES as u64).min(disk_bytes / 4);
+    Ok((disk_bytes / 50).clamp(16 << 20, 512 << 20).max(to_cut_log))
 }
 
 fn endpoint(address: &str) -> Result<Endpoint> {

@@ -71,6 +71,7 @@ pub(crate) struct Group {
     pub outside_witnesses: Vec<ServerId>,
     leases: Leases,
     wants_lease: bool,
+    pub declines_entries: bool,
     published_lease: Moment,
     timers: Timers,
     /// Present from a restart until the group has a leader.
@@ -147,6 +148,7 @@ impl Group {
             desired_version: 0,
             leases: Leases::new(durable.member, durable.checkpoint.index),
             wants_lease: true,
+            declines_entries: false,
             published_lease: Moment::ZERO,
             timers: Timers::default(),
             vote_guard: None,
@@ -331,7 +333,11 @@ impl Group {
             return self.mark_forked(from, effects);
         }
         let refused = match message.msg_type {
-            MsgAppend => effects.log.is_backlogged() || self.is_ignoring(from),
+            MsgAppend => {
+                effects.log.is_backlogged()
+                    || self.is_ignoring(from)
+                    || self.declines_entries && !message.entries.is_empty()
+            }
             MsgHeartbeat => self.is_ignoring(from),
             MsgTimeoutNow => !self.may_campaign(),
             MsgRequestPreVote | MsgRequestVote => {

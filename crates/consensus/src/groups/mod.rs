@@ -278,6 +278,13 @@ impl Groups {
         }
     }
 
+    /// Says whether the local replica ignores the entries that it is sent, as if they had been lost.
+    pub fn set_declines_entries(&mut self, group: GroupId, declines: bool) {
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.declines_entries = declines;
+        }
+    }
+
     /// Transfers the leadership to the voter on server `to`, if the local replica leads and that
     /// voter is up and not lagging.
     pub fn transfer_leadership(&mut self, group: GroupId, to: ServerId) {

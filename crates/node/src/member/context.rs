@@ -41,6 +41,8 @@ pub struct MemberContext {
     /// The addresses that a restarted server has yet to hear from. See `lone_disk`.
     pub awaited_addresses: BTreeSet<Endpoint>,
     pub sizes: PartitionSizes,
+    /// The room on this server's disk, as last measured.
+    pub free_disk_bytes: u64,
     pub groups: Groups,
     pub partitions: Partitions,
     pub messenger: Messenger,
@@ -71,6 +73,7 @@ impl MemberContext {
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
             awaited_addresses: BTreeSet::new(),
             sizes: PartitionSizes::default(),
+            free_disk_bytes: 0,
             loopback: VecDeque::new(),
             outputs: Vec::new(),
             disk_watch: DiskWatch::default(),

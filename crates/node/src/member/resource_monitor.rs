@@ -58,11 +58,28 @@ impl ResourceMonitor {
         }
     }
 
-    pub fn handle_free_bytes(&mut self, cx: &MemberContext, measured: Option<u64>) {
+    pub fn handle_free_bytes(&mut self, cx: &mut MemberContext, measured: Option<u64>) {
         self.is_measuring = false;
         if let Some(free_bytes) = measured {
             self.is_short_of_room = free_bytes < cx.config.reserved_disk_bytes;
             self.has_room_for_deletes = free_bytes >= MIN_FREE_BYTES_FOR_DELETES;
+            cx.free_disk_bytes = free_bytes;
+        }
+    }
+
+    /// One full disk stops no upserts, so they would take its last byte, and leave it no room for the
+    /// checkpoints that make room. So at half its reserve it stops following the groups that can do
+    /// without it.
+    pub fn keep_last_room(&self, cx: &mut MemberContext, replicas: &Replicas) {
+        let is_last =
+            self.is_short_of_room && cx.free_disk_bytes < cx.config.reserved_disk_bytes / 2;
+        for &id in replicas.all().keys() {
+            let voters = cx.metadata.voters(id);
+            let is_able =
+                |other: &_| *other != cx.me && voters.contains(other) && cx.has_room(*other);
+            let declines =
+                is_last && 2 * cx.servers_serving(id).filter(is_able).count() > voters.len();
+            cx.groups.set_declines_entries(id, declines);
         }
     }
 

@@ -7,8 +7,8 @@ use trellis_cluster::Settings;
 use trellis_node::{
     Config, Input, Operation, Refusal, Reply, Request, RequestId, Write, WriteOutcome,
 };
-use trellis_store::{Disk, MemoryDisk, PAGE_BYTES};
-use trellis_types::CollectionId;
+use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES};
+use trellis_types::{CollectionId, Schema};
 
 use crate::cluster::{Cluster, config, settings, upsert};
 use crate::unreadable::replace_in_log;
@@ -144,6 +144,77 @@ fn disks_that_are_too_full_for_upserts_still_take_deletes() {
     assert!(matches!(outcome, WriteOutcome::Refused(Refusal::DiskFull(_))), "{outcome:?}");
     assert_eq!(cluster.write("b", collection, Write::Delete { id: 1 }), WriteOutcome::Saved);
     assert_eq!(cluster.stored("c", collection), [2]);
+}
+
+#[test]
+fn a_follower_with_a_small_disk_keeps_its_last_room_and_catches_up_after_deletes() {
+    let config = |address: &str| Config { reserved_disk_bytes: 2 << 20, ..short_log(address) };
+    let mut cluster = start(&["a", "b", "c"], config);
+    let schema = Schema { dim: 1024, ..settings().schema };
+    let reply = cluster.ask("a", Request::Create(Settings { schema, ..settings() }));
+    let Reply::Changed { collection: Some(collection), .. } = reply else { panic!("{reply:?}") };
+    cluster.run_for(3);
+    let disk = cluster.hosts["c"].disk.clone();
+    let capacity = disk.used_bytes() + (7 << 19);
+    disk.set_capacity(capacity);
+    let write = |cluster: &mut Cluster, writes| {
+        let writes = Operation::Write(writes);
+        cluster.ask("a", Request::Operate(collection, writes, Duration::from_secs(5)));
+        (0..30).for_each(|_| cluster.step());
+    };
+    let upsert = |id| Write::Upsert { id, vector: vec![id as f32; schema.dim] };
+    for first in (0..800).step_by(10) {
+        write(&mut cluster, (first..first + 10).map(upsert).collect());
+        assert!(disk.used_bytes() < capacity, "the disk has no free byte");
+    }
+    assert!(cluster.warnings("a").concat().contains("full disk"));
+
+    write(&mut cluster, (10..800).map(|id| Write::Delete { id }).collect());
+    cluster.run_for(20);
+    assert_eq!(cluster.warnings("a"), [""; 0]);
+    cluster.kill("a");
+    cluster.run_for(3);
+    assert_eq!(cluster.stored("c", collection), Vec::from_iter(0..10));
+}
+
+/// Records of about 700 KiB in all, most of them in one segment.
+fn with_large_segment() -> (Cluster, CollectionId, Arc<MemoryDisk>) {
+    let config = |address: &str| Config { reserved_disk_bytes: 0, ..short_log(address) };
+    let mut cluster = start(&["a"], config);
+    let (collection, _) = create(&mut cluster, "c");
+    for first in (0..2500).step_by(100) {
+        let writes = Operation::Write((first..first + 100).map(upsert).collect());
+        cluster.ask("a", Request::Operate(collection, writes, Duration::from_secs(5)));
+    }
+    cluster.run_for(10);
+    let disk = cluster.hosts["a"].disk.clone();
+    (cluster, collection, disk)
+}
+
+#[test]
+fn a_disk_with_no_room_to_rewrite_a_segment_keeps_its_log_short_and_rewrites_it_later() {
+    let (mut cluster, collection, disk) = with_large_segment();
+    let blob_bytes = || {
+        let blobs = disk.files().into_iter().filter(|(name, _)| name.starts_with("blob-"));
+        blobs.map(|(_, bytes)| bytes.len()).sum::<usize>()
+    };
+    let largest = disk.files().values().map(Vec::len).max().unwrap();
+    let (max_file_bytes, free_bytes) = (Some(largest / 2), Some(largest as u64 / 2));
+    disk.set_faults(Faults { max_file_bytes, free_bytes, ..Faults::default() });
+    let deletes = Operation::Write((0..2500).step_by(3).map(|id| Write::Delete { id }).collect());
+    cluster.ask("a", Request::Operate(collection, deletes, Duration::from_secs(5)));
+    overwrite(&mut cluster, "a", collection, 150);
+    assert!(log_bytes(&disk) < MOST_LOG_BYTES, "{}", log_bytes(&disk));
+
+    cluster.run_for(60);
+    let before = blob_bytes();
+    disk.set_faults(Faults::default());
+    cluster.run_for(5);
+    assert!(blob_bytes() < before - largest / 5, "{before} to {}", blob_bytes());
+    cluster.kill("a");
+    cluster.start("a", short_log("a"), disk);
+    cluster.until_ready("a");
+    assert_eq!(cluster.stored("a", collection), Vec::from_iter(0..10));
 }
 
 #[test]

@@ -128,6 +128,11 @@ impl Blobs {
         Self { disk, owner }
     }
 
+    /// How large a file a checkpoint may write by choice. It leaves some room for the log.
+    pub(crate) fn room_bytes(&self) -> u64 {
+        self.disk.free_bytes().unwrap_or(u64::MAX) / 4 * 3
+    }
+
     /// The partitions that have blobs on a disk, in order.
     pub fn owners(disk: &dyn Disk) -> Result<Vec<PartitionId>> {
         let mut owners: Vec<_> = disk.list()?.iter().filter_map(|name| owner_of(name)).collect();

@@ -71,6 +71,7 @@ impl Default for CheckpointOptions {
 pub struct IndexCapture {
     options: CheckpointOptions,
     outline: Outline,
+    graph_bytes: u64,
     saved: SavedLayers,
     records: Records,
     vertices: Vertices,
@@ -90,6 +91,14 @@ pub struct IndexCheckpoint {
     pub manifest: Manifest,
     merge: Merge,
     installed_moves: usize,
+}
+
+impl IndexCheckpoint {
+    /// Whether it left segments unmerged for lack of room. A checkpoint that failed for that would keep
+    /// the log from being cut, which is what makes room.
+    pub fn is_cramped(&self) -> bool {
+        self.merge.is_cramped
+    }
 }
 
 impl VectorIndex {
@@ -130,7 +139,14 @@ impl VectorIndex {
             false => Vertices::New(new),
         };
         let (saved, records) = (self.saved.clone(), self.records.clone());
-        IndexCapture { options, outline: Outline::of(&self.graph), saved, records, vertices }
+        IndexCapture {
+            options,
+            outline: Outline::of(&self.graph),
+            graph_bytes: self.graph.memory_bytes() as u64,
+            saved,
+            records,
+            vertices,
+        }
     }
 
     fn new_vertices(&self) -> Vec<(Address, u32)> {
@@ -148,7 +164,7 @@ impl VectorIndex {
 
 impl IndexCapture {
     pub fn write(self, blobs: &Blobs) -> Result<IndexCheckpoint> {
-        let Self { options, outline, saved, records, vertices } = self;
+        let Self { options, outline, graph_bytes, saved, records, vertices } = self;
         let (merge, image) = match vertices {
             Vertices::New(new) => (Merge::plan_flush(&records, new).write(blobs, &records)?, None),
             Vertices::All(graph) => {
@@ -157,7 +173,9 @@ impl IndexCapture {
         };
         let layers = match image {
             Some(graph) => vec![write_image(blobs, &graph, &merge.moves)?],
-            None => write_changes(blobs, &outline, &saved, &merge.moves, options.patience)?,
+            None => {
+                write_changes(blobs, &outline, &saved, &merge.moves, options.patience, graph_bytes)?
+            }
         };
         let manifest = Manifest { layers, segments: merge.entries(), attachments: Vec::new() };
         Ok(IndexCheckpoint { manifest, merge, installed_moves: 0 })
@@ -174,7 +192,8 @@ fn write_merge(
 ) -> Result<Merge> {
     let mut spared = Vec::new();
     loop {
-        let plan = Merge::plan(records, || live_vertices(graph), options.patience, &spared);
+        let live = || live_vertices(graph);
+        let plan = Merge::plan(records, live, options.patience, &spared, blobs.room_bytes());
         match plan.write(blobs, records) {
             Err(Error::BadBlob { blob, .. }) if options.afresh && spared.len() < MAX_SPARED => {
                 spared.push(blob)
@@ -193,23 +212,32 @@ fn write_image(blobs: &Blobs, graph: &Graph, mut moves: &[MovedRecord]) -> Resul
     })
 }
 
-/// Writes the journals and `moves` as a new layer, merging earlier layers into it if that is due.
-/// Returns the new stack.
+/// Writes the journals and `moves` as a new layer, merging earlier layers into it if that is due
+/// and the disk has the room. Returns the new stack.
 fn write_changes(
     blobs: &Blobs,
     outline: &Outline,
     saved: &SavedLayers,
     mut moves: &[MovedRecord],
     patience: f64,
+    graph_bytes: u64,
 ) -> Result<Vec<BlobId>> {
     let (lowest, upper) = saved.layers.split_first().expect("the first checkpoint is an image");
     let newest_first: Vec<u64> = upper.iter().rev().map(|layer| layer.len).collect();
     let new_bytes = (saved.journal_bytes() + moves.len() * SlabChanges::PLACE_BYTES) as u64;
+    let room_bytes = blobs.room_bytes();
     let upper_bytes = new_bytes + newest_first.iter().sum::<u64>();
-    let folds = upper_bytes as f64 > patience * MAX_UPPER_SHARE * lowest.len as f64;
+    let folds = upper_bytes as f64 > patience * MAX_UPPER_SHARE * lowest.len as f64
+        && lowest.len.max(graph_bytes) < room_bytes;
+    let mut merged_bytes = new_bytes;
+    let fitting = newest_first.iter().take_while(|&&bytes| {
+        merged_bytes += bytes;
+        merged_bytes < room_bytes
+    });
+    let fitting = &newest_first[..fitting.count()];
     let kept = match folds {
         true => 0,
-        false => saved.layers.len() - how_many_to_merge(new_bytes, &newest_first),
+        false => saved.layers.len() - how_many_to_merge(new_bytes, fitting),
     };
     let (kept, merged) = saved.layers.split_at(kept);
     let mut stack = LayerStack::open(blobs, merged)?;

@@ -30,6 +30,8 @@ pub struct Faults {
     pub false_fulls: u32,
     /// No file can grow beyond this.
     pub max_file_bytes: Option<usize>,
+    /// The free room that the disk reports, whatever it holds.
+    pub free_bytes: Option<u64>,
     pub fail_reads: bool,
     pub fail_writes: bool,
     /// Syncs fail, and what they should have saved is lost.
@@ -318,7 +320,7 @@ impl Disk for MemoryDisk {
     fn free_bytes(&self) -> Result<u64> {
         let capacity = self.directory.lock().capacity_bytes;
         let free = capacity.map_or(ROOMY_BYTES, |bytes| bytes.saturating_sub(self.used_bytes()));
-        Ok(if self.faults().full { 0 } else { free })
+        Ok(if self.faults().full { 0 } else { self.faults().free_bytes.unwrap_or(free) })
     }
 
     fn identity(&self, name: &str) -> Result<u64> {

@@ -15,7 +15,10 @@ use crate::tiers::how_many_to_merge;
 use crate::{BlobId, Blobs, Error, Result};
 
 /// A segment is rewritten by the time that this share of its rows is garbage.
-const MAX_GARBAGE_SHARE: f64 = 0.2;
+pub(crate) const MAX_GARBAGE_SHARE: f64 = 0.2;
+/// Merges are put off for lack of room only while there are fewer segments than this, since there are
+/// only so many numbers for them.
+const MAX_SEGMENTS_WHEN_CRAMPED: usize = 46;
 
 /// A live record that goes to the new segment.
 pub(crate) struct MovedRecord {
@@ -29,6 +32,8 @@ pub(crate) struct Merge {
     kept: Vec<Arc<Segment>>,
     written: Option<Arc<Segment>>,
     tail_end_row: u64,
+    /// Whether a segment that is due to be merged was kept, because the disk has no room for that.
+    pub is_cramped: bool,
     /// In address order.
     pub moves: Vec<MovedRecord>,
 }
@@ -65,12 +70,13 @@ impl Merge {
 
     /// Plans to merge the tail with the segments that are small or have too much garbage. `live`
     /// yields the addresses and places of all live vertices, in address order. The `spared`
-    /// segments are kept in any case.
+    /// segments are kept in any case, and so are those that would take the new one beyond `room_bytes`.
     pub fn plan<I: Iterator<Item = (Address, u32)>>(
         records: &Records,
         live: impl Fn() -> I,
         patience: f64,
         spared: &[BlobId],
+        room_bytes: u64,
     ) -> MergePlan {
         let mut live_rows = [0u64; 1 << u8::BITS];
         live().for_each(|(_, place)| live_rows[usize::from(split(place).0)] += 1);
@@ -82,9 +88,28 @@ impl Merge {
         let rows: Vec<u64> = kept.iter().map(|segment| segment.entry.rows.into()).collect();
         kept.drain(..how_many_to_merge(live_rows[usize::from(TAIL)], &rows));
         kept.retain(|segment| !is_wasteful(live_in(segment), segment.entry.rows.into(), patience));
-        kept.retain(|segment| !records.abandoned.contains(&segment.entry.blob));
+        let is_abandoned = |segment: &Segment| records.abandoned.contains(&segment.entry.blob);
+        kept.retain(|segment| !is_abandoned(segment));
         kept.extend(spared);
-        Self::keeping(records, kept, live())
+
+        let is_merged = |segment: &&Arc<Segment>| {
+            !is_abandoned(segment) && !kept.iter().any(|other| Arc::ptr_eq(other, segment))
+        };
+        let mut put_off = Vec::from_iter(records.segments.iter().filter(is_merged).cloned());
+        put_off.sort_by_key(|segment| live_in(segment));
+        let room_rows = SegmentWriter::rows_within(&records.schema, room_bytes);
+        let mut rows_left = room_rows.saturating_sub(live_rows[usize::from(TAIL)]);
+        put_off.retain(|segment| {
+            rows_left.checked_sub(live_in(segment)).map(|left| rows_left = left).is_none()
+        });
+        put_off.drain(
+            ..(kept.len() + put_off.len())
+                .saturating_sub(MAX_SEGMENTS_WHEN_CRAMPED)
+                .min(put_off.len()),
+        );
+        let is_cramped = !put_off.is_empty();
+        kept.extend(put_off);
+        MergePlan(Self { is_cramped, ..Self::keeping(records, kept, live()).0 })
     }
 
     fn keeping(
@@ -96,7 +121,8 @@ impl Merge {
         kept.iter().for_each(|segment| stays[usize::from(segment.entry.number)] = true);
         let moved = vertices.filter(|&(_, place)| !stays[usize::from(split(place).0)]);
         let moves = moved.map(|(address, from)| MovedRecord { address, from, to: from }).collect();
-        MergePlan(Self { kept, written: None, tail_end_row: records.tail.end_row(), moves })
+        let tail_end_row = records.tail.end_row();
+        MergePlan(Self { kept, written: None, tail_end_row, is_cramped: false, moves })
     }
 
     pub fn entries(&self) -> Vec<SegmentEntry> {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use trellis_types::Schema;
 
 pub use self::in_ram::RecordsInRam;
-pub(crate) use self::merge::{Merge, MovedRecord};
+pub(crate) use self::merge::{MAX_GARBAGE_SHARE, Merge, MovedRecord};
 pub use self::salvage::LostRecord;
 pub(crate) use self::segment::Segment;
 pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};

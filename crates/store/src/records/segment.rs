@@ -185,6 +185,12 @@ impl SegmentWriter {
         SegmentLayout::of(schema).block_rows as usize
     }
 
+    /// How many rows a segment of `bytes` holds.
+    pub(super) fn rows_within(schema: &Schema, bytes: u64) -> u64 {
+        let SegmentLayout { block_rows, block_pages, .. } = SegmentLayout::of(schema);
+        bytes / (u64::from(block_pages) * PAGE_BYTES as u64) * u64::from(block_rows)
+    }
+
     pub(super) fn numbered(blobs: &Blobs, schema: &Schema, number: u8) -> Result<Self> {
         let layout = SegmentLayout::of(schema);
         let writer = blobs.writer_with(layout.block_pages, u32::from(number))?;

@@ -26,7 +26,11 @@ const UNSAVED_DIVISOR: u64 = 4;
 pub struct Checkpoints {
     /// The index and manifest of every checkpoint that a restart might find in the log.
     kept: Vec<(u64, Bytes)>,
+    /// The index of the last checkpoint that the log was said to name.
+    saved_index: Option<u64>,
     is_wanted: bool,
+    /// When to try again a merge for which the disk had no room.
+    merge_at: Option<Moment>,
     /// Whether another member of the group is waiting to be sent the next checkpoint.
     is_awaited: bool,
     retry_at: Moment,
@@ -73,6 +77,12 @@ impl Checkpoints {
     /// The log names the checkpoint at `index`, so no restart will need an earlier one.
     pub(super) fn handle_saved(&mut self, index: u64) {
         self.kept.retain(|&(of, _)| of >= index);
+        // Checkpoints of one index are saved in turn, and each replaces the one before.
+        if self.saved_index.replace(index) == Some(index)
+            && self.kept.get(1).is_some_and(|&(of, _)| of == index)
+        {
+            self.kept.remove(0);
+        }
         self.has_garbage = true;
     }
 }
@@ -127,8 +137,11 @@ impl Replicas {
     fn next_to_checkpoint(&self, cx: &MemberContext) -> Option<PartitionId> {
         let free = self.all.values().filter(|r| !self.file_tasks.contains_key(&r.id));
         let ready = free.filter(|r| r.is_current() && cx.now >= r.checkpoints.retry_at);
-        let is_due =
-            |r: &&LocalReplica| r.checkpoints.is_wanted || cx.partitions.checkpoint_due(r.id);
+        let is_due = |r: &&LocalReplica| {
+            r.checkpoints.is_wanted
+                || r.checkpoints.merge_at.is_some_and(|at| cx.now >= at)
+                || cx.partitions.checkpoint_due(r.id)
+        };
         let order =
             |r: &&LocalReplica| (!r.checkpoints.is_awaited, r.id <= self.last_checkpointed, r.id);
         ready.clone().filter(is_due).min_by_key(order).map(|r| r.id).or_else(|| {
@@ -176,6 +189,7 @@ impl Replicas {
         match checkpoint {
             Ok(checkpoint) => {
                 tracing::debug!(partition = %id, took = ?(cx.now - started), "checkpointed");
+                checkpoints.merge_at = checkpoint.is_cramped().then(|| cx.now + RETRY_AFTER);
                 let manifest = Bytes::from(checkpoint.manifest().encode());
                 checkpoints.kept.push((mark.index, manifest.clone()));
                 cx.groups.checkpointed(mark, manifest);

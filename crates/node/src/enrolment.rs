@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_cluster::{Build, Metadata, REPLICAS};
-use trellis_consensus::{BadLog, Groups, Recovery};
-use trellis_store::{Blobs, Disk, Error, Log, read_small_file, write_small_file};
+use trellis_consensus::{BadLog, Checkpoint, Groups, Recovery};
+use trellis_import::graph_bytes;
+use trellis_store::{Blobs, Disk, Error, Log, Manifest, read_small_file, write_small_file};
 use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
@@ -44,6 +45,11 @@ pub enum OpenError {
     UnreadLog(Error, Box<UnreadLog>),
     #[error(transparent)]
     Incompatible(#[from] Incompatible),
+    #[error(
+        "its replicas need over {needed_mib} MiB, which is more than --memory; start it with the \
+         {before_mib} MiB that it had, and delete vectors or add servers before lowering that"
+    )]
+    TooLittleMemory { needed_mib: u64, before_mib: u64 },
 }
 
 /// This build cannot read the format that a disk or a cluster has reached.
@@ -170,9 +176,30 @@ pub fn recover(
         }
         opened => opened?,
     };
+    check_memory(config, &enrolment, &groups)?;
     let lost_lists = SavedLists::load(disk, enrolment.metadata.cluster);
     let waivers = waivers::in_force(config, &**disk)?;
     Ok(Some(Recovered { enrolment, log, groups, lost_lists, waivers, seed }))
+}
+
+/// Refuses a `--memory` that has been lowered to less than the checkpoints need at the least. A server
+/// always starts with as much as it had, since only one that runs can delete anything.
+fn check_memory(config: &Config, enrolment: &Enrolment, groups: &Groups) -> Result<(), OpenError> {
+    let Enrolment { server, metadata } = enrolment;
+    let least_bytes = |(id, checkpoint): (_, &Checkpoint)| {
+        let collection = metadata.collections.get(&metadata.partitions.get(&id)?.collection)?;
+        let rows = Manifest::decode(&checkpoint.manifest).ok()?.fewest_live_rows();
+        Some(graph_bytes(collection.schema.dim, rows))
+    };
+    let needed_mib = groups.checkpoints().filter_map(least_bytes).sum::<u64>() >> 20;
+    let before_bytes = metadata.servers.get(server).map_or(0, |own| own.memory_bytes);
+    match config.server.memory_bytes < before_bytes.min(needed_mib << 20) {
+        true => Err(OpenError::TooLittleMemory {
+            needed_mib,
+            before_mib: before_bytes.div_ceil(1 << 20),
+        }),
+        false => Ok(()),
+    }
 }
 
 fn check_format(config: &Config, format: FormatVersion) -> Result<(), Incompatible> {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use trellis_cluster::{MetadataCommand, Settings};
 use trellis_node::{
-    Config, Growth, Operation, Reply, Request, Write, WriteOutcome, WritePathReply,
+    Config, Growth, Node, Operation, Reply, Request, Write, WriteOutcome, WritePathReply,
 };
-use trellis_types::{CollectionId, ServerId};
+use trellis_types::{CollectionId, Schema, ServerId};
 
 use crate::cluster::{Cluster, config, settings};
 
@@ -188,4 +188,24 @@ fn a_collection_that_does_not_fit_is_refused_until_another_is_dropped() {
         cluster.ask("a", Request::Change(MetadataCommand::Drop(collection)));
     }
     create(&mut cluster, 100).unwrap();
+}
+
+#[test]
+fn a_server_does_not_start_with_less_memory_than_it_had_if_its_replicas_cannot_fit() {
+    let mut cluster = Cluster::default();
+    start(&mut cluster, "a", sized("a", 64 * MIB));
+    let schema = Schema { dim: 4096, ..settings().schema };
+    let reply = cluster.ask("a", Request::Create(Settings { schema, ..settings() }));
+    let Reply::Changed { collection: Some(collection), .. } = reply else { panic!("{reply:?}") };
+    let upsert = |id| Write::Upsert { id, vector: vec![id as f32; schema.dim] };
+    for first in (0..800).step_by(50) {
+        assert_eq!(write(&mut cluster, collection, (first..first + 50).map(upsert)), 50);
+    }
+    cluster.run_for(2);
+    let disk = cluster.kill("a");
+    let refusal = Node::open(sized("a", MIB / 2), disk.clone(), 0, cluster.now).err().unwrap();
+    assert!(refusal.to_string().contains("start it with the 64 MiB that it had"), "{refusal}");
+    cluster.start("a", sized("a", 4 * MIB), disk);
+    cluster.until_ready("a");
+    assert_eq!(write(&mut cluster, collection, [Write::Delete { id: 0 }].into_iter()), 1);
 }

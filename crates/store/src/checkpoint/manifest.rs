@@ -5,6 +5,7 @@ use trellis_graph::Graph;
 use trellis_types::format::{self, Format};
 
 use super::write_image;
+use crate::records::MAX_GARBAGE_SHARE;
 use crate::{BlobId, Blobs, Result, SegmentEntry};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +32,12 @@ impl Manifest {
     pub fn blobs(&self) -> impl Iterator<Item = BlobId> {
         let segments = self.segments.iter().map(|segment| segment.blob);
         self.layers.iter().copied().chain(segments).chain(self.attachments.iter().copied())
+    }
+
+    /// How many of the segments' rows are live at least, if the disk has had room to rewrite them.
+    pub fn fewest_live_rows(&self) -> u64 {
+        let rows: u64 = self.segments.iter().map(|segment| u64::from(segment.rows)).sum();
+        (rows as f64 * (1.0 - MAX_GARBAGE_SHARE)) as u64
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -131,7 +131,8 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-H12-drain-panic.md](bug-H12-drain-panic.md): the metadata's leader could panic as a drain ended.
 - [bug-H12-io-errors.md](bug-H12-io-errors.md): a read error stopped a server instead of starting a repair.
 - [bug-H12-start-after-drain.md](bug-H12-start-after-drain.md): `cluster start` failed after a drain.
-- [bug-H13-small-servers-exceed-memory.md](bug-H13-small-servers-exceed-memory.md): upserts take a small, nearly full server past `--memory` (open).
+- [bug-H13-small-servers-exceed-memory.md](bug-H13-small-servers-exceed-memory.md): upserts took a nearly full server past `--memory` (open for the smallest).
+- [bug-H14-last-byte.md](bug-H14-last-byte.md): disks filled themselves to the last byte, and then took no deletes.
 - [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down.
 - [bug-S2-costly-searches.md](bug-S2-costly-searches.md): one search could harm all others.
 - [bug-S3-round-the-budget.md](bug-S3-round-the-budget.md): ways round the memory budget.

@@ -23,10 +23,24 @@ full disk refuses writes. A start gathered every record in memory before it look
 **Limits.** A replica that cannot take checkpoints even so (it has over 16 bad segments, or cannot write) and *still receives*
 writes needs its own entries. Once those exceed the log's
 target size (or 16 MiB, if that is more) they are not written again, and the log grows until the replica is repaired. A disk
-with no free byte, no spare file and no reserve left cannot record that its log is shorter: something else must be removed.
+that another program fills to the last byte cannot record that its log is shorter, until something is removed. Trellis no longer does
+that to itself ([H14](bug-H14-last-byte.md)).
 
 **Tests.** `node/tests/scenarios/long_logs.rs`, and
 `a_replica_that_halts_before_it_has_logged_committed_entries_leaves_a_sound_log`. No test measures a start's memory.
+
+**Twenty minutes on real processes,** at 28a1cac. Five servers of 128 MiB held 60,000 vectors of 128 dimensions. Two were killed, which lost
+5 of the 20 partitions, and 280 overwrites and deletes a second were saved elsewhere.
+
+| After | Disk of each survivor | Resident memory | Tombstones |
+|---|---|---|---|
+| 30 s | 78 to 80 MiB | 69 to 72 MiB | 9,281 |
+| 3.5 minutes | 110 to 115 MiB | 76 to 80 MiB | 1,103 |
+| 10 minutes | 101 to 108 MiB | 81 to 85 MiB | 1,077 |
+| 20 minutes | 101 to 107 MiB | 81 to 84 MiB | 998 |
+
+Each survivor then restarted within 68 MiB, still under writes. Once the two were back, `check` found nothing wrong, and every id read back
+as its last saved write, or as one whose outcome was unknown.
 
 ## Cost
 A stuck replica's entries are written once more for each log's worth of other writes. For a halted one the log may also be read

@@ -22,7 +22,7 @@ It then loses any good edge that it has made to a reused slot meanwhile, and lin
 `slots_level_off_while_a_partition_is_lost_and_no_edge_dangles_after_it_returns`, and
 `a_packed_slab_takes_memory_only_for_its_vertices_and_scores_them_as_before`. The graph's property test also packs.
 One script that first showed the bug imported 63 MiB into servers of 64 MiB, which [H8](bug-H8-imports-and-creates-ignore-memory.md)'s fix
-refuses. It passed before that fix, and a copy that restarts the servers with less memory after the import passes since.
+refuses, and rightly: that server would take about 95 MiB. It passed before that fix, and a copy that restarts the servers with less memory after the import passes since.
 
 **Cost.** Format 4: two commands, a field of a partition's state, and a kind of entry in the graph's journal. Nothing is packed or excused
 before the upgrade is finalized. Reading a row costs a branch, and in a packed slab one more lookup. Scanning a packed slab first copies
@@ -31,7 +31,7 @@ its rows. None of this was measured. An erased slot still takes 6 bytes of memor
 **On real processes.** Five servers of 128 MiB held 30,000 vectors. Two were killed, which lost 5 of the 20 partitions, and 63,000
 overwrites and deletes were saved in the next 210 s. Tombstones reached 13,000 at 30 s, and then stayed under 700. From 60 s on, each
 disk stayed at 70 to 72 MiB, and no process ever took over 88 MiB. All five then restarted within 65 MiB, `check` found nothing wrong, and
-every id read back as saved. No run of 20 minutes was made.
+every id read back as saved. [H1](bug-H1-pinned-log.md) has a run of 20 minutes.
 
 **What a review tried.** `saved_writes_survive_and_no_edge_dangles_after_long_outages_of_partitions` loses partitions four times over, the
 next before the last have caught up, while messages are lost and slabs are packed and refilled. It passed with 73 seeds. On real processes,

@@ -11,11 +11,12 @@
 | Under heavy upserts: requests, linking, checkpoints, the logs' tails, and what the allocators hold | 45 to 60 |
 | At the peak, when cells also change, since reassignments go on in a full server | 60 to 98 |
 
-No one part is large: a profile of the heap found 21 MiB in use at its peak, of which linking's candidates were the most, at 6.
+No one part is large: a profile of the heap found 21 MiB in use at its peak, of which linking's candidates were the most, at 6. Those grow
+with the vectors, though: at 4,096 dimensions each of up to 192 searches returns 1 MiB.
 
 **Fix.** Replicas leave 88 MiB (`full_at_bytes`), and are placed 6 MiB short of that, so that a rebuild stops no upserts
 ([H4](bug-H4-placement-ignores-memory.md)). Below 384 MiB, glibc gets one arena and maps its larger buffers. Near the budget, free pages
-are released every 100 ms.
+are released every 100 ms. Linking runs only as many searches as fit in a 32nd of the memory.
 
 | `--memory` | Upserts stop at, before | Now |
 |---|---|---|
@@ -25,7 +26,7 @@ are released every 100 ms.
 | 512 | 461 | 424 |
 | 880 and more | the same | |
 
-RESULT
+Three servers of 128 MiB that were filled with such vectors until they refused peaked at 120 MiB. Their cells did not change meanwhile.
 
 **Why it is still open.** An idle server of 64 MiB has 30 for replicas, and a busy one next to none. Keeping that budget would leave it unable to
 store anything, so servers below 128 MiB keep back less, and warn when they start. Marks that kept three quarters for replicas were tried:
@@ -35,4 +36,4 @@ store anything, so servers below 128 MiB keep back less, and warn when they star
 for 64 MiB.
 
 **Cost.** The capacity in the table. A server that is over the new mark refuses upserts after the upgrade. Below 384 MiB allocation may be
-slower, which was not measured.
+slower, and so may linking with less than 1.5 MiB of memory for each dimension. Neither was measured.

@@ -53,6 +53,8 @@ pub(crate) struct WriteContext {
     pub outbox_windows: ServerWindows,
     /// How many vertices this server's leaders have to link.
     pub linking_backlog: usize,
+    /// The memory that the results of their linking searches may take.
+    pub linking_bytes: usize,
     /// The reassignments that this server's leaders have prepared, which the gateway sends at the
     /// next poll.
     pub reassign_batches: Vec<ReassignBatch>,
@@ -78,6 +80,7 @@ impl WriteContext {
             loopback: VecDeque::new(),
             outbox_windows: ServerWindows::default(),
             linking_backlog: 0,
+            linking_bytes: usize::MAX,
             reassign_batches: Vec::new(),
             reassign_interval: Duration::ZERO,
             next_reassignment: Moment::ZERO,

@@ -69,7 +69,8 @@ impl MemberContext {
             format: metadata.format,
             collections: BTreeMap::new(),
             liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
-            partitions: Partitions::new(me, seed, config.gate.clone()),
+            partitions: Partitions::new(me, seed, config.gate.clone())
+                .with_memory(config.server.memory_bytes),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
             awaited_addresses: BTreeSet::new(),
             sizes: PartitionSizes::default(),

@@ -18,6 +18,10 @@ use crate::state::{ObservedNeighbour, PartitionCommand, PartitionState};
 /// proportion to their backlogs, because writers wait for the partition that is furthest behind.
 const MAX_SEARCHES: usize = 192;
 const MIN_SEARCHES: usize = 4;
+/// A search returns about this many candidates, each with a whole point. So a server with little
+/// memory runs fewer searches for long vectors, even if it leads this many partitions.
+const CANDIDATES: usize = 64;
+const LEADERS: usize = 12;
 /// A search that takes this long, which is half the time that it is allowed, has been queueing.
 /// While cells are changing, the searches of all servers may start on the same three.
 const SLOW_SEARCH: Duration = Duration::from_millis(500);
@@ -146,8 +150,11 @@ impl Linking {
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
-        let share = MAX_SEARCHES * self.backlog() / cx.linking_backlog.max(1);
-        while self.searches.len() < share.max(MIN_SEARCHES).min(self.window.size as usize)
+        let search_bytes = CANDIDATES * size_of::<f32>() * state.layout.space.schema().dim;
+        let most = (cx.linking_bytes / search_bytes).min(MAX_SEARCHES);
+        let least = (most / LEADERS).clamp(1, MIN_SEARCHES);
+        let share = most * self.backlog() / cx.linking_backlog.max(1);
+        while self.searches.len() < share.max(least).min(self.window.size as usize)
             && self.searches.len() + self.proposed.len() < MAX_UNDER_WAY
             && state.protocol.offers.len() < MAX_WAITING_OFFERS
             && cx.due(self.paused_until)

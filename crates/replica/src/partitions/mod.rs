@@ -60,6 +60,12 @@ impl Partitions {
         self.cx.format = format;
     }
 
+    /// Limits the linking searches under way to what a server with this much memory can hold.
+    pub fn with_memory(mut self, memory_bytes: u64) -> Self {
+        self.cx.linking_bytes = (memory_bytes / 32).max(4 << 20) as usize;
+        self
+    }
+
     /// Limits how fast this server's leaders, together, reassign vectors to new homes.
     pub fn pace_reassignments(&mut self, reassignments_per_s: u32) {
         self.cx.reassign_interval =

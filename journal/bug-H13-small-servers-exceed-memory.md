@@ -32,8 +32,11 @@ Three servers of 128 MiB that were filled with such vectors until they refused p
 store anything, so servers below 128 MiB keep back less, and warn when they start. Marks that kept three quarters for replicas were tried:
 128 MiB then peaked at 189, and 256 at 290.
 
-**Tests.** `upserts_are_refused_before_a_small_server_exceeds_its_memory`, and `known_issue_h13_upserts_keep_a_small_server_within_its_memory`
-for 64 MiB.
+A full server of 128 MiB that took vectors of 4,096 dimensions still peaked at 135 to 151 MiB. A slab of those is up to 8 MiB, and a checkpoint
+that folds layers holds one three times over. That was found last, and no fix was tried.
+
+**Tests.** `a_small_server_keeps_back_the_memory_that_its_work_needs`, which checks the mark and not a peak, and
+`known_issue_h13_upserts_keep_a_small_server_within_its_memory` for 64 MiB. The limit on linking has no test.
 
 **Cost.** The capacity in the table. A server that is over the new mark refuses upserts after the upgrade. Below 384 MiB allocation may be
 slower, and so may linking with less than 1.5 MiB of memory for each dimension. Neither was measured.

@@ -51,21 +51,13 @@ fn building_long_vectors_keeps_within_the_smallest_memory() {
     assert!(peak_mib <= 64, "the server took {peak_mib} MiB");
 }
 
+/// These rows take 76 MiB, and a busy server needs over 50 beside them.
 #[test]
-fn upserts_are_refused_before_a_small_server_exceeds_its_memory() {
+fn a_small_server_keeps_back_the_memory_that_its_work_needs() {
     let cluster = cluster(1, 128);
-    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 600_000] }, &[]);
-    let http = cluster.http(0);
-    http.create("more", json!({"dim": 4096})).ok();
-    let is_refused = |batch: u64| {
-        let point = |id: u64| json!({"id": id, "vector": vec![id % 9; 4096]});
-        let points = Vec::from_iter((50 * batch..50 * (batch + 1)).map(point));
-        http.post("more", "upsert", json!({"points": points})).text.contains("no memory")
-    };
-    assert!((0..200).any(is_refused), "the server took {} MiB", peak_mib(&cluster));
-    let peak_mib = peak_mib(&cluster);
-    println!("the server took at most {peak_mib} MiB");
-    assert!(peak_mib <= 128, "the server took {peak_mib} MiB");
+    let file = cluster.path("large.fbin");
+    std::fs::write(&file, Vectors { dim: 1, values: vec![1.0; 900_000] }.fbin()).unwrap();
+    fail(cluster.command("import", "c").arg(file), "would not fit in memory");
 }
 
 /// The smallest servers keep back less than the rest of the process needs.

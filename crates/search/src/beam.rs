@@ -16,6 +16,9 @@ use crate::local_graph::WalkVertex;
 
 /// The most vertices in the pool, which then takes a megabyte.
 const MAX_POOL: usize = 1 << 17;
+/// About how many of the pool's best vertices are kept when it is full: as many as the widest beam
+/// could need.
+const KEPT_IN_POOL: usize = 2 * MAX_BEAM;
 /// The pool starts with room for nearly every search.
 const USUAL_POOL: usize = 1 << 14;
 
@@ -129,6 +132,12 @@ impl Beam {
         all.filter(|(_, score)| score.is_finite())
     }
 
+    /// The score above which the pool would drop its vertices if it were full. It is infinite for a
+    /// small pool.
+    pub fn pool_cut(&self) -> f32 {
+        likely_cut(&self.pool_scores, KEPT_IN_POOL)
+    }
+
     /// Adds newly scored vertices to the pool. Call [`Self::admit`] next.
     #[inline]
     pub fn offer(&mut self, vertices: impl Iterator<Item = WalkVertex>, scores: &[f32]) {
@@ -168,9 +177,9 @@ impl Beam {
         self.considered = self.pool_scores.len();
     }
 
-    /// Shrinks the pool to its best vertices, keeping as many as the widest beam could need.
+    /// Shrinks the pool to its best vertices.
     fn thin_pool(&mut self) {
-        let cut = likely_cut(&self.pool_scores, 2 * MAX_BEAM);
+        let cut = self.pool_cut();
         (self.pool_vertices, self.pool_scores) =
             self.pool().filter(|&(_, score)| score < cut).unzip();
     }

@@ -58,8 +58,7 @@ impl Walk<'_> {
             contenders.iter().map(|&(at, score)| self.local_graph.sigma(at, score)).collect();
         let to_beat = self.score_to_beat(&contenders, &sigmas, space);
         // An id can have two vertices, so a few more than k are listed whatever their scores.
-        let last_listed =
-            self.still_live().nth(listed - 1).map_or(f32::INFINITY, |last| last.score);
+        let last_listed = self.last_listed_vertex(listed);
         let (mut ties, mut wanted) = (0, Vec::new());
         for (rank, (&(vertex, score), sigma)) in contenders.iter().zip(sigmas).enumerate() {
             // Any number of exact duplicates may tie, and a few of them are as good as all.
@@ -111,24 +110,33 @@ impl Walk<'_> {
         if best.is_empty() {
             best.extend(self.progress.beam.pool().min_by(|a, b| a.1.total_cmp(&b.1)));
         }
-        let sigma =
-            best.iter().map(|&(at, score)| self.local_graph.sigma(at, score)).fold(0.0, f32::max);
+        let mut errors =
+            Vec::from_iter(best.iter().map(|&(at, to)| self.local_graph.sigma(at, to)));
+        let (sigma, sigmas) =
+            (errors.iter().copied().fold(0.0, f32::max), shortlist_sigmas(self.baton.k));
         let kth = self.kth_with_hits(best.iter().map(|&(_, score)| score), space);
-        let limit = kth + shortlist_sigmas(self.baton.k) * sigma;
+        let limit = kth + sigmas * sigma;
+        // The score to beat is raised no further than this, even if the best have coarse codes.
+        let raised = best.iter().zip(&errors).map(|(found, error)| found.1 + COARSE_SIGMAS * error);
+        let raised = self.kth_with_hits(raised, space);
         // The first vertices of a clump have far coarser codes than the rest, and so do those that
-        // lie on another slab. Either sort may score far worse than `limit`. So if one of the best
-        // is among clumps, each vertex is judged by its own error. The score to beat is then raised,
-        // as it will be if the best turn out to have the coarse codes.
+        // lie on another slab. Either sort may score far worse than `limit`.
         let has_clumps =
             best.iter().any(|&(at, _)| self.local_graph.local_slab(at).slab.has_clumps());
-        let (raised, sigmas) = (kth + COARSE_SIGMAS * sigma, shortlist_sigmas(self.baton.k));
-        let hopeless = raised + sigmas * if has_clumps { self.largest_sigma() } else { 0.0 };
+        let hopeless =
+            if has_clumps { limit.max(raised + sigmas * self.largest_sigma()) } else { limit };
+        // This work is done in no slices. So a vertex that has tens of thousands ahead of it is
+        // examined only if an ordinary code's error could make it a result.
+        errors.sort_by(f32::total_cmp);
+        let ordinary = kth + sigmas * errors.get(errors.len() / 2).unwrap_or(&0.0);
+        let hopeless = hopeless.min(ordinary.max(self.progress.beam.pool_cut()));
+        // Each vertex is judged by its own error. One long vector among the best can have an error
+        // so large that `limit` rules out nothing.
+        let surely_listed = self.last_listed_vertex(count).min(limit);
         let local_graph = &mut self.local_graph;
         let mut may_be_result = |&(at, score): &(WalkVertex, f32)| {
-            score <= limit
-                || has_clumps
-                    && score <= hopeless
-                    && score - sigmas * local_graph.sigma(at, score) <= raised
+            score <= surely_listed
+                || score <= hopeless && score - sigmas * local_graph.sigma(at, score) <= raised
         };
 
         let rest = found.split_off(listed);
@@ -139,6 +147,11 @@ impl Walk<'_> {
         let others = Vec::from_iter(others.filter(may_be_result));
         found.extend(others.into_iter().filter(|&(at, _)| self.local_graph.state(at).is_live()));
         found
+    }
+
+    /// The score of the last of the beam's best `count` vertices.
+    fn last_listed_vertex(&self, count: usize) -> f32 {
+        self.still_live().nth(count - 1).map_or(f32::INFINITY, |last| last.score)
     }
 
     /// A bound on the error of any code near the query. It spares a long walk from working out the

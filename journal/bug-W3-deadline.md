@@ -1,4 +1,4 @@
-# W3: hard searches missed the default deadline
+# W3: hard searches missed the default deadline (open)
 
 ## How it showed
 On an idle cluster, up to 58% of searches of text embeddings with near duplicates were partial or errors at the default 50 ms, and recall
@@ -64,3 +64,41 @@ searches were partial. No format has changed.
 
 Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: on the stand-in, recall and searches a second are unchanged. At
 20,000 a second p99 fell from 34 ms to 25, and failures from 0.33% to 0.03%.
+
+## The whole suite at the default deadline
+`python -m hard run CASE --memory 3GiB --share-files`, on five servers with their files in memory. **The host was never idle**, so the first two
+rows overstate what is cut short. A *row* is one kind at k of 1, 10 or 100, and zero queries are left out.
+
+| | Cases | Rows | Under 0.95 | At k = 10: rows with a partial reply or an error | Their share of all searches |
+|---|---|---|---|---|---|
+| Imported, at 28a1cac, with a load of 100 to 200 on 32 cores | 100 | 1,092 | 13 | 67 of 364 | 0.5% |
+| The smaller cases by upserts, on the same busy host, with a fix for [W6](bug-W6-later-groups.md) added | 45 | 531 | 8 | 14 of 177 | 0.2% |
+| The worst imports again, with that fix, four clusters at a time and nothing else | 17 | 183 | 3 | 34 of 61 | 1.5% |
+
+`standin-10m`, the set `magnitudes`, and the other cases by upserts were not run. Nor was e9ff9b4, so a row that is
+under 0.95 may have been over it then.
+
+**Mended.** In `recommendations` a tenth of the searches at k = 100 were errors. One long vector among the best has so large an error that every
+scored vertex contended for the shortlist, and they were all sorted in no slice. Each is now judged by its own error, and one with 20,000 ahead of it
+only if an ordinary error could make it a result. The longest slice (p99) fell from 16 ms to 4 at k = 10 and to 7 at k = 100, and recall
+by 0.0004 at most. Only time changed, so this has no test.
+
+**Still open**, by the last row of the table:
+
+| Case, kind | k | Recall | Partial, and errors, in 500 |
+|---|---|---|---|
+| `music-shingles`, speech | 10 | 0.923 | 70, 35 |
+| ... | 1 | 0.948 | 40, 24 |
+| `attention-keys`, earlier | 10 | 0.983 | 46, 3 |
+| `word-sums-with-copies` | 10 | 0.956 | 21, 9 |
+| `mixed-spreads`, wide | 10 | 0.985 | 18, 5 |
+| `edited-sentences`, two topics | 10 | 0.995 | 2, 2 |
+| `log-lines`, keywords | 1 | 0.946 | 3, 1 |
+
+- Such searches take 15 to 40 ms of CPU on a busy host, and four were sent at once to servers of one thread. Given time, most score 0.998, so the rule
+  still aims too high for them. But `log-lines` misses in full replies, so the margins cannot simply be cut. That needs a new fit, which was not tried.
+- The errors are walks that ended too late to read anything. Slices of up to 6 ms, two walks to a thread, use up a reserve of 10 ms
+  (`known_issue_w3_a_walk_whose_slices_are_slow_replies_in_time`). Bounding the shortlist's work did not shorten those slices.
+- A zero query is partial because only a read can show that a vector is no shorter than the rest. Taking a few hundred ties as proof would hide
+  a shorter one in a full reply (`known_issue_w3_a_query_that_is_equally_far_from_all_vectors_is_answered_in_full`).
+- While the cells of `clumps-later` change, `by-1000x0.15` can dip under the target in full replies. See [W6](bug-W6-later-groups.md).

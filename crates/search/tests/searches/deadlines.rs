@@ -64,6 +64,18 @@ fn a_walk_that_runs_out_of_time_replies_with_what_it_has_found() {
 }
 
 #[test]
+#[should_panic(expected = "known issue W3")]
+fn known_issue_w3_a_walk_whose_slices_are_slow_replies_in_time() {
+    let mut rig = rig_of(&BUILT);
+    rig.slice_time = Duration::from_millis(14);
+    for (via, query) in (1..=8).map(ServerId).zip(queries()) {
+        let (began, widest) = (rig.now, EngineRequest { beam: Some(10_000), ..request(query, 10) });
+        let answer = rig.search_via(via, widest);
+        assert!(answer.is_ok() && rig.now - began < DEADLINE, "known issue W3");
+    }
+}
+
+#[test]
 fn reads_stop_at_the_deadline() {
     let mut rig = rig_of(&UNIT);
     rig.read_time = Duration::from_micros(20);
@@ -71,6 +83,14 @@ fn reads_stop_at_the_deadline() {
     assert_is_partial_in_time(&rig, Moment::ZERO, &answer);
     let unhurried = rig.search_via(SERVER, zero(Duration::from_secs(600))).unwrap();
     assert!(!unhurried.partial && unhurried.trace.reads > answer.trace.reads);
+}
+
+#[test]
+#[should_panic(expected = "known issue W3")]
+fn known_issue_w3_a_query_that_is_equally_far_from_all_vectors_is_answered_in_full() {
+    let mut rig = rig_of(&UNIT);
+    rig.read_time = Duration::from_micros(20);
+    assert!(!rig.search_via(SERVER, zero(DEADLINE)).unwrap().partial, "known issue W3");
 }
 
 #[test]

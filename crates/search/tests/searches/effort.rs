@@ -188,6 +188,37 @@ fn tight_groups_that_came_after_the_cells_were_made_are_found() {
 }
 
 #[test]
+#[should_panic(expected = "known issue W6")]
+fn known_issue_w6_later_groups_are_found_in_a_collection_that_is_too_large_to_scan() {
+    const FIRST: usize = 100;
+    let centres = noise(0..FIRST as u64 + 24);
+    let rows = Vec::from_iter(centres.chunks(DIM).take(FIRST).flat_map(|at| at.repeat(2800)));
+    let mut rig = rig_of(&build(&perturbed(&rows, 0.03, 1000)));
+    // Half of the later groups are too small to get an anchor.
+    let mut id = rows.len() as u64;
+    for (centre, size) in centres.chunks(DIM).skip(FIRST).zip([10, 100].into_iter().cycle()) {
+        for row in perturbed(&centre.repeat(size), 0.03, id).chunks(DIM) {
+            let vertex = insert(&rig, id, 1, row);
+            let holders = replicas(&rig, partition_of(&rig, vertex.cell));
+            holders.for_each(|shared| assert!(shared.write().graph.link(vertex, &[])));
+            id += 1;
+        }
+    }
+    let faint = Vec::from_iter(centres[FIRST * DIM..].repeat(4).iter().map(|x| 0.5 * x));
+    let queries = perturbed(&faint, 1.5, 900_000);
+    let nearest = exact_neighbours(Metric::L2, DIM, &centres, &queries, 1);
+    let share_found = |rig: &mut Rig, k| {
+        let found = queries.chunks(DIM).zip(&nearest).filter(|(query, nearest)| {
+            let answer = rig.search(request(query, k)).unwrap();
+            !answer.partial && answer.hits[0].distance < 1.02 * nearest[0].distance
+        });
+        found.count() as f32 / nearest.len() as f32
+    };
+    let shares = [1, 10, 100].map(|k| share_found(&mut rig, k));
+    assert!(shares.iter().all(|&share| share >= 0.98), "known issue W6: {shares:?}");
+}
+
+#[test]
 fn a_new_region_far_from_all_cells_is_ranked_as_well_as_any() {
     let mut rig = rig_of(&BUILT);
     let shift = |rows: &[f32]| rows.iter().map(|x| x + 30.0).collect::<Vec<_>>();

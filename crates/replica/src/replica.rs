@@ -60,6 +60,7 @@ impl Replica {
         let Stored { mut index, directory, protocol } = stored;
         index.last_removal = applied;
         index.revoked = protocol.reclaim.revoked_edges();
+        index.misplaced = protocol.revivals.misplaced.clone();
         let index = Arc::new(SharedIndex::new(index).behind(cx.gate.clone()));
         // Pointers are not saved, so those of the removals that a checkpoint covers are gone.
         if protocol.totals.deletes > 0 {

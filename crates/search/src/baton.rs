@@ -1,6 +1,7 @@
 //! The baton: the whole state of a search between two servers. Whoever holds a copy can carry on.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -118,6 +119,10 @@ pub(crate) struct Baton {
     /// Present once a walk has found that codes cannot rank the results. No holder walks after that.
     #[serde(with = "Since::<4>")]
     pub sifting: Option<Sifting>,
+    /// The revived partitions whose vectors may not be in their homes, each with whether a holder has
+    /// looked through it. The search is not complete without them.
+    #[serde(with = "Since::<4>")]
+    pub misplaced: BTreeMap<PartitionId, bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -392,6 +397,7 @@ impl Baton {
         self.copies = 0;
         self.remote_candidates.clear();
         self.searched.clear();
+        self.misplaced.values_mut().for_each(|is_done| *is_done = false);
         self.effort.width = self.effort.width.max(self.ranks_to_list());
         self.has_all_near_cells = false;
         self.rank_cells(layout);
@@ -441,7 +447,13 @@ impl Baton {
     /// A summary that changes whenever a visit makes progress. It can change only finitely often.
     pub fn progress(&self) -> (usize, u32, usize, usize) {
         let unsampled = self.near_cells.iter().filter(|near_cell| near_cell.live.is_none()).count();
-        (self.searched.len(), self.generation, self.homes.len(), unsampled + self.long.len())
+        let looked_through = self.misplaced.values().filter(|&&is_done| is_done).count();
+        (
+            self.searched.len() + looked_through,
+            self.generation,
+            self.homes.len(),
+            unsampled + self.long.len(),
+        )
     }
 
     /// All the time that a search for hits was given. `lifetime` is nine eighths of it.

@@ -109,6 +109,9 @@ pub(crate) fn estimate(
         }
     }
     baton.unlisted.iter().for_each(|&partition| add(&mut gains, partition, CERTAIN));
+    for (&partition, _) in baton.misplaced.iter().filter(|&(_, &is_done)| !is_done) {
+        add(&mut gains, partition, CERTAIN);
+    }
     gains.sort_by(|a, b| b.1.total_cmp(&a.1));
     baton.gains = gains;
 }

@@ -118,6 +118,7 @@ impl Sifting {
             sifting.cells.extend(new.map(|(cell, gap)| CellToSift::new(cell, gap)));
             homes.push(likely[0].0);
         }
+        sifting.add_misplaced(baton, layout, point);
         // A reassigned vector is put in its new home before it leaves the old, so the new home is
         // sifted last.
         homes.dedup();
@@ -130,6 +131,29 @@ impl Sifting {
             sifting.cells.splice(..0, homes.into_iter().map(for_own));
         }
         sifting
+    }
+
+    /// Adds the cells of the partitions with misplaced vectors, which no gap rules out.
+    fn add_misplaced(&mut self, baton: &Baton, layout: &RoutingLayout, point: &[f32]) {
+        if baton.misplaced.is_empty() {
+            return;
+        }
+        let is_in_doubt =
+            |&cell: &_| layout.partition_of(cell).is_some_and(|p| baton.misplaced.contains_key(&p));
+        let cells = (0..layout.cells.len() as u32).map(CellId).filter(is_in_doubt);
+        let score = |cell| (baton.scoring(layout).score(point, layout.router.centroid(cell)), cell);
+        let mut nearest = Vec::from_iter(cells.map(score));
+        nearest.sort_by(|a, b| a.0.total_cmp(&b.0));
+        if nearest.len() > MOST_NEAR_CELLS {
+            nearest.truncate(MOST_NEAR_CELLS);
+            self.nearest_left_out = Some(0.0);
+        }
+        for (_, cell) in nearest {
+            match self.cells.iter_mut().find(|known| known.cell == cell) {
+                Some(known) => known.gap = 0.0,
+                None => self.cells.push(CellToSift::new(cell, 0.0)),
+            }
+        }
     }
 
     /// Whether earlier visits have read records.

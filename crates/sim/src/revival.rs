@@ -241,7 +241,7 @@ mod tests {
     use rayon::prelude::*;
     use trellis_node::{Growth, PartitionStatus, StoredVector};
     use trellis_search::Answer;
-    use trellis_types::ServerId;
+    use trellis_types::{LayoutVersion, Phase, Schema, ServerId};
 
     use super::*;
     use crate::rng::SeededRng;
@@ -260,6 +260,10 @@ mod tests {
             growth: growth(drawn.growth),
             ..drawn
         };
+        start_with(scenario, rng)
+    }
+
+    fn start_with(scenario: Scenario, rng: SeededRng) -> World {
         let mut world = World::of(scenario, rng);
         (0..world.scenario.servers).try_for_each(|server| world.start(server)).unwrap();
         wait_until_whole(&mut world).unwrap();
@@ -525,6 +529,80 @@ mod tests {
         wait_until_whole(world).unwrap();
         assert!(get_all(world).iter().all(|stored| stored.id != saved.id));
         assert_eq!(write_and_check(world).unwrap(), Revived::ReadOnly);
+    }
+
+    /// One replica stops when the first generation reaches `phase`, and its partition's other two
+    /// disks are lost once that generation is stable.
+    fn revive_from_an_old_generation(
+        seed: u64,
+        partitions_at_first: usize,
+        phase: Phase,
+    ) -> Revived {
+        let mut rng = SeededRng::new(seed);
+        let drawn = Scenario::draw(seed, &mut rng);
+        let magnification = if partitions_at_first > 1 { 12 } else { 4 };
+        let scenario = Scenario {
+            servers: 5,
+            partitions: partitions_at_first,
+            schema: Schema { metric: Metric::L2, ..drawn.schema },
+            imported: 150,
+            request_gap: Duration::from_millis(10),
+            rebuild_after: Duration::from_secs(300),
+            growth: Some(Growth { min_writes: 10, reassignments_per_s: 100, magnification }),
+            read_replicas: false,
+            upgrades: false,
+            life_cycle_gap: None,
+            ..drawn
+        };
+        let world = &mut start_with(scenario, rng);
+        let reach = |world: &mut World, phase| {
+            let version = LayoutVersion { generation: 1, phase };
+            let has_reached =
+                |world: &mut World| (world.layout.as_ref()?.version >= version).then_some(());
+            world.wait_for("a generation", PATIENCE, has_reached).unwrap();
+        };
+        let first = partitions(world, 0).remove(0);
+        let mut wiped = machines_of(world, &first.replicas);
+        let survivor = wiped.remove(0);
+        world.start_clients();
+        reach(world, Phase::Preparing);
+        world.workload.is_running = false;
+        reach(world, phase);
+        world.crash(survivor);
+        reach(world, Phase::Stable);
+        let missable = Some((Time::ZERO, world.now()));
+        restart_reviving(world, &wiped, None);
+        let found = read_back(world, missable).unwrap();
+        search_for_all(world, &found).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        restart_reviving(world, &[], None);
+        search_for_all(world, &found).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        let is_placed = world.machines.iter().all(|machine| {
+            let view = &machine.process.as_ref().unwrap().view;
+            let mut local = view.collections[&world.workload.collection].local.values();
+            local.all(|index| index.read().misplaced.is_empty())
+        });
+        let revived = write_and_check(world).unwrap();
+        assert_eq!(is_placed, revived == Revived::Writable, "seed {seed}");
+        revived
+    }
+
+    #[test]
+    fn a_read_only_collection_finds_the_vectors_that_its_survivor_never_reassigned() {
+        for (partitions, phase) in
+            [(0, Phase::Preparing), (3, Phase::Preparing), (3, Phase::Reassigning)]
+        {
+            let revive = |seed| revive_from_an_old_generation(seed, partitions, phase);
+            let ends: Vec<_> = (0..4).into_par_iter().map(revive).collect();
+            assert!(ends.contains(&Revived::ReadOnly));
+        }
+    }
+
+    /// Reassignments within one partition involve no other, so it takes writes again.
+    #[test]
+    fn a_partition_that_resumes_makes_the_reassignments_that_its_survivor_missed() {
+        let revive = |seed| revive_from_an_old_generation(seed, 0, Phase::Reassigning);
+        let ends: Vec<_> = (0..8).into_par_iter().map(revive).collect();
+        assert!(ends.contains(&Revived::Writable));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use trellis_graph::Graph;
-use trellis_types::{Address, Moment, Schema};
+use trellis_types::{Address, Moment, PartitionId, Schema};
 use trellis_vector::Space;
 
 use crate::checkpoint::SavedLayers;
@@ -24,6 +24,9 @@ pub struct VectorIndex {
     /// No vertex has been removed after this index of the partition's log.
     pub last_removal: u64,
     pub revoked: RevokedEdges,
+    /// The revived partitions whose vectors may not be in their homes, each with the first generation
+    /// for which that is so. A search that comes here must look through those too.
+    pub misplaced: BTreeMap<PartitionId, u32>,
     pub(crate) saved: SavedLayers,
 }
 
@@ -32,8 +35,8 @@ impl VectorIndex {
     pub fn new(schema: Schema, mut graph: Graph) -> Self {
         graph.rotate_journal();
         let records = Records::new(schema);
-        let (revoked, saved) = Default::default();
-        Self { graph, records, generation: 0, last_removal: 0, revoked, saved }
+        let (revoked, misplaced, saved) = Default::default();
+        Self { graph, records, generation: 0, last_removal: 0, revoked, misplaced, saved }
     }
 
     /// Finds the record of the vertex at `address`, if that is live.

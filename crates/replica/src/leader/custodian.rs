@@ -119,7 +119,7 @@ impl Custodian {
                 self.relisting.handle_wanted(cx, state, from, wanted);
             }
             RevivalMessage::Records(wanted, page) => {
-                self.relisting.handle_page(cx, state, from, wanted, page)
+                self.relisting.handle_page(cx, state, from, wanted, page, &mut self.proposals)
             }
             RevivalMessage::Judge(wanted, page) => {
                 self.relisting.judge(cx, state, from, wanted, page)

@@ -4,6 +4,9 @@
 //! A reassignment is an ordinary overwrite of an id with its own vector, which the directory
 //! accepts only if the id still has the version that was read here. So a reassignment never undoes
 //! a client's write, and is safe to repeat: a new leader simply starts again from the first slab.
+//!
+//! A revived partition may have lost reassignments that were reported as done (see `state::revival`).
+//! So it goes through its slabs once more when the layout is stable.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -98,7 +101,8 @@ impl Reassigner {
                     && !state.is_handing_over()
             }
             Phase::Reassigning => matches!(self.step, ReassignStep::Done),
-            Phase::Preparing | Phase::Stable => true,
+            Phase::Preparing => true,
+            Phase::Stable => !has_reassignments(state, version),
         };
         is_done.then_some(version)
     }
@@ -138,7 +142,7 @@ impl Reassigner {
             *self = Self { proposed: self.proposed, ..Self::new(state) };
         }
         let version = self.reached.0;
-        if version.phase != Phase::Reassigning || state.layout.version != version {
+        if !has_reassignments(state, version) || state.layout.version != version {
             return;
         }
         match &mut self.step {
@@ -183,6 +187,9 @@ impl Reassigner {
         let next = slabs.find(|slab| slab.id() >= self.cursor && slab.counts().live() > 0);
         let Some(slab) = next.filter(|slab| slab.id().cell < first_new_cell) else {
             self.step = ReassignStep::Done;
+            if self.reached.0.is_stable() {
+                turn.proposals.push(PartitionCommand::Placed);
+            }
             return;
         };
         self.cursor = slab.id();
@@ -191,6 +198,12 @@ impl Reassigner {
         let inspection = Inspection::of(&index, slab, state.layout.clone());
         turn.spawn(Lane::Slow, move || LeaderEvent::Inspected(inspection.run()));
     }
+}
+
+fn has_reassignments(state: &PartitionState, version: LayoutVersion) -> bool {
+    let since = state.misplaced_since(state.partition);
+    version.phase == Phase::Reassigning
+        || version.is_stable() && since.is_some_and(|since| since <= version.generation)
 }
 
 /// The live records of one slab, whose homes are to be found. This needs the full vectors, since

@@ -40,6 +40,8 @@ pub(crate) struct RecordPage {
     next: Option<u64>,
     /// Whether the sender has lost all of its records.
     is_lost: bool,
+    /// The first generation whose reassignments the sender may lack.
+    misplaced_since: Option<u32>,
 }
 
 /// A directory's answer to a [`RecordPage`].
@@ -155,7 +157,9 @@ impl Relisting {
         };
         let mut rest = rest.iter().copied().filter(is_wanted);
         let records = rest.by_ref().take(PAGE_IDS).collect();
-        Some(RecordPage { records, next: rest.next().map(|(id, _)| id), is_lost: state.is_lost() })
+        let next = rest.next().map(|(id, _)| id);
+        let misplaced_since = state.misplaced_since(state.partition);
+        Some(RecordPage { records, next, is_lost: state.is_lost(), misplaced_since })
     }
 
     pub fn handle_page(
@@ -165,6 +169,7 @@ impl Relisting {
         from: PartitionId,
         wanted: WantedRecords,
         page: RecordPage,
+        proposals: &mut Proposals,
     ) {
         let Some(Holdings { listed, .. }) = &self.holdings else { return };
         if self.wanted_of(state, from) != Some(wanted) {
@@ -182,6 +187,11 @@ impl Relisting {
                 let newest = self.found.entry(id).or_insert(dir_entry);
                 *newest = std::cmp::max_by_key(*newest, dir_entry, |entry| entry.version);
             }
+        }
+        if let (Some(since), None) = (page.misplaced_since, page.next)
+            && state.misplaced_since(from).is_none_or(|known| since < known)
+        {
+            proposals.push(PartitionCommand::Misplaced { partition: from, since });
         }
         self.is_partial |= page.is_lost;
         self.next.insert(from, page.next);
@@ -232,6 +242,10 @@ impl Relisting {
     }
 
     fn ask_for_verdict(&self, cx: &mut WriteContext, state: &PartitionState, share: usize) {
+        // A tidied partition is searched, so it must first know which others have misplaced vectors.
+        if !self.is_whole(state) {
+            return;
+        }
         let wanted = WantedRecords { share, shares: self.shares, first: self.unjudged[&share] };
         if let Some((page, &to)) = self.page(state, wanted).zip(state.layout.partitions.get(share))
         {

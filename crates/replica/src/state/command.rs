@@ -67,6 +67,11 @@ pub(crate) enum PartitionCommand {
     Tidied { shares: usize },
     /// A leader's first command, with a name for its entries (see `epochs`). Since format 4.
     BeginEpoch(u64),
+    /// In a sealed partition, record that another may lack the reassignments of this generation and of
+    /// later ones. This and the next are since format 4.
+    Misplaced { partition: PartitionId, since: u32 },
+    /// Record that every vector of this revived partition is in its home.
+    Placed,
 }
 
 impl Format for PartitionCommand {
@@ -110,6 +115,7 @@ impl PartitionCommand {
             Self::Sweep { .. } => "sweep",
             Self::Free | Self::Pack(_) | Self::Excuse(_) => "free",
             Self::Advance(_) | Self::HandOver(_) | Self::SetFrame(_) => "growth",
+            Self::Misplaced { .. } | Self::Placed => "growth",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",
             Self::Discard(_) | Self::Tidied { .. } | Self::BeginEpoch(_) => "write",
         }

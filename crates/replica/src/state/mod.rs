@@ -194,11 +194,15 @@ impl PartitionState {
             PartitionCommand::Compare { with, revivals } => {
                 self.events.push(StateEvent::Compared { with, revivals })
             }
-            PartitionCommand::Resume { revivals } => self.protocol.revivals.harmless = revivals,
+            PartitionCommand::Resume { revivals } => self.resume(revivals),
             PartitionCommand::Seal(seal) => self.seal(seal),
             PartitionCommand::Discard(addresses) => self.discard(addresses),
             PartitionCommand::Tidied { shares } => self.finish_tidying(shares),
             PartitionCommand::BeginEpoch(name) => self.protocol.epochs.begin(name, self.applied),
+            PartitionCommand::Misplaced { partition, since } => {
+                self.note_misplaced(partition, since)
+            }
+            PartitionCommand::Placed => self.finish_placing(),
         }
     }
 

@@ -7,19 +7,28 @@
 //!
 //! Writes that were under way, or that a survivor missed, leave vectors that no get returns. So a
 //! sealed partition is not searched until it has been *tidied* of those.
+//!
+//! A survivor may also have missed reassignments, which the layout takes for done. Its vectors are then
+//! *misplaced*: they are in cells that no router names as their homes. Searches look through such a
+//! partition until its leader has reassigned them, which in a sealed collection is never.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trellis_types::{Address, LayoutVersion, PartitionId, Phase};
 
 use super::{LogPoint, PartitionState};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Revivals {
     /// The last revival that is known to have lost nothing on which another partition had acted.
     pub harmless: u32,
     pub seal: Option<Seal>,
     /// Among how many directories the ids were divided when it was last tidied. Zero until then.
     pub tidied_shares: usize,
+    /// The partitions that may have misplaced vectors, each with the first generation whose
+    /// reassignments it may lack. Only a sealed partition lists others than itself.
+    pub misplaced: BTreeMap<PartitionId, u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +64,7 @@ impl PartitionState {
     /// Whether searches must keep out, given how often the partition's group has been revived. They
     /// keep out of a lost partition for good, so that those that need it are partial.
     pub fn may_contradict_gets(&self, revivals: u32) -> bool {
-        let Revivals { harmless, seal, tidied_shares } = self.protocol.revivals;
+        let Revivals { harmless, seal, tidied_shares, .. } = self.protocol.revivals;
         if seal.is_some() { tidied_shares == 0 || self.is_lost() } else { revivals > harmless }
     }
 
@@ -96,7 +105,38 @@ impl PartitionState {
         }
     }
 
+    /// The first generation whose reassignments a partition may lack, if it is known to be in doubt.
+    pub fn misplaced_since(&self, partition: PartitionId) -> Option<u32> {
+        self.protocol.revivals.misplaced.get(&partition).copied()
+    }
+
+    pub(super) fn note_misplaced(&mut self, partition: PartitionId, since: u32) {
+        let misplaced = &mut self.protocol.revivals.misplaced;
+        misplaced.entry(partition).and_modify(|known| *known = since.min(*known)).or_insert(since);
+        self.index.write().misplaced = misplaced.clone();
+    }
+
+    pub(super) fn finish_placing(&mut self) {
+        self.protocol.revivals.misplaced.remove(&self.partition);
+        self.index.write().misplaced.remove(&self.partition);
+    }
+
+    /// The lost leader may have reported any later layout version as finished. The metadata may act on
+    /// that even after the revival, so the present layout is no guide.
+    fn doubt_reassignments(&mut self) {
+        let version = self.layout_version();
+        self.note_misplaced(self.partition, version.generation + u32::from(version.is_stable()));
+    }
+
+    pub(super) fn resume(&mut self, revivals: u32) {
+        self.protocol.revivals.harmless = revivals;
+        self.doubt_reassignments();
+    }
+
     pub(super) fn seal(&mut self, seal: Seal) {
+        if seal.is_behind && !seal.is_lost {
+            self.doubt_reassignments();
+        }
         self.protocol.revivals.seal.get_or_insert(seal);
         self.index.set_withheld(self.may_contradict_gets(0));
     }

@@ -16,6 +16,8 @@ const FIRST_SCAN_VERTICES: usize = 16_384;
 /// Fresh vertices outside the query's nearest cells are skipped, as long as at most one in this
 /// many of their partition's vertices is fresh.
 const FRESH_OVERLOOKED: usize = 200;
+/// How many of its nearest cells are scanned in a partition with misplaced vectors.
+const MISPLACED_CELLS: usize = 16;
 
 impl Walk<'_> {
     pub(super) fn start(&mut self, replicas: &LockedReplicas) -> Result<(), OutOfSlice> {
@@ -27,6 +29,9 @@ impl Walk<'_> {
                 self.reach_long_vectors();
             }
             self.scan_or_sample_near_cells();
+            if self.baton.purpose == Purpose::Hits {
+                self.look_for_misplaced(replicas);
+            }
             self.progress.has_begun = true;
         }
         Ok(())
@@ -57,6 +62,50 @@ impl Walk<'_> {
                 self.find_duplicates(home, point, &mut duplicates);
             }
         }
+        self.shortlist_duplicates(duplicates);
+    }
+
+    /// Looks through the revived partitions on this server whose vectors may not be in their homes,
+    /// and notes those that are elsewhere. No router leads to such vectors, and maybe no edge either.
+    /// So every cell is checked for the query's own vector, and the nearest are scanned.
+    fn look_for_misplaced(&mut self, replicas: &LockedReplicas) {
+        let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
+        let scoring = self.local_graph.scoring();
+        for index in replicas.partitions().filter_map(|partition| replicas.get(partition)) {
+            for (&partition, &since) in &index.misplaced {
+                if since <= self.baton.generation && layout.is_written(partition) {
+                    self.baton.misplaced.entry(partition).or_default();
+                }
+            }
+        }
+        for partition in replicas.partitions() {
+            let Some(is_done @ false) = self.baton.misplaced.get_mut(&partition) else { continue };
+            *is_done = true;
+            self.mark_searched(partition);
+            let mut cells = replicas.get(partition).expect("a leased replica").graph.cells();
+            cells.retain(|&cell| {
+                self.local_graph.slabs(cell).iter().any(|slab| slab.counts().live() > 0)
+            });
+            if scoring != Scoring::Dot {
+                let mut duplicates = Vec::new();
+                for &cell in &cells {
+                    if !self.progress.has_more_duplicates {
+                        self.find_duplicates(cell, point, &mut duplicates);
+                    }
+                }
+                duplicates.retain(|duplicate| !self.progress.duplicates.contains(duplicate));
+                self.shortlist_duplicates(duplicates);
+            }
+            let score = |cell| (scoring.score(point, layout.router.centroid(cell)), cell);
+            let mut nearest = Vec::from_iter(cells.into_iter().map(score));
+            nearest.sort_by(|a, b| a.0.total_cmp(&b.0));
+            nearest.truncate(MISPLACED_CELLS);
+            nearest.into_iter().rev().for_each(|(_, cell)| self.list_for_scanning(cell));
+        }
+    }
+
+    fn shortlist_duplicates(&mut self, duplicates: Vec<WalkVertex>) {
+        let layout = self.local_graph.layout();
         for duplicate in duplicates {
             let record = self.local_graph.record(duplicate);
             self.progress.shortlist.add(self.baton, &layout.space, f32::NEG_INFINITY, 0.0, record);

@@ -8,10 +8,13 @@ use trellis_search::{Answer, EngineRequest, FormerLayout};
 use trellis_standin::DIM;
 use trellis_store::VectorIndex;
 use trellis_types::{CellId, LayoutVersion, PartitionId, Phase, ServerId};
-use trellis_vector::Space;
+use trellis_vector::{Space, squared_distance};
 
 use crate::rig::{COLLECTION, Rig, request};
-use crate::{BUILT, QUERIES, SCHEMA, ids, queries, replicas, rig_between_generations, rig_of};
+use crate::{
+    BUILT, QUERIES, ROWS, SCHEMA, home_partition, ids, queries, replicas, rig_between_generations,
+    rig_of,
+};
 
 #[test]
 fn a_vector_is_found_in_either_home_even_through_a_server_that_has_not_heard_of_the_new_one() {
@@ -97,4 +100,39 @@ fn a_search_passes_over_fresh_vertices_in_cells_that_its_server_has_not_heard_of
         }
     }
     assert_eq!(rig.search(request(&QUERIES[..DIM], 10)).unwrap().hits.len(), 10);
+}
+
+/// A revived partition has vectors whose homes are now in other partitions, and no edge leads to them.
+#[test]
+fn every_search_looks_through_a_partition_with_misplaced_vectors_or_is_partial() {
+    let mut rig = rig_of(&BUILT);
+    let revived = rig.layout.partitions[0].id;
+    let is_elsewhere = |vector: &&[f32]| home_partition(&rig, vector) != revived;
+    let misplaced = Vec::from_iter((ROWS..).zip(queries().filter(is_elsewhere).take(30)));
+    for replica in replicas(&rig, revived) {
+        let mut index = replica.write();
+        for &(id, vector) in &misplaced {
+            let point = rig.layout.space.point(vector);
+            let away = |&cell: &CellId| squared_distance(rig.layout.router.centroid(cell), &point);
+            let cell = index.graph.cells().into_iter().min_by_key(|cell| away(cell).to_bits());
+            let place = index.records.append(id, 1, &rig.layout.space.store(vector).unwrap());
+            let vertex = index.graph.insert(cell.unwrap(), &point, place);
+            index.graph.link(vertex, &[]);
+        }
+    }
+    for replica in rig.layout.partitions.iter().flat_map(|placement| replicas(&rig, placement.id)) {
+        replica.write().misplaced = [(revived, 0)].into();
+    }
+    for &(id, vector) in &misplaced {
+        let noisy = Vec::from_iter(vector.iter().map(|x| x * 1.01));
+        let shadow = EngineRequest { is_shadow: true, ..request(vector, 1) };
+        for request in [request(vector, 1), request(&noisy, 1), shadow] {
+            let answer = rig.search(request).unwrap();
+            assert_eq!((ids(&answer), answer.partial), (vec![id], false));
+        }
+    }
+    replicas(&rig, revived).for_each(|replica| replica.set_withheld(true));
+    for &(_, vector) in &misplaced {
+        assert_eq!(rig.search(request(vector, 1)).unwrap().missing_partitions, [revived]);
+    }
 }

@@ -16,6 +16,7 @@ from PIL import Image
 
 import trellis
 from harness import PATIENCE_S, ROOT, random_vectors
+from trellis.servers import Servers
 
 
 @pytest.fixture
@@ -35,6 +36,19 @@ def test_an_upload_of_many_batches_is_read_back_exactly_and_reports_its_progress
     assert_array_equal(stored.ids, kept)
     assert_array_equal(stored.vectors, vectors[kept])
     assert points.get([1000]).vectors.shape == (0, 8)
+
+
+def test_a_get_says_so_if_the_collection_has_lost_a_partition(client, monkeypatch):
+    points = client.create("lost", dim=1)
+    points.upsert([1], [[1]])
+    assert not points.get([1, 2]).partial
+    read = Servers.read
+
+    async def read_as_after_a_loss(*args, **kwargs):
+        return await read(*args, **kwargs) | {"partial": True}
+
+    monkeypatch.setattr(Servers, "read", read_as_after_a_loss)
+    assert points.get([1, 2]).partial and points.get([2]).partial
 
 
 def test_each_query_gets_its_own_row_with_exact_distances(client):

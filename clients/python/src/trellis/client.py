@@ -161,13 +161,16 @@ class AsyncCollection:
             path = f"{self._path}/get"
             reply = await client._servers.read(path, client.timeout, lambda _: {"ids": batch})
             vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
-            return Points(as_ids(point["id"] for point in reply["points"]), vectors)
+            found = as_ids(point["id"] for point in reply["points"])
+            return Points(found, vectors, reply.get("partial", False))
 
         starts = range(0, len(wanted), MAX_BATCH_POINTS)
         parts = [await fetch(wanted[at : at + MAX_BATCH_POINTS]) for at in starts]
+        partial = any(part.partial for part in parts)
         if not (parts := [part for part in parts if len(part.ids)]):
-            return Points(wanted[:0], np.empty((0, (await self.info()).dim), np.float32))
-        return Points(np.hstack([p.ids for p in parts]), np.vstack([p.vectors for p in parts]))
+            return Points(wanted[:0], np.empty((0, (await self.info()).dim), np.float32), partial)
+        vectors = np.vstack([part.vectors for part in parts])
+        return Points(np.hstack([part.ids for part in parts]), vectors, partial)
 
     async def search(
         self,

@@ -76,6 +76,8 @@ class Points:
 
     ids: Ids
     vectors: Floats
+    partial: bool = False
+    """The collection has lost a partition for good, so an absent id may have been lost."""
 
 
 Record = TypeVar("Record", CollectionInfo, Trace)

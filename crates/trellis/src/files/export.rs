@@ -22,27 +22,26 @@ const SCHEMA: &str = "message trellis {
 const SCHEMA_NAME: &str = "trellis";
 const SETTINGS_KEY: &str = "trellis.settings";
 const CHECKSUM_KEY: &str = "trellis.checksum";
-/// Present if the collection had lost a partition, so that the file is not a whole backup.
-const PARTIAL_KEY: &str = "trellis.partial";
+/// Comes before the settings if the collection had lost a partition, so that the file is not a whole
+/// backup. An older build would overlook a key of its own, but refuses settings that it cannot read.
+const PARTIAL_MARK: &str = "partial:";
 /// A row group waits in RAM until it has this many components.
 const GROUP_FLOATS: usize = 8 << 20;
 
 pub struct Export {
     writer: SerializedFileWriter<ChecksumWriter>,
     dim: usize,
+    settings: String,
     group: Rows,
 }
 
 impl Export {
     pub fn new(file: File, settings: &CollectionSettings) -> Result<Self> {
-        let kept = KeyValue::new(SETTINGS_KEY.to_owned(), serde_json::to_string(settings)?);
-        let checksum = KeyValue::new(CHECKSUM_KEY.to_owned(), checksum::PLACEHOLDER.to_owned());
-        let properties = WriterProperties::builder()
-            .set_dictionary_enabled(false)
-            .set_key_value_metadata(Some(vec![kept, checksum]));
+        let properties = WriterProperties::builder().set_dictionary_enabled(false);
         let (schema, properties) = (parse_message_type(SCHEMA)?.into(), properties.build().into());
         let writer = SerializedFileWriter::new(ChecksumWriter::new(file), schema, properties)?;
-        Ok(Self { writer, dim: settings.dim as usize, group: Rows::default() })
+        let (dim, settings) = (settings.dim as usize, serde_json::to_string(settings)?);
+        Ok(Self { writer, dim, settings, group: Rows::default() })
     }
 
     pub fn push(&mut self, id: u64, vector: &[f32]) -> Result<()> {
@@ -57,13 +56,16 @@ impl Export {
 
     /// Records that the collection has lost vectors, which the file therefore lacks.
     pub fn mark_partial(&mut self) {
-        let mark = KeyValue::new(PARTIAL_KEY.to_owned(), "true".to_owned());
-        self.writer.append_key_value_metadata(mark);
+        self.settings.insert_str(0, PARTIAL_MARK);
     }
 
     /// Returns once the file is on disk.
     pub fn finish(mut self) -> Result<()> {
         self.write_group()?;
+        for (key, value) in [(SETTINGS_KEY, &*self.settings), (CHECKSUM_KEY, checksum::PLACEHOLDER)]
+        {
+            self.writer.append_key_value_metadata(KeyValue::new(key.to_owned(), value.to_owned()));
+        }
         self.writer.into_inner()?.finish()
     }
 
@@ -109,12 +111,13 @@ pub fn verify(file: &File, footer: &FileMetaData) -> Result<()> {
 
 /// Whether a file is an export of a collection that had lost a partition.
 pub fn is_partial(footer: &FileMetaData) -> bool {
-    value_of(footer, PARTIAL_KEY).is_some()
+    value_of(footer, SETTINGS_KEY).is_some_and(|settings| settings.starts_with(PARTIAL_MARK))
 }
 
 /// The settings of the collection that a file was exported from, if it was.
 pub fn settings(footer: &FileMetaData) -> Result<Option<CollectionSettings>> {
-    let settings = value_of(footer, SETTINGS_KEY).map(serde_json::from_str).transpose();
+    let unmarked = value_of(footer, SETTINGS_KEY).map(|text| text.trim_start_matches(PARTIAL_MARK));
+    let settings = unmarked.map(serde_json::from_str).transpose();
     settings.context("its settings are damaged, or another version of Trellis exported it")
 }
 
@@ -126,6 +129,7 @@ fn value_of<'a>(footer: &'a FileMetaData, key: &str) -> Option<&'a str> {
 mod tests {
     use std::os::unix::fs::FileExt;
 
+    use parquet::file::reader::{FileReader, SerializedFileReader};
     use tempfile::NamedTempFile;
 
     use super::*;
@@ -137,6 +141,19 @@ mod tests {
         (0..rows).for_each(|id| export.push(7 * id, &[id as f32, 0.5, -1.0]).unwrap());
         export.finish().unwrap();
         file
+    }
+
+    #[test]
+    fn a_build_that_knows_of_no_partial_exports_cannot_read_the_settings_of_one() {
+        let file = NamedTempFile::new().unwrap();
+        let mut export = Export::new(file.reopen().unwrap(), &CollectionSettings::new(3)).unwrap();
+        export.mark_partial();
+        export.finish().unwrap();
+        let reader = SerializedFileReader::new(file.reopen().unwrap()).unwrap();
+        let footer = reader.metadata().file_metadata();
+        let text = value_of(footer, SETTINGS_KEY).unwrap();
+        assert!(serde_json::from_str::<CollectionSettings>(text).is_err());
+        assert!(is_partial(footer) && settings(footer).unwrap().unwrap().dim == 3);
     }
 
     fn is_accepted(file: &NamedTempFile) -> bool {

@@ -80,6 +80,7 @@ lone, and these guards end there.
 `--without-witness` and `--revive` shortened the wait at every start for as long as they stayed in a unit file. Each now lapses, and a file in the data
 directory records that (`node/src/waivers.rs`): the first when its server is up, and the second when the wait has ended once. A disk from before
 that file is still let through, unless another witness has heard from the server since, because it looks just like the flag's first use.
+`--revive` [stops reviving](bug-L14-no-survivor.md#attacks) too.
 Tests: `a_forgotten_without_witness_lets_no_old_disk_through` and the two after it.
 
 ## What a second look found

@@ -25,5 +25,22 @@ five and nine real servers, the last losing five disks. Each time exactly the ot
 - Format 4 has a command, three messages and four fields more. The poll for the metadata is sent even in format 3, if every server can read it.
 - The collection takes no more writes, where those that did not need the lost partition used to go on.
 - Every server must answer, so one that is dead must first be replaced or drained.
-- `--revive` cannot tell three empty disks from three that failed to mount, or from three logs that were set aside.
+- `--revive` cannot tell three empty disks from three that failed to mount.
 - A partition whose last replica has lost its files, but not its log, is not given up until that server's directory is emptied.
+
+## Attacks
+Each of these broke the fix, and has a test that fails without its remedy (`node/tests/scenarios/revival.rs`, `trellis/src/files/export.rs`).
+
+| Attack | What happened | Now |
+|---|---|---|
+| The three volumes were only unmounted, and come back | The empty partition replaced each real replica. | The server exits before it saves the metadata that has the loss, and takes no snapshot of the empty partition. The guide says how to read the disk. |
+| The three logs were only set aside | The partition was given up, which lets its servers remove those logs. | A server with such a log never says that it lacks a replica. |
+| `--revive` stays in a unit file | It revived and gave up at any later loss. | It lapses once every group has had a leader for 3 s, and on a new disk, which may hide the one with the lapse. |
+| The metadata's former voters come back | Their group acknowledged a create that no server ever saw. | A leader whose log lacks a revival that its copy has takes no command. |
+| e9ff9b4 imports a partial export | It passed for whole. | The mark is in the settings, which that build then refuses. |
+
+The Python client also dropped the `partial` of a get, and now returns it.
+
+The cost is that a second revival needs a start without the flag in between, and that a damaged log must be moved away by hand before a partition is
+given up. A flag still counts on a volume that is rolled back to before its lapse, until every group has a leader. In format 3 no revival is counted,
+so the metadata's former voters are not noticed there.

@@ -87,6 +87,8 @@ pub struct Recovered {
     pub groups: Groups,
     pub lost_lists: SavedLists,
     pub waivers: BTreeSet<Waiver>,
+    /// Whether the disk has a log that was set aside.
+    pub has_old_log: bool,
     pub seed: u64,
 }
 
@@ -179,7 +181,8 @@ pub fn recover(
     check_memory(config, &enrolment, &groups)?;
     let lost_lists = SavedLists::load(disk, enrolment.metadata.cluster);
     let waivers = waivers::in_force(config, &**disk)?;
-    Ok(Some(Recovered { enrolment, log, groups, lost_lists, waivers, seed }))
+    let has_old_log = Log::has_set_aside(&**disk)?;
+    Ok(Some(Recovered { enrolment, log, groups, lost_lists, waivers, has_old_log, seed }))
 }
 
 /// Refuses a `--memory` that has been lowered to less than the checkpoints need at the least. A server

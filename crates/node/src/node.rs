@@ -7,7 +7,7 @@ use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{ClusterId, Endpoint};
 use trellis_consensus::Groups;
 use trellis_store::{Disk, Log};
-use trellis_types::Moment;
+use trellis_types::{Moment, PartitionId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::enrolment::{self, Enrolment, Incompatible, OpenError, Recovered};
@@ -16,7 +16,7 @@ use crate::joiner::Joiner;
 use crate::member::{Member, MemberEnding};
 use crate::mover::{Mover, former_address};
 use crate::unread_log::UnreadLog;
-use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply, founding};
+use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply, founding, waivers};
 
 /// The pause before a disk that has failed is tried again.
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(1);
@@ -47,6 +47,12 @@ pub enum Failure {
          server with an empty one; see \"Two histories\" in docs/operations.md"
     )]
     Outgrown { caller: Endpoint },
+    #[error(
+        "this data directory has a replica of partition {partition}, which --revive has given up for \
+         lost, so it is kept. Move it away, and start this server with an empty one; to get its \
+         vectors back, see \"When a lost disk turns up\" in docs/operations.md"
+    )]
+    GivenUp { partition: PartitionId },
 }
 
 pub struct Node {
@@ -172,7 +178,7 @@ impl Node {
             }
             NodeState::Member(member) => {
                 if let Some(ending) = member.poll(now, &mut self.outputs) {
-                    if matches!(ending, MemberEnding::OldCopy(_) | MemberEnding::Outgrown(_)) {
+                    if ending.keeps_disk() {
                         // The disk must stay as it is, and no peer may learn of it.
                         self.outputs.retain(|output| matches!(output, Output::Reply(..)));
                     }
@@ -183,6 +189,9 @@ impl Node {
                             .fail(Incompatible::new("the cluster is", &self.config, format).into()),
                         MemberEnding::OldCopy(from) => self.fail(Failure::Copied { from }),
                         MemberEnding::Outgrown(caller) => self.fail(Failure::Outgrown { caller }),
+                        MemberEnding::GivenUp(partition) => {
+                            self.fail(Failure::GivenUp { partition })
+                        }
                         MemberEnding::LogFailed => {
                             NodeState::Resting { until: now + RETRY_DISK_AFTER }
                         }
@@ -278,7 +287,9 @@ impl Node {
         let log_position = self.log_position;
         self.state = NodeState::Recovering;
         self.outputs.push(Output::Job(Job::new(Lane::Log, move || {
-            let begun = enrolment.map_or(Ok(()), |enrolment| enrolment.begin(&disk));
+            let begun = enrolment.map_or(Ok(()), |enrolment| {
+                waivers::lapse_on_new_disk(&config, &disk).and_then(|()| enrolment.begin(&disk))
+            });
             let recover = |()| read_disk(&config, &disk, may_give_up_log, seed, now);
             let recovered = begun.map_err(OpenError::from).and_then(recover);
             JobResult::Recovered(recovered.and_then(|found| avoid_bad_sector(found, log_position)))

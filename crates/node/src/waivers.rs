@@ -1,8 +1,9 @@
-//! The flags that shorten a restart's wait for its witnesses, and how they lapse.
+//! The flags that shorten a restart's wait for its witnesses or give up data, and how they lapse.
 //!
 //! Such a flag is an operator's word about one emergency. Left in a unit file, it would let an old
-//! disk through at every later restart. So once it no longer holds, an empty file says so, and the
-//! flag is ignored for as long as it is given. A start without the flag removes the file.
+//! disk through at every later restart, or give up data at every later loss. So once it no longer
+//! holds, an empty file says so, and the flag is ignored for as long as it is given. A start without
+//! the flag removes the file.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -19,19 +20,31 @@ pub enum Waiver {
     Witness(ServerId),
     /// Witnesses are expected to have lost their disks. It lapses when the wait is over.
     LostDisks,
+    /// Groups may go on without what only lost disks had. It lapses when every group has a leader.
+    LostWrites,
 }
+
+const OF_REVIVE: [Waiver; 2] = [Waiver::LostDisks, Waiver::LostWrites];
 
 impl Waiver {
     fn file(self) -> String {
         match self {
             Self::Witness(server) => format!("lapsed-without-witness-{server}"),
-            Self::LostDisks => "lapsed-revive".into(),
+            Self::LostDisks => "lapsed-revive-wait".into(),
+            Self::LostWrites => "lapsed-revive".into(),
         }
     }
 
     fn of_file(name: &str) -> Option<Self> {
         let server = name.rsplit('-').next()?.parse().ok().map(ServerId);
-        Some(server.map_or(Self::LostDisks, Self::Witness)).filter(|waiver| waiver.file() == name)
+        OF_REVIVE.into_iter().chain(server.map(Self::Witness)).find(|waiver| waiver.file() == name)
+    }
+
+    fn effect(self) -> &'static str {
+        match self {
+            Self::Witness(_) | Self::LostDisks => "shortens the wait for witnesses",
+            Self::LostWrites => "revives anything",
+        }
     }
 
     pub fn save_lapse(self, disk: &Arc<dyn Disk>) -> Result<(), Error> {
@@ -43,23 +56,29 @@ impl fmt::Display for Waiver {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Witness(server) => write!(f, "--without-witness {server}"),
-            Self::LostDisks => write!(f, "--revive"),
+            Self::LostDisks | Self::LostWrites => write!(f, "--revive"),
         }
     }
+}
+
+/// A disk that is being enrolled may stand in for one on which `--revive` had lapsed, such as a volume
+/// that has failed to mount. It has nothing to revive from, so the flag is not needed there.
+pub fn lapse_on_new_disk(config: &Config, disk: &Arc<dyn Disk>) -> Result<(), Error> {
+    if config.revive { Waiver::LostWrites.save_lapse(disk) } else { Ok(()) }
 }
 
 /// The waivers that the settings give and that have not lapsed.
 pub fn in_force(config: &Config, disk: &dyn Disk) -> Result<BTreeSet<Waiver>, Error> {
     let witnesses = config.without_witnesses.iter().copied().map(Waiver::Witness);
     let mut given =
-        BTreeSet::from_iter(witnesses.chain(config.revive.then_some(Waiver::LostDisks)));
+        BTreeSet::from_iter(witnesses.chain(OF_REVIVE.into_iter().filter(|_| config.revive)));
     for file in disk.list()? {
         let Some(waiver) = Waiver::of_file(&file) else { continue };
         if given.remove(&waiver) {
             tracing::warn!(
-                "{waiver} is left over from an earlier start, and no longer shortens the wait for \
-                 witnesses; remove the flag, or if it is needed again, the file `{file}` in the data \
-                 directory"
+                "{waiver} is left over from an earlier start, and no longer {}; remove the flag, or \
+                 if it is needed again, the file `{file}` in the data directory",
+                waiver.effect()
             );
         } else if let Err(error) = disk.remove(&file) {
             tracing::warn!("{error}");

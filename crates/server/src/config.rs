@@ -97,7 +97,8 @@ pub struct Config {
     pub reserve_disk: Option<ByteSize>,
     /// Go on from the surviving replicas of any partition, or of the metadata, that has lost the
     /// disks of a majority; writes that only those had are lost. A partition with no replica left
-    /// is given up, so that the rest of its collection can be exported
+    /// is given up, so that the rest of its collection can be exported. It lapses once every partition
+    /// has a leader, until the server has been started without it
     #[serde(skip)]
     #[arg(long)]
     pub revive: bool,

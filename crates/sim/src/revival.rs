@@ -241,6 +241,7 @@ mod tests {
     use rayon::prelude::*;
     use trellis_node::{Growth, PartitionStatus, StoredVector};
     use trellis_search::Answer;
+    use trellis_store::Disk;
     use trellis_types::{LayoutVersion, Phase, Schema, ServerId};
 
     use super::*;
@@ -277,6 +278,11 @@ mod tests {
         revived.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
     }
 
+    /// As an operator must, where `--revive` is left over from an earlier loss.
+    fn renew_revive(world: &World) {
+        world.machines.iter().for_each(|machine| _ = machine.disk.remove("lapsed-revive"));
+    }
+
     /// Returns whether the first revival left the collection read-only.
     fn revive_twice(seed: u64) -> Result<bool, Breach> {
         let world = &mut start(seed, |drawn| drawn);
@@ -285,6 +291,7 @@ mod tests {
         if write_and_check(world)? == Revived::Writable {
             return Ok(false);
         }
+        renew_revive(world);
         lose_disks(world, None, true)?;
         assert_eq!(read_back(world, missable)?, found, "seed {seed}");
         search_for_all(world, &found)?;
@@ -347,6 +354,7 @@ mod tests {
         let machines = Vec::from_iter((0..world.scenario.servers).filter(|&at| Some(at) != down));
         machines.iter().for_each(|&machine| world.crash(machine));
         wiped.iter().for_each(|&machine| world.machines[machine].disk = MemoryDisk::new());
+        renew_revive(world);
         world.is_reviving = true;
         machines.iter().for_each(|&machine| world.start(machine).unwrap());
         world.run_for(PATIENCE / 2);

@@ -10,7 +10,7 @@ use super::{Admission, Groups};
 use crate::group::{Group, MAX_HELD_MESSAGES, RevivalTerms};
 use crate::lease::Stamp;
 use crate::log::LogRecord;
-use crate::membership::MemberId;
+use crate::membership::{MemberId, Refounded};
 use crate::output::{GroupEvent, Output, Removal};
 use crate::proxy::Proxy;
 use crate::wire::{GroupEnvelope, GroupMessage, Packet, Roles, ServerHeartbeat};
@@ -187,6 +187,12 @@ impl Groups {
         let answer = if !self.may_host(id, member) || hosted_serial > Some(member.id.serial) {
             GroupMessage::Lost(self.incarnation)
         } else if let GroupMessage::Offer(snapshot) = envelope.message {
+            // An empty group never replaces a replica of the one that it was founded in place of.
+            let is_from_nothing =
+                snapshot.checkpoint.membership.revivals() == Refounded::FROM_NOTHING;
+            if is_from_nothing && self.predates_loss(id) {
+                return;
+            }
             // A server has one member in a group, so any earlier member here has been removed.
             self.retire(id);
             return self

@@ -392,6 +392,19 @@ impl Groups {
         (self.may_revive, self.revivable_uncounted) = (true, Some(even_uncounted));
     }
 
+    pub fn forbid_revival(&mut self) {
+        self.may_revive = false;
+    }
+
+    pub fn may_revive(&self) -> bool {
+        self.may_revive
+    }
+
+    /// Whether there is a local replica, and it was not [founded from nothing](Refounded::FROM_NOTHING).
+    pub fn predates_loss(&self, group: GroupId) -> bool {
+        self.groups.contains_key(&group) && self.revivals(group) != Refounded::FROM_NOTHING
+    }
+
     /// How often a group has been revived. A replica that leads knows of every time.
     pub fn revivals(&self, group: GroupId) -> u32 {
         self.groups.get(&group).map_or(0, |group| group.membership().revivals())

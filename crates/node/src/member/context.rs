@@ -40,6 +40,8 @@ pub struct MemberContext {
     pub liveness: LivenessTable,
     /// The addresses that a restarted server has yet to hear from. See `lone_disk`.
     pub awaited_addresses: BTreeSet<Endpoint>,
+    /// Whether the disk has a log that was set aside.
+    pub has_old_log: bool,
     pub sizes: PartitionSizes,
     /// The room on this server's disk, as last measured.
     pub free_disk_bytes: u64,
@@ -73,6 +75,7 @@ impl MemberContext {
                 .with_memory(config.server.memory_bytes),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
             awaited_addresses: BTreeSet::new(),
+            has_old_log: false,
             sizes: PartitionSizes::default(),
             free_disk_bytes: 0,
             loopback: VecDeque::new(),

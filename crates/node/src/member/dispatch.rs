@@ -296,9 +296,24 @@ impl Member {
     }
 
     fn offer_metadata(&mut self, metadata: Arc<Metadata>) {
-        if self.gossip.is_news(&metadata) && !self.stop_if_outdated(metadata.format) {
+        if self.gossip.is_news(&metadata)
+            && !self.stop_if_outdated(metadata.format)
+            && !self.stop_if_given_up(&metadata)
+        {
             self.gossip.accept(&mut self.cx, metadata);
         }
+    }
+
+    /// Stops the server, and returns `true`, if it has a replica that `metadata` takes for lost. That
+    /// version must not be saved, since the replica can be read only with one from before the loss.
+    pub(super) fn stop_if_given_up(&mut self, metadata: &Metadata) -> bool {
+        let mut local = self.replicas.all().keys().copied();
+        let given_up =
+            local.find(|&id| metadata.losses(id) > 0 && self.cx.groups.predates_loss(id));
+        if let Some(partition) = given_up {
+            self.ending = Some(MemberEnding::GivenUp(partition));
+        }
+        given_up.is_some()
     }
 
     /// Stops the server, and returns `true`, if the cluster has reached a format that this build

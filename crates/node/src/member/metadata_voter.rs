@@ -124,7 +124,15 @@ impl MetadataVoter {
         let has_heard_all = gossip.is_current(cx)
             && cx.metadata.servers.keys().all(|&server| cx.liveness.is_up(server));
         let revivals = cx.groups.revivals(METADATA_GROUP);
-        if revivals > 0 && (has_heard_all || is_overdue) {
+        if revivals < cx.metadata.revivals() {
+            if is_overdue {
+                self.behind_since = None;
+                tracing::error!(
+                    "the metadata cannot change, because its voters have disks that --revive has \
+                     given up; see \"When a lost disk turns up\" in docs/operations.md"
+                );
+            }
+        } else if revivals > 0 && (has_heard_all || is_overdue) {
             let resumption = Resumption { revivals, newest: cx.metadata.clone(), has_heard_all };
             changes.propose_unasked(cx, MetadataCommand::Resume(resumption));
         } else if is_overdue {
@@ -139,7 +147,7 @@ impl MetadataVoter {
     fn is_behind(&self, cx: &MemberContext) -> bool {
         self.registry.as_ref().map(Registry::metadata).is_some_and(|applied| {
             // Before format 4, no revival is counted.
-            !applied.follows_revival(cx.groups.revivals(METADATA_GROUP))
+            !applied.follows_revival(cx.groups.revivals(METADATA_GROUP).max(cx.metadata.revivals()))
                 || cx.config.revive && applied.version < cx.metadata.version
         })
     }

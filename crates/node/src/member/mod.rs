@@ -62,10 +62,11 @@ use trellis_cluster::{Endpoint, METADATA_GROUP, Metadata};
 use trellis_consensus::{Groups, MAX_PROMPT_SERVERS};
 use trellis_store::Disk;
 use trellis_types::format::FormatVersion;
-use trellis_types::{Moment, ServerId};
+use trellis_types::{Moment, PartitionId, ServerId};
 
 use self::context::MemberContext;
 use crate::enrolment::Recovered;
+use crate::waivers::Waiver;
 use crate::{Config, Output};
 
 /// How often the planner runs and the disk is inspected.
@@ -82,6 +83,15 @@ pub enum MemberEnding {
     Outgrown(Endpoint),
     /// The cluster is in this format, which the server's build cannot read.
     Incompatible(FormatVersion),
+    /// The server has a replica from before this partition was given up for lost.
+    GivenUp(PartitionId),
+}
+
+impl MemberEnding {
+    /// Whether the disk may hold saved writes that the cluster lacks.
+    pub fn keeps_disk(&self) -> bool {
+        matches!(self, Self::OldCopy(_) | Self::Outgrown(_) | Self::GivenUp(_))
+    }
 }
 
 pub struct Member {
@@ -120,9 +130,13 @@ pub struct Member {
 
 impl Member {
     pub fn new(config: Arc<Config>, disk: Arc<dyn Disk>, found: Recovered, now: Moment) -> Self {
-        let Recovered { enrolment, log, groups, lost_lists, waivers, seed } = found;
+        let Recovered { enrolment, log, groups, lost_lists, waivers, has_old_log, seed } = found;
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
+        cx.has_old_log = has_old_log;
+        if waivers.contains(&Waiver::LostWrites) {
+            cx.groups.allow_revival(METADATA_GROUP);
+        }
         let mut member = Self {
             addresses,
             strangers: Default::default(),
@@ -153,9 +167,7 @@ impl Member {
             ending: None,
             cx,
         };
-        if member.cx.config.revive {
-            member.cx.groups.allow_revival(METADATA_GROUP);
-        }
+        member.stop_if_given_up(&member.cx.metadata.clone());
         growth::pace_reassignments(&mut member.cx, 0.0);
         member.cx.use_format(member.cx.format);
         member.metadata_voter.open(&mut member.cx);
@@ -275,7 +287,7 @@ impl Member {
         if cx.disk_watch.has_overdue_job(cx.now) {
             cx.groups.probe_disk();
         }
-        self.witnesses.end_lapsed_waivers(cx);
+        self.witnesses.end_lapsed_waivers(cx, &self.gossip);
         self.resource_monitor.measure_room(cx);
         self.resource_monitor.keep_last_room(cx, &self.replicas);
         self.metadata_voter.checkpoint_if_wanted(cx);

@@ -3,7 +3,8 @@
 //!
 //! A replica that is only down or cut off must never be taken for lost. So *every* server of the
 //! cluster has to answer, several times over, that it has no replica of the group and cannot start
-//! one, and all must have the same version of the metadata.
+//! one, and all must have the same version of the metadata. A log that was set aside may hold a
+//! replica, so no server with one gives that answer.
 //!
 //! - The metadata begins again from that version. Only its first voter may found it, so that two
 //!   servers with the flag cannot found two groups.
@@ -48,13 +49,8 @@ impl Refounding {
 
     /// Asks every server about the groups that have no leader, and no replica here.
     pub fn poll(&mut self, cx: &mut MemberContext, replicas: &Replicas) {
-        let is_in_service = |group: &PartitionId| {
-            let partition = cx.metadata.partitions.get(group);
-            let collection = partition.and_then(|p| cx.metadata.collections.get(&p.collection));
-            collection.is_none_or(|collection| collection.is_visible())
-        };
-        let suspects = (cx.metadata.groups().filter(|_| cx.config.revive))
-            .filter(|group| is_in_service(group) && has_no_trace_of(cx, replicas, *group));
+        let suspects = groups_in_service(cx)
+            .filter(|&group| cx.groups.may_revive() && has_no_trace_of(cx, replicas, group));
         let polls = |group| (group, self.suspects.get(&group).copied().unwrap_or(0));
         self.suspects = suspects.map(polls).collect();
         let silent = std::mem::take(&mut self.awaited);
@@ -104,6 +100,17 @@ impl Refounding {
         match message {
             RefoundingMessage::Ask { round, mut groups } => {
                 groups.retain(|&group| has_no_trace_of(cx, replicas, group));
+                if cx.has_old_log && !groups.is_empty() {
+                    if round.is_multiple_of(POLLS_PER_COMPLAINT) {
+                        tracing::warn!(
+                            ?groups,
+                            "not reviving the group if no replica is left: this server has a log \
+                             that was set aside; put it back, or to give it up, move the \
+                             `set-aside-*` files out of the data directory and restart the server"
+                        );
+                    }
+                    groups.clear();
+                }
                 let answer =
                     RefoundingMessage::Lacks { round, version: cx.metadata.version, groups };
                 cx.send(from, Message::Refounding(answer));
@@ -147,6 +154,15 @@ impl Refounding {
             }
         }
     }
+}
+
+/// The metadata, and the partitions of all collections that are not still being imported.
+pub fn groups_in_service(cx: &MemberContext) -> impl Iterator<Item = PartitionId> {
+    cx.metadata.groups().filter(|group| {
+        let partition = cx.metadata.partitions.get(group);
+        let collection = partition.and_then(|p| cx.metadata.collections.get(&p.collection));
+        collection.is_none_or(|collection| collection.is_visible())
+    })
 }
 
 /// The poll is in format 4. No upgrade can be finalized without the metadata, so for that it is enough

@@ -31,7 +31,6 @@ pub struct ResourceMonitor {
     is_short_of_memory: bool,
     is_measuring: bool,
     is_inspecting: bool,
-    has_removed_old_logs: bool,
     /// Since when the disk has been short of room while every group had a leader.
     cramped_since: Option<Moment>,
 }
@@ -101,9 +100,9 @@ impl ResourceMonitor {
         let disk = cx.disk.clone();
         let reserve_bytes = cx.config.log_file_bytes / 4;
         let wants_reserve = !replicas.all().is_empty() && !self.is_short_of_room;
-        let removes_old_logs = !self.has_removed_old_logs
-            && (self.needs_room_of_old_logs(cx, gossip) || is_rebuilt(cx, gossip));
-        self.has_removed_old_logs |= removes_old_logs;
+        let removes_old_logs =
+            cx.has_old_log && (self.needs_room_of_old_logs(cx, gossip) || is_rebuilt(cx, gossip));
+        cx.has_old_log &= !removes_old_logs;
         cx.spawn(Lane::Quick, move || {
             if removes_old_logs && let Err(error) = Log::remove_set_aside(&*disk) {
                 tracing::warn!("cannot remove a log that was set aside: {error}");

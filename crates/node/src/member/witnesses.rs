@@ -9,33 +9,54 @@
 //! that waits for all others first fetches metadata as new as its peers', and takes its list from that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use trellis_cluster::Endpoint;
+use trellis_cluster::planner::ClusterHealth;
 use trellis_consensus::RequiredWitnesses;
-use trellis_types::ServerId;
+use trellis_types::{Moment, ServerId};
 
 use super::MemberContext;
+use super::gossip::Gossip;
+use super::refounding::groups_in_service;
 use crate::Lane;
 use crate::job::JobResult;
 use crate::waivers::Waiver;
 use crate::wire::Header;
+
+/// How long every group must have had a leader before `--revive` lapses. This is much longer than a
+/// leader takes to notice that it has no majority.
+const REVIVED_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Witnesses {
     /// The version of the metadata at each peer, and whether it has `require_witness` set.
     versions: BTreeMap<ServerId, (u64, bool)>,
     waivers: BTreeSet<Waiver>,
     unsaved_lapses: Vec<Waiver>,
+    /// Since when every group has had a leader, while that is of interest.
+    led_since: Option<Moment>,
 }
 
 impl Witnesses {
     pub fn new(waivers: BTreeSet<Waiver>) -> Self {
-        Self { versions: BTreeMap::new(), waivers, unsaved_lapses: Vec::new() }
+        Self { versions: BTreeMap::new(), waivers, unsaved_lapses: Vec::new(), led_since: None }
     }
 
-    pub fn end_lapsed_waivers(&mut self, cx: &mut MemberContext) {
+    pub fn end_lapsed_waivers(&mut self, cx: &mut MemberContext, gossip: &Gossip) {
+        let is_led = cx.groups.may_revive()
+            && cx.groups.is_admitted()
+            && gossip.is_current(cx)
+            && groups_in_service(cx).all(|group| cx.has_leader(group));
+        self.led_since = is_led.then(|| self.led_since.unwrap_or(cx.now));
+        let is_revived = self.led_since.is_some_and(|since| cx.now >= since + REVIVED_AFTER);
+        if is_revived {
+            tracing::warn!("every group has a leader, so --revive has lapsed; remove the flag");
+            cx.groups.forbid_revival();
+        }
         let has_lapsed = |waiver: &Waiver| match *waiver {
             Waiver::Witness(server) => cx.groups.peer(server).is_some_and(|peer| peer.up),
             Waiver::LostDisks => cx.groups.is_admitted(),
+            Waiver::LostWrites => is_revived,
         };
         let lapsed = Vec::from_iter(self.waivers.extract_if(.., has_lapsed));
         if !lapsed.is_empty() {

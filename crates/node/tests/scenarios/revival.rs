@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use trellis_cluster::Settings;
-use trellis_node::{Config, Refusal, Reply, Request, WriteOutcome};
-use trellis_store::MemoryDisk;
+use trellis_node::{Config, Failure, Refusal, Reply, Request, WriteOutcome};
+use trellis_store::{Disk, MemoryDisk};
 use trellis_types::CollectionId;
 use trellis_types::format::FormatVersion;
 
@@ -198,6 +198,7 @@ fn a_partition_is_not_given_up_while_a_server_that_answers_has_a_replica() {
     let (mut cluster, collection, holders) = one_partition_among_six();
     holders[1..].iter().for_each(|at| drop(cluster.kill(at)));
     holders[1..].iter().for_each(|at| start_reviving(&mut cluster, at, "f", Arc::default()));
+    restart_reviving(&mut cluster, "d");
     cluster.run_for(30);
     assert!(!is_any_lost(&mut cluster, "f"));
     let disk = cluster.kill(&holders[0]);
@@ -223,4 +224,149 @@ fn servers_that_are_only_down_or_cut_off_are_not_taken_for_lost() {
     cluster.start("b", config("b"), down);
     ["a", "b", "c"].iter().for_each(|address| cluster.until_ready(address));
     assert_eq!(cluster.stored("a", collection), [1]);
+}
+
+fn swap_disks(
+    cluster: &mut Cluster,
+    at: &[String],
+    disks: Vec<Arc<MemoryDisk>>,
+) -> Vec<Arc<MemoryDisk>> {
+    let former = at.iter().map(|at| cluster.kill(at)).collect();
+    for (at, disk) in at.iter().zip(disks) {
+        cluster.start(at, Config { join: vec!["f".into()], ..config(at) }, disk);
+    }
+    former
+}
+
+fn empty_disks(count: usize) -> Vec<Arc<MemoryDisk>> {
+    (0..count).map(|_| Arc::default()).collect()
+}
+
+fn restart_reviving(cluster: &mut Cluster, address: &str) {
+    let disk = cluster.kill(address);
+    start_reviving(cluster, address, "f", disk);
+}
+
+/// The volumes had only failed to mount. They come back one at a time, so that the partition that
+/// has taken their place could rebuild each.
+#[test]
+fn disks_that_come_back_after_their_partition_was_given_up_are_kept_and_can_be_read() {
+    let (mut cluster, collection, holders) = one_partition_among_six();
+    let real = swap_disks(&mut cluster, &holders, empty_disks(3));
+    restart_reviving(&mut cluster, "d");
+    cluster.run_for(20);
+    assert!(is_any_lost(&mut cluster, "f"));
+    for (at, disk) in holders.iter().zip(&real) {
+        let stand_in = swap_disks(&mut cluster, std::slice::from_ref(at), vec![disk.clone()]);
+        cluster.run_for(10);
+        let failure = cluster.hosts[at].node.failure();
+        assert!(matches!(failure, Some(Failure::GivenUp { .. })), "{failure:?}");
+        swap_disks(&mut cluster, std::slice::from_ref(at), stand_in);
+        cluster.run_for(10);
+    }
+
+    cluster.hosts.clear();
+    for at in ["a", "b", "c", "d", "e", "f"] {
+        let disk = holders.iter().position(|holder| holder == at).map(|at| real[at].clone());
+        start_reviving(&mut cluster, at, &holders[0], disk.unwrap_or_default());
+    }
+    cluster.run_for(20);
+    assert_eq!(cluster.stored("f", collection), [1]);
+}
+
+#[test]
+fn a_replica_is_not_replaced_by_an_empty_partition_before_its_server_hears_of_the_loss() {
+    let (mut cluster, _, holders) = one_partition_among_six();
+    create(&mut cluster, "a", "in every copy");
+    let partition = *cluster.metadata("a").partitions.keys().next().unwrap();
+    let real = swap_disks(&mut cluster, &holders, empty_disks(3));
+    restart_reviving(&mut cluster, "d");
+    cluster.run_for(20);
+    assert!(is_any_lost(&mut cluster, "f"));
+    cluster.lost_text = Some("in every copy");
+    start_reviving(&mut cluster, &holders[0], "f", real[0].clone());
+    cluster.run_for(20);
+    let (groups, _) = cluster.hosts[&holders[0]].node.inspect().unwrap();
+    assert!(groups.is_admitted() && groups.status(partition).is_some());
+    assert_eq!(groups.revivals(partition), 0);
+}
+
+#[test]
+fn a_partition_is_not_given_up_while_a_log_that_was_set_aside_may_hold_it() {
+    let (mut cluster, collection, holders) = one_partition_among_six();
+    let disks = Vec::from_iter(holders.iter().map(|at| cluster.hosts[at].disk.clone()));
+    let each_file = |prefix: &str, act: &dyn Fn(&MemoryDisk, &str)| {
+        for disk in &disks {
+            let names = disk.list().unwrap();
+            names.iter().filter(|name| name.starts_with(prefix)).for_each(|name| act(disk, name));
+        }
+    };
+    let remove = |disk: &MemoryDisk, name: &str| disk.remove(name).unwrap();
+    each_file("enrolment-", &remove);
+    swap_disks(&mut cluster, &holders, disks.clone());
+    restart_reviving(&mut cluster, "d");
+    cluster.run_for(30);
+    assert!(!is_any_lost(&mut cluster, "f"));
+
+    each_file("log-0", &remove);
+    each_file("reached-log-", &remove);
+    let prefix = "set-aside-1-";
+    each_file(prefix, &|disk, name| disk.rename(name, &name[prefix.len()..]).unwrap());
+    swap_disks(&mut cluster, &holders, disks);
+    cluster.run_for(20);
+    assert_eq!(cluster.stored("f", collection), [1]);
+}
+
+/// The flag is on every server, as in a unit file, and the servers restart with it.
+#[test]
+fn a_forgotten_revive_gives_up_nothing_at_a_later_loss() {
+    for (lost, restarts) in [(3, true), (3, false), (2, true), (2, false)] {
+        let all = ["a", "b", "c", "d", "e", "f"];
+        let (mut cluster, collection, holders) = one_partition_among_six();
+        all.iter().for_each(|at| restart_reviving(&mut cluster, at));
+        cluster.run_for(10);
+        let real = Vec::from_iter(holders[..lost].iter().map(|at| cluster.kill(at)));
+        holders[..lost].iter().for_each(|at| start_reviving(&mut cluster, at, "f", Arc::default()));
+        if restarts {
+            cluster.run_for(2);
+            all.iter().for_each(|at| restart_reviving(&mut cluster, at));
+        }
+        cluster.run_for(30);
+        assert!(!is_any_lost(&mut cluster, "f"));
+        assert_ne!(cluster.write("f", collection, upsert(2)), WriteOutcome::Saved);
+
+        swap_disks(&mut cluster, &holders[..lost], real);
+        cluster.run_for(20);
+        assert_eq!(cluster.write("f", collection, upsert(2)), WriteOutcome::Saved);
+        assert_eq!(cluster.stored("f", collection), [1, 2]);
+    }
+}
+
+#[test]
+fn revive_counts_again_after_a_start_without_it() {
+    let (mut cluster, collection, holders) = one_partition_among_six();
+    restart_reviving(&mut cluster, &holders[0]);
+    cluster.run_for(10);
+    swap_disks(&mut cluster, &holders[1..], empty_disks(2));
+    let disk = cluster.hosts[&holders[0]].disk.clone();
+    swap_disks(&mut cluster, &holders[..1], vec![disk]);
+    restart_reviving(&mut cluster, &holders[0]);
+    cluster.run_for(20);
+    assert_eq!(cluster.stored("f", collection), [1]);
+}
+
+#[test]
+fn the_metadatas_former_voters_acknowledge_nothing_if_their_disks_come_back() {
+    let voters = ["a", "b", "c", "d", "e"].map(String::from);
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    let real = swap_disks(&mut cluster, &voters, empty_disks(5));
+    restart_reviving(&mut cluster, "f");
+    cluster.run_for(20);
+    create(&mut cluster, "f", "kept");
+    swap_disks(&mut cluster, &voters, real);
+    cluster.run_for(20);
+    let reply = cluster.ask("f", Request::Create(Settings { name: "new".into(), ..settings() }));
+    cluster.run_for(5);
+    let exists = names(&cluster, "f").contains(&"new".into());
+    assert!(exists || !matches!(reply, Reply::Changed { .. }), "{reply:?}");
 }

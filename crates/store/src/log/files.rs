@@ -87,6 +87,10 @@ impl Log {
         disk.sync_names()
     }
 
+    pub fn has_set_aside(disk: &dyn Disk) -> Result<bool> {
+        Ok(disk.list()?.iter().any(|name| aside_number(name).is_some()))
+    }
+
     /// Removes every log that was set aside.
     pub fn remove_set_aside(disk: &dyn Disk) -> Result<()> {
         let names = disk.list()?;

@@ -83,6 +83,12 @@ scored vertex contended for the shortlist, and they were all sorted in no slice.
 only if an ordinary error could make it a result. The longest slice (p99) fell from 16 ms to 4 at k = 10 and to 7 at k = 100, and recall
 by 0.0004 at most. Only time changed, so this has no test.
 
+**Mended since.** The errors below were walks that ended too late to read anything. Slices of up to 6 ms, two walks to a thread, used up a
+fixed reserve of 10 ms. A thread now times its turns, and ends a walk early enough to give it, and each walk that is due with it, a last slice.
+A search that is partial already makes no hand-off without time for one such turn, and a late holder ends with its first slice. Tests:
+`a_walk_whose_slices_are_slow_replies_in_time` and `walks_that_run_out_of_time_together_all_reply_with_hits`. The cost is that a slow or busy thread
+may cut a walk short with up to half of its deadline left.
+
 **Still open**, by the last row of the table:
 
 | Case, kind | k | Recall | Partial, and errors, in 500 |
@@ -97,8 +103,6 @@ by 0.0004 at most. Only time changed, so this has no test.
 
 - Such searches take 15 to 40 ms of CPU on a busy host, and four were sent at once to servers of one thread. Given time, most score 0.998, so the rule
   still aims too high for them. But `log-lines` misses in full replies, so the margins cannot simply be cut. That needs a new fit, which was not tried.
-- The errors are walks that ended too late to read anything. Slices of up to 6 ms, two walks to a thread, use up a reserve of 10 ms
-  (`known_issue_w3_a_walk_whose_slices_are_slow_replies_in_time`). Bounding the shortlist's work did not shorten those slices.
 - A zero query is partial because only a read can show that a vector is no shorter than the rest. Taking a few hundred ties as proof would hide
   a shorter one in a full reply (`known_issue_w3_a_query_that_is_equally_far_from_all_vectors_is_answered_in_full`).
 - While the cells of `clumps-later` change, `by-1000x0.15` can dip under the target in full replies. See [W6](bug-W6-later-groups.md).

@@ -91,10 +91,29 @@ impl Baton {
         spent.min(self.deadline().mul_f32(RESERVE_SHARE))
     }
 
+    /// Whether a walk must end now. Its reserve is enough unless its thread is so slow, or so busy,
+    /// that one more slice and the last would together take `time_to_go_on`.
+    pub fn must_end_walk(&self, time_left: Duration, time_to_go_on: Duration) -> bool {
+        time_left <= self.reserve().max(self.time_to_reply_after(time_to_go_on))
+    }
+
+    /// A client's search keeps back no more than half of its deadline, however slow its thread is.
+    fn time_to_reply_after(&self, work: Duration) -> Duration {
+        if !self.is_for_client() {
+            return Duration::ZERO;
+        }
+        (work + self.reply_reserve()).min(self.deadline() / 2)
+    }
+
     /// The time that must be left for another visit to be worth risking the hits so far. A visit
-    /// that only resolves overwrites has a reserve of its own.
-    pub fn reserve_before_visit(&self) -> Duration {
-        if self.resolution.is_some() { Duration::ZERO } else { self.reserve().mul_f32(VISIT_SHARE) }
+    /// that only resolves overwrites has a reserve of its own. A search that is partial already has
+    /// less to gain, so it also wants time for one `turn` as slow as this thread's.
+    pub fn reserve_before_visit(&self, turn: Duration) -> Duration {
+        if self.resolution.is_some() {
+            return Duration::ZERO;
+        }
+        let usual = self.reserve().mul_f32(VISIT_SHARE);
+        if self.result_set.partial { usual.max(self.time_to_reply_after(turn)) } else { usual }
     }
 
     /// The part of the reserve that is kept back from reading too.

@@ -232,6 +232,7 @@ impl Engine {
             baton.time_left = baton.time_left.saturating_sub(now - since);
             self.hold(view, baton, now);
         }
+        self.suspended.begin_turn(now);
         let must_wait =
             self.suspended.is_shadow_next() && self.queue_len > 0 && now < self.next_shadow_slice;
         let walk = if must_wait { None } else { self.suspended.pop(now) };
@@ -239,6 +240,7 @@ impl Engine {
             Some(walk) => self.walk_slice(view, walk, Some(guard), now),
             None => drop(guard),
         }
+        self.suspended.end_turn();
         if let Some((_, number)) = self.resting.pop_first() {
             if self.is_wanted(self.rerankings[&number].baton()) {
                 self.rerank(view, number, now);
@@ -356,10 +358,11 @@ impl Engine {
         if baton.sifting.is_some() {
             sifting::narrow(&mut baton, &collection.in_frame().layout, is_here);
         }
+        let turn = self.suspended.turn();
         match self.next_step(view, &collection.layout, &mut baton, now) {
             Some(BatonStep::Stay) => self.hold(view, baton, now),
             Some(BatonStep::Pause) => self.paused.push_back((now, baton)),
-            Some(BatonStep::Go(server)) if baton.time_left > baton.reserve_before_visit() => {
+            Some(BatonStep::Go(server)) if baton.time_left > baton.reserve_before_visit(turn) => {
                 if view.format < FormatVersion::SAFEGUARDS {
                     if sifting::can_go_on_at(&baton, collection, self.me.server, now) {
                         return self.sifting_here.push_back((now, baton));
@@ -504,7 +507,8 @@ impl Engine {
             self.next_shadow_slice = now + SHADOW_PAUSE;
         }
         let (time_left, shortlist_room) = (sliced.deadline() - now, self.shortlist_room);
-        let tools = Tools { scratch, slice_edges, time_left, shortlist_room, recorder };
+        let is_last = baton.must_end_walk(time_left, self.suspended.time_to_go_on(&sliced));
+        let tools = Tools { scratch, slice_edges, time_left, is_last, shortlist_room, recorder };
         let walked = walk(&mut baton, &point, &collection, progress, tools, now);
         let is_first_slice = guard.is_none();
         drop(guard);

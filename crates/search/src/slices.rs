@@ -51,6 +51,10 @@ impl SlicedWalk {
 #[derive(Default)]
 pub(crate) struct Suspended {
     walks: BTreeMap<(Moment, u64), SlicedWalk>,
+    /// When the thread's last turn began, if a walk has been waiting for the next one since.
+    turn_began: Option<Moment>,
+    /// How long its last two turns took. A *turn* is a slice and whatever else is served between two.
+    turns: [Duration; 2],
 }
 
 impl Suspended {
@@ -73,6 +77,32 @@ impl Suspended {
         if let Some((&first_without, _)) = self.walks.iter().nth(MAX_SAVED) {
             self.walks.entry(key.max(first_without)).and_modify(|walk| walk.saved = None);
         }
+    }
+
+    pub fn begin_turn(&mut self, now: Moment) {
+        if let Some(began) = self.turn_began.replace(now) {
+            self.turns = [self.turns[1], now - began];
+        }
+    }
+
+    pub fn end_turn(&mut self) {
+        self.turn_began.take_if(|_| self.walks.is_empty());
+    }
+
+    /// How long a turn takes now. One slow turn is taken for a pause, and ignored.
+    pub fn turn(&self) -> Duration {
+        self.turns[0].min(self.turns[1])
+    }
+
+    /// How long it would take to give `walk` one more slice, and then the last one to it and to each
+    /// walk that must end at about the same time.
+    pub fn time_to_go_on(&self, walk: &SlicedWalk) -> Duration {
+        let turn = self.turn();
+        let is_as_urgent = |&(place, other): &(u32, &SlicedWalk)| {
+            other.deadline() <= walk.deadline() + turn * place
+        };
+        let others = (1..).zip(self.walks.values().take(MAX_SAVED)).take_while(is_as_urgent);
+        turn * (2 + others.count() as u32)
     }
 
     /// Whether the next slice would be of a shadow search.

@@ -133,6 +133,8 @@ pub(crate) struct Tools<'a> {
     pub slice_edges: usize,
     /// The time until the search's deadline, as the slice begins.
     pub time_left: Duration,
+    /// Whether there is no time for a slice after this one.
+    pub is_last: bool,
     /// How many vertices the thread has room for on a long shortlist.
     pub shortlist_room: usize,
     pub recorder: Option<&'a mut Recorder>,
@@ -142,8 +144,7 @@ pub(crate) struct Tools<'a> {
 struct OutOfSlice;
 
 /// Runs one slice of a walk over all of this server's replicas. It resumes from `progress` if there
-/// is any. A client's search that has only its [reserve](Baton::reserve) of time left ends with
-/// what it has found.
+/// is any. In its last slice it ends with what it has found.
 ///
 /// Replicas change between two slices. A vertex in the beam may then have been removed, and its
 /// slot even reused. So the beam only guides the walk: a vertex's state and its record's place are
@@ -153,7 +154,7 @@ pub(crate) fn walk(
     point: &[f32],
     collection: &CollectionView,
     progress: Option<WalkProgress>,
-    Tools { scratch, slice_edges, time_left, shortlist_room, mut recorder }: Tools,
+    Tools { scratch, slice_edges, time_left, is_last, shortlist_room, mut recorder }: Tools,
     now: Moment,
 ) -> Walked {
     let layout = &collection.layout;
@@ -168,8 +169,7 @@ pub(crate) fn walk(
         return Walked::Invalidated;
     };
     // A walk that has found nothing yet gets a whole slice, however late it is.
-    let is_last = time_left <= baton.reserve() && progress.is_some();
-    let slice_edges = if is_last { 1 } else { slice_edges };
+    let slice_edges = if is_last && progress.is_some() { 1 } else { slice_edges };
     let mut walk = Walk::resume(baton, local_graph, progress, slice_edges, time_left);
     let assessment = match walk.explore(&replicas, collection, &mut recorder) {
         Ok(assessment) => assessment,

@@ -64,15 +64,36 @@ fn a_walk_that_runs_out_of_time_replies_with_what_it_has_found() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W3")]
-fn known_issue_w3_a_walk_whose_slices_are_slow_replies_in_time() {
+fn a_walk_whose_slices_are_slow_replies_in_time() {
     let mut rig = rig_of(&BUILT);
     rig.slice_time = Duration::from_millis(14);
     for (via, query) in (1..=8).map(ServerId).zip(queries()) {
         let (began, widest) = (rig.now, EngineRequest { beam: Some(10_000), ..request(query, 10) });
-        let answer = rig.search_via(via, widest);
-        assert!(answer.is_ok() && rig.now - began < DEADLINE, "known issue W3");
+        let answer = rig.search_via(via, widest).unwrap();
+        assert_is_partial_in_time(&rig, began, &answer);
     }
+}
+
+#[test]
+fn walks_that_run_out_of_time_together_all_reply_with_hits() {
+    let mut rig = lone_server(SCHEMA, &noise(0..16_000));
+    rig.slice_time = Duration::from_millis(3);
+    let widest = |row| EngineRequest { beam: Some(10_000), ..request(&noise(row..row + 1), 10) };
+    let tickets = Vec::from_iter((20_000..20_005).map(|row| rig.begin(SERVER, widest(row))));
+    for ticket in tickets {
+        let answer = rig.finish(SERVER, ticket).unwrap();
+        assert_is_partial_in_time(&rig, Moment::ZERO, &answer);
+    }
+}
+
+#[test]
+fn one_pause_of_its_thread_does_not_cut_a_walk_short() {
+    let mut rig = lone_server(SCHEMA, &noise(0..16_000));
+    let wide = EngineRequest { beam: Some(2000), ..request(&noise(20_000..20_001), 10) };
+    let ticket = rig.begin(SERVER, wide);
+    rig.resume_walk(SERVER);
+    rig.now += Duration::from_millis(25);
+    assert!(!rig.is_answered(SERVER, ticket) && !rig.finish(SERVER, ticket).unwrap().partial);
 }
 
 #[test]

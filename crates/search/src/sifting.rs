@@ -19,7 +19,7 @@ use trellis_graph::{SLAB_SLOTS, Slab};
 use trellis_routing::{RoutingLayout, add};
 use trellis_store::{BlockCache, Located, RecordsInRam, VectorIndex};
 use trellis_types::{CellId, Metric, Moment, PartitionId, ServerId};
-use trellis_vector::{Apart, Scorer, Scoring, fingerprint};
+use trellis_vector::{Apart, Scorer, Scoring, fingerprint, narrowed};
 
 use crate::baton::{Baton, MOST_NEAR_CELLS, Purpose};
 use crate::gain::CERTAIN;
@@ -31,6 +31,11 @@ use crate::view::CollectionView;
 const SIGMAS: f32 = 3.5;
 /// Distances that differ by less than this share are ties, as f32 has no more digits.
 const TIE: f32 = 5e-7;
+/// A score that is this many times the query's [fine score](trellis_vector::Space::fine_score) comes
+/// from a large coordinate. Vectors that are not at all alike can then tie in f32.
+const DWARFED: f32 = 1e4;
+/// The share of such a score that rounding may have changed.
+const ROUNDED: f32 = 8e-6;
 /// The most records that one visit lists, and the most components of codes that it scans.
 const BATCH_RECORDS: usize = 1024;
 const BATCH_COMPONENTS: usize = 1 << 22;
@@ -173,6 +178,15 @@ impl Sifting {
     }
 }
 
+/// If a large coordinate dwarfs the others in a score, how much of the score rounding may hide.
+/// `blur` is that of the query's point.
+pub(crate) fn lost_in_rounding(score: f32, fine: f32, scoring: Scoring, blur: f64) -> Option<f32> {
+    (score.is_finite() && score.abs() > DWARFED * fine).then(|| {
+        let blurred = if scoring == Scoring::L2 { 4.0 * blur as f32 } else { 0.0 };
+        ROUNDED * score.abs() + blurred * score.abs().sqrt()
+    })
+}
+
 /// Drops the cells that the hits so far rule out, and makes the rest the baton's only gains. Does
 /// nothing unless the search is sifting. `is_here` says which partitions this server has.
 pub(crate) fn narrow(
@@ -183,7 +197,21 @@ pub(crate) fn narrow(
     let Some(mut sifting) = baton.sifting.take() else { return };
     let (space, point) = (&layout.space, baton.point(layout));
     let kth = baton.result_set.hits.get(baton.k - 1).map(|kth| kth.hit.distance);
-    let is_perfect = kth.is_some_and(|kth| kth <= least_distance(baton, layout));
+    let is_dwarfed = |distance| {
+        let fine = space.fine_score(&baton.query);
+        lost_in_rounding(space.to_score(distance), fine, space.scoring(), 0.0).is_some()
+    };
+    let least = least_distance(baton, layout);
+    let is_perfect = match &baton.result_set.hits.get(baton.k - 1..).unwrap_or_default() {
+        [] => false,
+        [kth, rest @ ..] if is_dwarfed(kth.hit.distance) => {
+            // Until an upgrade is finalized, hits travel without the digits that order them.
+            let is_tied = rest.first().is_some_and(|next| next.hit.distance == kth.hit.distance);
+            baton.result_set.partial |= is_tied && kth.precise == 0.0;
+            kth.greatest_distance() <= least
+        }
+        [kth, ..] => kth.hit.distance <= narrowed(least),
+    };
     let radius = kth.map_or(f32::INFINITY, |kth| space.to_score(kth).abs().sqrt());
     let radius = 2.0 * radius + 4.0 * space.blur(&point) as f32;
     sifting.cells.retain(|cell| !is_perfect && cell.gap <= radius);
@@ -261,11 +289,13 @@ pub(crate) fn unpack(baton: &mut Baton, layout: &RoutingLayout) {
 }
 
 /// No stored vector can be nearer to the query than this: the distance of the query's own.
-fn least_distance(baton: &Baton, layout: &RoutingLayout) -> f32 {
+fn least_distance(baton: &Baton, layout: &RoutingLayout) -> f64 {
     let space = &layout.space;
     match space.schema().metric {
-        Metric::Dot => f32::NEG_INFINITY,
-        _ => space.store(&baton.query).map_or(0.0, |own| space.distance(&baton.query, &own)),
+        Metric::Dot => f64::NEG_INFINITY,
+        _ => {
+            space.store(&baton.query).map_or(0.0, |own| space.precise_distance(&baton.query, &own))
+        }
     }
 }
 
@@ -286,12 +316,16 @@ pub(crate) fn sift(
     let first_batch = if baton.is_shadow { BATCH_RECORDS } else { 2 * baton.k + 16 };
     let room = (sifting.listed + first_batch).min(BATCH_RECORDS);
     let room = if room <= shortlist_room { room } else { room.min(usual_length(baton.k)) };
+    let (blur, fine) = (layout.space.blur(point), layout.space.fine_score(&baton.query));
+    let lost = lost_in_rounding(to_beat, fine, layout.space.scoring(), blur);
+    let tie = if to_beat.is_finite() { TIE * to_beat.abs() } else { 0.0 };
     let mut batch = Batch {
         layout,
         point,
-        blur: layout.space.blur(point),
+        blur,
+        fine_if_dwarfed: lost.map(|_| fine),
         own: fingerprint(&baton.own_point(layout, point)),
-        to_beat: if to_beat.is_finite() { to_beat - TIE * to_beat.abs() } else { to_beat },
+        to_beat: to_beat + lost.unwrap_or(-tie),
         last_hit: kth.map_or(f64::INFINITY, VersionedHit::greatest_distance),
         cache,
         shortlist: Shortlist::to_read_at_once(),
@@ -385,6 +419,8 @@ struct Batch<'a> {
     layout: &'a RoutingLayout,
     point: &'a [f32],
     blur: f64,
+    /// The query's fine score, if a large coordinate dwarfs it in the last hit's.
+    fine_if_dwarfed: Option<f32>,
     /// The fingerprint of the query's own vector.
     own: u16,
     to_beat: f32,
@@ -511,7 +547,7 @@ impl Batch<'_> {
             }
             let is_sharp = doubt == Doubt::EachPointOnce
                 && space.hidden_score(self.point, &slab.point(at))
-                    <= HIDDEN * f64::from(score.abs());
+                    <= HIDDEN * f64::from(self.fine_if_dwarfed.unwrap_or(score.abs()));
             last_listed = is_sharp.then(|| likeness(at, score));
         }
         SLAB_SLOTS

@@ -91,6 +91,8 @@ pub(crate) struct WalkProgress {
     duplicates: Vec<WalkVertex>,
     /// Whether there were more of those than a shortlist takes.
     has_more_duplicates: bool,
+    /// The query's [fine score](trellis_vector::Space::fine_score). Linking has no use for it.
+    fine_score: f32,
     /// Whether each of two checks in `doubts` has been made.
     has_weighed_codes: bool,
     has_weighed_lengths: bool,
@@ -235,6 +237,10 @@ impl<'a> Walk<'a> {
                 to_scan: Vec::new(),
                 duplicates: Vec::new(),
                 has_more_duplicates: false,
+                fine_score: match baton.purpose {
+                    Purpose::Hits => local_graph.layout().space.fine_score(&baton.query),
+                    Purpose::Linking => f32::INFINITY,
+                },
                 has_weighed_codes: false,
                 has_weighed_lengths: false,
                 shortlist: Shortlist::default(),

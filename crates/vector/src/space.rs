@@ -201,6 +201,19 @@ impl Space {
         }
     }
 
+    /// The size of a score in which every axis counts as much as the query's usual component. It is
+    /// infinite for a query of zero.
+    pub fn fine_score(&self, query: &[f32]) -> f32 {
+        let mut sizes: Components<f32> =
+            query.iter().map(|x| x.abs()).filter(|&size| size > 0.0).collect();
+        let Some(middle) = sizes.len().checked_sub(1).map(|last| last / 2) else {
+            return f32::INFINITY;
+        };
+        let usual = f64::from(*sizes.select_nth_unstable_by(middle, f32::total_cmp).1);
+        let unit = if self.schema.metric == Metric::Cosine { length(query) } else { 1.0 };
+        self.to_score(((usual / unit).powi(2) * query.len() as f64) as f32)
+    }
+
     /// The axes of a point that are not rotated, and so hold a vector's components exactly.
     pub(crate) fn exact_axes(&self) -> Range<usize> {
         let dim = self.schema.dim;

@@ -11,12 +11,16 @@ use super::Walk;
 use super::start::sampled;
 use crate::baton::{MOST_NEAR_CELLS, Purpose};
 use crate::local_graph::WalkVertex;
-use crate::sifting::Sifting;
+use crate::sifting::{Sifting, lost_in_rounding};
 use crate::stopping::{NearSlab, SAMPLES_PER_SLAB, depth_for};
 
 /// Points are blurred if rounding changes scores by this share of the gap between the last result
 /// and the last of the best vertices.
 const BLURRED: f32 = 0.2;
+/// Scores are dwarfed if this many vertices after the last result are within the usual rounding of
+/// its score, which is this share of the most that rounding can hide.
+const TIED: usize = 4;
+const USUAL_ROUNDING: f32 = 1.0 / 32.0;
 /// Codes are swamped if their error is this share of the deviation of the scores on a slab. It is
 /// usually a tenth.
 const SWAMPED: f32 = 0.45;
@@ -45,6 +49,7 @@ impl Walk<'_> {
         let has_doubts = self.baton.is_shadow
             || self.progress.has_more_duplicates
             || self.are_points_blurred()
+            || self.are_scores_dwarfed()
             || !self.baton.effort.is_fixed
                 && !std::mem::replace(&mut self.progress.has_weighed_codes, true)
                 && self.are_codes_swamped();
@@ -70,13 +75,37 @@ impl Walk<'_> {
         if !is_l2 || !best.any(is_near) {
             return false;
         }
-        let copies = self.progress.copies.all.iter().map(|&(_, score)| score);
-        let mut scores = Vec::from_iter(beam.live().iter().map(|found| found.score).chain(copies));
-        scores.sort_by(f32::total_cmp);
-        let judged = self.baton.judged();
+        let (scores, judged) = (self.best_scores(), self.baton.judged());
         let Some(&last) = scores.get(depth_for(judged) - 1) else { return false };
         let kth = scores[judged - 1];
         is_within_reach(kth) && blur_sigma(blur, kth, dim) >= BLURRED * (last - kth)
+    }
+
+    /// Whether a large coordinate adds so much to the best scores that their rounding is as large
+    /// as their differences.
+    fn are_scores_dwarfed(&self) -> bool {
+        let (scoring, blur) = (self.local_graph.scoring(), self.local_graph.blur());
+        let lost = |score| lost_in_rounding(score, self.progress.fine_score, scoring, blur);
+        let judged = self.baton.judged();
+        if self.progress.beam.live().iter().take(judged).all(|found| lost(found.score).is_none()) {
+            return false;
+        }
+        let scores = self.best_scores();
+        let is_tied = |rank: usize| {
+            let tie = scores.get(rank - 1).zip(scores.get(rank + TIED - 1));
+            tie.is_some_and(|(&first, &last)| {
+                lost(first).is_some_and(|lost| last - first <= USUAL_ROUNDING * lost)
+            })
+        };
+        is_tied(self.baton.k) || is_tied(judged)
+    }
+
+    /// The scores of the beam and of the copies, in order.
+    fn best_scores(&self) -> Vec<f32> {
+        let beam = self.progress.beam.live().iter().map(|found| found.score);
+        let mut scores = Vec::from_iter(beam.chain(self.progress.copies.all.iter().map(|c| c.1)));
+        scores.sort_by(f32::total_cmp);
+        scores
     }
 
     /// Whether the scores on the nearest slabs differ by hardly more than their errors. That happens

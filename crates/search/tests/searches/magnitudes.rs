@@ -168,6 +168,48 @@ fn equal_vectors_hide_no_others_that_rounding_has_given_their_code() {
 }
 
 #[test]
+fn vectors_whose_distances_tie_in_f32_because_of_a_large_coordinate_are_ranked() {
+    let (old, new) = (FormatVersion::OLDEST, FormatVersion::NEWEST);
+    let kinds: [(Metric, FormatVersion, &[f32], f32); 5] = [
+        (Metric::Dot, old, &TIMES, 1.0),
+        (Metric::Dot, old, &TIMES[2..], 0.01),
+        (Metric::L2, old, &TIMES[2..], TIMES[2] + 1e6),
+        (Metric::L2, new, &[1e6], 0.0),
+        (Metric::L2, new, &[0.0], 1e7),
+    ];
+    for (metric, format, tags, querys_tag) in kinds {
+        let mut rows = vec![[&[0.0; 16], &tags[tags.len() - 1..]].concat(); 1000];
+        rows.extend(rows_of(1500, 1, |noise| noise.tagged(tags)));
+        let mut collection = Collection::new(&rows, metric, Datatype::F32, format);
+        let queries = rows_of(5, 2, |noise| noise.tagged(&[querys_tag]));
+        collection.assert_recall(&queries, &format!("{metric:?}, {tags:?}"));
+
+        // Until an upgrade is finalized, hits travel without the digits that order them.
+        let right = collection.rig.search(patient(&queries[0], 10)).unwrap();
+        collection.rig.views.values_mut().for_each(|view| view.format = old);
+        let answer = collection.rig.search(patient(&queries[0], 10)).unwrap();
+        assert!(answer.partial || ids(&answer) == ids(&right), "{metric:?}, {tags:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue W2")]
+fn known_issue_w2_cosines_that_tie_in_f32_are_ranked_for_a_query_without_the_large_coordinate() {
+    let rows = rows_of(1500, 1, |noise| noise.tagged(&TIMES[..1]));
+    let queries = rows_of(5, 2, |noise| noise.tagged(&[0.0]));
+    Collection::old(&rows, Metric::Cosine).assert_recall(&queries, "known issue W2");
+}
+
+#[test]
+fn a_saved_vector_is_found_though_f16_has_rounded_it_by_more_than_all_others_differ() {
+    let small = |noise: &mut Noise| Vec::from_iter(noise.vector(16).iter().map(|x| x * 1e-4));
+    let rows = rows_of(4000, 1, |noise| [small(noise), vec![60_010.0]].concat());
+    for format in [FormatVersion::OLDEST, FormatVersion::NEWEST] {
+        Collection::new(&rows, Metric::L2, Datatype::F16, format).assert_found(&rows, "f16");
+    }
+}
+
+#[test]
 fn an_import_with_large_coordinates_reads_no_more_than_any_other() {
     for metric in [Metric::L2, Metric::Cosine] {
         let rows = rows_of(9000, 1, |noise| noise.tagged(&TIMES));

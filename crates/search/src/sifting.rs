@@ -17,7 +17,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{SLAB_SLOTS, Slab};
 use trellis_routing::{RoutingLayout, add};
-use trellis_store::{BlockCache, Located, RecordsInRam, VectorIndex};
+use trellis_store::{BlockCache, RecordsInRam, Sought, VectorIndex};
 use trellis_types::{CellId, Metric, Moment, PartitionId, ServerId};
 use trellis_vector::{Apart, Scorer, Scoring, fingerprint, narrowed};
 
@@ -46,11 +46,10 @@ const MEASURED_PER_LISTED: usize = 16;
 /// A slab is scored [apart](Apart) if that suits any of this many vertices.
 const PROBED: usize = 16;
 /// A home with more components than this may not be sifted in time. It is first searched for the
-/// query's own vector, which takes only a glance at each record.
-const LARGE_HOME: usize = 1 << 22;
-/// The most records that one visit glances at, and how many at once.
-const BATCH_GLANCES: usize = 1 << 14;
-const GLANCED_TOGETHER: usize = 16;
+/// query's own vector, which takes only a glance at each record or at its digest.
+const LARGE_HOME: usize = 1 << 16;
+/// The most records that one visit glances at.
+const BATCH_GLANCES: usize = 1 << 15;
 /// The most records that a search reads by sifting, however long its deadline.
 const MOST_RECORDS: usize = 1 << 18;
 /// A search stops sifting when one part in this many of its time is left, to reply with its hits.
@@ -234,7 +233,10 @@ pub(crate) fn narrow(
             None => baton.result_set.partial = true,
         }
     }
-    baton.gains.sort_by_key(|&(partition, _)| !is_here(partition));
+    // The query's own vector comes first, since the time may not suffice for the rest.
+    let for_own = sifting.cells.first().filter(|cell| cell.is_for_own);
+    let home = for_own.and_then(|home| layout.partition_of(home.cell));
+    baton.gains.sort_by_key(|&(partition, _)| (Some(partition) != home, !is_here(partition)));
     baton.sifting = Some(sifting);
 }
 
@@ -367,8 +369,8 @@ pub(crate) fn sift(
             continue;
         };
         if is_for_own {
-            batch.list_own(baton, (partition, &index), slab);
-            sifting.cells[at].next_slot = ((number + 1) * SLAB_SLOTS) as u32;
+            let next = batch.list_own(baton, (partition, &index), slab, first);
+            sifting.cells[at].next_slot = (number * SLAB_SLOTS + next) as u32;
             continue;
         }
         let is_unproven = sifting.last_cell.is_none_or(|last| last == cell);
@@ -393,7 +395,7 @@ pub(crate) fn sift(
     // by estimate: a nanosecond for ten components of a code, and one for each of a record.
     if batch.shortlist.len() == 0 {
         let records = batch.measured + baton.result_set.ranked.len();
-        let components = (batch.scanned / 10 + records) * width + batch.glanced * 64;
+        let components = (batch.scanned / 10 + records) * width + batch.glanced * 16;
         baton.time_left = baton.time_left.saturating_sub(Duration::from_nanos(components as u64));
     }
     let trace = &mut baton.result_set.trace;
@@ -447,36 +449,29 @@ impl Batch<'_> {
         self.listed >= self.room || self.measured * self.point.len().max(64) >= BATCH_MEASURED
     }
 
-    /// Lists the records of a slab that are in RAM and have the query's own vector.
+    /// As [`Self::list`], but only the vertices that may have the query's own vector.
     fn list_own(
         &mut self,
         baton: &mut Baton,
         (partition, index): (PartitionId, &VectorIndex),
         slab: &Slab,
-    ) {
-        let (space, cache) = (&self.layout.space, self.cache);
-        let Ok(own) = space.restore(&baton.query) else { return };
-        let matches = Vec::from_iter(slab.with_fingerprint(self.own));
-        self.glanced += matches.len();
-        let mut records = Vec::with_capacity(GLANCED_TOGETHER);
-        for together in matches.chunks(GLANCED_TOGETHER) {
-            records.extend(together.iter().filter_map(|&at| index.records.locate(slab.place(at))));
-            for record in &records {
-                if let (Located::Disk(handle), Some(cache)) = (record, cache) {
-                    cache.prefetch_start(handle);
-                }
+        first: usize,
+    ) -> usize {
+        let space = &self.layout.space;
+        let Ok(own) = space.restore(&baton.query).map(Sought::new) else { return SLAB_SLOTS };
+        for at in slab.with_fingerprint(self.own).filter(|&at| at >= first) {
+            if self.has_read_enough() {
+                return at;
             }
-            for record in records.drain(..) {
-                let is_own = match &record {
-                    Located::Memory(record) => record.vector == own,
-                    Located::Disk(handle) => cache.is_some_and(|it| it.has_vector(handle, &own)),
-                };
-                if is_own && self.listed < self.room {
-                    self.shortlist.add(baton, space, f32::NEG_INFINITY, 0.0, (partition, record));
-                    self.listed += 1;
-                }
+            self.glanced += 1;
+            if index.records.may_have(slab.place(at), &own)
+                && let Some(record) = index.records.locate(slab.place(at))
+            {
+                self.shortlist.add(baton, space, f32::NEG_INFINITY, 0.0, (partition, record));
+                self.listed += 1;
             }
         }
+        SLAB_SLOTS
     }
 
     /// Lists vertices of a slab from index `first` on, and returns the index to go on from.

@@ -36,7 +36,7 @@ pub use log::{Log, Replay, Signature};
 pub use reader::{Reader, read_depth};
 pub use records::{
     Located, LostRecord, OwnedRecord, Record, RecordHandle, Records, RecordsInRam, SegmentEntry,
-    SegmentWriter,
+    SegmentWriter, Sought,
 };
 pub use revoked_edges::{RevokedEdges, SlotSet};
 pub use small_file::{read_small_file, write_small_file};

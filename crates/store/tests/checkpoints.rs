@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Graph, Neighbour, build_cell};
 use trellis_store::{
     BlobId, Blobs, CheckpointOptions, Error, Faults, IndexCapture, Located, Manifest, MemoryDisk,
-    SegmentWriter, SharedIndex, VectorIndex,
+    SegmentWriter, SharedIndex, Sought, VectorIndex,
 };
 use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, Schema};
 
@@ -212,6 +212,31 @@ fn a_checkpoint_taken_afresh_needs_no_earlier_layer() {
     let loaded =
         VectorIndex::load(&replica.blobs, replica.schema, &replica.finish(capture)).unwrap();
     replica.assert_holds(&loaded, &replica.model);
+}
+
+#[test]
+fn vectors_with_equal_points_are_told_apart_without_a_read_after_a_flush_a_merge_or_a_load() {
+    let (replica, mut addresses) = (Replica::new(2), Vec::new());
+    let assert_told_apart = |index: &VectorIndex, addresses: &[Address]| {
+        for id in (0..addresses.len()).step_by(97) {
+            let sought = Sought::new(id.to_le_bytes().into());
+            let may_have = |&at| index.records.may_have(index.graph.place(at).unwrap(), &sought);
+            assert!(may_have(&addresses[id]));
+            assert!(addresses.iter().filter(|at| may_have(at)).count() < 70);
+        }
+    };
+    for count in [2000, 100, 3000] {
+        for id in addresses.len()..addresses.len() + count {
+            let mut index = replica.shared.write();
+            let place = index.records.append(id as u64, 1, &id.to_le_bytes());
+            addresses.push(index.graph.insert(CellId(0), &[1e9; 2], place));
+        }
+        assert_told_apart(&replica.shared.read(), &addresses);
+        let manifest = replica.checkpoint();
+        assert_told_apart(&replica.shared.read(), &addresses);
+        let loaded = VectorIndex::load(&replica.blobs, replica.schema, &manifest).unwrap();
+        assert_told_apart(&loaded, &addresses[..addresses.len().min(4000)]);
+    }
 }
 
 #[test]

@@ -312,6 +312,23 @@ fn a_saved_vector_is_found_in_time_among_more_equal_points_than_can_be_sifted() 
 }
 
 #[test]
+fn a_saved_vector_is_found_in_time_among_equal_points_that_are_not_in_the_cache() {
+    // The smaller the time, the more points the vectors are spread over.
+    for time in [1.8e12, 1.5e9, 1e8, 1e7] {
+        let rows = rows_of(20_000, 1, |noise| noise.tagged(&[time]));
+        for metric in [Metric::L2, Metric::Cosine] {
+            let Collection { mut rig, .. } = Collection::old(&rows, metric);
+            rig.read_time = Duration::from_micros(10);
+            for (id, row) in (0..).zip(&rows).step_by(999) {
+                let via = ServerId(1 + id as u32 % 8);
+                let answer = rig.search_via(via, request(row, 10)).unwrap();
+                assert_eq!(ids(&answer)[0], id, "{time} under {metric:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn linking_among_equal_points_does_not_scan_the_collection() {
     let times = Vec::from_iter((0..16).map(|month| 1.5e9 + 2_592_000.0 * month as f32));
     let rows = rows_of(32_000, 1, |noise| noise.tagged(&times));

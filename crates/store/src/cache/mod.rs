@@ -81,25 +81,6 @@ impl BlockCache {
         Some(Record::parse(buffer))
     }
 
-    /// Whether the record is cached and has this vector. It looks only as far as the first difference.
-    pub fn has_vector(&self, handle: &RecordHandle, vector: &[u8]) -> bool {
-        let (mut header, mut rest) = (handle.bytes_in_file().len() - vector.len(), vector);
-        parts_of(handle).all(|(slot, part)| {
-            let skipped = header.min(part.len());
-            let (expected, mut is_equal) = (rest.split_off(..part.len() - skipped), false);
-            header -= skipped;
-            self.arena.read(slot, |page| is_equal = expected == Some(&page[part][skipped..]));
-            is_equal
-        })
-    }
-
-    /// Prefetches the beginning of a cached record, for [`Self::has_vector`].
-    pub fn prefetch_start(&self, handle: &RecordHandle) {
-        if let Some((slot, part)) = parts_of(handle).next() {
-            self.arena.read(slot, |page| prefetch(&page[part.start]));
-        }
-    }
-
     /// Counts a use of a block and copies it into `buffer`, which is left empty unless all of the
     /// block is cached.
     pub(crate) fn copy_block(&self, segment: &Segment, block: u32, buffer: &mut Vec<u8>) {

@@ -114,6 +114,7 @@ impl VectorIndex {
         if live_vertices(&graph).any(|(_, place)| !records.holds(place)) {
             return Err(Error::bad_blob(&manifest.layers[0], "a live vertex has no record"));
         }
+        records.load_digests(&graph);
         let saved = SavedLayers { layers: manifest.layers.clone(), journals: Vec::new() };
         Ok(Self { records, saved, ..Self::new(schema, graph) })
     }
@@ -138,7 +139,7 @@ impl VectorIndex {
             true => Vertices::All(self.graph.clone()),
             false => Vertices::New(new),
         };
-        let (saved, records) = (self.saved.clone(), self.records.clone());
+        let (saved, records) = (self.saved.clone(), self.records.to_checkpoint(&self.graph));
         IndexCapture {
             options,
             outline: Outline::of(&self.graph),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use trellis_types::Address;
 
+use super::digests::digest;
 use super::segment::Segment;
 use super::{Record, Records, SegmentEntry, SegmentWriter, TAIL, split};
 use crate::blob::CHUNK_BYTES;
@@ -152,8 +153,8 @@ fn is_wasteful(live: u64, rows: u64, patience: f64) -> bool {
 fn copy(blobs: &Blobs, records: &Records, moves: &mut [MovedRecord]) -> Result<Arc<Segment>> {
     let number = (TAIL + 1..).find(|&n| records.segment(n).is_none()).expect("a number is free");
     let mut writer = SegmentWriter::numbered(blobs, &records.schema, number)?;
-    let cursor = |segment| SegmentCursor { segment, blocks: 0..0, payloads: Vec::new() };
-    let mut cursors: Vec<_> = records.segments.iter().map(Arc::as_ref).map(cursor).collect();
+    let mut cursors = Vec::from_iter(records.segments.iter().map(|at| SegmentCursor::new(at)));
+    let mut digests = records.writes_digests.then(|| Vec::with_capacity(moves.len()));
     for MovedRecord { from, to, .. } in moves {
         let (source, row) = split(*from);
         let record = match cursors.iter_mut().find(|c| c.segment.entry.number == source) {
@@ -162,19 +163,30 @@ fn copy(blobs: &Blobs, records: &Records, moves: &mut [MovedRecord]) -> Result<A
         };
         let record = record.ok_or_else(|| Error::damaged("the index", "a vertex has no record"))?;
         *to = writer.push(record.id, record.version, record.vector)?;
+        if let Some(digests) = &mut digests {
+            digests.push(digest(record.vector));
+        }
     }
-    Segment::open(blobs, &records.schema, &writer.finish()?)
+    let segment = Segment::open(blobs, &records.schema, &writer.finish()?)?;
+    if let Some(digests) = digests {
+        segment.digests.get_or_init(|| digests.into());
+    }
+    Ok(segment)
 }
 
 /// Reads a segment a chunk at a time.
-struct SegmentCursor<'a> {
+pub(super) struct SegmentCursor<'a> {
     segment: &'a Segment,
     blocks: Range<usize>,
     payloads: Vec<u8>,
 }
 
-impl SegmentCursor<'_> {
-    fn seek(&mut self, row: u32) -> Result<Option<Record<'_>>> {
+impl<'a> SegmentCursor<'a> {
+    pub fn new(segment: &'a Segment) -> Self {
+        Self { segment, blocks: 0..0, payloads: Vec::new() }
+    }
+
+    pub fn seek(&mut self, row: u32) -> Result<Option<Record<'_>>> {
         let Segment { blob, layout, .. } = self.segment;
         let payload_bytes = blob.id().payload_bytes();
         let block = (row / layout.block_rows) as usize;

@@ -5,6 +5,7 @@
 //! record's **place** is its segment and row, packed into a `u32`. This module does not track which
 //! records are live: a record is live if a live vertex of the graph holds its place.
 
+mod digests;
 mod in_ram;
 mod merge;
 mod salvage;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use trellis_types::Schema;
 
+pub use self::digests::Sought;
 pub use self::in_ram::RecordsInRam;
 pub(crate) use self::merge::{MAX_GARBAGE_SHARE, Merge, MovedRecord};
 pub use self::salvage::LostRecord;
@@ -102,12 +104,14 @@ pub struct Records {
     tail: RecordTail,
     /// Segments that have bad blocks, none of which holds a live record any more.
     abandoned: Vec<BlobId>,
+    /// Whether a segment that is written from these records gets [digests].
+    writes_digests: bool,
 }
 
 impl Records {
     pub fn new(schema: Schema) -> Self {
         let tail = RecordTail::new(HEADER_BYTES + schema.vector_bytes());
-        Self { schema, segments: Vec::new(), tail, abandoned: Vec::new() }
+        Self { schema, segments: Vec::new(), tail, abandoned: Vec::new(), writes_digests: false }
     }
 
     pub(crate) fn open(blobs: &Blobs, schema: Schema, entries: &[SegmentEntry]) -> Result<Self> {
@@ -143,7 +147,7 @@ impl Records {
 
     /// The RAM that the records use, without cached blocks, which count against the cache's budget.
     pub fn memory_bytes(&self) -> usize {
-        self.tail_bytes() + self.segments.iter().map(|s| s.slots.memory_bytes()).sum::<usize>()
+        self.tail_bytes() + self.segments.iter().map(|s| s.memory_bytes()).sum::<usize>()
     }
 
     fn segment(&self, number: u8) -> Option<&Arc<Segment>> {

@@ -2,7 +2,7 @@
 //! is all that it takes to find a record, and one read fetches it.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Schema;
@@ -55,6 +55,8 @@ pub(crate) struct Segment {
     pub blob: Blob,
     pub slots: Arc<Slots>,
     pub(super) layout: SegmentLayout,
+    /// One for each row, if the segment has [digests](super::digests).
+    pub(super) digests: OnceLock<Box<[u16]>>,
 }
 
 impl Segment {
@@ -70,7 +72,11 @@ impl Segment {
             return Err(Unreadable::new("segment", reason).into());
         }
         let slots = Arc::new(Slots::new(blocks as usize * usize::from(layout.block_pages)));
-        Ok(Arc::new(Self { entry: *entry, blob, slots, layout }))
+        Ok(Arc::new(Self { entry: *entry, blob, slots, layout, digests: OnceLock::new() }))
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.slots.memory_bytes() + self.digests.get().map_or(0, |all| size_of_val(&**all))
     }
 
     pub(super) fn handle(self: &Arc<Self>, row: u32) -> Option<RecordHandle> {

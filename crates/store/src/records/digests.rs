@@ -1,0 +1,83 @@
+//! Telling vectors apart without reading them, where their points are equal.
+//!
+//! A search finds the query's own vector by the fingerprint of its point. But a large coordinate can
+//! round any number of vectors to one point. A replica with many equal points therefore keeps a
+//! *digest* of their vectors: a short hash of the stored bytes. Digests are only in RAM. They are
+//! made as a segment is written or loaded.
+
+use trellis_graph::{Graph, Slab};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::merge::SegmentCursor;
+use super::{Records, TAIL, split};
+
+/// Stands for a row whose digest is not known.
+const UNKNOWN: u16 = 0;
+/// A slab with fewer slots than this is quick to read whole.
+const LEAST_SLOTS: usize = 1024;
+/// A slab has many equal points if this many of so many samples have one fingerprint.
+const EQUAL_SAMPLES: usize = 4;
+const SAMPLES: usize = 64;
+
+/// A stored vector that is looked for.
+pub struct Sought {
+    vector: Vec<u8>,
+    digest: u16,
+}
+
+impl Sought {
+    pub fn new(vector: Vec<u8>) -> Self {
+        Self { digest: digest(&vector), vector }
+    }
+}
+
+pub(super) fn digest(vector: &[u8]) -> u16 {
+    (xxh3_64(vector) as u16).max(UNKNOWN + 1)
+}
+
+fn has_equal_points(slab: &Slab) -> bool {
+    slab.slots() >= LEAST_SLOTS && {
+        let mut samples: [u16; SAMPLES] =
+            std::array::from_fn(|nth| slab.fingerprint(nth * slab.slots() / SAMPLES));
+        samples.sort_unstable();
+        samples.windows(EQUAL_SAMPLES).any(|run| run.first() == run.last())
+    }
+}
+
+impl Records {
+    /// False if the record of a live vertex is known to have another vector. This reads no disk.
+    pub fn may_have(&self, place: u32, sought: &Sought) -> bool {
+        let (number, row) = split(place);
+        if number == TAIL {
+            return self.tail.get(row).is_some_and(|record| record.vector == sought.vector);
+        }
+        let digests = self.segment(number).and_then(|segment| segment.digests.get());
+        let known = digests.and_then(|digests| digests.get(row as usize));
+        known.is_none_or(|&known| known == UNKNOWN || known == sought.digest)
+    }
+
+    /// A clone from which a checkpoint can write a segment, with digests if `graph` needs them.
+    pub(crate) fn to_checkpoint(&self, graph: &Graph) -> Self {
+        let writes_digests = graph.all_slabs().any(|slab| has_equal_points(slab));
+        Self { writes_digests, ..self.clone() }
+    }
+
+    /// Reads the records of the slabs that have many equal points, and keeps their digests. It blocks.
+    pub(crate) fn load_digests(&self, graph: &Graph) {
+        let slabs = Vec::from_iter(graph.all_slabs().filter(|slab| has_equal_points(slab)));
+        for segment in self.segments.iter().filter(|_| !slabs.is_empty()) {
+            let mut digests = vec![UNKNOWN; segment.entry.rows as usize];
+            let mut cursor = SegmentCursor::new(segment);
+            let places = slabs.iter().flat_map(|slab| {
+                let live = (0..slab.slots()).filter(|&index| slab.state(index).is_live());
+                live.map(|index| split(slab.place(index)))
+            });
+            for (_, row) in places.filter(|&(number, _)| number == segment.entry.number) {
+                // A damaged block is left for the search or the scrub that will report it.
+                let Ok(Some(record)) = cursor.seek(row) else { break };
+                digests[row as usize] = digest(record.vector);
+            }
+            segment.digests.get_or_init(|| digests.into());
+        }
+    }
+}

@@ -71,7 +71,7 @@ neighbours', or was large under `dot`.
   are read in the usual way. This needs nothing of the codes, so it serves every metric, and what older builds stored.
 - **A large coordinate is scored apart from the code** (`vector/src/apart.rs`), under L2. Unix times are 128 apart in f32, so a point
   that is nearer than that to its anchor has exactly the anchor's time. The rest is scored from a query that has that time too.
-- **A large home is first searched for the query's own vector**, by comparing each record as far as its first difference. So a saved
+- **A large home is first searched for the query's own vector**, by its digest (see below). So a saved
   vector is found even if the reply is partial.
 - Hits keep their precise distances while a search sifts. Two that were equal in f32 could come in either order.
 
@@ -96,12 +96,32 @@ shape took 259 s of CPU before, and 101 s after.
 
 **Cost.** One more field of a sifting in format 4. A visit that sifts holds the gate for up to about 2 ms.
 
+## What an attack on those changes found
+
+- **Distances that tie in f32 gave arbitrary hits in full replies**, with a recall near 0 in f64. It took a query that weighs a shared time
+  under `dot`, or under L2 a value far from the shared one, in a frame too. Rounding was ignored there, so that equal vectors would tie. A
+  score is now *dwarfed* if it is 10,000 times what the query's usual components would give. If such scores tie, the search sifts, and
+  measures all that rounding may hide. Until an upgrade is finalized the reply is partial. Test: `vectors_whose_distances_tie_...`.
+- **Under f16, a full reply could lack the vector that was sought.** If 60,010 is saved as 60,000, every vector with that value is 100 away
+  in f32, and any `k` of them ended the sifting. Those distances are now compared in f64. Test: `a_saved_vector_is_found_though_f16_...`.
+- **A partial reply could lack it if its record was not cached.** A replica with many equal points now keeps a two-byte hash of each of
+  their vectors in RAM (`store/src/records/digests.rs`), made when a segment is written or loaded. The search goes to its home first, and
+  reads the records whose digests match or are unknown. Tests: `..._that_are_not_in_the_cache` and `vectors_with_equal_points_...`.
+
+**Cost.** No format changes. Searches that tied now sift, so they can be partial. A replica with many equal points, as among exact duplicates,
+takes two more bytes for each record, and reads the records of those slabs once when it loads.
+
+On four real servers, some 1,600 overwrites and deletes while cells changed, under each metric and f16, gave no deleted, old or repeated hit and
+missed no saved vector. After 40,000 upserts of tenants, equal vectors or tight clumps, every vertex was reachable and recall was 1.0. A linking
+search does drop an earlier holder's copies at a hand-off, and equal points get only two or three edges each. Neither showed in any answer, since
+such vertices are found by scans, and orphans are adopted.
+
 **What is left.** Such a search still takes time in proportion to the vectors that share the large value. Going by CPU times, it is partial
-beyond about 300,000 short vectors or 70,000 of 384 dimensions, or if their records are not in the cache (`known_issue_w2_...`). It can then lack a saved
-vector whose record is not in the cache, or that is among about a million equal points. Exporting and importing gives the collection a frame.
+beyond about 300,000 short vectors or 70,000 of 384 dimensions, or if their records are not in the cache (`known_issue_w2_...`). By estimate, it can
+lack a saved vector among millions of equal points. Exporting and importing gives the collection a frame.
 
 - Scoring apart does not help under `dot`, whose frame rotates every axis, or with numbers so small that f32 has values between them and their
   neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
-- Under `dot` with no frame, a query that weighs a time which all vectors share gives them all one distance in f32. They count as ties, so a full
-  reply need not have the ten that are best in f64.
+- Under `cosine`, a query that lacks the large coordinate is at distance 1 from every vector in f32 (`known_issue_w2_cosines_...`). Neither the
+  query nor the scores tell that from equal vectors, so the hits count as ties. The same goes for a query whose other components are all zero.
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.

@@ -251,7 +251,8 @@ fn a_large_collection_with_no_frame_is_searched_within_the_default_deadline() {
         collection.cache_all();
         let queries = rows_of(QUERIES, 2, |noise| noise.tagged(&[time]));
         assert!(collection.assert_recall(&queries, &format!("{metric:?}")) < 600);
-        // This stands for five times as many records, at a microsecond each.
+        // Reading every record would take too long. Those that are measured in place are charged by
+        // the search's own estimate.
         collection.rig.read_time = Duration::from_micros(5);
         for id in [0, 11_999] {
             let answer = collection.rig.search(request(&rows[id], 10)).unwrap();

@@ -28,6 +28,13 @@ const TLS_HANDSHAKE: u8 = 0x16;
 const HELLO_RANDOM: Range<usize> = 11..43;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The client's random bytes, if they have arrived and its first record holds all of them.
+fn hello_random(first: &[u8]) -> Option<&[u8]> {
+    let [_, _, _, high, low, ..] = *first else { return None };
+    let record_end = 5 + usize::from(u16::from_be_bytes([high, low]));
+    first.get(HELLO_RANDOM).filter(|_| record_end >= HELLO_RANDOM.end)
+}
+
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// How far a caller is trusted. Each level may do all that the levels before it may.
@@ -84,7 +91,7 @@ impl Transport {
             }
             (None, [byte]) => (Either::Left(socket), Trust::Peer, byte),
             (Some(identity), [TLS_HANDSHAKE]) => {
-                if first[..peeked].get(HELLO_RANDOM).is_some_and(|bytes| permit.is_replay(bytes)) {
+                if hello_random(&first[..peeked]).is_some_and(|bytes| permit.is_replay(bytes)) {
                     return Err(io::Error::other("it replays another connection's TLS hello"));
                 }
                 let handshake = async {

@@ -247,7 +247,7 @@ impl ConnectionTable {
     /// caller's connections. Every new connection begins as a transfer, so in a table full of idle
     /// connections each new one would otherwise evict the one before it.
     fn evict(&mut self, now: Moment) {
-        let Some(crowd) = self.by_caller.values().max_by_key(|crowd| crowd.len()) else { return };
+        let Some(crowd) = self.largest_crowd() else { return };
         let activity = |connection: &Connection| connection.activity(now, SLOWEST_BYTES_PER_S);
         let activities: Vec<_> = crowd.iter().map(|(&number, c)| (number, activity(c))).collect();
         let transfers =
@@ -261,6 +261,18 @@ impl ConnectionTable {
             connection.close("a newer connection needed its place; see --max-connections");
             self.remove(connection.caller(), number);
         }
+    }
+
+    /// The connections of the caller that has the most. A key with under half of an equal share is
+    /// left out, because a flood with another key may have an address for each connection.
+    fn largest_crowd(&self) -> Option<&BTreeMap<u64, Arc<Connection>>> {
+        let mut by_key = FxHashMap::<_, usize>::default();
+        for ((_, key), crowd) in &self.by_caller {
+            *by_key.entry(key).or_default() += crowd.len();
+        }
+        let is_spared = |key| 2 * by_key[&key] * by_key.len() < self.count;
+        let crowds = self.by_caller.iter().filter(|((_, key), _)| !is_spared(key));
+        crowds.map(|(_, crowd)| crowd).max_by_key(|crowd| crowd.len())
     }
 
     fn remove(&mut self, caller: Caller, number: u64) {

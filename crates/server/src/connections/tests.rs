@@ -279,3 +279,23 @@ fn a_flood_with_one_key_spares_the_idle_connections_of_another_key_at_its_addres
     }
     assert_eq!(flood.len(), 92);
 }
+
+#[test]
+fn a_flood_with_one_key_from_many_addresses_spares_a_quarter_of_the_places_for_another_key() {
+    for (held, kept) in [(8, 8), (60, 24)] {
+        let connections = secured(100);
+        let idle_with = |address, key| {
+            let permit = stranger(&connections, address, Stage::Secured);
+            permit.connection.note_request(false);
+            connections.recognize(&permit.connection, Some(key));
+            permit
+        };
+        let lasting = Vec::from_iter((0..held).map(|_| idle_with(1, 0)));
+        let mut flood = Vec::new();
+        for address in 2..1000 {
+            flood.push(idle_with(address, 1));
+            flood.retain(|permit| !permit.connection.is_closing());
+        }
+        assert_eq!(lasting.iter().filter(|permit| !permit.connection.is_closing()).count(), kept);
+    }
+}

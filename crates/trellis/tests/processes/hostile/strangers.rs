@@ -124,3 +124,18 @@ fn a_replayed_hello_is_not_answered() {
     assert!(is_answered() && !is_answered());
     assert!(server.lists(&mut server.connect()));
 }
+
+#[test]
+fn hellos_that_are_split_into_tiny_records_are_not_taken_for_replays() {
+    let server = Secured::start();
+    // Their first 43 bytes hold only one of the random ones, which is made the same in both.
+    for _ in 0..2 {
+        let mut hello = Vec::new();
+        server.connect().conn.write_tls(&mut hello).unwrap();
+        hello[11] = 0;
+        let records = hello[5..].iter().flat_map(|&byte| [0x16, 3, 1, 0, 1, byte]);
+        let mut first = [0];
+        server.target.send(&Vec::from_iter(records)).read_exact(&mut first).unwrap();
+        assert_eq!(first, [0x16]);
+    }
+}

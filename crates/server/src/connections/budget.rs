@@ -10,6 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 use trellis_api::{Error, ErrorCode, Result};
 
@@ -23,9 +25,13 @@ pub(super) const ALLOWANCE_BYTES: usize = 64 << 10;
 const FAIR_SHARE_BYTES: usize = 4 << 20;
 /// Each pool's limit is the memory budget divided by this, or less if the data leaves little free.
 const POOL_DIVISOR: u64 = 6;
-/// New connections get allowances only while abandoned ones take less than the memory budget divided
-/// by this. Otherwise a client could have any number of them, by hanging up and connecting again.
+/// New connections get allowances only while their key's abandoned ones take less than the memory
+/// budget divided by this. Otherwise a client could have any number of them, by hanging up and
+/// connecting again.
 const ABANDONED_DIVISOR: u64 = 32;
+/// All keys together get this many such shares. One key can reach five, since the allowances of
+/// open connections come to four.
+const ABANDONED_SHARES: u64 = 6;
 const MIN_POOL_BYTES: u64 = 8 << 20;
 /// A charge this large shrinks the block cache at once, and not at the next measurement.
 const URGENT_BYTES: usize = 2 << 20;
@@ -42,8 +48,8 @@ pub enum Side {
 pub struct Budget {
     memory: Arc<Memory>,
     pools: [MemoryPool; 2],
-    /// The allowances that closed connections still hold, for work that has outlived them.
-    pub(super) abandoned_bytes: AtomicUsize,
+    /// The allowances that closed connections still hold, for work that has outlived them, by key.
+    pub(super) abandoned_bytes: Mutex<FxHashMap<Option<usize>, usize>>,
 }
 
 #[derive(Default)]
@@ -66,7 +72,7 @@ enum Ceiling {
 
 impl Budget {
     pub fn new(memory: Arc<Memory>) -> Self {
-        let budget = Self { memory, pools: Default::default(), abandoned_bytes: 0.into() };
+        let budget = Self { memory, pools: Default::default(), abandoned_bytes: Mutex::default() };
         budget.revise();
         budget
     }
@@ -99,9 +105,12 @@ impl Budget {
     }
 
     fn gives_allowance(&self, to: &Connection) -> bool {
-        let abandoned = self.abandoned_bytes.load(Relaxed) as u64;
-        if abandoned < self.memory.target_bytes / ABANDONED_DIVISOR {
-            to.has_allowance.store(true, Relaxed);
+        if !to.has_allowance.load(Relaxed) {
+            let abandoned = self.abandoned_bytes.lock();
+            let own = abandoned.get(&to.key()).copied().unwrap_or(0) as u64;
+            let all = abandoned.values().sum::<usize>() as u64;
+            let share = self.memory.target_bytes / ABANDONED_DIVISOR;
+            to.has_allowance.fetch_or(own < share && all < ABANDONED_SHARES * share, Relaxed);
         }
         to.has_allowance.load(Relaxed)
     }

@@ -125,7 +125,11 @@ impl Connection {
     }
 
     pub(super) fn caller(&self) -> Caller {
-        (self.client.ip(), self.key.get().copied())
+        (self.client.ip(), self.key())
+    }
+
+    pub(super) fn key(&self) -> Option<usize> {
+        self.key.get().copied()
     }
 
     pub fn is_stranger(&self) -> bool {
@@ -198,7 +202,7 @@ impl Connection {
     pub(super) fn abandon(&self) {
         let bytes = self.allowance_used.load(Relaxed);
         self.abandoned_bytes.store(bytes, Relaxed);
-        self.budget.abandoned_bytes.fetch_add(bytes, Relaxed);
+        *self.budget.abandoned_bytes.lock().entry(self.key()).or_default() += bytes;
     }
 
     pub(super) fn is_closing(&self) -> bool {
@@ -222,7 +226,8 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.budget.abandoned_bytes.fetch_sub(*self.abandoned_bytes.get_mut(), Relaxed);
+        let bytes = *self.abandoned_bytes.get_mut();
+        self.budget.abandoned_bytes.lock().entry(self.key()).and_modify(|held| *held -= bytes);
     }
 }
 

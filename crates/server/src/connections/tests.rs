@@ -205,7 +205,7 @@ fn hanging_up_and_connecting_again_earns_no_end_of_allowances() {
     let abandoned: Vec<_> = std::iter::from_fn(abandon).take(16 << 10).collect();
     assert!(abandoned.len() * ALLOWANCE_BYTES < 256 * MIB, "{} were granted", abandoned.len());
     drop(abandoned);
-    assert_eq!(connections.budget.abandoned_bytes.load(Relaxed), 0);
+    assert_eq!(connections.budget.abandoned_bytes.lock().values().sum::<usize>(), 0);
 }
 
 #[test]
@@ -298,4 +298,19 @@ fn a_flood_with_one_key_from_many_addresses_spares_a_quarter_of_the_places_for_a
         }
         assert_eq!(lasting.iter().filter(|permit| !permit.connection.is_closing()).count(), kept);
     }
+}
+
+#[test]
+fn what_one_key_abandons_leaves_new_connections_with_another_their_allowances() {
+    let connections = secured(10);
+    let charge_with = |key| {
+        let permit = stranger(&connections, 1, Stage::Secured);
+        connections.recognize(&permit.connection, Some(key));
+        charge(&permit, Side::Reads, ALLOWANCE_BYTES)
+    };
+    let flood = |key| std::iter::from_fn(move || charge_with(key)).take(16 << 10);
+    let mut abandoned: Vec<_> = flood(1).collect();
+    assert!(charge_with(0).is_some() && charge_with(1).is_none());
+    abandoned.extend((2..100).flat_map(flood));
+    assert!(abandoned.len() * ALLOWANCE_BYTES < 384 * MIB, "{} were granted", abandoned.len());
 }

@@ -114,7 +114,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-W9-admitted.md](bug-W9-admitted.md): three wrong answers that the documents admitted.
 - [bug-W10-searches-after-a-revival.md](bug-W10-searches-after-a-revival.md): searches of a read-only collection contradicted its gets.
 - [bug-W11-returned-disk.md](bug-W11-returned-disk.md): a lost disk that came back gave stale answers.
-- [bug-W12-edges-after-a-long-outage.md](bug-W12-edges-after-a-long-outage.md): a partition that returned after a long outage had dangling edges.
+- [bug-W12-edges-after-a-long-outage.md](bug-W12-edges-after-a-long-outage.md): a partition that returns after a long outage stores dangling edges for a moment, though none is followed (open).
 - [bug-W13-sifting-skipped-a-home.md](bug-W13-sifting-skipped-a-home.md): a sifting skipped the new home when another cell was lost.
 - [bug-W14-missed-reassignments.md](bug-W14-missed-reassignments.md): searches missed the vectors that a survivor had never reassigned.
 - [bug-H1-pinned-log.md](bug-H1-pinned-log.md): one stuck group kept the whole log.

@@ -15,7 +15,7 @@ refused for lack of memory. And a round of reclaiming waited for every partition
 - The command `Excuse` lets a round go on without a partition that has been unable to commit for 30 s. The slots that it misses are
   kept as one bit each, and are added to its next `Condemn`s once it answers. `check` waits for that.
 
-Until it has swept, such a partition's edges to those slots are revoked, which is the fix of [W12](bug-W12-edges-after-a-long-outage.md).
+Until it has swept, such a partition's edges to those slots are revoked, which narrows [W12](bug-W12-edges-after-a-long-outage.md).
 It then loses any good edge that it has made to a reused slot meanwhile, and links again as after any sweep.
 
 **Tests.** `deleting_makes_room_on_a_server_whose_memory_is_full`, `a_change_of_cells_ends_even_though_memory_is_full`,

@@ -150,3 +150,34 @@ fn a_partition_that_returns_after_long_answers_with_no_dangling_edge() {
         assert!(cluster.searchable(other).all(|index| index.read().revoked.sources().count() == 0));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue W12")]
+fn known_issue_w12_a_partition_that_returns_after_long_stores_no_edge_to_a_freed_slot() {
+    let (mut cluster, lost, other) = (Cluster::new(4), PartitionId(1), PartitionId(3));
+    finalize(&mut cluster);
+    insert(&mut cluster, 0..600);
+    assert_sound(&mut cluster, 600);
+    let dead = [0, 1].map(ServerId);
+    dead.into_iter().for_each(|server| cluster.crash(server));
+    cluster.run_for(Duration::from_secs(3));
+    cluster.write(deletes(0..600));
+    cluster.run_for(Duration::from_secs(100));
+    let freed = cluster.searchable(other).next().unwrap().read().graph.clone();
+
+    dead.into_iter().for_each(|server| cluster.restart(server));
+    finalize(&mut cluster);
+    let owners = cluster.layout.owners.clone();
+    let is_freed =
+        |&to: &Address| owners[to.cell.0 as usize] == other && freed.state(to) == SlotState::Free;
+    let mut dangling = 0;
+    for _ in 0..100 {
+        cluster.run_for(Duration::from_millis(100));
+        for index in cluster.searchable(lost) {
+            let graph = &index.read().graph;
+            let edges = graph.addresses(SlotState::Linked).flat_map(|from| graph.neighbours(from));
+            dangling = edges.filter(is_freed).count().max(dangling);
+        }
+    }
+    assert_eq!(dangling, 0, "known issue W12");
+}

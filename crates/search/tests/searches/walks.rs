@@ -173,3 +173,21 @@ fn a_revoked_edge_is_followed_neither_on_its_own_server_nor_after_a_hand_off() {
         assert!(!is_found_if_revoked_for(&mut rig, from), "shares a server: {shares_server}");
     }
 }
+
+/// The worst case: partitions that answer searches but cannot commit, while the others reuse every slot.
+#[test]
+fn recall_holds_while_a_third_of_the_partitions_have_all_their_edges_to_the_others_revoked() {
+    let mut rig = rig_of(&BUILT);
+    let all = Vec::from_iter(rig.layout.partitions.iter().map(|placement| placement.id));
+    let (lost, others) = all.split_at(all.len() / 3);
+    for shared in others.iter().flat_map(|&owner| replicas(&rig, owner)) {
+        let (mut index, mut slots) = (shared.write(), SlotSet::default());
+        slots.add(&Vec::from_iter(index.graph.addresses(SlotState::Linked)));
+        index.revoked = lost.iter().map(|&partition| (partition, slots.clone())).collect();
+    }
+    for k in [1, 10, 100] {
+        let answers = Vec::from_iter(queries().map(|query| rig.search(request(query, k)).unwrap()));
+        assert!(recall(&answers, k) >= 0.95, "k = {k}: {}", recall(&answers, k));
+        assert!(answers.iter().all(|answer| !answer.partial));
+    }
+}

@@ -29,3 +29,31 @@ No server died, although one with a hard limit would have at 661 MiB.
 A read-only key at the client's own address could pass the limit on connections. The server then closed the client's lasting connection while
 it was idle, and 9 of 34 calls on it failed. From another address none did. That, and replayed hellos from the client's own address, have
 [since been mended](bug-S1-callers-with-no-key.md).
+
+## Again, with a real limit on memory
+
+Somebody who wrote none of the earlier fixes then tried other bursts on the same kind of cluster, with 10,000 vectors of 256 dimensions.
+
+**The limit** was an `RLIMIT_DATA` of 416 MiB on each server: `--memory` and 160 MiB. That limit counts writable address space, touched or not, and a
+server at rest had about 160 MiB more of it than was resident, for its 17 stacks and its allocators' reserves. `MIMALLOC_ARENA_RESERVE=32MiB` was set too,
+since mimalloc otherwise reserves 1 GiB at once, within which no limit would bite. A first try allowed only 320 MiB, and **a server died** of an allocation
+that failed. Its last reading was a peak of 161 MiB resident, so that margin was too small. At 416, e9ff9b4 died of the burst of statuses with no key.
+
+**The bursts** lasted 4 to 6 s each, over TLS, on up to 1,000 connections, first with no key and then with a read-only one. Meanwhile a client with a
+read-write key searched and upserted, on three lasting connections and on new ones.
+
+| Protocol | Bursts |
+|---|---|
+| HTTP/1.1 | Unread gets of 10,000 ids; wide searches that are abandoned; unfinished, oversized and deeply nested bodies; idle connections from one address and from a thousand |
+| HTTP/2 | With a window of zero, unread statuses, metrics, gets and listings of ids; wide searches that are reset at once |
+| gRPC | Unread gets; streams of searches for 1,000 results that are never read; messages that claim 30 MiB and stall; 30 million packed ids |
+
+**Two bursts with the read-only key hurt the client**, and both are mended. Idle connections from a thousand addresses had 131 of its 511 calls fail as
+closed connections ([S1](bug-S1-callers-with-no-key.md)). Abandoned listings had 7 of 114 refused as `overloaded` ([S3](bug-S3-round-the-budget.md)).
+
+After that, in one run of all 30 bursts, no server died, and all of the client's 5,206 calls succeeded, within 0.6 s.
+
+| Caller | Peak resident size | Peak towards the limit of 416 MiB |
+|---|---|---|
+| No key | 77 MiB | 233 MiB |
+| A read-only key | 191 MiB | 359 MiB |

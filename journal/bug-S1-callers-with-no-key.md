@@ -43,7 +43,12 @@ up, and queueing the rest. In floods of 5 s on loopback, a client with a key mad
 The server's queue is bounded, so it turned away clients that the kernel's had only delayed, even in a flood that had done no harm. The credit was taken out.
 
 **Keys at one address.** At the limit on connections, the server closed one from the address that had the most. So a read-only key could have the idle
-connections of another key at its address closed. It now takes one from the pair of address and key that has the most.
+connections of another key at its address closed. It now takes one from the pair of address and key that has the most. That was not
+enough: a flood with an address for each connection never has the most, and closed a working client's instead. So a key with under half of an equal
+share of the connections is now spared. Among those who share one key, such a flood still displaces the others.
+
+**False replays.** A retry or a resumption has new random bytes, and the second hello after a `HelloRetryRequest` is not looked at. But a hello in records
+of one byte has only one of them in its first 43 bytes, and was closed if that matched. The check now applies only if the first record holds them all.
 
 **Tests.** `hostile::strangers` in the tests of processes, and the tests of strangers and of floods in `server/src/connections/tests.rs`.
 

@@ -29,6 +29,9 @@ whose `Content-Type` was not gRPC's.
   charged: `frames_that_have_waited_at_once_stay_charged_and_those_that_were_taken_in_turn_are_free`.
 - **Hanging up took everybody's allowance away**, and with it what keeps an ordinary search from being locked out. This was found by
   reading. A connection that has had its allowance now keeps it: `a_client_keeps_its_allowance_whatever_others_abandon`.
+- **New connections still got none**, so a read-only key could have another key's searches refused. Abandoned allowances are now counted by key, and
+  all keys together get six shares: `what_one_key_abandons_leaves_new_connections_with_another_their_allowances`. So callers with many keys can hold
+  five thirty-seconds of the budget more than before.
 
 ## Cost
 A cluster with hundreds of partitions answers fewer statuses at once before it says `overloaded`. A connection of HTTP/2 yields after 256

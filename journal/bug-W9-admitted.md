@@ -46,6 +46,10 @@ two in `date_watch.rs`. No real virtual machine was paused.
 **Cost.** One byte in each group's heartbeat, in format 4, and three readings of a clock in each turn of a search thread. Before the upgrade is
 finalized a grant takes up to 100 ms, so if all servers' dates jump ahead at once, searches can be partial for that long.
 
+**False alarms.** Somebody else looked for these. A heartbeat raised none in the tests of consensus, unless it was garbled, nor in 35 of the simulator's
+tests, whose clocks drift by 4% either way and which restart servers. Nor did it on four real servers on an overloaded host, while one was stopped for up to
+1.75 s at a time. While all their dates jumped ahead 11 times, all of 13,303 searches were full. The audit's part `clocks` had no breach and no miss.
+
 **What is left.** If all of its clocks stood still and no heartbeat has reached it, nothing on that machine differs from a run with no pause. So no
 rule that answers from local state alone can be right in both runs. Every search would have to hear from a majority of each partition that it uses, or
 writes would have to wait for a silent replica without limit, so that one dead server would stop them.

@@ -72,8 +72,8 @@ rows overstate what is cut short. A *row* is one kind at k of 1, 10 or 100, and 
 | | Cases | Rows | Under 0.95 | At k = 10: rows with a partial reply or an error | Their share of all searches |
 |---|---|---|---|---|---|
 | Imported, at 28a1cac, with a load of 100 to 200 on 32 cores | 100 | 1,092 | 13 | 67 of 364 | 0.5% |
-| The smaller cases by upserts, on the same busy host, with a fix for [W6](bug-W6-later-groups.md) added | 45 | 531 | 8 | 14 of 177 | 0.2% |
-| The worst imports again, with that fix, four clusters at a time and nothing else | 17 | 183 | 3 | 34 of 61 | 1.5% |
+| The smaller cases by upserts, with [W6's lists](bug-W6-later-groups.md) of far groups, as loaded | 45 | 531 | 8 | 14 of 177 | 0.2% |
+| The worst imports again, with those lists, four clusters at a time and nothing else | 17 | 183 | 3 | 34 of 61 | 1.5% |
 
 `standin-10m`, the set `magnitudes`, and the other cases by upserts were not run. Nor was e9ff9b4, so a row that is
 under 0.95 may have been over it then.

@@ -1,4 +1,4 @@
-# W6: tight groups that came after the cells were missed whole (open)
+# W6: tight groups that came after the cells were missed whole
 
 **How it showed.** While 64 groups of 375 near duplicates were upserted on ten servers, queries that were a faint likeness of a recent
 group had a recall of 0.91 to 0.94, in full replies.
@@ -9,13 +9,33 @@ another group looked finished. It was not the number of vertices found, as we fi
 **Fix.** No estimate can know of a group that nothing leads to. So a search scans every cell if a few groups fill its reply, it is beside none
 of them, and the collection is small: about 235,000 rows of 96 dimensions, or 78,000 of 768 (`walk/groups.rs`). The case now scores 0.997.
 
-**Still open.** A larger collection has no such safeguard. With several groups to a cell the stopping rule scans nearly everything, but where each cell is one
-tight group it trusts the centroids. With 130 imported groups of 3,000, faint likenesses of 24 later groups of 375 scored 0.64 in one process, and those of 200
-groups of 8 scored 0.53 (`known_issue_w6_later_groups_are_found_in_a_collection_that_is_too_large_to_scan`). A dense group that gets a cell of its own misleads the
-router too: beside one in `clumps-later`, searches once scored 0.91 at k = 10, and as little as 0.49 at k = 100.
+**Larger collections** at first seemed safe, since with several groups to a cell the stopping rule scans nearly everything. But where each cell
+is one tight group, the walk trusts the centroids. So each partition now lists its *far groups*, and every server has their codes, as it has
+those of [long vectors](long-vectors.md). They are the clumps whose squared distance from the centroid is 1.5 times the usual one, and lone
+vertices at ten times (`graph/src/far_groups.rs`). A walk ends by scanning the cells of those that may be results, or by sending the baton there.
 
-**Test.** `tight_groups_that_came_after_the_cells_were_made_are_found`.
+| In one process, ten servers, k = 10, the worst kind | Before | After |
+|---|---|---|
+| 130 imported groups of 3,000, then 24 of 375 | 0.64 | 0.989 |
+| ... then 400 of 20 | 0.81 | 0.985 |
+| ... then 200 of 8, which get no anchors | 0.53 | 0.993 |
+| ... ten times as wide, by dot product | 0.86 | 0.996 |
+| 600,000 ordinary rows, then 60 groups of 150 | 0.950 | 0.994 |
 
-**Cost.** Such a search visits every partition, even if the collection was imported and the router was right. In the case above that took
+A list follows the writes by 100 ms, or longer if many slabs have such groups. It holds a partition's farthest 256, or 64 of 1,024 dimensions.
+Any others are left to edges, as are all until an upgrade is finalized.
+
+**A group with a cell of its own** misleads the router too, and only a holder of that cell sees its samples. In `clumps-later`, searches beside one
+scored 0.91 at k = 10, once. So the lists also name the *tight cells*, with their radii, and the baton goes to a near one whose best vertices may be results.
+We searched four clusters at k = 100 for 40 s after loading, before and after. Their worst rounds of 500 were 0.49, 0.79, 0.92 and 1.0, and are now
+0.93, 0.94, 0.99 and 1.0. That is one run each of something that varies much. The dip that is left passes within that time. Its cause was not found, and no test shows it.
+
+**Tests.** `tight_groups_that_came_after_the_cells_were_made_are_found`, `later_groups_are_found_in_a_collection_that_is_too_large_to_scan`,
+and `far_groups.rs` among the tests of `graph` and of `node`.
+
+**Cost.** A search that scans every cell visits every partition, even if the collection was imported and the router was right. In the case above that took
 it from 1.0 hand-offs and 3,400 codes to 4.7 and 41,000. It is partial while any partition is lost. In one run, 3 of
-1,000 such searches were not full while the cells changed. Other searches are unchanged.
+1,000 such searches were not full while the cells changed.
+
+The lists are a new field of format 4. A replica that takes writes looks at each slab's anchors and seven of its slots ten times a second. Every holder scores the listed codes, of which
+ordinary data has few or none. The first case in the table went from 1.7 hand-offs to 2.1, and `heavy-tails` from 1.7 to 1.8.

@@ -10,6 +10,7 @@
 mod anchor;
 mod back_edge;
 mod cell_refs;
+mod far_groups;
 mod graph;
 mod journal;
 mod linking;
@@ -20,6 +21,7 @@ mod slab;
 mod sweep;
 
 pub use back_edge::Splice;
+pub use far_groups::{FarGroups, GroupSurvey};
 pub use graph::Graph;
 pub use journal::Journal;
 pub use linking::{LINKING_CANDIDATES, Neighbour, prune};

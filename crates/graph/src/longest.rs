@@ -7,10 +7,12 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
+use trellis_types::format::Since;
 use trellis_vector::{Scorer, Scoring, code_bytes, decode, dot, encode, mean};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
+use crate::far_groups::FarGroups;
 use crate::graph::Graph;
 use crate::slab::{Slab, SlabId};
 
@@ -31,16 +33,24 @@ pub struct LongVectors {
     anchor: Vec<f32>,
     #[serde(with = "serde_bytes")]
     codes: Vec<u8>,
+    /// These travel with the list. Under any metric but the dot product they are all that it has.
+    #[serde(with = "Since::<4>")]
+    pub far_groups: FarGroups,
 }
 
 impl LongVectors {
-    /// A hash that is equal for two lists of the same vertices.
+    /// A hash that is equal for two lists of the same vertices and groups.
     pub fn digest(&self) -> u64 {
+        self.digest ^ self.far_groups.digest()
+    }
+
+    /// The same for the vertices alone.
+    pub fn digest_of_vertices(&self) -> u64 {
         self.digest
     }
 
     pub fn is_empty(&self) -> bool {
-        self.addresses.is_empty()
+        self.addresses.is_empty() && self.far_groups.is_empty()
     }
 
     /// If the list is full, about the greatest length of a vector that it had no room for.
@@ -158,7 +168,7 @@ impl Longest {
         for (point, code) in points.iter().zip(codes.chunks_mut(code_bytes(graph.dim()))) {
             encode(point, &anchor, code);
         }
-        LongVectors { digest, addresses, anchor, codes }
+        LongVectors { digest, addresses, anchor, codes, far_groups: FarGroups::default() }
     }
 
     /// The squared length that a vector must exceed to be listed.

@@ -1,4 +1,4 @@
-//! Keeps a replica's list of its longest vectors up to date, under the dot product.
+//! Keeps a replica's list of its longest vectors and its far groups up to date.
 //!
 //! The list is not replicated. Every replica works out its own, so a server that has just started
 //! can get one from any of them, whether or not the partition has a leader.
@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_graph::{LongVectors, Longest};
+use trellis_graph::{FarGroups, GroupSurvey, LongVectors, Longest};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Address, Metric, Moment};
 
 use crate::context::WriteContext;
@@ -15,27 +16,39 @@ use crate::state::PartitionState;
 /// One slice of a pass over the graph scores about this many vector components, which takes a
 /// fraction of a millisecond.
 const SLICE_COMPONENTS: usize = 2 << 20;
-/// The list changes at most this often, since every server fetches each version of it.
+/// The longest vectors change at most this often, since every server fetches each version of the
+/// list.
 const REVISE_INTERVAL: Duration = Duration::from_millis(15);
+/// The time between two slices of a pass over the groups. Most passes take one.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct LongVectorTracker {
-    longest: Longest,
-    /// `None` until the first pass is over. During a later pass, this is still the previous list.
+    /// `None` unless the collection ranks by dot product.
+    longest: Option<Longest>,
+    /// Under the dot product this is `None` until the first pass is over, and during a later pass it
+    /// is still the previous list. Otherwise it is `None` until there is a far group.
     list: Option<Arc<LongVectors>>,
     /// The partition's count of inserts and deletes when the list was last found to be right.
     revised_at_changes: Option<u64>,
     next_revision: Moment,
+    survey: GroupSurvey,
+    /// The same count when the last such pass began.
+    surveyed_at_changes: Option<u64>,
+    next_survey: Moment,
 }
 
 impl LongVectorTracker {
-    /// `None` unless the collection ranks by dot product.
-    pub fn new(state: &PartitionState) -> Option<Self> {
-        (state.layout.space.schema().metric == Metric::Dot).then(|| Self {
-            longest: Longest::new(&state.index.read().graph),
+    pub fn new(state: &PartitionState) -> Self {
+        let is_dot = state.layout.space.schema().metric == Metric::Dot;
+        Self {
+            longest: is_dot.then(|| Longest::new(&state.index.read().graph)),
             list: None,
             revised_at_changes: None,
             next_revision: Moment::ZERO,
-        })
+            survey: GroupSurvey::default(),
+            surveyed_at_changes: None,
+            next_survey: Moment::ZERO,
+        }
     }
 
     pub fn list(&self) -> Option<&Arc<LongVectors>> {
@@ -43,27 +56,78 @@ impl LongVectorTracker {
     }
 
     pub fn handle_inserted(&mut self, state: &PartitionState, vertex: Address) {
-        self.longest.look_at_vertex(&state.index.read().graph, vertex);
+        let graph = &state.index.read().graph;
+        self.survey.look_at_vertex(graph, vertex);
+        if let Some(longest) = &mut self.longest {
+            longest.look_at_vertex(graph, vertex);
+        }
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
         let changes = Some(state.protocol.totals.inserts + state.protocol.totals.deletes);
+        self.revise_longest(cx, state, changes);
+        let awaits_longest = self.longest.is_some() && self.list.is_none();
+        if cx.format >= FormatVersion::SAFEGUARDS && !awaits_longest {
+            self.survey_groups(cx, state, changes);
+        }
+    }
+
+    fn revise_longest(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        changes: Option<u64>,
+    ) {
+        let Some(longest) = &mut self.longest else { return };
         if self.revised_at_changes == changes || !cx.due(self.next_revision) {
             return;
         }
         let graph = &state.index.read().graph;
-        if !self.longest.advance(graph, SLICE_COMPONENTS / graph.dim()) {
+        if !longest.advance(graph, SLICE_COMPONENTS / graph.dim()) {
             return cx.resume_soon();
         }
-        if self.list.as_ref().is_none_or(|list| list.digest() != self.longest.digest(graph)) {
-            self.list = Some(Arc::new(self.longest.list(graph)));
+        if self.list.as_ref().is_none_or(|list| list.digest_of_vertices() != longest.digest(graph))
+        {
+            let mut list = longest.list(graph);
+            list.far_groups =
+                self.list.take().map(|old| old.far_groups.clone()).unwrap_or_default();
+            self.list = Some(Arc::new(list));
         }
         self.next_revision = cx.now + REVISE_INTERVAL;
         self.revised_at_changes = changes;
-        if self.longest.is_stale(graph) {
-            self.longest = Longest::new(graph);
+        if longest.is_stale(graph) {
+            *longest = Longest::new(graph);
             self.revised_at_changes = None;
             cx.wake_at(self.next_revision);
+        }
+    }
+
+    fn survey_groups(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        changes: Option<u64>,
+    ) {
+        let is_in_pass = self.survey.is_in_pass();
+        if !is_in_pass && self.surveyed_at_changes == changes || !cx.due(self.next_survey) {
+            return;
+        }
+        self.next_survey = cx.now + SURVEY_INTERVAL;
+        if !is_in_pass {
+            self.surveyed_at_changes = changes;
+        }
+        let (graph, router) = (&state.index.read().graph, &state.layout.router);
+        if let Some(groups) = self.survey.advance(graph, router, SLICE_COMPONENTS) {
+            self.set_groups(groups);
+        }
+        if self.survey.is_in_pass() || self.surveyed_at_changes != changes {
+            cx.wake_at(self.next_survey);
+        }
+    }
+
+    fn set_groups(&mut self, groups: FarGroups) {
+        if self.list.as_ref().map_or(!groups.is_empty(), |list| list.far_groups != groups) {
+            Arc::make_mut(self.list.get_or_insert_default()).far_groups = groups;
         }
     }
 }

@@ -33,7 +33,7 @@ pub(crate) struct Replica {
     pub custodian: Option<Custodian>,
     pub saver: Saver,
     pub salvage: Option<Salvage>,
-    pub long_vectors: Option<LongVectorTracker>,
+    pub long_vectors: LongVectorTracker,
     /// The writes that this replica has proposed and not seen applied, each with its log index.
     /// This outlives the leadership: if another entry is applied at a write's index, the write was
     /// not taken, and its gateway can be told so.
@@ -109,15 +109,15 @@ impl Replica {
         }
         let leads = self.leader.is_some() || self.custodian.is_some();
         for event in std::mem::take(&mut self.state.events) {
-            match (event, &mut self.long_vectors) {
-                (StateEvent::Compared { with, revivals }, _) if leads => {
+            match event {
+                StateEvent::Compared { with, revivals } if leads => {
                     let position = self.state.position_with(with);
                     let answer = RevivalMessage::Compared { revivals, position };
                     answer.send(cx, self.state.partition, with);
                 }
-                (StateEvent::Intended { ticket, .. }, _) => _ = self.in_doubt.remove(&ticket),
-                (StateEvent::Inserted(vertex), Some(long)) => {
-                    long.handle_inserted(&self.state, vertex)
+                StateEvent::Intended { ticket, .. } => _ = self.in_doubt.remove(&ticket),
+                StateEvent::Inserted(vertex) => {
+                    self.long_vectors.handle_inserted(&self.state, vertex)
                 }
                 _ => {}
             }
@@ -189,7 +189,7 @@ impl Replica {
         self.note_turn(cx.now);
         self.saver.poll(cx, &self.state);
         self.salvage.take_if(|salvage| salvage.poll(cx, &mut self.state, &mut self.saver));
-        self.long_vectors.iter_mut().for_each(|long| long.poll(cx, &self.state));
+        self.long_vectors.poll(cx, &self.state);
         // A search at any replica may be waiting for a removal to settle. It cannot rely on asking
         // the leader, which may be slow or changing, so every replica is told at once.
         if let Some(index) = self.last_removal.take() {

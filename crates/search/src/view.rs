@@ -30,7 +30,8 @@ pub struct View {
 pub struct CollectionView {
     pub layout: RoutingLayout,
     pub target_recall: f32,
-    /// Under the dot product, the longest vectors of each partition that has reported any.
+    /// The far groups of each partition that has reported any, and under the dot product its
+    /// longest vectors.
     pub long: Vec<Arc<LongVectors>>,
     /// Under the dot product, the partitions that have yet to report their longest vectors.
     pub unlisted: Vec<PartitionId>,

@@ -96,6 +96,9 @@ pub(crate) struct WalkProgress {
     /// Whether each of two checks in `doubts` has been made.
     has_weighed_codes: bool,
     has_weighed_lengths: bool,
+    /// The cells of the [far groups](groups) that may be results, each with the best score that it
+    /// may have. They are listed when the walk would first end.
+    far_groups: Option<Vec<(CellId, f32)>>,
     shortlist: Shortlist,
     /// The last cell that [`Walk::scan_next_cell`] has scanned.
     last_scanned_cell: Option<(PartitionId, CellId)>,
@@ -243,6 +246,7 @@ impl<'a> Walk<'a> {
                 },
                 has_weighed_codes: false,
                 has_weighed_lengths: false,
+                far_groups: None,
                 shortlist: Shortlist::default(),
                 last_scanned_cell: None,
                 scans_all: None,
@@ -309,7 +313,10 @@ impl<'a> Walk<'a> {
             if let Some(recorder) = recorder {
                 self.record(recorder, &assessment);
             }
-            if !self.try_harder(&assessment) && !self.scan_for_lengths(&collection.long) {
+            if !self.try_harder(&assessment)
+                && !self.scan_for_lengths(&collection.long)
+                && !self.scan_for_far_groups(&collection.long)
+            {
                 return Ok(assessment);
             }
             self.check_slice()?;

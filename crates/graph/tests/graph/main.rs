@@ -1,6 +1,7 @@
 //! Tests of the graph and the router through their public interface.
 
 mod edges;
+mod far_groups;
 mod golden;
 mod longest;
 mod operations;

@@ -6,6 +6,9 @@
 //! announcement, but asks any replica, or any server if no replica is up. Until it has the list,
 //! all of its searches visit that partition, whatever their query.
 //!
+//! A list also has the partition's [far groups](trellis_graph::FarGroups). Under other metrics a
+//! partition has a list only once it has had such a group, and no search waits for it.
+//!
 //! The lists are soft state, and only hints. An outdated list stays in use until it is replaced.
 //! That is safe because a search checks each listed vertex at the vertex's own partition.
 //! A partition that is lost cannot give its list again, so [that one is saved](super::lost_lists).

@@ -4,6 +4,7 @@ mod checkpoints;
 mod cluster;
 mod copies;
 mod damaged_logs;
+mod far_groups;
 mod freshness;
 mod golden;
 mod identity;

@@ -152,10 +152,11 @@ impl Partitions {
         self.replicas.get(&partition)?.progress()
     }
 
-    /// The longest vectors of each replica that ranks by dot product, once it has looked for them.
+    /// The longest vectors of each replica that ranks by dot product, once it has looked for them,
+    /// and the far groups of any replica that has had some.
     pub fn long_vectors(&self) -> impl Iterator<Item = (PartitionId, &Arc<LongVectors>)> {
         let replicas = self.replicas.iter();
-        replicas.filter_map(|(&id, replica)| Some((id, replica.long_vectors.as_ref()?.list()?)))
+        replicas.filter_map(|(&id, replica)| Some((id, replica.long_vectors.list()?)))
     }
 
     /// Begins to replace what a damaged replica's bad blocks held, from these other replicas, unless

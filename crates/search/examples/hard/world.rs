@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Slab, SlabId, SlotState};
-use trellis_graph::{LINKING_CANDIDATES, LongVectors, Longest, prune};
+use trellis_graph::{FarGroups, LINKING_CANDIDATES, LongVectors, Longest, prune};
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
 use trellis_search::LinkingRequest;
 use trellis_store::{Blobs, Manifest, MemoryDisk, SegmentWriter, SharedIndex, VectorIndex};
@@ -92,10 +92,13 @@ impl World {
     }
 
     fn new(schema: Schema, plan: Plan, indexes: Vec<VectorIndex>, addresses: Vec<Address>) -> Self {
-        let ranked_by_dot = indexes.iter().filter(|_| schema.metric == Metric::Dot);
-        let long = ranked_by_dot
-            .map(|index| Arc::new(Longest::of(&index.graph).list(&index.graph)))
-            .collect();
+        let list = |VectorIndex { graph, .. }: &VectorIndex| {
+            let long = (schema.metric == Metric::Dot).then(|| Longest::of(graph).list(graph));
+            let mut list = long.unwrap_or_default();
+            list.far_groups = FarGroups::of(graph, &plan.router);
+            Arc::new(list)
+        };
+        let long = indexes.iter().map(list).filter(|list| !list.is_empty()).collect();
         let replicas = indexes.into_iter().map(|index| Arc::new(SharedIndex::new(index))).collect();
         Self { schema, plan, replicas, addresses, slice_time: Duration::ZERO, long }
     }

@@ -3,8 +3,15 @@
 //! Such a group is an island: its members' edges lead mostly to each other, and few lead into it.
 //! If it came after the cells were made, its cell's centroid says nothing of it either. So nothing
 //! that a walk sees in one group can tell that a better one exists, and missing that spoils the
-//! whole reply. If it is affordable, such a search scans every cell.
+//! whole reply. So every walk ends by checking the partitions' lists of [such
+//! groups](trellis_graph::FarGroups). The lists lag behind writes, so if it is affordable, a search
+//! that finds itself among groups also scans every cell.
 
+use std::sync::Arc;
+
+use trellis_graph::LongVectors;
+use trellis_routing::NearCell;
+use trellis_types::CellId;
 use trellis_vector::Scoring;
 
 use super::Walk;
@@ -25,8 +32,74 @@ const MANY_COPIES: usize = 400;
 /// vertex must lead the last result by this many scales instead.
 const BESIDE: f32 = 0.3;
 const CLEAR_LEAD: f32 = 8.0;
+/// A far group's cell is scanned if the group scores within this many standard deviations of the
+/// last result.
+const GROUP_SIGMAS: f32 = 3.0;
+/// The best vertex of a tight cell is taken to score this many deviations better than its mean.
+const TIGHT_SIGMAS: f32 = 4.0;
+/// A cell is tight for a search whose last result's score is this many times its squared radius.
+/// Other searches are among cells like it, which the router ranks well.
+const OUTSIDE: f32 = 4.0;
 
 impl Walk<'_> {
+    /// Marks the cell of the best far group that may be among the results as one to scan. Returns
+    /// whether the walk has more to do. Groups on this server go first. Of the others only the best
+    /// is marked, since its holder may find enough to rule out the rest.
+    pub(super) fn scan_for_far_groups(&mut self, lists: &[Arc<LongVectors>]) -> bool {
+        if lists.is_empty() || self.baton.effort.is_fixed {
+            return false;
+        }
+        let kth = self.progress.beam.score_at(self.distinct_results());
+        let (baton, local_graph) = (&*self.baton, &self.local_graph);
+        let (scoring, point) = (local_graph.scoring(), local_graph.point());
+        let groups = self.progress.far_groups.get_or_insert_with(|| {
+            let lists = lists.iter().map(|list| &list.far_groups);
+            // A tight cell that a holder has sampled was scanned if it looked crowded.
+            let unsampled = baton.near_cells.iter().filter(|near| near.live.is_none());
+            let tight = unsampled.filter(|_| scoring == Scoring::L2).filter_map(|near| {
+                let radius = lists.clone().find_map(|list| list.tight_radius(near.cell))?;
+                let deviation = 2.0 * (near.score * radius / point.len() as f32).sqrt();
+                let best = near.score + radius - TIGHT_SIGMAS * deviation;
+                (kth > OUTSIDE * radius).then_some((near.cell, best))
+            });
+            let far =
+                lists.clone().flat_map(|at| at.better_than(scoring, point, (kth, GROUP_SIGMAS)));
+            far.chain(tight).collect()
+        });
+        let is_marked = |cell| baton.near_cells.iter().any(|at| at.cell == cell && at.must_scan);
+        let is_known = |cell| local_graph.layout().partition_of(cell).is_some();
+        groups.retain(|&(cell, best)| best < kth && is_known(cell) && !is_marked(cell));
+        let is_away = |cell| local_graph.partition_here(cell).is_none();
+        let next = groups.iter().map(|&(cell, best)| (is_away(cell), best, cell));
+        let Some((is_away, _, cell)) = next.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))
+        else {
+            return false;
+        };
+        self.mark_for_scanning(cell);
+        self.progress.may_stop.take_if(|_| !is_away);
+        !is_away
+    }
+
+    fn mark_for_scanning(&mut self, cell: CellId) {
+        let (near_cells, local_graph) = (&mut self.baton.near_cells, &self.local_graph);
+        let at = near_cells.iter().position(|near| near.cell == cell).unwrap_or_else(|| {
+            let centroid = local_graph.layout().router.centroid(cell);
+            let score = local_graph.scoring().score(local_graph.point(), centroid);
+            near_cells.push(NearCell { cell, score, live: None, must_scan: true });
+            near_cells.len() - 1
+        });
+        near_cells[at].must_scan = true;
+        let Some(partition) = local_graph.partition_here(cell) else {
+            // If an earlier holder has sampled it, it needs another visit.
+            near_cells[at].live = None;
+            return;
+        };
+        let slabs = local_graph.slabs(cell);
+        near_cells[at].live = Some(slabs.iter().map(|slab| slab.counts().live() as u32).sum());
+        self.mark_searched(partition);
+        self.list_for_scanning(cell);
+    }
+
     /// Marks every cell to be scanned, if a few groups fill the reply and none of them stands out.
     /// Returns whether it has done so.
     pub(super) fn scan_for_groups(

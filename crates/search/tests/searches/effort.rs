@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_graph::{EdgeRef, Longest, SlotState};
+use trellis_graph::{EdgeRef, FarGroups, LongVectors, Longest, SlotState};
 use trellis_import::{BuildOptions, build_in_process};
 use trellis_search::{Answer, EngineRequest, RecallMonitor};
 use trellis_standin::{DIM, exact_neighbours};
@@ -187,9 +187,18 @@ fn tight_groups_that_came_after_the_cells_were_made_are_found() {
     assert!(share >= 0.98, "{share}");
 }
 
+fn tell_of_groups(rig: &mut Rig) {
+    let lists = Vec::from_iter(rig.layout.partitions.iter().map(|placement| {
+        let (mut list, index) = (LongVectors::default(), replicas(rig, placement.id).next());
+        list.far_groups = FarGroups::of(&index.unwrap().read().graph, &rig.layout.router);
+        Arc::new(list)
+    }));
+    let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
+    collections.for_each(|collection| collection.long = lists.clone());
+}
+
 #[test]
-#[should_panic(expected = "known issue W6")]
-fn known_issue_w6_later_groups_are_found_in_a_collection_that_is_too_large_to_scan() {
+fn later_groups_are_found_in_a_collection_that_is_too_large_to_scan() {
     const FIRST: usize = 100;
     let centres = noise(0..FIRST as u64 + 24);
     let rows = Vec::from_iter(centres.chunks(DIM).take(FIRST).flat_map(|at| at.repeat(2800)));
@@ -214,8 +223,12 @@ fn known_issue_w6_later_groups_are_found_in_a_collection_that_is_too_large_to_sc
         });
         found.count() as f32 / nearest.len() as f32
     };
-    let shares = [1, 10, 100].map(|k| share_found(&mut rig, k));
-    assert!(shares.iter().all(|&share| share >= 0.98), "known issue W6: {shares:?}");
+    let untold = share_found(&mut rig, 10);
+    assert!(untold < 0.9, "{untold}");
+
+    tell_of_groups(&mut rig);
+    let told = [1, 10, 100].map(|k| share_found(&mut rig, k));
+    assert!(told.iter().all(|&share| share >= 0.98), "{told:?}");
 }
 
 #[test]

@@ -1,0 +1,249 @@
+//! A partition's tight groups that lie far from their cells' centroids.
+//!
+//! Such a group came after the cells were made, and is too small to get one of its own. The router
+//! cannot rank it, and few edges lead into it. So every server is sent a code for each, and a search
+//! takes that for a further centroid of the group's cell. A group is known by its
+//! [anchor](crate::slab), or if it is too small to have one, by one of its vertices.
+//!
+//! A group that has got a cell of its own misleads the router too. Its vertices are about as near as
+//! its centroid, while those of an ordinary cell are much farther. So *tight cells* are also listed.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use trellis_types::{Address, CellId};
+use trellis_vector::{Scorer, Scoring, code_bytes, encode, mean, squared_distance, squared_offset};
+use xxhash_rust::xxh3::Xxh3;
+use zerocopy::IntoBytes;
+
+use crate::graph::Graph;
+use crate::router::Router;
+use crate::slab::{Slab, SlabId};
+
+/// A group is far if its squared distance from the centroid is this many times the usual one.
+const FARTHER: f32 = 1.5;
+/// The same for a vertex with too few like it to have an anchor. The tails of ordinary data must
+/// not fill the list, and edges do find those.
+const FARTHER_ALONE: f32 = 10.0;
+/// Two such vertices are one group if their squared distance is under this share of their own.
+const SAME_GROUP: f32 = 0.05;
+/// A cell is tight if its squared radius is under this share of the router's spacing. That radius
+/// is the median of a few vertices', on a slab with many more.
+const TIGHT: f32 = 0.25;
+const RADIUS_SAMPLES: usize = 7;
+const FEWEST_IN_TIGHT: usize = 100;
+/// The usual distance is the mean of about this many vertices'.
+const SAMPLES: usize = 64;
+/// Reading a slot's state takes as long as scoring this many components.
+const COMPONENTS_PER_SLOT: usize = 32;
+
+/// The cells and codes of a partition's far groups, as they are sent to the other servers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FarGroups {
+    cells: Vec<CellId>,
+    anchor: Vec<f32>,
+    #[serde(with = "serde_bytes")]
+    codes: Vec<u8>,
+    /// The tight cells in order, each with its squared radius.
+    tight: Vec<(CellId, f32)>,
+}
+
+impl FarGroups {
+    /// Makes a whole survey at once.
+    pub fn of(graph: &Graph, router: &Router) -> Self {
+        GroupSurvey::default().advance(graph, router, usize::MAX).expect("there is no limit")
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty() && self.tight.is_empty()
+    }
+
+    /// A cell's squared radius, if it is listed as tight.
+    pub fn tight_radius(&self, cell: CellId) -> Option<f32> {
+        Some(self.tight[self.tight.binary_search_by_key(&cell, |tight| tight.0).ok()?].1)
+    }
+
+    /// A hash that is zero for an empty list.
+    pub(crate) fn digest(&self) -> u64 {
+        let mut hasher = Xxh3::new();
+        self.cells.iter().for_each(|cell| hasher.update(cell.0.as_bytes()));
+        hasher.update(self.anchor.as_bytes());
+        self.tight.iter().for_each(|at| hasher.update([at.0.0, at.1.to_bits()].as_bytes()));
+        if self.is_empty() { 0 } else { hasher.digest() }
+    }
+
+    /// The cells of the groups that may score under `limit`, each with the best score that is
+    /// within `sigmas` standard deviations of its estimate.
+    pub fn better_than(
+        &self,
+        scoring: Scoring,
+        query: &[f32],
+        (limit, sigmas): (f32, f32),
+    ) -> Vec<(CellId, f32)> {
+        if self.anchor.len() != query.len() {
+            return Vec::new();
+        }
+        let (scorer, bytes) = (Scorer::new(scoring, query, &self.anchor), code_bytes(query.len()));
+        let mut scores = Vec::new();
+        scorer.scan(&self.codes, bytes, &mut scores);
+        let codes = self.codes.chunks_exact(bytes);
+        let best =
+            codes.zip(scores).map(|(code, score)| score - sigmas * scorer.sigma(code, score));
+        self.cells.iter().copied().zip(best).filter(|&(_, best)| best < limit).collect()
+    }
+}
+
+/// Finds a graph's far groups, in passes that are made a little at a time. From its creation on,
+/// [`Self::look_at_vertex`] must be called for every insert.
+#[derive(Default)]
+pub struct GroupSurvey {
+    /// For each slab whose slots have been read, a bound on their squared offsets.
+    reach: FxHashMap<SlabId, f32>,
+    /// The slabs that the pass has yet to look at.
+    unseen: Vec<SlabId>,
+    /// The usual squared distance of a vertex from its centroid.
+    usual: f32,
+    /// The far groups so far, each with its squared distance, its cell and its point.
+    found: Vec<(f32, CellId, Vec<f32>)>,
+    tight: BTreeMap<CellId, f32>,
+}
+
+impl GroupSurvey {
+    pub fn is_in_pass(&self) -> bool {
+        !self.unseen.is_empty()
+    }
+
+    pub fn look_at_vertex(&mut self, graph: &Graph, address: Address) {
+        if let Some((slab, index)) = graph.find(address)
+            && let Some(reach) = self.reach.get_mut(&slab.id())
+        {
+            *reach = reach.max(squared_offset(slab.code(index)));
+        }
+    }
+
+    /// Begins a pass or goes on with one, for about as long as it takes to score so many
+    /// components. Returns the list if the pass is over.
+    pub fn advance(
+        &mut self,
+        graph: &Graph,
+        router: &Router,
+        mut components: usize,
+    ) -> Option<FarGroups> {
+        if !self.is_in_pass() {
+            self.reach.retain(|&id, _| graph.slab(id).is_some());
+            self.unseen.extend(graph.all_slabs().map(|slab| slab.id()));
+            (self.usual, self.found) = (usual_offset(graph, router), Vec::new());
+            self.tight.clear();
+        }
+        while components > 0
+            && let Some(id) = self.unseen.pop()
+        {
+            if let Some((slab, centroid)) = graph.slab(id).zip(centroid(router, id.cell)) {
+                let radius = radius_under(TIGHT * router.spacing(), slab, centroid);
+                self.tight.extend(radius.map(|radius| (id.cell, radius)));
+                let work = self.look_at(slab, centroid) + RADIUS_SAMPLES * slab.dim();
+                components = components.saturating_sub(work);
+            }
+        }
+        self.found.sort_by(|a, b| b.0.total_cmp(&a.0));
+        self.found.truncate(most_listed(graph.dim()));
+        self.unseen.is_empty().then(|| self.list(graph.dim()))
+    }
+
+    /// Notes a slab's far anchors that are in use, and its far vertices that none of those stands
+    /// for. Returns the work done, in components.
+    fn look_at(&mut self, slab: &Slab, centroid: &[f32]) -> usize {
+        let (dim, cell) = (slab.dim(), slab.id().cell);
+        let (far, very_far) = (FARTHER * self.usual, FARTHER_ALONE * self.usual);
+        let offsets = Vec::from_iter(slab.anchors().map(|at| squared_distance(at, centroid)));
+        let mut work = offsets.len() * dim;
+        if offsets.iter().all(|&offset| offset <= far)
+            && self.reach.get(&slab.id()).is_some_and(|&reach| reach <= very_far)
+        {
+            return work;
+        }
+        let (mut is_used, mut reach, mut alone) = (vec![false; offsets.len()], 0f32, Vec::new());
+        for index in (0..slab.slots()).filter(|&index| slab.state(index).is_live()) {
+            let offset = squared_offset(slab.code(index));
+            is_used[usize::from(slab.anchor_number(index))] = true;
+            reach = reach.max(offset);
+            alone.extend((offset > very_far).then_some(index));
+        }
+        self.reach.insert(slab.id(), reach);
+
+        let first = self.found.len();
+        for ((anchor, offset), is_used) in slab.anchors().zip(offsets).zip(is_used) {
+            self.found.extend((is_used && offset > far).then(|| (offset, cell, anchor.to_vec())));
+        }
+        for point in alone.into_iter().take(most_listed(dim)).map(|index| slab.point(index)) {
+            let (offset, others) = (squared_distance(&point, centroid), &self.found[first..]);
+            work += (1 + others.len()) * dim;
+            let is_apart = |other: &[f32]| squared_distance(&point, other) > SAME_GROUP * offset;
+            if offset > very_far && others.iter().all(|(.., other)| is_apart(other)) {
+                self.found.push((offset, cell, point));
+            }
+        }
+        work + slab.slots() * COMPONENTS_PER_SLOT
+    }
+
+    fn list(&self, dim: usize) -> FarGroups {
+        let tight = Vec::from_iter(self.tight.clone());
+        if self.found.is_empty() {
+            return FarGroups { tight, ..FarGroups::default() };
+        }
+        let points = || self.found.iter().map(|(.., point)| point.as_slice());
+        let (anchor, mut codes) = (mean(dim, points()), vec![0; points().len() * code_bytes(dim)]);
+        for (point, code) in points().zip(codes.chunks_mut(code_bytes(dim))) {
+            encode(point, &anchor, code);
+        }
+        FarGroups {
+            cells: self.found.iter().map(|&(_, cell, _)| cell).collect(),
+            anchor,
+            codes,
+            tight,
+        }
+    }
+}
+
+/// A slab's squared radius about `centroid`, if it is under `limit`. It is rounded down to a power
+/// of two, so that it seldom changes.
+fn radius_under(limit: f32, slab: &Slab, centroid: &[f32]) -> Option<f32> {
+    let slots = Some(slab.slots()).filter(|_| slab.counts().live() >= FEWEST_IN_TIGHT)?;
+    let samples = (0..RADIUS_SAMPLES).map(|nth| nth * slots / RADIUS_SAMPLES);
+    let live = samples.filter(|&index| slab.state(index).is_live());
+    let near = live.clone().filter(|&index| squared_offset(slab.code(index)) < limit);
+    let mut offsets = Vec::from_iter(near.map(|at| squared_distance(&slab.point(at), centroid)));
+    offsets.sort_by(f32::total_cmp);
+    let median = offsets.get(live.count() / 2).filter(|&&median| median < limit)?;
+    Some(f32::from_bits(median.to_bits() & f32::INFINITY.to_bits()))
+}
+
+/// How many groups a partition lists. If it has more, it lists the farthest.
+fn most_listed(dim: usize) -> usize {
+    ((1 << 16) / dim).clamp(64, 256)
+}
+
+/// A replica can have cells that its server's router has yet to learn of.
+fn centroid(router: &Router, cell: CellId) -> Option<&[f32]> {
+    ((cell.0 as usize) < router.cell_count()).then(|| router.centroid(cell))
+}
+
+/// The mean squared distance between a vertex and its cell's centroid, from an even sample.
+fn usual_offset(graph: &Graph, router: &Router) -> f32 {
+    let (mut next, step) = (0, graph.counts().slots() / SAMPLES + 1);
+    let (mut sum, mut count) = (0.0, 0);
+    for slab in graph.all_slabs() {
+        while next < slab.slots() {
+            if let Some(centroid) = centroid(router, slab.id().cell)
+                && slab.state(next).is_live()
+            {
+                sum += f64::from(squared_distance(&slab.point(next), centroid));
+                count += 1;
+            }
+            next += step;
+        }
+        next -= slab.slots();
+    }
+    (sum / f64::from(count.max(1))) as f32
+}

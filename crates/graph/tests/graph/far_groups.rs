@@ -1,0 +1,48 @@
+//! Finding the groups that lie far from their cells' centroids, while the graph changes.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use trellis_graph::{FarGroups, Graph, GroupSurvey, Router};
+use trellis_types::CellId;
+use trellis_vector::Scoring;
+
+use crate::{CELL, near};
+
+const DIM: usize = 32;
+
+#[test]
+fn each_far_group_is_listed_once_from_its_first_vertex_until_its_last_is_deleted() {
+    let (mut rng, router) = (StdRng::seed_from_u64(1), Router::single(DIM));
+    let (mut graph, mut survey) = (Graph::new(DIM, 8), GroupSurvey::default());
+    graph.open_cell(CELL, vec![0.0; DIM]);
+    (0..5000).for_each(|_| _ = graph.insert(CELL, &near(&[0.0; DIM], 1.0, &mut rng), 0));
+    let pass = |survey: &mut GroupSurvey, graph: &Graph| {
+        std::iter::repeat_with(|| survey.advance(graph, &router, 1)).flatten().next().unwrap()
+    };
+    assert!(pass(&mut survey, &graph).is_empty());
+
+    for size in [1, 5, 40] {
+        let centre = near(&[0.0; DIM], 6.0, &mut rng);
+        let insert = |_| graph.insert(CELL, &near(&centre, 0.1, &mut rng), 0);
+        let group = Vec::from_iter((0..size).map(insert));
+        group.iter().for_each(|&vertex| survey.look_at_vertex(&graph, vertex));
+        let listed = pass(&mut survey, &graph);
+        assert_eq!(listed, FarGroups::of(&graph, &router));
+        assert_eq!(listed.better_than(Scoring::L2, &centre, (100.0, 0.0)).len(), 1, "{size}");
+        group.into_iter().for_each(|vertex| _ = graph.tombstone(vertex));
+        assert!(pass(&mut survey, &graph).is_empty());
+    }
+}
+
+#[test]
+fn a_cell_that_is_tight_beside_the_spacing_of_centroids_is_listed_with_its_radius() {
+    let (mut rng, mut graph) = (StdRng::seed_from_u64(1), Graph::new(DIM, 8));
+    let router = Router::of_cells(DIM, [[0.0; DIM], [1.0; DIM]].concat(), |_| false);
+    for (cell, spread) in [(CellId(0), 0.8), (CellId(1), 0.15)] {
+        let centroid = router.centroid(cell);
+        graph.open_cell(cell, centroid.to_vec());
+        (0..500).for_each(|_| _ = graph.insert(cell, &near(centroid, spread, &mut rng), 0));
+    }
+    let listed = FarGroups::of(&graph, &router);
+    assert_eq!([0, 1].map(|cell| listed.tight_radius(CellId(cell))), [None, Some(0.5)]);
+}

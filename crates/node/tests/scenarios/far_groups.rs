@@ -1,0 +1,44 @@
+//! Every server learns of the groups that lie far from their cells' centroids.
+
+use std::time::Duration;
+
+use trellis_node::{Operation, Request, Write, WriteOutcome};
+use trellis_types::CollectionId;
+
+use crate::cluster::{Cluster, config};
+
+const ALL: [&str; 4] = ["a", "b", "c", "d"];
+
+fn informed(cluster: &Cluster, collection: CollectionId) -> usize {
+    let views = cluster.hosts.values().filter_map(|host| host.view.collections.get(&collection));
+    views.filter(|view| view.long.iter().any(|list| !list.far_groups.is_empty())).count()
+}
+
+#[test]
+fn a_far_group_is_known_everywhere_soon_after_it_is_saved_and_after_a_restart() {
+    let mut cluster = Cluster::of(&ALL);
+    let collection = cluster.create();
+    let upsert = |id: u64, length: f32| {
+        let vector = (1..=64).map(|axis| length * ((id * axis) as f32).sin()).collect();
+        Write::Upsert { id, vector }
+    };
+    let writes = Operation::Write((1..=500).map(|id| upsert(id, 1.0)).collect());
+    cluster.ask("a", Request::Operate(collection, writes, Duration::from_secs(5)));
+    cluster.run_for(1);
+    assert_eq!(informed(&cluster, collection), 0);
+
+    assert_eq!(cluster.write("a", collection, upsert(1000, 6.0)), WriteOutcome::Saved);
+    (0..20).for_each(|_| cluster.step());
+    assert_eq!(informed(&cluster, collection), ALL.len());
+
+    for (address, disk) in ALL.map(|address| (address, cluster.kill(address))) {
+        cluster.start(address, config(address), disk);
+    }
+    ALL.iter().for_each(|address| cluster.until_ready(address));
+    cluster.run_for(1);
+    assert_eq!(informed(&cluster, collection), ALL.len());
+
+    assert_eq!(cluster.write("a", collection, Write::Delete { id: 1000 }), WriteOutcome::Saved);
+    cluster.run_for(1);
+    assert_eq!(informed(&cluster, collection), 0);
+}

@@ -56,6 +56,16 @@ that had given up stopped looking. With real processes, 19 and 37 of 2,000 write
 
 Afterwards no write of 16,000 suffered in eight such runs, and none in four with a lossy zone or four with a pausing server.
 
+**A link whose stalls were long.** In 9 of 150 simulated seeds of the lossy link, requests still failed or stalled after the grace period, and in 4 of them writes took over 0.5 s.
+The three that we traced had begun with long stalls. One of those is a single spike however long it lasts, and holds up the very report that would make the spikes mutual.
+And a link that had been relayed for its silence was trusted again at its first message. So the worst links were found last. There are two more rules:
+
+- If a peer echoes the same heartbeat in three further ticks, it is running and does not hear this server. No pause can feign that, so this end alone goes round the link, for 12 s
+  (`a_link_that_stalls_once_is_gone_round_before_its_ends_give_each_other_up`). With 6 s, one seed's detour ended by luck.
+- A link that falls silent while relayed messages arrive counts as lossy (`a_link_that_fell_silent_is_gone_round_for_a_while_after_its_next_message`).
+
+AFTERWARDS The cost is that a link which was cut for a moment is gone round for 6 to 12 s.
+
 **Two hung disks.** With all of a partition's servers up, writes ended unknown for as long as two of its disks hung. Now a disk that has hung for 5 s, which is a
 write's time-out, does not count towards the majority (`with_two_disks_hung_writes_are_refused`). Disks that share a host stall together for a moment, and
 until then a write can still be saved by waiting (`a_write_waits_for_two_disks_that_stall_together_for_a_few_seconds`).

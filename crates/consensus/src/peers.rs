@@ -29,6 +29,9 @@ const OUTSIDE_WITNESSES: usize = 2;
 /// How many servers, this one included, must report that a peer keeps spiking before it counts as
 /// slow. A single report may be due to one bad link, or to the reporter itself.
 const REPORTS: usize = 2;
+/// A link has stalled once the peer has echoed the same heartbeat in this many further ticks. Both
+/// servers ran in each, so no pause of either can feign that.
+const STALE_ECHOES: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerStatus<'a> {
@@ -49,6 +52,10 @@ struct Peer {
     /// All neighbours have been silent since this one was last heard, so the fault was probably here.
     is_silence_excused: bool,
     latency: PeerLatency,
+    /// In how many ticks the peer has repeated its latest echo.
+    stale_echoes: u32,
+    /// The link counts as having just stalled until then.
+    stalled_until: Moment,
     suspected: bool,
     /// The connection has closed since the latest heartbeat.
     has_hung_up: bool,
@@ -254,6 +261,14 @@ impl Peers {
         named.filter(|server| !self.known_spiking_peers.contains(server)).filter(is_mutual)
     }
 
+    /// The peers that have just run for a while without getting this server's heartbeats. Such a
+    /// stall is only one spike, and holds up the report that would make a link's spikes mutual.
+    pub fn stalled_links(&self, now: Moment) -> impl Iterator<Item = ServerId> {
+        let stalled = self.peers.iter().filter(move |(_, peer)| now < peer.stalled_until);
+        let stalled = stalled.map(|(&server, _)| server);
+        stalled.filter(|server| !self.is_unsteady && !self.known_spiking_peers.contains(server))
+    }
+
     /// How long each live peer's log had been waiting for its disk, at its latest heartbeat.
     pub fn disk_waits(&self) -> impl Iterator<Item = (ServerId, Duration)> {
         self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.live_heartbeat()?.disk_wait)))
@@ -320,7 +335,15 @@ impl Peers {
             let held_since =
                 heartbeat.sent.at.as_nanos().saturating_sub(echo.held.as_nanos() as u64);
             let arrived = Stamp { at: Moment::from_nanos(held_since), ..heartbeat.sent };
-            peer.last_trip = Some((echo.sent.at, arrived));
+            let last = peer.last_trip.replace((echo.sent.at, arrived));
+            if !peer.shares_group || last.is_none_or(|(sent, _)| sent != echo.sent.at) {
+                peer.stale_echoes = 0;
+            } else if peer.silent_ticks > 0 {
+                peer.stale_echoes += 1;
+                if peer.stale_echoes == STALE_ECHOES {
+                    peer.stalled_until = now.at + 2 * TICK;
+                }
+            }
             // At most one period of the holding time is subtracted. The next heartbeat was sent
             // then, so if the peer was still echoing this one after that, the next one was delayed.
             let period = if peer.shares_group { TICK } else { TICK * distant_ticks.into() };

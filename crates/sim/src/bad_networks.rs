@@ -177,6 +177,22 @@ fn every_servers_clients_are_served_while_one_link_loses_15_percent_of_its_packe
     }));
 }
 
+#[test]
+fn a_link_that_stalls_once_is_gone_round_before_its_ends_give_each_other_up() {
+    let run = |world: &mut World, victim: usize| {
+        let mut others = (0..SERVERS).filter(|&other| other != victim);
+        let goes_round = |other| {
+            world.network.cuts.insert((victim, other));
+            world.run_for(Duration::from_millis(650));
+            world.network.cuts.clear();
+            !world.machines[victim].process.as_ref().unwrap().view.relays.is_empty()
+        };
+        // A server that shares no group with the victim gets too few heartbeats to show it.
+        assert!(others.any(goes_round));
+    };
+    (0..2).for_each(|seed| drop(hold(seed, Trial { run, ..Trial::of(|_, _| Vec::new()) })));
+}
+
 fn lossy_zone() -> Trial {
     let trial = Trial::of(|world, victim| {
         let (inside, outside): (Vec<_>, Vec<_>) = (0..6).partition(|s| s % 3 == victim % 3);

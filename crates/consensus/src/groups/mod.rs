@@ -526,6 +526,11 @@ impl Groups {
         self.peers.lossy_links(now)
     }
 
+    /// The peers whose links have just held up several heartbeats, although both ends were running.
+    pub fn stalled_links(&self, now: Moment) -> impl Iterator<Item = ServerId> {
+        self.peers.stalled_links(now)
+    }
+
     /// The servers, perhaps including this one, whose logs have waited at least `span` for their disks.
     pub fn hung_disks(&self, span: Duration, now: Moment) -> impl Iterator<Item = ServerId> {
         let own = (self.config.server, self.effects.log.disk_wait(now));

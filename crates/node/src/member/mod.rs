@@ -279,7 +279,9 @@ impl Member {
 
     fn tick(&mut self) {
         let cx = &mut self.cx;
-        cx.groups.lossy_links(cx.now).for_each(|to| cx.messenger.relay_routes.avoid(to, cx.now));
+        let routes = &mut cx.messenger.relay_routes;
+        cx.groups.lossy_links(cx.now).for_each(|to| routes.avoid(to, cx.now));
+        cx.groups.stalled_links(cx.now).for_each(|to| routes.avoid_stalled(to, cx.now));
         cx.is_stale |= cx.messenger.revise_relay_routes(cx.now);
         let hung_disks = publish::hung_disks(cx);
         cx.is_stale |=

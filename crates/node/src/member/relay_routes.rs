@@ -55,8 +55,6 @@ struct PeerRoute {
     only_relayed_for: Duration,
     /// Until when this end finds the link lossy.
     lossy_until: Moment,
-    /// Whether the link was found lossy, and one of its ends has gone round it ever since.
-    is_watched: bool,
     /// The servers that the peer last reported that it does not hear.
     unheard: Vec<ServerId>,
 }
@@ -85,14 +83,15 @@ impl RelayRoutes {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         peer.known_until = until;
         unheard.clone_into(&mut peer.unheard);
-        peer.is_watched &= now < peer.lossy_until || unheard.contains(&self.me);
         let gap = now - std::mem::replace(&mut peer.heard_at, now);
         if is_direct {
             (peer.direct_until, peer.heard_directly_at) = (until, now);
             peer.only_relayed_for = Duration::ZERO;
         } else if peer.only_relayed_for <= PROBE_IS_LATE {
             peer.only_relayed_for += gap.min(TICK);
-            if peer.is_watched && peer.only_relayed_for > PROBE_IS_LATE {
+            // A link that has fallen silent while the peer runs is not trusted at its first message.
+            if peer.only_relayed_for > PROBE_IS_LATE || now >= peer.direct_until {
+                peer.only_relayed_for = Duration::MAX;
                 let longer = peer.lossy_until.max(now) + AVOID_LOSSY_FOR;
                 peer.lossy_until = longer.min(now + LONGEST_DETOUR);
             }
@@ -103,8 +102,12 @@ impl RelayRoutes {
     pub fn avoid(&mut self, to: ServerId, now: Moment) {
         if let Some(peer) = self.peers.get_mut(&to) {
             peer.lossy_until = peer.lossy_until.max(now + AVOID_LOSSY_FOR);
-            peer.is_watched = true;
         }
+    }
+
+    /// The same for twice as long, since a stall is seldom a false alarm.
+    pub fn avoid_stalled(&mut self, to: ServerId, now: Moment) {
+        self.avoid(to, now + AVOID_LOSSY_FOR);
     }
 
     /// Chooses the relays again, and says whether they have changed.
@@ -220,6 +223,21 @@ mod tests {
             }
         });
         assert_eq!(routes.relay_for(LOSSY), None);
+    }
+
+    #[test]
+    fn a_link_that_fell_silent_is_gone_round_for_a_while_after_its_next_message() {
+        let mut routes = RelayRoutes::new(ME);
+        routes.revise([ME, LOSSY, RELAY].into_iter(), Moment::ZERO);
+        for tick in 1..100 {
+            let now = Moment::ZERO + tick * TICK;
+            routes.hear(RELAY, &[], true, now);
+            if !(6..18).contains(&tick) {
+                routes.hear(LOSSY, &[], tick != 18, now);
+            }
+            routes.revise([ME, LOSSY, RELAY].into_iter(), now);
+            assert_eq!(routes.relay_for(LOSSY).is_some(), (15..78).contains(&tick), "{tick}");
+        }
     }
 
     #[test]

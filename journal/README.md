@@ -106,7 +106,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-W3-deadline.md](bug-W3-deadline.md): hard searches missed the default deadline (open).
 - [bug-W4-rounded-query.md](bug-W4-rounded-query.md): an f16 collection walked towards the rounded query.
 - [bug-W5-dot-product.md](bug-W5-dot-product.md): three kinds of data missed the target under the dot product.
-- [bug-W6-later-groups.md](bug-W6-later-groups.md): tight groups that came after the cells were missed whole.
+- [bug-W6-later-groups.md](bug-W6-later-groups.md): tight groups that came after the cells were missed whole (open).
 - [bug-W7-partial-replies.md](bug-W7-partial-replies.md): `measured_recall` left out partial replies and errors.
 - [bug-W7-shadow-codes.md](bug-W7-shadow-codes.md): the shadow search shared the blind spots of what it checked.
 - [bug-W8-padding.md](bug-W8-padding.md): `search_many` padded with a legal id.

@@ -1,4 +1,4 @@
-# W6: tight groups that came after the cells were missed whole
+# W6: tight groups that came after the cells were missed whole (open)
 
 **How it showed.** While 64 groups of 375 near duplicates were upserted on ten servers, queries that were a faint likeness of a recent
 group had a recall of 0.91 to 0.94, in full replies.
@@ -23,12 +23,25 @@ vertices at ten times (`graph/src/far_groups.rs`). A walk ends by scanning the c
 | 600,000 ordinary rows, then 60 groups of 150 | 0.950 | 0.994 |
 
 A list follows the writes by 100 ms, or longer if many slabs have such groups. It holds a partition's farthest 256, or 64 of 1,024 dimensions.
-Any others are left to edges, as are all until an upgrade is finalized.
+Any others are left to edges (`known_issue_w6_a_partition_lists_all_of_its_far_groups`), as are all until an upgrade is finalized.
+Lists are not saved, except under the dot product. So if all servers restart while a partition is lost, no search knows that it needs one of its far groups.
 
 **A group with a cell of its own** misleads the router too, and only a holder of that cell sees its samples. In `clumps-later`, searches beside one
 scored 0.91 at k = 10, once. So the lists also name the *tight cells*, with their radii, and the baton goes to a near one whose best vertices may be results.
 We searched four clusters at k = 100 for 40 s after loading, before and after. Their worst rounds of 500 were 0.49, 0.79, 0.92 and 1.0, and are now
 0.93, 0.94, 0.99 and 1.0. That is one run each of something that varies much. The dip that is left passes within that time. Its cause was not found, and no test shows it.
+
+**What a review broke.** Each of these has a test that fails without its mend.
+
+| What went wrong | Mend |
+|---|---|
+| One huge vector hid the other groups in its list, whose codes were taken from their mean. Many raised the usual distance too. | Codes are taken from the median of the cells' centroids, and no sample counts for more than ten times the upper quartile. |
+| If the best group was in a lost partition, the partial reply could lack the next best. | That one is visited too. |
+| A server that restarted while a partition was lost never got its list. | It asks the others in turn. |
+
+A replica's first pass now runs without pauses. The lists count towards the memory at which a server refuses upserts, though not in placing replicas. One
+takes at most 17 KB at 96 dimensions and 150 KB at 4,096, and 8 bytes for each tight cell. With 16,000 rows of the stand-in or of Gaussian data every list was empty. Gaussian data
+of rank 3 had tight cells, and data with log-normal lengths had far vectors. Neither's hand-offs, nor its partial replies with a partition lost, changed by 0.2%.
 
 **Tests.** `tight_groups_that_came_after_the_cells_were_made_are_found`, `later_groups_are_found_in_a_collection_that_is_too_large_to_scan`,
 and `far_groups.rs` among the tests of `graph` and of `node`.

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scorer, Scoring, code_bytes, encode, mean, squared_distance, squared_offset};
+use trellis_vector::{Scorer, Scoring, code_bytes, encode, squared_distance, squared_offset};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
@@ -59,6 +59,11 @@ impl FarGroups {
         self.cells.is_empty() && self.tight.is_empty()
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        let Self { cells, anchor, codes, tight } = self;
+        size_of_val(&cells[..]) + size_of_val(&anchor[..]) + codes.len() + size_of_val(&tight[..])
+    }
+
     /// A cell's squared radius, if it is listed as tight.
     pub fn tight_radius(&self, cell: CellId) -> Option<f32> {
         Some(self.tight[self.tight.binary_search_by_key(&cell, |tight| tight.0).ok()?].1)
@@ -66,11 +71,15 @@ impl FarGroups {
 
     /// A hash that is zero for an empty list.
     pub(crate) fn digest(&self) -> u64 {
+        if self.is_empty() {
+            return 0;
+        }
         let mut hasher = Xxh3::new();
         self.cells.iter().for_each(|cell| hasher.update(cell.0.as_bytes()));
         hasher.update(self.anchor.as_bytes());
+        hasher.update(&self.codes);
         self.tight.iter().for_each(|at| hasher.update([at.0.0, at.1.to_bits()].as_bytes()));
-        if self.is_empty() { 0 } else { hasher.digest() }
+        hasher.digest()
     }
 
     /// The cells of the groups that may score under `limit`, each with the best score that is
@@ -148,7 +157,7 @@ impl GroupSurvey {
         }
         self.found.sort_by(|a, b| b.0.total_cmp(&a.0));
         self.found.truncate(most_listed(graph.dim()));
-        self.unseen.is_empty().then(|| self.list(graph.dim()))
+        self.unseen.is_empty().then(|| self.list(router))
     }
 
     /// Notes a slab's far anchors that are in use, and its far vertices that none of those stands
@@ -187,14 +196,20 @@ impl GroupSurvey {
         work + slab.slots() * COMPONENTS_PER_SLOT
     }
 
-    fn list(&self, dim: usize) -> FarGroups {
-        let tight = Vec::from_iter(self.tight.clone());
+    fn list(&self, router: &Router) -> FarGroups {
+        let (dim, tight) = (router.dim(), Vec::from_iter(self.tight.clone()));
         if self.found.is_empty() {
             return FarGroups { tight, ..FarGroups::default() };
         }
-        let points = || self.found.iter().map(|(.., point)| point.as_slice());
-        let (anchor, mut codes) = (mean(dim, points()), vec![0; points().len() * code_bytes(dim)]);
-        for (point, code) in points().zip(codes.chunks_mut(code_bytes(dim))) {
+        // A code is coarser the farther it is from its anchor, which one huge vector must not move.
+        let median = |axis: usize| {
+            let mut values =
+                Vec::from_iter(self.found.iter().map(|at| router.centroid(at.1)[axis]));
+            *values.select_nth_unstable_by(self.found.len() / 2, f32::total_cmp).1
+        };
+        let anchor = Vec::from_iter((0..dim).map(median));
+        let mut codes = vec![0; self.found.len() * code_bytes(dim)];
+        for ((.., point), code) in self.found.iter().zip(codes.chunks_mut(code_bytes(dim))) {
             encode(point, &anchor, code);
         }
         FarGroups {
@@ -229,21 +244,23 @@ fn centroid(router: &Router, cell: CellId) -> Option<&[f32]> {
     ((cell.0 as usize) < router.cell_count()).then(|| router.centroid(cell))
 }
 
-/// The mean squared distance between a vertex and its cell's centroid, from an even sample.
+/// The mean squared distance between a vertex and its cell's centroid, from an even sample. None
+/// counts for more than a very far one would, or a few huge vectors would hide every group.
 fn usual_offset(graph: &Graph, router: &Router) -> f32 {
     let (mut next, step) = (0, graph.counts().slots() / SAMPLES + 1);
-    let (mut sum, mut count) = (0.0, 0);
+    let mut offsets = Vec::new();
     for slab in graph.all_slabs() {
         while next < slab.slots() {
             if let Some(centroid) = centroid(router, slab.id().cell)
                 && slab.state(next).is_live()
             {
-                sum += f64::from(squared_distance(&slab.point(next), centroid));
-                count += 1;
+                offsets.push(squared_distance(&slab.point(next), centroid));
             }
             next += step;
         }
         next -= slab.slots();
     }
-    (sum / f64::from(count.max(1))) as f32
+    offsets.sort_by(f32::total_cmp);
+    let most = offsets.get(offsets.len() * 3 / 4).map_or(0.0, |usual| FARTHER_ALONE * usual);
+    offsets.iter().map(|offset| offset.min(most) / offsets.len() as f32).sum()
 }

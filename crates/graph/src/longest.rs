@@ -53,6 +53,11 @@ impl LongVectors {
         self.addresses.is_empty() && self.far_groups.is_empty()
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        let of_vertices = size_of_val(&self.addresses[..]) + self.codes.len();
+        of_vertices + size_of_val(&self.anchor[..]) + self.far_groups.memory_bytes()
+    }
+
     /// If the list is full, about the greatest length of a vector that it had no room for.
     pub fn longest_unlisted(&self) -> Option<f32> {
         let bytes = code_bytes(self.anchor.len());

@@ -35,6 +35,7 @@ pub(crate) struct LongVectorTracker {
     /// The same count when the last such pass began.
     surveyed_at_changes: Option<u64>,
     next_survey: Moment,
+    has_surveyed: bool,
 }
 
 impl LongVectorTracker {
@@ -48,6 +49,7 @@ impl LongVectorTracker {
             survey: GroupSurvey::default(),
             surveyed_at_changes: None,
             next_survey: Moment::ZERO,
+            has_surveyed: false,
         }
     }
 
@@ -119,6 +121,11 @@ impl LongVectorTracker {
         let (graph, router) = (&state.index.read().graph, &state.layout.router);
         if let Some(groups) = self.survey.advance(graph, router, SLICE_COMPONENTS) {
             self.set_groups(groups);
+            self.has_surveyed = true;
+        } else if !self.has_surveyed {
+            // Searches may have no list at all until the first pass is over.
+            self.next_survey = cx.now;
+            return cx.resume_soon();
         }
         if self.survey.is_in_pass() || self.surveyed_at_changes != changes {
             cx.wake_at(self.next_survey);

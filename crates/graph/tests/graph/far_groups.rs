@@ -46,3 +46,36 @@ fn a_cell_that_is_tight_beside_the_spacing_of_centroids_is_listed_with_its_radiu
     let listed = FarGroups::of(&graph, &router);
     assert_eq!([0, 1].map(|cell| listed.tight_radius(CellId(cell))), [None, Some(0.5)]);
 }
+
+/// A graph of one cell with 1,000 ordinary vertices, and groups of so many at these distances.
+fn with_groups(groups: &[(f32, usize)]) -> (FarGroups, Vec<Vec<f32>>) {
+    let (mut rng, mut graph) = (StdRng::seed_from_u64(1), Graph::new(DIM, 8));
+    graph.open_cell(CELL, vec![0.0; DIM]);
+    (0..1000).for_each(|_| _ = graph.insert(CELL, &near(&[0.0; DIM], 1.0, &mut rng), 0));
+    let add = |&(distance, size): &(f32, usize)| {
+        let centre = near(&[0.0; DIM], distance, &mut rng);
+        (0..size).for_each(|_| _ = graph.insert(CELL, &near(&centre, 0.1, &mut rng), 0));
+        centre
+    };
+    let centres = groups.iter().map(add).collect();
+    (FarGroups::of(&graph, &Router::single(DIM)), centres)
+}
+
+fn is_listed(groups: &FarGroups, centre: &[f32]) -> bool {
+    !groups.better_than(Scoring::L2, centre, (100.0, 0.0)).is_empty()
+}
+
+#[test]
+fn huge_vectors_hide_no_far_group() {
+    for huge in [1, 100] {
+        let (groups, centres) = with_groups(&[(8.0, 5), (1e4, huge)]);
+        assert!(is_listed(&groups, &centres[0]), "beside {huge}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue W6")]
+fn known_issue_w6_a_partition_lists_all_of_its_far_groups() {
+    let (groups, centres) = with_groups(&[(20.0, 1); 300]);
+    assert!(centres.iter().all(|centre| is_listed(&groups, centre)), "known issue W6");
+}

@@ -42,6 +42,8 @@ pub struct LongVectorLists {
     ask_at: Moment,
     /// How often missing lists have been asked for, so that each attempt goes to another replica.
     attempts: usize,
+    /// The same for the lists of far groups.
+    rounds: usize,
 }
 
 impl LongVectorLists {
@@ -54,6 +56,7 @@ impl LongVectorLists {
             announce_at: Moment::ZERO,
             ask_at: Moment::ZERO,
             attempts: 0,
+            rounds: 0,
         }
     }
 
@@ -66,6 +69,11 @@ impl LongVectorLists {
         lists.filter(|list| !list.is_empty()).cloned().collect()
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        let lists = self.lists.values().chain(self.recalled.values().flatten());
+        lists.map(|list| list.memory_bytes() as u64).sum()
+    }
+
     /// Copies the local replicas' lists, and announces those of the partitions that this server
     /// leads. Returns whether any list has changed.
     pub fn poll(&mut self, cx: &mut MemberContext) -> bool {
@@ -73,6 +81,7 @@ impl LongVectorLists {
         if is_round {
             self.announce_at = cx.now + ANNOUNCE_EVERY;
             self.lists.retain(|id, _| cx.metadata.partitions.contains_key(id));
+            self.ask_for_groups_of_silent(cx);
         }
         for (id, list) in cx.partitions.long_vectors() {
             if cx.has_lease(id) && (self.keep(id, list) || is_round) && cx.leads(id) {
@@ -83,6 +92,23 @@ impl LongVectorLists {
             }
         }
         std::mem::take(&mut self.is_unpublished)
+    }
+
+    /// Nobody announces the far groups of a partition that is not serving, and a search needs them
+    /// to know that it is partial. So a server that has no list asks the others in turn.
+    fn ask_for_groups_of_silent(&mut self, cx: &mut MemberContext) {
+        let peers = Vec::from_iter(cx.liveness.live_peers());
+        if peers.is_empty() || cx.format < FormatVersion::SAFEGUARDS {
+            return;
+        }
+        self.rounds += 1;
+        let others = cx.collections.values().filter(|open| by_dot(open).next().is_none());
+        let partitions = others.flat_map(|open| open.layout.partitions.iter().copied());
+        let wanted = partitions.filter(|&id| !self.lists.contains_key(&id) && is_silent(cx, id));
+        for partition in Vec::from_iter(wanted) {
+            let want = Message::LongVectors(partition, LongVectorsMessage::Want);
+            cx.send(peers[self.rounds % peers.len()], want);
+        }
     }
 
     /// Saves the lists of lost partitions, and decides which saved lists are used.
@@ -196,11 +222,10 @@ impl LongVectorLists {
 
     /// Stores a partition's list, and returns whether it differs from the last.
     fn keep(&mut self, partition: PartitionId, list: &Arc<LongVectors>) -> bool {
-        let is_new = !self.has(partition, list.digest());
-        if is_new {
-            self.lists.insert(partition, list.clone());
-            self.is_unpublished = true;
-        }
+        let old = self.lists.insert(partition, list.clone());
+        let is_new =
+            old.is_none_or(|old| !Arc::ptr_eq(&old, list) && old.digest() != list.digest());
+        self.is_unpublished |= is_new;
         is_new
     }
 }

@@ -314,7 +314,7 @@ impl Member {
         self.witnesses.save_lapses(cx);
         self.resource_monitor.inspect_disk(cx, &self.replicas, &self.gossip);
         let usage = self.usage.take_own(cx, &self.replicas);
-        self.resource_monitor.inspect_memory(cx, &usage);
+        self.resource_monitor.inspect_memory(cx, &usage, self.long_vectors.memory_bytes());
         self.log.read_back_if_wanted(cx);
         self.scrub.read_on(cx, &self.replicas);
         leadership::return_leaderships(cx);

@@ -84,9 +84,10 @@ impl ResourceMonitor {
 
     /// Checks whether the replicas fit in memory. The block cache shrinks as they grow. Once they
     /// need nearly the whole budget, only refusing new vectors keeps the server within it.
-    pub fn inspect_memory(&mut self, cx: &MemberContext, usage: &Usage) {
-        let fixed_bytes =
-            REPLICA_BYTES * usage.replicas.len() as u64 + all_collections_bytes(&cx.metadata);
+    pub fn inspect_memory(&mut self, cx: &MemberContext, usage: &Usage, list_bytes: u64) {
+        let fixed_bytes = REPLICA_BYTES * usage.replicas.len() as u64
+            + all_collections_bytes(&cx.metadata)
+            + list_bytes;
         let replica_bytes =
             usage.memory_bytes() + fixed_bytes.saturating_sub(FIXED_BYTES_IN_HEADROOM);
         self.is_short_of_memory = replica_bytes > full_at_bytes(cx.config.server.memory_bytes);

@@ -14,16 +14,21 @@ fn informed(cluster: &Cluster, collection: CollectionId) -> usize {
     views.filter(|view| view.long.iter().any(|list| !list.far_groups.is_empty())).count()
 }
 
+fn upsert(id: u64, length: f32) -> Write {
+    let vector = (1..=64).map(|axis| length * ((id * axis) as f32).sin()).collect();
+    Write::Upsert { id, vector }
+}
+
+fn save_ordinary_vectors(cluster: &mut Cluster, collection: CollectionId) {
+    let writes = Operation::Write((1..=500).map(|id| upsert(id, 1.0)).collect());
+    cluster.ask("a", Request::Operate(collection, writes, Duration::from_secs(5)));
+}
+
 #[test]
 fn a_far_group_is_known_everywhere_soon_after_it_is_saved_and_after_a_restart() {
     let mut cluster = Cluster::of(&ALL);
     let collection = cluster.create();
-    let upsert = |id: u64, length: f32| {
-        let vector = (1..=64).map(|axis| length * ((id * axis) as f32).sin()).collect();
-        Write::Upsert { id, vector }
-    };
-    let writes = Operation::Write((1..=500).map(|id| upsert(id, 1.0)).collect());
-    cluster.ask("a", Request::Operate(collection, writes, Duration::from_secs(5)));
+    save_ordinary_vectors(&mut cluster, collection);
     cluster.run_for(1);
     assert_eq!(informed(&cluster, collection), 0);
 
@@ -41,4 +46,24 @@ fn a_far_group_is_known_everywhere_soon_after_it_is_saved_and_after_a_restart() 
     assert_eq!(cluster.write("a", collection, Write::Delete { id: 1000 }), WriteOutcome::Saved);
     cluster.run_for(1);
     assert_eq!(informed(&cluster, collection), 0);
+}
+
+#[test]
+fn a_server_that_restarts_while_a_partition_is_lost_learns_its_far_groups_from_the_others() {
+    let all = ["a", "b", "c", "d", "e"];
+    let mut cluster = Cluster::of(&all);
+    let collection = cluster.create();
+    save_ordinary_vectors(&mut cluster, collection);
+    assert_eq!(cluster.write("a", collection, upsert(1000, 6.0)), WriteOutcome::Saved);
+    cluster.run_for(1);
+
+    let holds =
+        |address: &&str| !cluster.hosts[*address].view.collections[&collection].local.is_empty();
+    let (holders, others): (Vec<_>, Vec<_>) = all.into_iter().partition(holds);
+    holders[..2].iter().for_each(|address| drop(cluster.kill(address)));
+    let disk = cluster.kill(others[0]);
+    cluster.run_for(2);
+    cluster.start(others[0], config(others[0]), disk);
+    cluster.run_for(3);
+    assert_eq!(informed(&cluster, collection), 3);
 }

@@ -44,7 +44,8 @@ const OUTSIDE: f32 = 4.0;
 impl Walk<'_> {
     /// Marks the cell of the best far group that may be among the results as one to scan. Returns
     /// whether the walk has more to do. Groups on this server go first. Of the others only the best
-    /// is marked, since its holder may find enough to rule out the rest.
+    /// is marked, since its holder may find enough to rule out the rest. If it has no holder, so is
+    /// the next.
     pub(super) fn scan_for_far_groups(&mut self, lists: &[Arc<LongVectors>]) -> bool {
         if lists.is_empty() || self.baton.effort.is_fixed {
             return false;
@@ -75,9 +76,11 @@ impl Walk<'_> {
         else {
             return false;
         };
+        let layout = local_graph.layout();
+        let is_lost = layout.partition_of(cell).is_some_and(|id| layout.servers_of(id).is_empty());
         self.mark_for_scanning(cell);
         self.progress.may_stop.take_if(|_| !is_away);
-        !is_away
+        !is_away || is_lost
     }
 
     fn mark_for_scanning(&mut self, cell: CellId) {

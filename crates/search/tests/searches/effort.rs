@@ -1,5 +1,6 @@
 //! How hard searches try. Each decides that for itself, on easy data and on hard.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use trellis_vector::Scoring;
 
 use crate::rig::{COLLECTION, Rig, request};
 use crate::{
-    BASE, BUILT, QUERIES, ROWS, SCHEMA, build, ids, insert, partition_of, recall, replicas,
-    rig_between_generations, rig_of,
+    BASE, BUILT, QUERIES, ROWS, SCHEMA, build, home_partition, ids, insert, partition_of, recall,
+    replicas, rig_between_generations, rig_of,
 };
 
 /// Puts all of the rig's records in a cache.
@@ -229,6 +230,35 @@ fn later_groups_are_found_in_a_collection_that_is_too_large_to_scan() {
     tell_of_groups(&mut rig);
     let told = [1, 10, 100].map(|k| share_found(&mut rig, k));
     assert!(told.iter().all(|&share| share >= 0.98), "{told:?}");
+
+    // With a partition lost, a search still finds the best group that is elsewhere.
+    let homes = Vec::from_iter(centres.chunks(DIM).map(|centre| home_partition(&rig, centre)));
+    for &lost in BTreeSet::from_iter(&homes[FIRST..]) {
+        let kept = centres.chunks(DIM).zip(&homes).filter(|&(_, &home)| home != lost);
+        let kept = Vec::from_iter(kept.flat_map(|(centre, _)| centre).copied());
+        let nearest = exact_neighbours(Metric::L2, DIM, &kept, &queries, 1);
+        let healthy = rig.views.clone();
+        let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
+        for collection in collections {
+            collection.local.remove(&lost);
+            collection.layout.partitions[lost.0 as usize - 1].servers.clear();
+        }
+        let firsts = queries.chunks(DIM).zip(nearest).zip(homes[FIRST..].iter().cycle());
+        for ((query, nearest), _) in firsts.filter(|&(_, &home)| home == lost) {
+            let answer = rig.search(request(query, 10)).unwrap();
+            assert_eq!(answer.missing_partitions, [lost]);
+            assert!(answer.hits[0].distance < 1.02 * nearest[0].distance, "without {lost}");
+        }
+        rig.views = healthy;
+    }
+}
+
+#[test]
+fn ordinary_data_has_no_far_groups_and_no_tight_cells() {
+    let mut rig = rig_of(&BUILT);
+    tell_of_groups(&mut rig);
+    let lists = &rig.views[&ServerId(1)].collections[&COLLECTION].long;
+    assert!(lists.iter().all(|list| list.is_empty()));
 }
 
 #[test]

@@ -30,7 +30,6 @@ fn every_promise_holds_through_faults_that_really_bite() {
     let reshapings = || runs.iter().map(|run| run.reshaping);
     assert!(reshapings().any(|run| run.splits > 0 && run.merges > 0 && run.reassignments > 0));
     assert!(reshapings().any(|run| run.joins > 0 && run.reassignments > 0));
-    assert!(reshapings().any(|run| run.removals > 0 && run.reassignments > 0));
 }
 
 #[test]

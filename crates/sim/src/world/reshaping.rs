@@ -35,3 +35,30 @@ impl Reshaping {
         self.merges += old_cells().filter(is_merged).count() as u64;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rayon::prelude::*;
+    use trellis_node::Growth;
+
+    use crate::nemesis::Fault;
+    use crate::rng::SeededRng;
+    use crate::run::run_world;
+    use crate::scenario::Scenario;
+    use crate::world::World;
+
+    /// Too few random runs do both for a few dozen seeds to be sure of one.
+    #[test]
+    fn every_promise_holds_while_servers_are_drained_and_cells_change() {
+        let run = |seed| {
+            let mut rng = SeededRng::new(seed);
+            let mut scenario = Scenario { servers: 5, ..Scenario::draw(seed, &mut rng) };
+            scenario.growth =
+                Some(Growth { min_writes: 10, reassignments_per_s: 2000, magnification: 8 });
+            scenario.fault_kinds.extend(vec![Fault::Drain; scenario.fault_kinds.len()]);
+            run_world(World::of(scenario, rng)).unwrap().reshaping
+        };
+        let runs: Vec<_> = (0..4).into_par_iter().map(run).collect();
+        assert!(runs.iter().any(|run| run.removals > 0 && run.reassignments > 0));
+    }
+}

@@ -64,7 +64,8 @@ And a link that had been relayed for its silence was trusted again at its first 
   (`a_link_that_stalls_once_is_gone_round_before_its_ends_give_each_other_up`). With 6 s, one seed's detour ended by luck.
 - A link that falls silent while relayed messages arrive counts as lossy (`a_link_that_fell_silent_is_gone_round_for_a_while_after_its_next_message`).
 
-AFTERWARDS The cost is that a link which was cut for a moment is gone round for 6 to 12 s.
+Afterwards no write took over 0.5 s in those seeds, or in 150 others. In 2 of the 300, two requests failed in the first 0.2 s after the grace period, since loss is still
+found only by its effects. A lossy zone is not helped: 6 of 60 seeds had a failure before and 9 after, all in the first 0.4 s. The cost is that a link which was cut for a moment is gone round for 6 to 12 s.
 
 **Two hung disks.** With all of a partition's servers up, writes ended unknown for as long as two of its disks hung. Now a disk that has hung for 5 s, which is a
 write's time-out, does not count towards the majority (`with_two_disks_hung_writes_are_refused`). Disks that share a host stall together for a moment, and

@@ -70,6 +70,7 @@ type settings struct {
 	oddBatches     bool
 	requireWitness bool
 	once           bool
+	losePartition  bool
 	parts          string
 	repeatFor      time.Duration
 	beside         string
@@ -124,6 +125,7 @@ func (s *settings) flags() *flag.FlagSet {
 	f.StringVar(&s.data, "data", "", "also search these hard collections, or groups of them: numbers, dot, limits, large, costly, burst")
 	f.IntVar(&s.dataRate, "data-rate", 40, "searches a second in those")
 	f.BoolVar(&s.oddBatches, "odd-batches", false, "also send batches with an invalid item, with an id twice, and of the largest size")
+	f.BoolVar(&s.losePartition, "lose-partition", false, "at the end, empty all three disks of a partition, and rescue the rest of its collection")
 	f.BoolVar(&s.once, "once", false, "deal each fault once, in the order given and for all of -hold, and then end")
 	f.StringVar(&s.parts, "parts", "safety,time", "promises: safety, time, or the names of parts")
 	f.DurationVar(&s.repeatFor, "repeat-for", 0, "promises: for this long, keep beginning the parts that judge safety again, with further seeds")
@@ -218,7 +220,7 @@ func onCluster(s *settings, script func(*recording, *faults.Injector) error) err
 	if err != nil {
 		return err
 	}
-	r.readOnlyKey, r.nodes = c.ReadOnlyKey, c.Nodes
+	r.readOnlyKey, r.nodes, r.placements = c.ReadOnlyKey, c.Nodes, c.Placements
 	clients := faults.Clients{Heat: r.loads[0].Heat, Burst: r.loads[0].Burst, Export: r.exportThrough, Imitate: r.imitate}
 	if err := script(r, &faults.Injector{Cluster: c, Log: r.log, Seed: s.seed, Hold: s.hold, Calm: s.calm, Clients: clients}); err != nil {
 		return err

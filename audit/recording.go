@@ -27,8 +27,9 @@ type recording struct {
 	log         *history.Log
 	loads       []*load.Load // of the imported collection, and of the one created empty
 	sets        []*datasets.Set
-	nodes       []*cluster.Node // of a local cluster
-	stuck       bool            // the cluster has failed to recover, which is a breach already
+	nodes       []*cluster.Node                     // of a local cluster
+	stuck       bool                                // the cluster has failed to recover, which is a breach already
+	placements  func() ([]cluster.Placement, error) // of a local cluster
 	exportsMu   sync.Mutex
 	exports     []export
 	transients  *lifecycle.Clients
@@ -182,6 +183,11 @@ func (r *recording) finish() error {
 	r.restoreBackups()
 	if !r.timely { // it is slow, and only memory is judged
 		r.burstOfCostly()
+	}
+	if r.losePartition && !r.stuck {
+		if err := r.rescue(); err != nil {
+			r.log.Mishap(history.RevivalPromise, "with no replica left: "+err.Error())
+		}
 	}
 	r.noteUsage()
 	return r.log.Close()

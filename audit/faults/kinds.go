@@ -115,6 +115,12 @@ var Drills = []Kind{
 	{"revive-in-rebuild", twoAreFew, reviveInRebuild},
 	{"revive-founders", nothing, reviveFounders},
 	{"upgrade", oldBuild, upgrade},
+	{"rollback-beside-dead", twoAreFew, rolledBackBesideDead},
+	{"rollback-to-absence", twoAreFew, rolledBackToAbsence},
+	{"return-beside-dead", spareServer, returnBesideDead},
+	{"forgotten-flags", nothing, forgottenFlags},
+	{"two-hung-disks", ownDisks, twoHungDisks},
+	{"loss-and-restart", twoAreFew, lossAndRestart},
 }
 
 // Select looks up names with commas between. "all" is every fault that the cluster allows, and

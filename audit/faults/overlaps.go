@@ -219,3 +219,24 @@ func killEachZone(s *strike) {
 		s.awaitWhole()
 	}
 }
+
+// twoHungDisks leaves a partition with three servers that run, and one disk that works.
+func twoHungDisks(s *strike) {
+	for _, node := range s.anyMajority() {
+		s.try(node.Disk.Hang())
+	}
+	s.hold()
+}
+
+// lossAndRestart restarts all other servers while a partition has no majority.
+func lossAndRestart(s *strike) {
+	down := s.anyMajority()
+	s.kill(down...)
+	s.clients.Burst(150)
+	time.Sleep(2 * dropWithin)
+	s.kill(s.victims(s.others(down...)...)...)
+	for _, node := range s.others(down...) {
+		s.try(node.Start())
+	}
+	s.hold(down...)
+}

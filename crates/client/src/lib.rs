@@ -130,7 +130,8 @@ impl Client {
             .try_into()
     }
 
-    /// The points with these ids. Absent ids are left out.
+    /// The points with these ids. Absent ids are left out, and so are those of a partition that an
+    /// operator has given up for lost. [`list_ids`](Self::list_ids) fails if there is one.
     pub async fn get(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<StoredPoint>> {
         let request = proto::IdsRequest { collection: collection.to_owned(), ids };
         Ok(call!(self, get(request), Always, READ_TIMEOUT)?.points)

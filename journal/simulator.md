@@ -145,6 +145,9 @@ The check of zones excuses the removal of a voter whose replica is lost, and too
 been wiped, rebuilt, and then given its first disk back holds a replica of an earlier member, and the voter is lost all the same. The check now
 asks for the voter's own incarnation.
 
+A seed could also hang for ever. A power cut can undo a blob's removal, and the simulated disk then had it among both its live and its freed
+blobs. Losing a write to that blob locked it twice.
+
 ## What it cannot see
 Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, and the bulk
 builder. Two disks are lost only at the end of a run, with [a revival](bug-L2-revival-that-missed-writes.md).

@@ -154,6 +154,9 @@ impl MemoryDisk {
         if let Some(names) = directory.earlier.drain(..).nth(survivor) {
             directory.names = names;
         }
+        // A blob whose removal was undone has its space again.
+        let MemoryDirectory { names, freed, .. } = directory;
+        freed.retain(|(name, file)| names.get(name).is_none_or(|live| !Arc::ptr_eq(live, file)));
         for file in directory.names.values() {
             // A file loses none, a few, half or all of its unsynced sectors. Torn writes that keep
             // nearly everything are the hardest to detect.
@@ -399,5 +402,27 @@ impl File for MemoryFile {
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::write_small_file;
+
+    /// `lose_write` locks a live blob and every freed one, so it would hang on one that was both.
+    #[test]
+    fn a_blob_that_a_power_cut_brings_back_is_no_longer_freed() {
+        let mut restored = 0;
+        for seed in 0..8 {
+            let memory = Arc::new(MemoryDisk::default());
+            write_small_file(&(memory.clone() as Arc<dyn Disk>), "blob-1", &[1]).unwrap();
+            memory.remove("blob-1").unwrap();
+            memory.cut_power(seed);
+            let directory = memory.directory.lock();
+            assert_eq!(directory.names.len() + directory.freed.len(), 1);
+            restored += directory.names.len();
+        }
+        assert!(restored > 0);
     }
 }

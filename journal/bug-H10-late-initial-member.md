@@ -32,14 +32,26 @@ digest, and its own claim passes against the proxy's.
   a heartbeat that echoes its new boot. If D was removed, the digest differs. So D holds no such proxy, and C waits.
 - If A has lost its disk, it can vote again only after a third server has heard of its new incarnation, and that one passes on no proxy of the old.
 
-A may also have added C unconfirmed, under `--without-witness D`. But then D is said to be gone, and C needs D's answer.
+**What a second look found.** The third point took two things for granted: that every addition is confirmed, and that D confirmed before C's present boot. The
+first three cases below lost a saved write, and the last forked the log. Each has a test in `proxies.rs`.
 
-**What still waits.** A cluster of three, where B cannot take C back. A second server that is down, or that has restarted since A died. A copied directory, and
-`require_witness`.
+| Case | Now |
+|---|---|
+| D has been removed, but is still in A's set. A then needs no confirmation, and yet left a proxy with the new digest. | A leaves no proxy while a server in its set is unlisted or gone. |
+| A commits D's removal, and is cut off before anyone hears of it. | No proxy counts while a server other than A and C is being drained. Whoever acknowledged the removal had learned of the drain. |
+| A restarts with `--without-witness D`, but D was only cut off, and still holds the proxy. | The first rule, and a holder passes on no proxy once it has heard a later boot of A. |
+| C acknowledges an entry to a paused A, is rolled back, and goes on by proxy. A wakes, has C confirmed, and commits the entry. | After leaving a proxy, A listens to C only once C has echoed a heartbeat from after the confirmation. |
+
+One case is left to the operator. If A is told to do without *all* of its witnesses while they are in fact running, no holder hears of that, and a
+rollback of C after A's death goes unnoticed.
+
+**What still waits.** A cluster of three, where B cannot take C back. A second server that is down, that is being drained, or that has restarted since A died. A
+copied directory, and `require_witness`.
 
 **Tests.** `consensus/src/tests/proxies.rs`, `a_late_initial_member_that_restarts_makes_a_majority`, and
 `a_volume_that_is_rolled_back_after_a_long_absence_never_loses_a_write`. Each of six checks was taken out in turn, and a test failed each time: the giving up,
 the position and the echo of a heartbeat, the digest, the claim, and the need for every server. All three random tests of rollbacks passed on 1,200 fresh
 seeds, of which the one that goes back and forth takes every second.
 
-**Cost.** Two fields of a heartbeat in format 4, of about 50 bytes each, which are set only while a server is silent. Speed was not measured.
+**Cost.** Two fields of a heartbeat in format 4, of about 50 bytes each, which are set only while a server is silent. A server that was dropped is listened to
+up to two heartbeats later when it returns. Speed was not measured.

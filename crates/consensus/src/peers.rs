@@ -119,7 +119,11 @@ impl Peers {
 
     /// The cluster's other servers, or every peer if the host has not listed them.
     pub fn listed(&self) -> impl Iterator<Item = ServerId> {
-        self.servers().filter(|id| self.listed.as_ref().is_none_or(|listed| listed.contains(id)))
+        self.servers().filter(|&server| self.is_listed(server))
+    }
+
+    pub fn is_listed(&self, server: ServerId) -> bool {
+        self.listed.as_ref().is_none_or(|listed| listed.contains(&server))
     }
 
     /// A digest of the cluster's servers, once the host has listed them.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
 
 use crate::peers::Peers;
-use crate::witness::{Claim, Incarnation, Witness};
+use crate::witness::{BootId, Claim, Incarnation, Witness};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Proxy {
@@ -30,7 +30,8 @@ pub(crate) struct Proxy {
 /// The proxies that peers have left with this server.
 #[derive(Debug, Default)]
 pub(crate) struct HeldProxies {
-    by_author: BTreeMap<ServerId, Proxy>,
+    /// Each with the boot of its author that left it.
+    by_author: BTreeMap<ServerId, (BootId, Proxy)>,
     /// Where each peer's log stood when it last asked this server to confirm an addition.
     asked_at: BTreeMap<(ServerId, Incarnation), u64>,
 }
@@ -41,7 +42,7 @@ impl HeldProxies {
     pub fn hear(&mut self, author: ServerId, claim: Claim, proxy: Option<Proxy>) {
         if self.asked_at.get(&(author, claim.incarnation)).is_none_or(|&at| at <= claim.synced) {
             self.by_author.remove(&author);
-            self.by_author.extend(proxy.map(|proxy| (author, proxy)));
+            self.by_author.extend(proxy.map(|proxy| (author, (claim.boot_id, proxy))));
         }
     }
 
@@ -52,14 +53,16 @@ impl HeldProxies {
         *asked_at = claim.synced.max(*asked_at);
     }
 
-    /// The proxy to pass on to `absent`. An author that has lost its disk is bound by none.
+    /// The proxy to pass on to `absent`. An author that has restarted since is bound by none, since it
+    /// may have lost its disk, or been told to do without a witness.
     pub fn held_for(&self, absent: ServerId, peers: &Peers, witness: &Witness) -> Option<Proxy> {
-        self.by_author.values().copied().find(|proxy| {
+        let is_valid = |&&(boot_id, proxy): &&(BootId, Proxy)| {
             proxy.absent == absent
                 && Some(proxy.servers) == peers.digest_of_servers()
                 && !peers.is_heard(proxy.author)
-                && witness.newest_claim(proxy.author).map(|claim| claim.incarnation)
-                    == Some(proxy.incarnation)
-        })
+                && witness.newest_claim(proxy.author).map(|new| (new.incarnation, new.boot_id))
+                    == Some((proxy.incarnation, boot_id))
+        };
+        self.by_author.values().find(is_valid).map(|&(_, proxy)| proxy)
     }
 }

@@ -150,6 +150,8 @@ pub struct RequiredWitnesses {
     pub is_incomplete: bool,
     /// A peer may know of servers that the host has not listed, so a wait for all cannot end.
     pub may_lack_servers: bool,
+    /// These are being drained, so a server that is down may know that they have been removed.
+    pub draining: BTreeSet<ServerId>,
     /// An operator has said to do without these, at the risk that the disk is old.
     pub waived: BTreeSet<ServerId>,
     /// An operator has asked for a revival, and so expects witnesses to have lost their disks.
@@ -206,9 +208,12 @@ impl Probation {
     /// Whether every other server of the cluster has vouched, and holds the same proxy of `witness`.
     fn is_vouched_for_by_proxy(&self, witness: ServerId, peers: &Peers) -> bool {
         let Some(proxy) = self.proxies.values().find(|p| p.author == witness) else { return false };
+        let holds = |peer| {
+            self.proxies.get(&peer) == Some(proxy) && !self.required.draining.contains(&peer)
+        };
         !self.required.may_lack_servers
             && peers.digest_of_servers() == Some(proxy.servers)
-            && peers.listed().all(|peer| peer == witness || self.proxies.get(&peer) == Some(proxy))
+            && peers.listed().all(|peer| peer == witness || holds(peer))
     }
 
     pub fn forget_removed(&mut self, is_removed: impl Fn(ServerId) -> bool) {

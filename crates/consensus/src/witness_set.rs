@@ -14,8 +14,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trellis_types::ServerId;
 use trellis_types::format::FormatVersion;
+use trellis_types::{Moment, ServerId};
 
 use crate::effects::Effects;
 use crate::log::{LogBatcher, LogRecord};
@@ -81,6 +81,10 @@ pub(crate) struct WitnessSet {
     idle_ticks: BTreeMap<ServerId, u32>,
     /// Messages from pending witnesses since the last tick.
     early: Vec<GroupEnvelope>,
+    /// The servers about which this boot has left a proxy, each with the first tick since then at
+    /// which it was confirmed. Until it echoes a later heartbeat, its messages may be from a boot whose
+    /// successor has gone on by the proxy.
+    proxied: BTreeMap<ServerId, Option<Moment>>,
     /// Witnesses that the cluster has removed, or that an operator does without.
     pub gone: BTreeSet<ServerId>,
 }
@@ -100,11 +104,26 @@ impl WitnessSet {
     }
 
     /// A silent server that the replicas do not listen to, and would not after a restart either.
+    ///
+    /// There is none unless only a listed server could confirm its return. So no witness may be
+    /// unlisted, or gone, which makes a confirmation needless.
     pub fn absent(&self, peers: &Peers, log: &LogBatcher) -> Option<ServerId> {
         let is_synced =
             !self.is_unlogged && self.logged_in.is_none_or(|batch| log.is_synced(batch));
-        let list = self.list.as_ref().filter(|_| is_synced)?;
+        let is_bound = |(id, _)| peers.is_listed(id) && !self.gone.contains(&id);
+        let list = self.list.as_ref().filter(|list| is_synced && list.all().all(is_bound))?;
         peers.listed().find(|&server| !list.contains(server) && !peers.is_heard(server))
+    }
+
+    pub fn note_proxy(&mut self, absent: ServerId) {
+        self.proxied.insert(absent, None);
+    }
+
+    /// `server` has heard the heartbeat that this boot sent at `sent`.
+    pub fn hear_echo(&mut self, server: ServerId, sent: Moment) {
+        if matches!(self.proxied.get(&server), Some(&Some(confirmed)) if confirmed <= sent) {
+            self.proxied.remove(&server);
+        }
     }
 
     /// Returns a message for a replica if its sender is a confirmed witness. Otherwise this begins
@@ -120,7 +139,7 @@ impl WitnessSet {
         };
         let Some(list) = self.list.as_ref().filter(|_| !is_harmless) else { return Some(envelope) };
         self.idle_ticks.remove(&sender);
-        if list.confirmed.contains_key(&sender) {
+        if list.confirmed.contains_key(&sender) && !self.proxied.contains_key(&sender) {
             return Some(envelope);
         }
         self.add(sender, peers);
@@ -177,8 +196,13 @@ impl WitnessSet {
     }
 
     /// Repeats the request for a confirmation, in case it or its reply was lost.
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, now: Moment) {
         self.early.clear();
+        for (server, confirmed) in &mut self.proxied {
+            if self.list.as_ref().is_some_and(|list| list.confirmed.contains_key(server)) {
+                confirmed.get_or_insert(now);
+            }
+        }
         self.pending_ticks = if self.addition.is_some() { self.pending_ticks + 1 } else { 0 };
         if let Some(addition) = &mut self.addition {
             addition.is_asked = false;

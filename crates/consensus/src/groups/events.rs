@@ -60,7 +60,8 @@ impl Groups {
     }
 
     fn hear_proxies(&mut self, from: ServerId, claim: Claim, heartbeat: &ServerHeartbeat) {
-        if heartbeat.echo.is_some_and(|echo| echo.sent.boot_id == self.boot_id) {
+        if let Some(echo) = heartbeat.echo.filter(|echo| echo.sent.boot_id == self.boot_id) {
+            self.witnesses.hear_echo(from, echo.sent.at);
             self.proxies.hear(from, claim, heartbeat.proxy.as_deref().copied());
         }
         let own = self.claim();
@@ -277,7 +278,7 @@ impl Groups {
                 self.effects.log.leap();
             }
         }
-        self.witnesses.tick();
+        self.witnesses.tick(now);
 
         let incarnation_of =
             |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.incarnation);
@@ -432,6 +433,9 @@ impl Groups {
         let mut heartbeats =
             self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait, self.effects.format);
         let proxy = (!heartbeats.is_empty()).then(|| self.own_proxy()).flatten();
+        if let Some(proxy) = proxy {
+            self.witnesses.note_proxy(proxy.absent);
+        }
         for (&to, heartbeat) in &mut heartbeats {
             heartbeat.proxy = proxy.map(Box::new);
             heartbeat.held_proxy =

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use trellis_types::ServerId;
+
 use super::cluster::{Cluster, GROUP, ids, ms};
 use super::host::Disk;
+use crate::{RequiredWitnesses, Urgency};
 
 /// Longer than a silent witness is kept.
 const LONG: Duration = ms(13_000);
@@ -107,4 +110,117 @@ fn a_proxy_ends_when_its_author_takes_the_server_back() {
         cluster.keep("it waits", LONG, |c| !c.groups(2).is_admitted());
         assert_eq!(cluster.try_write(GROUP, LONG), None);
     }
+}
+
+impl Cluster {
+    /// Server 2 has long been cut off, and server 0 has 1 and 3 for witnesses.
+    fn with_one_cut_off(size: usize) -> Self {
+        let mut cluster = Self::with_group(size, &[0, 1, 2]);
+        cluster.run_for(LONG);
+        cluster.isolate(2);
+        cluster.run_for(LONG);
+        cluster
+    }
+
+    fn tell_of_removal(&mut self, server: usize, removed: usize) {
+        let staying = Vec::from_iter((0..self.servers.len()).filter(|&other| other != removed));
+        self.act(server, |process| {
+            process.groups.set_servers(&ids(&staying));
+            process.groups.require_witnesses(Default::default(), |id| id.0 as usize == removed)
+        });
+    }
+
+    /// Server 0 saves a write with server 2 while nobody else hears either. It then dies, and the
+    /// volume of server 2 is rolled back.
+    fn save_unheard_and_roll_back(&mut self) {
+        let old = self.servers[2].disk.clone();
+        self.cuts.clear();
+        let others = Vec::from_iter((1..self.servers.len()).filter(|&server| server != 2));
+        [0, 2].into_iter().for_each(|server| self.cut(server, &others));
+        self.run_for(ms(3000));
+        self.write();
+        self.hang_up(0);
+        self.restart_with(2, old);
+        self.cuts.clear();
+    }
+}
+
+/// A server with a removed witness needs nobody to confirm an addition.
+#[test]
+fn a_server_leaves_no_proxy_while_it_has_a_witness_that_was_removed() {
+    for size in [4, 5, 9] {
+        let mut cluster = Cluster::with_one_cut_off(size);
+        for server in (0..size).filter(|server| ![2, 3].contains(server)) {
+            cluster.tell_of_removal(server, 3);
+        }
+        cluster.run_for(ms(1000));
+        cluster.hang_up(3);
+        cluster.save_unheard_and_roll_back();
+        cluster.tell_of_removal(2, 3);
+        cluster.assert_waits(2, &[0]);
+    }
+}
+
+/// Server 0 commits the removal, and is cut off before it can say so.
+#[test]
+fn no_proxy_counts_while_its_author_may_be_alone_in_knowing_of_a_removal() {
+    for size in [4, 5, 9] {
+        let mut cluster = Cluster::with_one_cut_off(size);
+        cluster.isolate(0);
+        cluster.tell_of_removal(0, 3);
+        cluster.save_unheard_and_roll_back();
+        let required = RequiredWitnesses { draining: [ServerId(3)].into(), ..Default::default() };
+        cluster.act(2, |process| process.groups.require_witnesses(required, |_| false));
+        cluster.assert_waits(2, &[0]);
+    }
+}
+
+/// The witness that an operator does without was only cut off, and still holds the earlier proxy. The
+/// other hears only the first packet of the new boot, or many.
+#[test]
+fn a_proxy_ends_when_its_author_restarts_to_do_without_a_witness() {
+    for heard_for_ms in [0, 3000] {
+        let mut cluster = Cluster::with_one_cut_off(4);
+        cluster.isolate(3);
+        cluster.kill(0);
+        cluster.start(0);
+        cluster.do_without(0, &[3]);
+        cluster.run_for(ms(heard_for_ms));
+        cluster.cuts.insert((0, 1));
+        cluster.run_for(ms(10));
+        cluster.save_unheard_and_roll_back();
+        cluster.assert_waits(2, &[0]);
+    }
+}
+
+/// Server 2 acknowledges an entry, and is then rolled back and goes on by proxy. Server 0 has been
+/// paused, and reads the acknowledgement only once it has had the return of server 2 confirmed.
+#[test]
+fn an_author_does_not_count_what_a_boot_said_that_ended_before_the_proxy_did() {
+    let mut cluster = Cluster::with_one_cut_off(4);
+    let old = cluster.servers[2].disk.clone();
+    cluster.isolate(0);
+    cluster.cuts.remove(&(0, 2));
+    cluster.wiretap = Some(Vec::new());
+    let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+    cluster.run_for(ms(150));
+    let sent = cluster.wiretap.take().unwrap();
+    let late = Vec::from_iter(sent.into_iter().filter(|sent| (sent.0, sent.1) == (2, 0)));
+    cluster.freeze(0, ms(5000));
+
+    cluster.restart_with(2, old);
+    cluster.cuts.clear();
+    cluster.isolate(0);
+    assert!(cluster.write() < ms(4000));
+    cluster.wait_until("it wakes", |c| c.is_running(0));
+    cluster.cuts.retain(|&link| link != (0, 3) && link != (3, 0));
+    for _ in 0..10 {
+        cluster.cuts.remove(&(2, 0));
+        late.iter().cloned().for_each(|(from, to, bytes)| cluster.transmit(from, to, bytes));
+        cluster.cuts.insert((2, 0));
+        cluster.run_for(ms(50));
+    }
+    assert!(cluster.status(0).unwrap().applied < index);
+    cluster.cuts.clear();
+    cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
 }

@@ -110,6 +110,7 @@ impl Witnesses {
             is_incomplete: !awaited_addresses.is_empty()
                 || newer().any(|&(_, requires_witness)| requires_witness),
             may_lack_servers: newer().next().is_some(),
+            draining: metadata.draining.clone(),
             waived: config.without_witnesses.iter().copied().filter(is_waived).collect(),
             expects_lost_disks: self.waivers.contains(&Waiver::LostDisks),
         };

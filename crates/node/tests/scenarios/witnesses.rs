@@ -211,6 +211,30 @@ fn a_server_that_waits_for_a_dead_witness_is_given_no_replicas() {
     }
 }
 
+/// The dead server might be alone in knowing that a draining one has been removed. The drain is held up
+/// by a partition that has no majority.
+#[test]
+fn a_dead_witness_vouches_by_proxy_unless_another_server_is_being_drained() {
+    for drained in [None, Some(3), Some(4), Some(5)] {
+        let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+        cluster.create();
+        cluster.ask("a", Request::Create(Settings { name: "on-d-e-f".into(), ..settings() }));
+        cluster.run_for(3);
+        let disk = cluster.kill("f");
+        cluster.run_for(LONG_DEAD_S);
+        cluster.kill("e");
+        if let Some(server) = drained.map(ServerId) {
+            let reply = cluster.ask("a", Request::Change(MetadataCommand::Drain(server)));
+            assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
+        }
+        cluster.run_for(2);
+        cluster.start("f", config("f"), disk);
+        cluster.run_for(2);
+        let groups = cluster.hosts["f"].node.inspect().unwrap().0;
+        assert_eq!(groups.is_admitted(), drained != Some(3), "{drained:?}");
+    }
+}
+
 /// The flag is first given while server a is up, or while it is down and has yet to return.
 #[test]
 fn a_forgotten_without_witness_lets_no_old_disk_through() {

@@ -34,7 +34,8 @@ pub enum Envelope {
     Messages(Header),
     /// Pass the bytes that follow on to this server, which the sender cannot reach.
     Relay(ServerId, Channel),
-    /// A `Messages` envelope follows, which came through a relay.
+    /// A `Messages` envelope follows, which came through a relay. Or a `Cookie` does, by which a lone
+    /// server finds its own names in its `join` list.
     Relayed,
     /// The answer to a join request from a build that cannot read the cluster's format. It names
     /// that format.

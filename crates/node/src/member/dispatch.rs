@@ -10,7 +10,7 @@ use trellis_consensus::{GroupEvent, Output as Event};
 use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
-use super::{Member, MemberEnding, admission, growth, metadata_voter};
+use super::{Member, MemberEnding, admission, growth, lone_disk, metadata_voter};
 use crate::job::JobResult;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
 use crate::{Done, Error, Input, Output, Reply, Request, RequestId};
@@ -63,14 +63,22 @@ impl Member {
 
     fn handle_envelope(&mut self, mut bytes: &[u8]) {
         match format::take(&mut bytes) {
+            // After a restart, a call from a server that the disk does not list would stop this one.
+            Ok(Envelope::JoinRequest { .. })
+                if self.lone_disk.is_alone(&self.cx) && self.gossip.is_unsaved() => {}
             Ok(Envelope::JoinRequest { server, cookie }) => {
-                self.witnesses.hear_joiner(&mut self.cx, &server.endpoint);
+                self.witnesses.stop_awaiting(&mut self.cx, &server.endpoint);
                 admission::handle_join_request(&mut self.cx, &mut self.changes, server, cookie)
             }
             Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, true),
             Ok(Envelope::Relay(to, channel)) => self.cx.messenger.relay(to, channel, bytes),
             Ok(Envelope::Relayed) => match format::take(&mut bytes) {
                 Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, false),
+                Ok(Envelope::Cookie(cookie)) => {
+                    if let Some(name) = lone_disk::own_name(&self.cx, cookie) {
+                        self.witnesses.stop_awaiting(&mut self.cx, &name);
+                    }
+                }
                 Ok(_) => {}
                 Err(error) => self.cx.report_unreadable("a relayed message", &error),
             },

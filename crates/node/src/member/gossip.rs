@@ -50,6 +50,10 @@ impl Gossip {
         cx.metadata.version >= self.newest_heard
     }
 
+    pub fn is_unsaved(&self) -> bool {
+        self.is_unsaved
+    }
+
     pub fn hear_of_version(&mut self, cx: &mut MemberContext, holder: ServerId, version: u64) {
         self.newest_heard = self.newest_heard.max(version);
         if version > self.newest.version && cx.now >= self.ask_at {

@@ -14,7 +14,8 @@ use trellis_consensus::Incarnation;
 use trellis_types::Moment;
 
 use super::MemberContext;
-use crate::wire::Header;
+use crate::wire::{self, Envelope, Header, cookie_of};
+use crate::{Channel, Output};
 
 const COMPLAIN_FIRST_AFTER: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
@@ -42,9 +43,14 @@ impl LoneDisk {
         }
     }
 
+    /// Whether the server began alone, and has yet to hear from one that it has admitted.
+    pub fn is_alone(&self, cx: &MemberContext) -> bool {
+        self.incarnation == Some(cx.groups.incarnation())
+    }
+
     /// Notes an envelope from this cluster, before it is acted on. Returns whether the server must stop.
     pub fn is_forked_from(&mut self, cx: &MemberContext, header: &Header) -> bool {
-        if self.incarnation != Some(cx.groups.incarnation()) {
+        if !self.is_alone(cx) {
             return false;
         }
         if !self.is_outgrown && cx.metadata.servers.contains_key(&header.from) {
@@ -65,6 +71,21 @@ impl LoneDisk {
             tracing::warn!("{warning}");
         }
     }
+}
+
+/// The list may have this server itself, under another name. So each awaited address is sent its
+/// cookie, wrapped in a way that every other server ignores.
+pub fn seek_own_names(cx: &mut MemberContext) {
+    for to in cx.awaited_addresses.iter().cloned() {
+        let cookie = Envelope::Cookie(cookie_of(cx.metadata.cluster, &to));
+        let message = [Envelope::Relayed, cookie].map(|part| wire::encode(&part)).concat().into();
+        cx.outputs.push(Output::Send { to, channel: Channel::Control, message, is_urgent: false });
+    }
+}
+
+/// The awaited address at which such a cookie has reached this server.
+pub fn own_name(cx: &MemberContext, cookie: u64) -> Option<Endpoint> {
+    cx.awaited_addresses.iter().find(|name| cookie_of(cx.metadata.cluster, name) == cookie).cloned()
 }
 
 pub fn warning(cx: &MemberContext) -> Option<String> {

@@ -319,6 +319,7 @@ impl Member {
         self.scrub.read_on(cx, &self.replicas);
         leadership::return_leaderships(cx);
         self.addresses.seek_silent_peers(cx);
+        lone_disk::seek_own_names(cx);
         self.lone_disk.complain_if_waiting(cx);
         self.changes.describe_self(cx);
         self.balancer.plan(cx, &mut self.changes);

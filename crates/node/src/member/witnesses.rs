@@ -89,8 +89,8 @@ impl Witnesses {
         }
     }
 
-    /// Notes that the server at this address has no data, and so can say nothing of this one's disk.
-    pub fn hear_joiner(&self, cx: &mut MemberContext, address: &Endpoint) {
+    /// Notes that the server at this address has no data, or is this one, and so is no witness.
+    pub fn stop_awaiting(&self, cx: &mut MemberContext, address: &Endpoint) {
         if cx.awaited_addresses.remove(address) {
             self.require(cx);
         }

@@ -30,6 +30,8 @@ pub struct Cluster {
     pub sent: Vec<Bytes>,
     /// Broken links: messages from the first address to the second are lost.
     pub cuts: Vec<(&'static str, &'static str)>,
+    /// A second name for the server at an address.
+    pub alias: Option<(&'static str, &'static str)>,
     /// A message that contains this text is lost.
     pub lost_text: Option<&'static str>,
     /// A server whose jobs never finish from now on, as if its disk hung.
@@ -114,6 +116,8 @@ impl Cluster {
     }
 
     pub fn give(&mut self, address: &str, input: Input) {
+        let address =
+            self.alias.filter(|alias| alias.0 == address).map_or(address, |alias| alias.1);
         if let Some(host) = self.hosts.get_mut(address) {
             host.node.handle(input, self.now);
         }

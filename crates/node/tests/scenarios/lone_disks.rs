@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use trellis_cluster::Settings;
-use trellis_node::{Config, Failure, Reply, Request, WriteOutcome};
-use trellis_store::MemoryDisk;
+use trellis_node::{Config, Failure, Input, Reply, Request, WriteOutcome};
+use trellis_store::{Faults, MemoryDisk};
 use trellis_types::CollectionId;
 
 use crate::cluster::{Cluster, config, settings, upsert};
@@ -101,6 +101,41 @@ fn a_lone_server_that_has_restarted_and_saved_writes_can_still_grow() {
     ["b", "c"].iter().for_each(|at| grown.cluster.start(at, config(at), Arc::default()));
     ALL.iter().for_each(|address| grown.cluster.until_ready(address));
     assert_eq!(grown.cluster.stored("c", grown.collection), [0, 2]);
+}
+
+/// Older builds founded a cluster with such a list.
+#[test]
+fn a_lone_server_does_not_wait_for_itself_under_another_name() {
+    for (join, goes_on) in [(&["alias"][..], true), (&["alias", "b"], false)] {
+        let mut grown = Grown::new();
+        grown.cluster.alias = Some(("alias", "a"));
+        let join = join.iter().map(|&address| address.into()).collect();
+        grown.start_old(Config { join, ..config("a") }, 3);
+        assert_eq!(grown.is_ready(), goes_on);
+    }
+}
+
+#[test]
+fn a_lone_server_that_grows_while_its_disk_is_full_is_not_taken_for_an_old_one() {
+    let mut grown = Grown::new();
+    grown.start_old(config("a"), 3);
+    assert_eq!(grown.cluster.write("a", grown.collection, upsert(2)), WriteOutcome::Saved);
+    grown.old.set_faults(Faults { full: true, ..Faults::default() });
+    grown.cluster.start("b", config("b"), Arc::default());
+    grown.cluster.run_for(3);
+    grown.cluster.sent.clear();
+    grown.cluster.run_for(1);
+    // It is called before it has replayed its log.
+    grown.start_old(config("a"), 0);
+    for message in std::mem::take(&mut grown.cluster.sent) {
+        grown.cluster.give("a", Input::Message(message));
+    }
+    grown.cluster.run_for(3);
+    assert!(grown.cluster.hosts["a"].node.failure().is_none());
+
+    grown.old.set_faults(Faults::default());
+    ["a", "b"].iter().for_each(|address| grown.cluster.until_ready(address));
+    assert_eq!(grown.cluster.stored("b", grown.collection), [0, 2]);
 }
 
 /// Each start moves the log on, in the end further than it had got in the cluster.

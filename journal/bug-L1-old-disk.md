@@ -73,8 +73,8 @@ position passed the one that they remembered, and they vouched for it.
   may have a write or a change of metadata from any boot but the first, it exits before it says a word. Otherwise it is rebuilt.
 - **A server's position leaps when it first logs a set of witnesses**, and a lone disk's never does.
 
-A second look found two honest servers that these guards stopped. One waited for itself, since its list had it under another name, as older builds
-allowed. It now sends each awaited address a cookie, and knows the one that comes back. The other had welcomed a second server while its disk was too
+A second look found two honest servers that these guards stopped. One waited for itself, since its list had it under another name.
+It now sends each awaited address a cookie, and knows the one that comes back. The other had welcomed a second server while its disk was too
 full to save the metadata, and exited when that one called after a restart. A lone server now welcomes nobody until the metadata is saved. No drain
 leaves fewer than three servers, so a cluster never becomes lone again.
 

@@ -103,7 +103,6 @@ fn a_lone_server_that_has_restarted_and_saved_writes_can_still_grow() {
     assert_eq!(grown.cluster.stored("c", grown.collection), [0, 2]);
 }
 
-/// Older builds founded a cluster with such a list.
 #[test]
 fn a_lone_server_does_not_wait_for_itself_under_another_name() {
     for (join, goes_on) in [(&["alias"][..], true), (&["alias", "b"], false)] {

@@ -40,7 +40,7 @@ first three cases below lost a saved write, and the last forked the log. Each ha
 | D has been removed, but is still in A's set. A then needs no confirmation, and yet left a proxy with the new digest. | A leaves no proxy while a server in its set is unlisted or gone. |
 | A commits D's removal, and is cut off before anyone hears of it. | No proxy counts while a server other than A and C is being drained. Whoever acknowledged the removal had learned of the drain. |
 | A restarts with `--without-witness D`, but D was only cut off, and still holds the proxy. | The first rule, and a holder passes on no proxy once it has heard a later boot of A. |
-| C acknowledges an entry to a paused A, is rolled back, and goes on by proxy. A wakes, has C confirmed, and commits the entry. | After leaving a proxy, A listens to C only once C has echoed a heartbeat from after the confirmation. |
+| C acknowledges an entry to a paused A, is rolled back, and goes on by proxy. A wakes, has C confirmed, and commits the entry. | After leaving a proxy, A listens to C only once C has answered a request from after the confirmation. |
 
 One case is left to the operator. If A is told to do without *all* of its witnesses while they are in fact running, no holder hears of that, and a
 rollback of C after A's death goes unnoticed.
@@ -54,4 +54,5 @@ the position and the echo of a heartbeat, the digest, the claim, and the need fo
 seeds, of which the one that goes back and forth takes every second.
 
 **Cost.** Two fields of a heartbeat in format 4, of about 50 bytes each, which are set only while a server is silent. A server that was dropped is listened to
-up to two heartbeats later when it returns. Speed was not measured.
+a round trip and a sync later when it returns. A first version took up to two heartbeats, and
+then a server that restarted on a full disk was found slow before it had ever had a lease. Speed was not measured.

@@ -14,8 +14,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use trellis_types::ServerId;
 use trellis_types::format::FormatVersion;
-use trellis_types::{Moment, ServerId};
 
 use crate::effects::Effects;
 use crate::log::{LogBatcher, LogRecord};
@@ -81,10 +81,10 @@ pub(crate) struct WitnessSet {
     idle_ticks: BTreeMap<ServerId, u32>,
     /// Messages from pending witnesses since the last tick.
     early: Vec<GroupEnvelope>,
-    /// The servers about which this boot has left a proxy, each with the first tick since then at
-    /// which it was confirmed. Until it echoes a later heartbeat, its messages may be from a boot whose
-    /// successor has gone on by the proxy.
-    proxied: BTreeMap<ServerId, Option<Moment>>,
+    /// The servers about which this boot has left a proxy. Each must answer a request that was made
+    /// after it was confirmed again. Until then its messages may be from a boot whose successor has gone
+    /// on by the proxy.
+    proxied: BTreeMap<ServerId, Option<Addition>>,
     /// Witnesses that the cluster has removed, or that an operator does without.
     pub gone: BTreeSet<ServerId>,
 }
@@ -117,13 +117,6 @@ impl WitnessSet {
 
     pub fn note_proxy(&mut self, absent: ServerId) {
         self.proxied.insert(absent, None);
-    }
-
-    /// `server` has heard the heartbeat that this boot sent at `sent`.
-    pub fn hear_echo(&mut self, server: ServerId, sent: Moment) {
-        if matches!(self.proxied.get(&server), Some(&Some(confirmed)) if confirmed <= sent) {
-            self.proxied.remove(&server);
-        }
     }
 
     /// Returns a message for a replica if its sender is a confirmed witness. Otherwise this begins
@@ -196,15 +189,10 @@ impl WitnessSet {
     }
 
     /// Repeats the request for a confirmation, in case it or its reply was lost.
-    pub fn tick(&mut self, now: Moment) {
+    pub fn tick(&mut self) {
         self.early.clear();
-        for (server, confirmed) in &mut self.proxied {
-            if self.list.as_ref().is_some_and(|list| list.confirmed.contains_key(server)) {
-                confirmed.get_or_insert(now);
-            }
-        }
         self.pending_ticks = if self.addition.is_some() { self.pending_ticks + 1 } else { 0 };
-        if let Some(addition) = &mut self.addition {
+        for addition in self.addition.iter_mut().chain(self.proxied.values_mut().flatten()) {
             addition.is_asked = false;
         }
     }
@@ -265,23 +253,38 @@ impl WitnessSet {
                 self.addition = Some(Addition { batch, token, is_asked: false });
             }
         }
+        // The packet that carries a request also carries the position that is to be saved.
+        let request = |witness, token| GroupEnvelope {
+            group: trellis_types::PartitionId(0),
+            from: MemberId::outside_witness(me),
+            to: MemberId::outside_witness(witness),
+            message: GroupMessage::WitnessFromOutside(token, Vec::new()),
+        };
+        for (&server, check) in self.proxied.iter_mut() {
+            if list.confirmed.contains_key(&server) {
+                let batch = effects.log.next_batch();
+                let token = boot_id.draw("proxied").wrapping_add(batch);
+                let check = check.get_or_insert(Addition { batch, token, is_asked: false });
+                if !std::mem::replace(&mut check.is_asked, true) {
+                    effects.send(request(server, check.token));
+                }
+            }
+        }
         let Some(addition) = &mut self.addition else { return };
         if effects.log.is_synced(addition.batch) && !std::mem::replace(&mut addition.is_asked, true)
         {
-            // The packet that carries the request also carries the position that is to be saved.
             for &witness in list.confirmed.keys() {
-                effects.send(GroupEnvelope {
-                    group: trellis_types::PartitionId(0),
-                    from: MemberId::outside_witness(me),
-                    to: MemberId::outside_witness(witness),
-                    message: GroupMessage::WitnessFromOutside(addition.token, Vec::new()),
-                });
+                effects.send(request(witness, addition.token));
             }
         }
     }
 
     /// `witness` has saved this server's position. Returns the messages that were waiting for that.
     pub fn handle_saved(&mut self, witness: ServerId, token: u64) -> Vec<GroupEnvelope> {
+        if matches!(self.proxied.get(&witness), Some(Some(check)) if check.token == token) {
+            self.proxied.remove(&witness);
+            return std::mem::take(&mut self.early);
+        }
         let is_awaited = self.addition.as_ref().is_some_and(|addition| addition.token == token)
             && self.list.as_ref().is_some_and(|list| list.confirmed.contains_key(&witness));
         if !is_awaited {

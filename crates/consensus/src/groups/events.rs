@@ -60,8 +60,7 @@ impl Groups {
     }
 
     fn hear_proxies(&mut self, from: ServerId, claim: Claim, heartbeat: &ServerHeartbeat) {
-        if let Some(echo) = heartbeat.echo.filter(|echo| echo.sent.boot_id == self.boot_id) {
-            self.witnesses.hear_echo(from, echo.sent.at);
+        if heartbeat.echo.is_some_and(|echo| echo.sent.boot_id == self.boot_id) {
             self.proxies.hear(from, claim, heartbeat.proxy.as_deref().copied());
         }
         let own = self.claim();
@@ -278,7 +277,7 @@ impl Groups {
                 self.effects.log.leap();
             }
         }
-        self.witnesses.tick(now);
+        self.witnesses.tick();
 
         let incarnation_of =
             |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.incarnation);

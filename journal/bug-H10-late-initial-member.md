@@ -54,5 +54,7 @@ the position and the echo of a heartbeat, the digest, the claim, and the need fo
 seeds, of which the one that goes back and forth takes every second.
 
 **Cost.** Two fields of a heartbeat in format 4, of about 50 bytes each, which are set only while a server is silent. A server that was dropped is listened to
-a round trip and a sync later when it returns. A first version took up to two heartbeats, and
-then a server that restarted on a full disk was found slow before it had ever had a lease. Speed was not measured.
+a round trip and a sync later when it returns. Speed was not measured.
+
+That delay exposed a race in `full_disks_refuse_writes_and_go_on_searching`. It waited for each server to be ready as it restarted on a full disk, which the
+first is only if it gets a lease before its peers learn of the disk. It now restarts all three, and then waits for each to be ready.

@@ -15,6 +15,12 @@ Deletes were refused for good, though the third server had 114 MiB free.
 3. Below half its reserve, a server ignores the entries of each group whose majority is serving and has room without it. It fetches a
    snapshot that fits and is smaller than what it has, so it catches up once enough has been deleted.
 
+**What a review found.** At first the third fix ignored every entry, even a new leader's empty one. A server that restarted below half its
+reserve then never became ready, though nothing was being written. It now takes entries for an eighth of its free room before it stops
+(`a_server_that_restarts_far_below_its_reserve_catches_up_and_outlasts_changes_of_leader`). It also counts only on servers that vote.
+Such a server is given no leases either, so it had always been ready for a few seconds at most, and only if its first lease came before its
+peers heard of its disk. That stopped a rolling restart. It is now ready while it votes and keeps up with its leaders.
+
 **Limits.** Garbage is dropped only once the rest of its segment fits. A follower that has fallen behind stays so, with a warning, until the
 partition's live data fits in what it kept free, or it is given room. Meanwhile the partition needs both of its other servers.
 

@@ -71,7 +71,8 @@ pub(crate) struct Group {
     pub outside_witnesses: Vec<ServerId>,
     leases: Leases,
     wants_lease: bool,
-    pub declines_entries: bool,
+    /// How many more bytes of entries this replica takes from a leader, if that is limited.
+    pub allowance_bytes: Option<u64>,
     published_lease: Moment,
     timers: Timers,
     /// Present from a restart until the group has a leader.
@@ -148,7 +149,7 @@ impl Group {
             desired_version: 0,
             leases: Leases::new(durable.member, durable.checkpoint.index),
             wants_lease: true,
-            declines_entries: false,
+            allowance_bytes: None,
             published_lease: Moment::ZERO,
             timers: Timers::default(),
             vote_guard: None,
@@ -262,6 +263,11 @@ impl Group {
         LogRecord::State { group: self.id, state }
     }
 
+    pub fn is_up_to_date(&self) -> bool {
+        let of_leader = self.leader().map_or(0, |leader| self.leases.applied_by(leader));
+        self.membership.is_voter(self.me) && (1..=self.applied()).contains(&of_leader)
+    }
+
     pub fn status(&self) -> GroupStatus {
         let members = self.membership.ids().flat_map(|id| self.membership.get(id));
         let replica = |GroupMember { id, incarnation }| ReplicaStatus {
@@ -334,9 +340,7 @@ impl Group {
         }
         let refused = match message.msg_type {
             MsgAppend => {
-                effects.log.is_backlogged()
-                    || self.is_ignoring(from)
-                    || self.declines_entries && !message.entries.is_empty()
+                effects.log.is_backlogged() || self.is_ignoring(from) || !self.affords(&message)
             }
             MsgHeartbeat => self.is_ignoring(from),
             MsgTimeoutNow => !self.may_campaign(),
@@ -357,6 +361,15 @@ impl Group {
         if !refused {
             self.step(message);
         }
+    }
+
+    /// Charges an append's new entries to the allowance, or returns false if they exceed it.
+    fn affords(&mut self, append: &Message) -> bool {
+        let Some(allowance_bytes) = self.allowance_bytes else { return true };
+        let new = append.entries.iter().filter(|entry| entry.index > self.last_index());
+        let left = allowance_bytes.checked_sub(new.map(|entry| entry.data.len() as u64).sum());
+        self.allowance_bytes = left.or(self.allowance_bytes);
+        left.is_some()
     }
 
     fn step(&mut self, mut message: Message) {

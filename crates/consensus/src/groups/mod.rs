@@ -278,10 +278,16 @@ impl Groups {
         }
     }
 
-    /// Says whether the local replica ignores the entries that it is sent, as if they had been lost.
-    pub fn set_declines_entries(&mut self, group: GroupId, declines: bool) {
+    /// Whether the local replica votes, and has applied all that its leader last said it had.
+    pub fn is_up_to_date(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(Group::is_up_to_date)
+    }
+
+    /// Limits the bytes of entries that the local replica takes from now on, or lifts the limit. It
+    /// ignores the rest, as if they had been lost. A limit that is in force is not renewed.
+    pub fn limit_entries(&mut self, group: GroupId, bytes: Option<u64>) {
         if let Some(group) = self.groups.get_mut(&group) {
-            group.declines_entries = declines;
+            group.allowance_bytes = bytes.and(group.allowance_bytes.or(bytes));
         }
     }
 

@@ -292,6 +292,7 @@ impl Member {
         self.witnesses.end_lapsed_waivers(cx, &self.gossip);
         self.resource_monitor.measure_room(cx);
         self.resource_monitor.keep_last_room(cx, &self.replicas);
+        self.resource_monitor.watch_progress(cx, &self.replicas);
         self.metadata_voter.checkpoint_if_wanted(cx);
         self.replicas.checkpoint_next(cx);
         self.replicas.collect_garbage(cx, &self.transfers);

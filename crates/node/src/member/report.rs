@@ -47,6 +47,7 @@ impl Member {
             !cx.metadata.voters(id).contains(&cx.me)
                 || cx.serves(cx.me, id)
                 || had_lease_recently(id)
+                || self.resource_monitor.has_kept_up_within(id, READY_WITHOUT_LEASE, cx.now)
         };
         let serves_its_share = |open: &Open| open.layout.partitions_in_use().iter().all(is_served);
         // These conditions apply only until the server is first ready, so that later trouble with

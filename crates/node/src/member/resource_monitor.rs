@@ -1,6 +1,7 @@
 //! Watches the free disk space and memory, and finds replicas and blobs that this server no longer
 //! has to keep.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
@@ -21,6 +22,8 @@ const FIXED_BYTES_IN_HEADROOM: u64 = 4 << 20;
 /// Deletes may use the reserved room, since they are how an operator makes more, but not the last
 /// of it.
 const MIN_FREE_BYTES_FOR_DELETES: u64 = 1 << 20;
+/// A server that is down to its last room still gives that room divided by this to new entries.
+const ALLOWANCE_DIVISOR: u64 = 8;
 /// This is much longer than a leader takes to notice that it has no majority.
 const KEEP_OLD_LOGS_ON_FULL_DISK: Duration = Duration::from_secs(5);
 
@@ -33,6 +36,8 @@ pub struct ResourceMonitor {
     is_inspecting: bool,
     /// Since when the disk has been short of room while every group had a leader.
     cramped_since: Option<Moment>,
+    /// While the disk is short of room, when each replica was last up to date.
+    kept_up_at: BTreeMap<PartitionId, Moment>,
 }
 
 impl ResourceMonitor {
@@ -68,18 +73,37 @@ impl ResourceMonitor {
 
     /// One full disk stops no upserts, so they would take its last byte, and leave it no room for the
     /// checkpoints that make room. So at half its reserve it stops following the groups that can do
-    /// without it.
+    /// without it. It first takes a little more, so that it still serves after a restart or an election.
     pub fn keep_last_room(&self, cx: &mut MemberContext, replicas: &Replicas) {
         let is_last =
             self.is_short_of_room && cx.free_disk_bytes < cx.config.reserved_disk_bytes / 2;
+        let allowance_bytes =
+            cx.free_disk_bytes / ALLOWANCE_DIVISOR / replicas.all().len().max(1) as u64;
         for &id in replicas.all().keys() {
             let voters = cx.metadata.voters(id);
             let is_able =
-                |other: &_| *other != cx.me && voters.contains(other) && cx.has_room(*other);
-            let declines =
-                is_last && 2 * cx.servers_serving(id).filter(is_able).count() > voters.len();
-            cx.groups.set_declines_entries(id, declines);
+                |&&other: &&_| other != cx.me && cx.votes(other, id) && cx.has_room(other);
+            let is_spare = is_last && 2 * voters.iter().filter(is_able).count() > voters.len();
+            cx.groups.limit_entries(id, is_spare.then_some(allowance_bytes));
         }
+    }
+
+    /// A full disk is given no leases where others can answer, so they cannot show that it is up to date.
+    pub fn watch_progress(&mut self, cx: &MemberContext, replicas: &Replicas) {
+        let is_watched = |id: &_| {
+            self.is_short_of_room && replicas.all().get(id).is_some_and(|own| own.is_current())
+        };
+        self.kept_up_at.retain(|id, _| is_watched(id));
+        for &id in replicas.all().keys().filter(|id| is_watched(id)) {
+            if cx.groups.is_up_to_date(id) && cx.servers_serving(id).next().is_some() {
+                self.kept_up_at.insert(id, cx.now);
+            }
+        }
+    }
+
+    /// Whether the disk is short of room, and yet the replica has lately been up to date.
+    pub fn has_kept_up_within(&self, id: PartitionId, period: Duration, now: Moment) -> bool {
+        self.kept_up_at.get(&id).is_some_and(|&at| now < at + period)
     }
 
     /// Checks whether the replicas fit in memory. The block cache shrinks as they grow. Once they

@@ -168,6 +168,10 @@ fn a_follower_with_a_small_disk_keeps_its_last_room_and_catches_up_after_deletes
         assert!(disk.used_bytes() < capacity, "the disk has no free byte");
     }
     assert!(cluster.warnings("a").concat().contains("full disk"));
+    assert!(
+        !cluster.hosts["c"].api_view.as_ref().unwrap().ready,
+        "it is ready though it is behind"
+    );
 
     write(&mut cluster, (10..800).map(|id| Write::Delete { id }).collect());
     cluster.run_for(20);
@@ -175,6 +179,24 @@ fn a_follower_with_a_small_disk_keeps_its_last_room_and_catches_up_after_deletes
     cluster.kill("a");
     cluster.run_for(3);
     assert_eq!(cluster.stored("c", collection), Vec::from_iter(0..10));
+}
+
+#[test]
+fn a_server_that_restarts_far_below_its_reserve_catches_up_and_outlasts_changes_of_leader() {
+    let mut cluster = start(&["a", "b", "c"], config);
+    let (collection, _) = create(&mut cluster, "c");
+    let disk = cluster.kill("c");
+    cluster.run_for(3);
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    cluster.start("c", Config { reserved_disk_bytes: 1 << 60, ..config("c") }, disk);
+    cluster.until_ready("c");
+    for name in ["a", "b"] {
+        let disk = cluster.kill(name);
+        cluster.start(name, config(name), disk);
+        cluster.run_for(10);
+        cluster.until_ready("c");
+    }
+    assert_eq!(cluster.stored("c", collection), [1]);
 }
 
 /// Records of about 700 KiB in all, most of them in one segment.

@@ -151,3 +151,6 @@ blobs. Losing a write to that blob locked it twice.
 ## What it cannot see
 Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, and the bulk
 builder. Two disks are lost only at the end of a run, with [a revival](bug-L2-revival-that-missed-writes.md).
+
+Seed 9501667 showed one more case. A leader had rightly proposed to rebuild a voter whose disk was empty, and the first disk was back before that
+change was committed. A change in the log cannot be taken out, so the check now excuses a rebuild on the very disk that had replaced the voter's.

@@ -2,7 +2,9 @@
 //! loss fatal. It follows the memberships that replicas really apply, and not the planned ones.
 //!
 //! Two changes are excused, because a voter had already been lost: removing a voter whose replica
-//! no longer exists, and replacing a voter whose server the planner has found dead.
+//! no longer exists, and replacing a voter whose server the planner has found dead. The first includes
+//! rebuilding a voter on the disk that replaced its own, even if its own has since come back: that
+//! change may be in the log by then, and cannot be taken out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,6 +34,8 @@ struct PartitionVoters {
     voters: VoterSets,
     /// The incarnation of each member as of that index.
     incarnations: BTreeMap<ServerId, Incarnation>,
+    /// The other incarnations in which each voter's server has run since it became that voter.
+    successors: BTreeSet<(ServerId, Incarnation)>,
 }
 
 impl ZoneSpread {
@@ -39,6 +43,14 @@ impl ZoneSpread {
         self.zones.extend(metadata.servers.iter().map(|(&id, server)| (id, server.zone.clone())));
         for &id in metadata.partitions.keys() {
             self.partitions.entry(id).or_default();
+        }
+    }
+
+    pub fn note_running(&mut self, server: ServerId, incarnation: Incarnation) {
+        for partition in self.partitions.values_mut() {
+            if partition.incarnations.get(&server).is_some_and(|&member| member != incarnation) {
+                partition.successors.insert((server, incarnation));
+            }
         }
     }
 
@@ -59,6 +71,11 @@ impl ZoneSpread {
         partition.applied = applied;
         let before = std::mem::replace(&mut partition.voters, voters);
         let members = std::mem::replace(&mut partition.incarnations, incarnations());
+        let PartitionVoters { incarnations, successors, .. } = partition;
+        let has_changed = |(server, _): &_| members.get(server) != incarnations.get(server);
+        let ended = Vec::from_iter(successors.extract_if(.., has_changed));
+        let rebuilt = ended.iter().filter(|(server, new)| incarnations.get(server) == Some(new));
+        let rebuilt = Vec::from_iter(rebuilt.map(|&(server, _)| server));
         let after = &self.partitions[&id].voters;
         if before.is_empty() || before == *after {
             return Ok(());
@@ -67,7 +84,9 @@ impl ZoneSpread {
         let zone_count = BTreeSet::from_iter(new.iter().map(|server| &self.zones[server])).len();
         self.moves_within_zones += u64::from(new.len() > REPLICAS && zone_count == REPLICAS);
 
-        let is_lost = |&&server: &&ServerId| !has_replica(server, members[&server]);
+        let is_lost = |&&server: &&ServerId| {
+            rebuilt.contains(&server) || !has_replica(server, members[&server])
+        };
         let is_removal = new.len() < old.len() && old.difference(&new).all(is_lost);
         let mut replaced = old.iter().filter(|server| !after[after.len() - 1].contains(server));
         let is_repair = after.iter().all(|set| set.len() == REPLICAS)
@@ -87,5 +106,30 @@ impl ZoneSpread {
     fn survives(&self, voters: &VoterSets, lost: &Option<String>) -> bool {
         let is_left = |server: &&ServerId| self.zones[server] != *lost;
         voters.iter().all(|set| 2 * set.iter().filter(is_left).count() > set.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether server 2, whose replica of incarnation 0 exists, may be rebuilt in incarnation `to`.
+    fn may_rebuild(has_run_in: &[u64], to: u64) -> bool {
+        let (id, servers) = (PartitionId(1), || (0..3).map(ServerId));
+        let mut spread = ZoneSpread::default();
+        spread.zones.extend(servers().map(|server| (server, Some(server.to_string()))));
+        spread.partitions.entry(id).or_default();
+        let members = |last| move || servers().zip([0, 0, last].map(Incarnation)).collect();
+        spread.observe(id, 1, vec![servers().collect()], members(0), |_, _| true).unwrap();
+        has_run_in.iter().for_each(|&run| spread.note_running(ServerId(2), Incarnation(run)));
+        spread.observe(id, 2, vec![servers().take(2).collect()], members(to), |_, _| true).is_ok()
+    }
+
+    #[test]
+    fn a_voter_whose_disk_is_back_may_be_rebuilt_only_on_a_disk_that_had_replaced_it() {
+        assert!(may_rebuild(&[1, 0], 1));
+        assert!(!may_rebuild(&[0], 1));
+        assert!(!may_rebuild(&[1, 0], 0));
+        assert!(!may_rebuild(&[1, 0], 2));
     }
 }

@@ -17,6 +17,7 @@ impl World {
         else {
             return;
         };
+        self.spread.note_running(api_view.server, groups.incarnation());
         if groups.leader(METADATA_GROUP) == Some(api_view.server) {
             let rebuild_after = self.scenario.rebuild_after;
             let is_dead = |&id: &_| health.down_for(id).is_some_and(|span| span >= rebuild_after);

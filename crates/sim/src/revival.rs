@@ -539,13 +539,7 @@ mod tests {
         assert_eq!(write_and_check(world).unwrap(), Revived::ReadOnly);
     }
 
-    /// One replica stops when the first generation reaches `phase`, and its partition's other two
-    /// disks are lost once that generation is stable.
-    fn revive_from_an_old_generation(
-        seed: u64,
-        partitions_at_first: usize,
-        phase: Phase,
-    ) -> Revived {
+    fn start_growing(seed: u64, partitions_at_first: usize, min_writes: u64) -> World {
         let mut rng = SeededRng::new(seed);
         let drawn = Scenario::draw(seed, &mut rng);
         let magnification = if partitions_at_first > 1 { 12 } else { 4 };
@@ -556,19 +550,69 @@ mod tests {
             imported: 150,
             request_gap: Duration::from_millis(10),
             rebuild_after: Duration::from_secs(300),
-            growth: Some(Growth { min_writes: 10, reassignments_per_s: 100, magnification }),
+            growth: Some(Growth { min_writes, reassignments_per_s: 100, magnification }),
             read_replicas: false,
+            zones: None,
             upgrades: false,
             life_cycle_gap: None,
             ..drawn
         };
-        let world = &mut start_with(scenario, rng);
-        let reach = |world: &mut World, phase| {
-            let version = LayoutVersion { generation: 1, phase };
-            let has_reached =
-                |world: &mut World| (world.layout.as_ref()?.version >= version).then_some(());
-            world.wait_for("a generation", PATIENCE, has_reached).unwrap();
-        };
+        start_with(scenario, rng)
+    }
+
+    /// Runs until the first generation has reached `phase`.
+    fn reach(world: &mut World, phase: Phase) {
+        let version = LayoutVersion { generation: 1, phase };
+        let has_reached =
+            |world: &mut World| (world.layout.as_ref()?.version >= version).then_some(());
+        world.wait_for("a generation", PATIENCE, has_reached).unwrap();
+    }
+
+    /// A survivor misses some deletes, and the other two disks are lost during a hand-over. The deletes
+    /// are then repeated, and saved by the directories that still have a majority.
+    #[test]
+    fn a_deleted_id_stays_out_if_a_revival_comes_after_it_was_handed_to_a_new_partition() {
+        (0..8).into_par_iter().for_each(|seed| {
+            let world = &mut start_growing(seed, 3, 160);
+            let first = partitions(world, 0).remove(0);
+            let mut wiped = machines_of(world, &first.replicas);
+            let gateway = (0..world.scenario.servers).find(|at| !wiped.contains(at)).unwrap();
+            let all = get_all(world);
+            let held = all.iter().filter(|stored| stored.partition == first.id);
+            let ids = Vec::from_iter(held.map(|stored| stored.id));
+            let delete = |world: &mut World| {
+                let deletes =
+                    Operation::Write(ids.iter().map(|&id| Write::Delete { id }).collect());
+                world.ask(gateway, Request::Operate(first.collection, deletes, GRACE)).unwrap()
+            };
+            world.crash(wiped.remove(0));
+            world.run_for(GRACE);
+            delete(world);
+            let copy =
+                |(id, stored): (u64, StoredVector)| Write::Upsert { id, vector: stored.vector };
+            let copies = Operation::Write((1000..).zip(all).map(copy).collect());
+            world.ask(gateway, Request::Operate(first.collection, copies, GRACE)).unwrap();
+            reach(world, Phase::Switched);
+            world.run_for(Duration::from_millis(30 * seed));
+            wiped.iter().for_each(|&machine| world.crash(machine));
+            let Reply::Operated(WritePathReply::Written(written)) = delete(world) else { panic!() };
+            restart_reviving(world, &wiped, None);
+            let found = get_all(world);
+            for (id, _) in ids.iter().zip(written).filter(|(_, w)| w.outcome == WriteOutcome::Saved)
+            {
+                assert!(found.iter().all(|stored| stored.id != *id), "seed {seed}: {id} is back");
+            }
+        });
+    }
+
+    /// One replica stops when the first generation reaches `phase`, and its partition's other two
+    /// disks are lost once that generation is stable.
+    fn revive_from_an_old_generation(
+        seed: u64,
+        partitions_at_first: usize,
+        phase: Phase,
+    ) -> Revived {
+        let world = &mut start_growing(seed, partitions_at_first, 10);
         let first = partitions(world, 0).remove(0);
         let mut wiped = machines_of(world, &first.replicas);
         let survivor = wiped.remove(0);

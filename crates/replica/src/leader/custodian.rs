@@ -44,6 +44,9 @@ pub(crate) enum RevivalMessage {
     /// Asks a directory which of these records its gets do not return.
     Judge(WantedRecords, RecordPage),
     Judged(WantedRecords, Verdict),
+    /// Asks a new partition which of these records are of ids that it owns, and that were deleted.
+    Screen(WantedRecords, RecordPage),
+    Screened(WantedRecords, Verdict),
 }
 
 impl RevivalMessage {
@@ -123,6 +126,12 @@ impl Custodian {
             }
             RevivalMessage::Judge(wanted, page) => {
                 self.relisting.judge(cx, state, from, wanted, page)
+            }
+            RevivalMessage::Screen(wanted, page) => {
+                self.relisting.screen(cx, state, from, wanted, page)
+            }
+            RevivalMessage::Screened(wanted, verdict) => {
+                self.relisting.handle_screened(cx, state, wanted, verdict, &mut self.proposals)
             }
             RevivalMessage::Judged(wanted, verdict) => {
                 self.relisting.handle_verdict(cx, state, wanted, verdict, &mut self.proposals)

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use trellis_store::Result;
+use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, Phase};
 
 use super::{DirectoryOwner, LeaderEvent, LeaderTurn};
@@ -49,7 +50,15 @@ impl Donor {
                 let last = dir_entries.get(self.max_dir_entries).map_or(last, |&(id, _)| id - 1);
                 dir_entries.truncate(self.max_dir_entries);
                 self.max_dir_entries = self.max_dir_entries.saturating_mul(4);
-                turn.proposals.push(PartitionCommand::HandOver(IdRange { last, dir_entries }));
+                let first = turn
+                    .state
+                    .next_to_hand_over()
+                    .filter(|_| turn.cx.format >= FormatVersion::SAFEGUARDS);
+                turn.proposals.push(PartitionCommand::HandOver(IdRange {
+                    last,
+                    dir_entries,
+                    first,
+                }));
                 self.step = HandoverStep::Proposed { last };
             }
             Err(error) => {

@@ -7,6 +7,9 @@
 //!
 //! Each partition then asks the directories which of its records have lost, and discards those, so
 //! that searches agree with gets.
+//!
+//! While ids are being handed over, the layout still names their former directories, but only the new
+//! ones know which were deleted. So a partition first has its records *screened* by those.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +22,9 @@ use super::custodian::RevivalMessage;
 use crate::context::WriteContext;
 use crate::job::{Lane, Product};
 use crate::message::ItemResponse;
-use crate::state::{Directory, DirectoryEntry, Ownership, PartitionCommand, PartitionState};
+use crate::state::{
+    Directory, DirectoryEntry, InTransit, Ownership, PartitionCommand, PartitionState,
+};
 use crate::{IdPage, Output};
 
 /// The most ids in one message.
@@ -57,6 +62,7 @@ pub(crate) struct Holdings {
     records: Vec<(u64, DirectoryEntry)>,
     /// The ids that its saved directory lists.
     listed: Vec<u64>,
+    in_transit: Vec<InTransit>,
 }
 
 pub(super) struct Relisting {
@@ -71,6 +77,8 @@ pub(super) struct Relisting {
     next: BTreeMap<PartitionId, Option<u64>>,
     /// For each share of `holdings` that its directory has yet to judge in full, the next id.
     unjudged: BTreeMap<usize, u64>,
+    /// The same for each new partition's share, while the layout does not count it as a directory.
+    unscreened: BTreeMap<usize, u64>,
     /// The records of `holdings` that have been discarded since it was read.
     discarded: BTreeSet<Address>,
     /// Whether some partition has said that it is lost.
@@ -79,7 +87,7 @@ pub(super) struct Relisting {
 
 impl Relisting {
     pub fn new(cx: &mut WriteContext) -> Self {
-        let (found, next, unjudged, discarded) = Default::default();
+        let (found, next, unjudged, unscreened, discarded) = Default::default();
         let (job, is_reading, is_partial) = (cx.number(), false, false);
         Self {
             job,
@@ -89,6 +97,7 @@ impl Relisting {
             found,
             next,
             unjudged,
+            unscreened,
             discarded,
             is_partial,
         }
@@ -108,8 +117,10 @@ impl Relisting {
             let (index, directory) = (state.index.read().clone(), state.directory.clone());
             let intents = state.protocol.intents.iter();
             let writing: Vec<_> = intents.map(|(&id, intent)| (id, !intent.is_delete)).collect();
-            let job = self.job;
-            let read = move || Product::Holdings(job, Holdings::read(&index, &directory, &writing));
+            let (job, in_transit) = (self.job, state.ranges_in_transit());
+            let read = move || {
+                Product::Holdings(job, Holdings::read(&index, &directory, &writing, in_transit))
+            };
             cx.spawn(state.partition, Lane::Slow, read);
         }
         let shares = state.layout.directory_owners().len();
@@ -117,7 +128,10 @@ impl Relisting {
             self.gather_again();
             let is_untidy = state.protocol.revivals.tidied_shares != shares;
             self.unjudged = (0..shares).filter(|_| is_untidy).map(|share| (share, 0)).collect();
+            let new = shares..state.layout.partitions.len();
+            self.unscreened = new.filter(|_| is_untidy).map(|share| (share, 0)).collect();
         }
+        self.unscreened.keys().for_each(|&share| self.ask_for_screening(cx, state, share));
         state.layout.partitions.iter().for_each(|&other| self.ask_of(cx, state, other));
         self.unjudged.keys().for_each(|&share| self.ask_for_verdict(cx, state, share));
     }
@@ -143,7 +157,7 @@ impl Relisting {
         asker: PartitionId,
         wanted: WantedRecords,
     ) {
-        if let Some(page) = self.page(state, wanted) {
+        if let Some(page) = self.page(state, wanted).filter(|_| self.unscreened.is_empty()) {
             RevivalMessage::Records(wanted, page).send(cx, state.partition, asker);
         }
     }
@@ -171,19 +185,12 @@ impl Relisting {
         page: RecordPage,
         proposals: &mut Proposals,
     ) {
-        let Some(Holdings { listed, .. }) = &self.holdings else { return };
+        let Some(holdings) = &self.holdings else { return };
         if self.wanted_of(state, from) != Some(wanted) {
             return;
         }
-        let is_sound = state.protocol.revivals.seal.is_some_and(|seal| !seal.is_behind);
         for (id, dir_entry) in page.records {
-            let is_known = is_sound && matches!(state.ownership(id), Ownership::Here);
-            // An id that was being inserted is listed, though any earlier vector of it was deleted.
-            let is_deleted = || {
-                listed.binary_search(&id).is_err()
-                    || state.version_being_inserted(id).is_some_and(|new| dir_entry.version < new)
-            };
-            if !(is_known && is_deleted()) {
+            if !holdings.shows_deleted(state, id, dir_entry) {
                 let newest = self.found.entry(id).or_insert(dir_entry);
                 *newest = std::cmp::max_by_key(*newest, dir_entry, |entry| entry.version);
             }
@@ -196,6 +203,56 @@ impl Relisting {
         self.is_partial |= page.is_lost;
         self.next.insert(from, page.next);
         self.ask_of(cx, state, from);
+    }
+
+    pub fn screen(
+        &self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        asker: PartitionId,
+        wanted: WantedRecords,
+        page: RecordPage,
+    ) {
+        let Some(holdings) = &self.holdings else { return };
+        let is_deleted = |&(id, entry): &_| holdings.shows_deleted(state, id, entry);
+        let unlisted = page.records.into_iter().filter(is_deleted).map(|(_, e)| e.address);
+        let verdict = Verdict { unlisted: unlisted.collect(), next: page.next };
+        RevivalMessage::Screened(wanted, verdict).send(cx, state.partition, asker);
+    }
+
+    pub fn handle_screened(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        WantedRecords { share, first, .. }: WantedRecords,
+        Verdict { unlisted, next }: Verdict,
+        proposals: &mut Proposals,
+    ) {
+        if self.unscreened.get(&share) != Some(&first) {
+            return;
+        }
+        self.discard(unlisted, proposals);
+        self.unscreened.remove(&share);
+        if let Some(next) = next {
+            self.unscreened.insert(share, next);
+            self.ask_for_screening(cx, state, share);
+        }
+    }
+
+    fn ask_for_screening(&self, cx: &mut WriteContext, state: &PartitionState, share: usize) {
+        let partitions = &state.layout.partitions;
+        let wanted =
+            WantedRecords { share, shares: partitions.len(), first: self.unscreened[&share] };
+        if let Some((page, &to)) = self.page(state, wanted).zip(partitions.get(share)) {
+            RevivalMessage::Screen(wanted, page).send(cx, state.partition, to);
+        }
+    }
+
+    fn discard(&mut self, addresses: Vec<Address>, proposals: &mut Proposals) {
+        if !addresses.is_empty() {
+            self.discarded.extend(&addresses);
+            proposals.push(PartitionCommand::Discard(addresses));
+        }
     }
 
     pub fn judge(
@@ -228,10 +285,7 @@ impl Relisting {
         if shares != self.shares || self.unjudged.get(&share) != Some(&first) {
             return;
         }
-        if !unlisted.is_empty() {
-            self.discarded.extend(&unlisted);
-            proposals.push(PartitionCommand::Discard(unlisted));
-        }
+        self.discard(unlisted, proposals);
         self.unjudged.remove(&share);
         if let Some(next) = next {
             self.unjudged.insert(share, next);
@@ -289,9 +343,32 @@ impl Relisting {
 }
 
 impl Holdings {
+    /// Whether this directory has lost nothing, and knows that the record was deleted.
+    fn shows_deleted(&self, state: &PartitionState, id: u64, record: DirectoryEntry) -> bool {
+        let is_sound = state.protocol.revivals.seal.is_some_and(|seal| !seal.is_behind);
+        is_sound
+            && match state.ownership(id) {
+                // An id that was being inserted is listed, though any earlier vector of it was deleted.
+                Ownership::Here => {
+                    self.listed.binary_search(&id).is_err()
+                        || state.version_being_inserted(id).is_some_and(|new| record.version < new)
+                }
+                Ownership::Elsewhere(owner) => self
+                    .in_transit
+                    .iter()
+                    .any(|range| range.shows_deleted(owner, id, record.version)),
+                Ownership::Coming(_) => false,
+            }
+    }
+
     /// Reads all of a partition's records and all of its directory, blocking on the disk. `writing`
     /// has the ids with an unfinished write, and whether each was to exist after it.
-    fn read(index: &VectorIndex, directory: &Directory, writing: &[(u64, bool)]) -> Result<Self> {
+    fn read(
+        index: &VectorIndex,
+        directory: &Directory,
+        writing: &[(u64, bool)],
+        in_transit: Vec<InTransit>,
+    ) -> Result<Self> {
         let mut records = Vec::new();
         let mut add =
             |address, id, version| records.push((id, DirectoryEntry { address, version }));
@@ -314,6 +391,6 @@ impl Holdings {
             listed.extend(page.ids);
             next = page.next;
         }
-        Ok(Self { records, listed })
+        Ok(Self { records, listed, in_transit })
     }
 }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::directory_share;
+use trellis_types::format::Since;
 use trellis_types::{PartitionId, Phase};
 
 use super::{DirectoryEntry, OutboxMessage, PartitionState};
@@ -31,6 +32,28 @@ pub(crate) struct Handover {
 pub(crate) struct IdRange {
     pub last: u64,
     pub dir_entries: Vec<(u64, DirectoryEntry)>,
+    /// The range's first id, if it was handed over in format 4 or later.
+    #[serde(with = "Since::<4>")]
+    pub first: Option<u64>,
+}
+
+/// A range that a donor has sent, and that its recipient may not have.
+pub(crate) struct InTransit {
+    to: PartitionId,
+    range: IdRange,
+    /// Any version that the recipient gives is higher than this.
+    last_version: u64,
+}
+
+impl InTransit {
+    /// Whether a record of an id that belongs to `owner` had been deleted when the range was sent.
+    pub fn shows_deleted(&self, owner: PartitionId, id: u64, version: u64) -> bool {
+        let IdRange { first, last, dir_entries } = &self.range;
+        owner == self.to
+            && first.is_some_and(|first| (first..=*last).contains(&id))
+            && version <= self.last_version
+            && dir_entries.binary_search_by_key(&id, |&(id, _)| id).is_err()
+    }
 }
 
 pub(crate) enum Ownership {
@@ -92,7 +115,23 @@ impl PartitionState {
         self.protocol.handover.unacked > 0
     }
 
-    pub(super) fn hand_over(&mut self, IdRange { last, dir_entries }: IdRange) {
+    pub fn ranges_in_transit(&self) -> Vec<InTransit> {
+        let mut ranges = Vec::new();
+        for (&to, outbox) in &self.protocol.mailboxes.outboxes {
+            for message in outbox.messages_from(0) {
+                if let OutboxMessage::TakeOver { id_range, last_version } = message {
+                    ranges.push(InTransit {
+                        to,
+                        range: id_range.clone(),
+                        last_version: *last_version,
+                    });
+                }
+            }
+        }
+        ranges
+    }
+
+    pub(super) fn hand_over(&mut self, IdRange { last, dir_entries, first }: IdRange) {
         let recipients = self.donors_and_recipients().1.iter();
         let mut shares: BTreeMap<_, _> =
             recipients.map(|&recipient| (recipient, Vec::new())).collect();
@@ -105,7 +144,7 @@ impl PartitionState {
         self.protocol.handover.handed = Some(last);
         self.protocol.handover.unacked += shares.len();
         for (recipient, dir_entries) in shares {
-            let id_range = IdRange { last, dir_entries };
+            let id_range = IdRange { last, dir_entries, first };
             let last_version = self.protocol.last_version;
             self.enqueue(recipient, OutboxMessage::TakeOver { id_range, last_version });
         }

@@ -39,7 +39,7 @@ use self::edges::Offer;
 use self::epochs::Epochs;
 pub(crate) use self::epochs::LogPoint;
 use self::handover::Handover;
-pub(crate) use self::handover::{IdRange, Ownership};
+pub(crate) use self::handover::{IdRange, InTransit, Ownership};
 use self::outbox::Mailboxes;
 pub(crate) use self::outbox::{Outbox, OutboxAck, OutboxBatch, OutboxMessage, Put};
 use self::reclaim::Reclaim;

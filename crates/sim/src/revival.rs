@@ -657,6 +657,79 @@ mod tests {
         assert!(ends.contains(&Revived::Writable));
     }
 
+    /// One replica stops in some phase, and its partition's other two disks are lost some phases later.
+    fn revive_amid_growth(seed: u64) -> Result<Revived, Breach> {
+        let mut rng = SeededRng::new(seed);
+        let drawn = Scenario::draw(seed, &mut rng);
+        let scenario = Scenario {
+            servers: rng.pick(&[3, 4, 5, 5, 7]),
+            partitions: rng.pick(&[0, 0, 1, 2, 3, 6]),
+            imported: 150,
+            request_gap: Duration::from_millis(10),
+            rebuild_after: Duration::from_secs(300),
+            growth: Some(Growth {
+                min_writes: 10,
+                reassignments_per_s: rng.pick(&[100, 2000]),
+                magnification: rng.pick(&[4, 8, 12]),
+            }),
+            upgrades: false,
+            life_cycle_gap: None,
+            ..drawn
+        };
+        let world = &mut start_with(scenario, rng);
+        let all = partitions(world, 0);
+        let first = &all[world.rng.below(all.len())];
+        let mut wiped = machines_of(world, &first.replicas);
+        world.rng.shuffle(&mut wiped);
+        let survivor = wiped.remove(0);
+        world.start_clients();
+        let phases = [
+            Phase::Preparing,
+            Phase::Announced,
+            Phase::Switched,
+            Phase::Reassigning,
+            Phase::Reassigning,
+            Phase::Stable,
+        ];
+        let mut version = LayoutVersion {
+            generation: world.rng.pick(&[1, 1, 2]),
+            phase: world.rng.pick(&phases),
+        };
+        // Some collections never need the generation.
+        let reach = |world: &mut World, version| {
+            _ = world.wait_for("a generation", PATIENCE / 3, |w| {
+                (w.layout.as_ref()?.version >= version).then_some(())
+            });
+        };
+        if world.rng.chance(0.5) {
+            reach(world, LayoutVersion { phase: Phase::Preparing, ..version });
+            world.workload.is_running = false;
+        }
+        reach(world, version);
+        world.crash(survivor);
+        for _ in 0..world.rng.pick(&[0, 1, 1, 2, 3, 4, 5, 9]) {
+            version = version.next();
+        }
+        reach(world, version);
+        let span = world.rng.up_to(Duration::from_millis(600));
+        world.run_for(span);
+        let missable = Some((Time::ZERO, world.now()));
+        restart_reviving(world, &wiped, None);
+        wait_until_whole(world)?;
+        world.workload.is_running = false;
+        world.run_for(Duration::from_millis(3500));
+        let found = read_back(world, missable)?;
+        search_for_all(world, &found)?;
+        write_and_check(world)
+    }
+
+    #[test]
+    fn a_collection_can_be_revived_at_any_point_in_a_change_of_cells() {
+        (1000..1012).into_par_iter().for_each(|seed| {
+            revive_amid_growth(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        });
+    }
+
     #[test]
     fn a_list_outlives_a_change_in_the_number_of_directories() {
         let growth = Growth { min_writes: 10, reassignments_per_s: 2000, magnification: 12 };

@@ -170,6 +170,12 @@ impl Outbox {
         self.messages.range(skipped.min(self.messages.len())..)
     }
 
+    /// The number of the first message whose ack must come with an answer.
+    pub fn first_to_answer(&self) -> Option<u64> {
+        let is_put = |message| matches!(message, &OutboxMessage::Put(_));
+        Some(self.first + self.messages.iter().position(is_put)? as u64)
+    }
+
     pub fn enqueue(&mut self, message: OutboxMessage) {
         if message.is_urgent() {
             self.urgent_end = self.end() + 1;
@@ -215,6 +221,11 @@ impl Inbox {
         let batch = batch.skip_to(self.next);
         self.next += batch.messages.len() as u64;
         (batch.first..).zip(batch.messages)
+    }
+
+    /// The answers to the messages before this number have been forgotten.
+    pub fn forgotten(&self) -> u64 {
+        self.answers.front().map_or(self.next, |&(number, _)| number)
     }
 
     pub fn keep_answer(&mut self, number: u64, address: Address) {
@@ -293,8 +304,8 @@ mod tests {
         opened(&mut inbox, batch(0..1, 0));
         inbox.keep_answer(0, address);
         opened(&mut inbox, batch(1..2, 0));
-        assert_eq!(inbox.ack(2).answer(0), Some(address));
+        assert_eq!((inbox.ack(2).answer(0), inbox.forgotten()), (Some(address), 0));
         opened(&mut inbox, batch(2..3, 1));
-        assert_eq!(inbox.ack(3).answer(0), None);
+        assert_eq!((inbox.ack(3).answer(0), inbox.forgotten()), (None, 3));
     }
 }

@@ -46,6 +46,8 @@ pub(crate) struct Position {
     received: u64,
     /// For how many of its own messages it has recorded the other's ack.
     acked: u64,
+    /// For how many of the other's messages it can no longer repeat its answer.
+    forgotten: u64,
     /// The entries of the other's log from which those messages and acks followed.
     seen: Vec<LogPoint>,
     pub layout_version: LayoutVersion,
@@ -73,17 +75,22 @@ impl PartitionState {
         Position {
             received: mailboxes.expected(other),
             acked: mailboxes.outboxes.get(&other).map_or(0, |outbox| outbox.first()),
+            forgotten: mailboxes.inboxes.get(&other).map_or(0, |inbox| inbox.forgotten()),
             seen: self.protocol.epochs.seen_of(other),
             layout_version: self.layout_version(),
             is_sealed: self.is_sealed(),
         }
     }
 
-    /// Whether `other` has had messages or acks from this partition that its log does not explain.
+    /// Whether `other` has had messages or acks from this partition that its log does not explain, or
+    /// was told to forget an answer that this log has not recorded.
     pub fn is_behind(&self, other: PartitionId, position: &Position) -> bool {
         let mailboxes = &self.protocol.mailboxes;
-        let sent = mailboxes.outboxes.get(&other).map_or(0, |outbox| outbox.end());
+        let outbox = mailboxes.outboxes.get(&other);
+        let sent = outbox.map_or(0, |outbox| outbox.end());
+        let unanswered = outbox.and_then(|outbox| outbox.first_to_answer());
         position.received > sent
+            || unanswered.is_some_and(|number| number < position.forgotten)
             || position.acked > mailboxes.expected(other)
             || position.seen.iter().any(|&point| !self.protocol.epochs.has(point))
     }

@@ -117,6 +117,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-W12-edges-after-a-long-outage.md](bug-W12-edges-after-a-long-outage.md): a partition that returns after a long outage stores dangling edges for a moment, though none is followed (open).
 - [bug-W13-sifting-skipped-a-home.md](bug-W13-sifting-skipped-a-home.md): a sifting skipped the new home when another cell was lost.
 - [bug-W14-missed-reassignments.md](bug-W14-missed-reassignments.md): searches missed the vectors that a survivor had never reassigned.
+- [bug-W15-stale-long-vectors.md](bug-W15-stale-long-vectors.md): a stale list of long vectors gave wrong full replies (open).
 - [bug-W16-deletes-during-a-hand-over.md](bug-W16-deletes-during-a-hand-over.md): a deleted id came back after a revival during a hand-over.
 - [bug-H1-pinned-log.md](bug-H1-pinned-log.md): one stuck group kept the whole log.
 - [bug-H2-metadata-majority.md](bug-H2-metadata-majority.md): the metadata lost its majority for good.

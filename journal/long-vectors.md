@@ -16,6 +16,7 @@ from a recall of 0.99 to 0.31 (`long-100-later` in `tests/hard`).
 
 The lists are only hints, so a stale one cannot bring back a deleted vector. A server that has just started has none. At first it answered
 in full all the same, which was wrong. Now a search goes to each partition whose list none of its holders had.
+The same goes for a server that has been [paused or cut off](bug-W15-stale-long-vectors.md).
 
 ## Vectors of one length
 Unit vectors are often searched by dot product, and we took that for the easy case. The held-out case `log-lines` showed that it is

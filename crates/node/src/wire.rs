@@ -16,7 +16,7 @@ use trellis_graph::{Frame, LongVectors};
 use trellis_replica::{GrowthProgress, ReplicaFigures};
 use trellis_store::BlobId;
 use trellis_types::format::{self, Format, FormatVersion, Since};
-use trellis_types::{CollectionId, LayoutVersion, PartitionId, ServerId};
+use trellis_types::{CollectionId, LayoutVersion, Moment, PartitionId, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Channel, Config, Output};
@@ -192,23 +192,36 @@ pub enum GrowthMessage {
 /// About one partition's list of its longest vectors.
 #[derive(Serialize, Deserialize)]
 pub enum LongVectorsMessage {
-    /// From its leader: the digest of the current list.
+    /// From a serving replica: the digest of the current list.
     Announce(u64),
     Want,
     List(Arc<LongVectors>),
-    /// The answer to `Recall`, without the lists that the asker has. Since format 4.
-    LastSeen(Option<LastSeen>),
-    /// Asks about a partition that is not serving, giving the digests of the lists that the sender
-    /// has. Since format 4.
-    Recall(Vec<u64>),
+    /// The answer to `Recall`, with the lists that the asker lacks. Since format 4.
+    LastSeen {
+        asked: Moment,
+        seen: LastSeen,
+        lists: Vec<Arc<LongVectors>>,
+    },
+    /// Asks about a partition that takes no writes, giving the sender's time and the digests of the
+    /// lists that it has. Since format 4.
+    Recall {
+        asked: Moment,
+        known: Vec<u64>,
+    },
 }
 
-/// The state in which a server last saw a partition.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+/// What a server can say of a partition that another takes for lost.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum LastSeen {
+    Never,
+    /// It is serving now.
     Serving,
-    /// It took no writes, and these are all the lists that the server has found of it since.
-    Lost(Vec<Arc<LongVectors>>),
+    /// It was serving, and the server cannot say what it saved before it stopped.
+    WasServing,
+    /// It was lost, but the server has been absent since.
+    WasLost,
+    /// It is lost, and the server vouches for its lists.
+    Lost,
 }
 
 /// About groups that may have lost all of their replicas.

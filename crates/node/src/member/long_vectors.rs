@@ -1,24 +1,26 @@
 //! How every server learns the longest vectors of every partition that ranks by dot product.
 //!
-//! A server with a current replica uses that replica's list. For all other servers, the partition's
-//! leader announces the list's digest whenever it changes and again at intervals, and a server
+//! A server with a current replica uses that replica's list. For all other servers, each serving
+//! replica announces the list's digest whenever it changes, and the leader again at intervals. A server
 //! whose list differs asks for the new one. A server with no list at all does not wait for an
-//! announcement, but asks any replica, or any server if no replica is up. Until it has the list,
-//! all of its searches visit that partition, whatever their query.
+//! announcement, but asks any replica. Until it has the list, all of its searches visit that
+//! partition, whatever their query.
 //!
 //! A list also has the partition's [far groups](trellis_graph::FarGroups). Under other metrics a
 //! partition has a list only once it has had such a group, and no search waits for it.
 //!
-//! The lists are soft state, and only hints. An outdated list stays in use until it is replaced.
-//! That is safe because a search checks each listed vertex at the vertex's own partition.
-//! A partition that is lost cannot give its list again, so [that one is saved](super::lost_lists).
+//! A list that names too much is safe, because a search checks each listed vertex at the vertex's own
+//! partition. One that names too little is not. So a server forgets its lists at every **absence**: when
+//! it restarts, is paused, or loses touch with most of the servers at once. A partition that is lost
+//! cannot give its list again, so [the servers vouch for it to each other](super::lost_lists).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_graph::LongVectors;
 use trellis_types::format::FormatVersion;
+use trellis_types::timing::{SILENCE_TICKS, ticks};
 use trellis_types::{Metric, Moment, PartitionId, ServerId};
 
 use super::MemberContext;
@@ -30,11 +32,21 @@ use crate::wire::{LongVectorsMessage, Message};
 /// Repeating the announcements makes up for any message that was lost.
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(500);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// After a longer pause, the others may have taken this server for dead, and sent it no announcements.
+const LONGEST_PAUSE: Duration = ticks(SILENCE_TICKS - 1);
+/// Servers that go down within this time may have been cut off by one fault.
+const AT_ONCE: Duration = Duration::from_secs(10);
 
 pub struct LongVectorLists {
     lists: BTreeMap<PartitionId, Arc<LongVectors>>,
+    /// The partitions that have announced a list which has yet to come.
+    outdated: BTreeSet<PartitionId>,
+    last_ran: Moment,
+    /// When each server was last up, if that was within `AT_ONCE`.
+    last_up: BTreeMap<ServerId, Moment>,
+    is_in_touch: bool,
     lost: LostLists,
-    /// For each lost partition, all the lists that the live servers have of it.
+    /// For each lost partition whose lists are vouched for, all that the live servers have.
     recalled: BTreeMap<PartitionId, Vec<Arc<LongVectors>>>,
     /// Whether a list has changed since the view was published.
     is_unpublished: bool,
@@ -50,6 +62,10 @@ impl LongVectorLists {
     pub fn new(saved: SavedLists) -> Self {
         Self {
             lists: BTreeMap::new(),
+            outdated: BTreeSet::new(),
+            last_ran: Moment::ZERO,
+            last_up: BTreeMap::new(),
+            is_in_touch: false,
             lost: LostLists::new(saved),
             recalled: BTreeMap::new(),
             is_unpublished: false,
@@ -74,17 +90,19 @@ impl LongVectorLists {
         lists.map(|list| list.memory_bytes() as u64).sum()
     }
 
-    /// Copies the local replicas' lists, and announces those of the partitions that this server
-    /// leads. Returns whether any list has changed.
+    /// Copies the local replicas' lists, and announces them. Returns whether any list has changed.
     pub fn poll(&mut self, cx: &mut MemberContext) -> bool {
         let is_round = cx.now >= self.announce_at;
         if is_round {
             self.announce_at = cx.now + ANNOUNCE_EVERY;
             self.lists.retain(|id, _| cx.metadata.partitions.contains_key(id));
+            self.outdated.retain(|id| cx.metadata.partitions.contains_key(id));
             self.ask_for_groups_of_silent(cx);
         }
         for (id, list) in cx.partitions.long_vectors() {
-            if cx.has_lease(id) && (self.keep(id, list) || is_round) && cx.leads(id) {
+            let is_new = cx.has_lease(id) && self.keep(id, list);
+            let is_due = (is_new || is_round) && cx.has_lease(id) && cx.leads(id);
+            if is_due || is_new && is_needed(cx, id) {
                 let message = Message::LongVectors(id, LongVectorsMessage::Announce(list.digest()));
                 for server in cx.liveness.live_peers() {
                     cx.messenger.send(server, Channel::Control, &message);
@@ -111,12 +129,42 @@ impl LongVectorLists {
         }
     }
 
-    /// Saves the lists of lost partitions, and decides which saved lists are used.
-    pub fn review_lost(&mut self, cx: &mut MemberContext) {
-        let recall = |id| Some((id, self.lost.recall(cx, id, self.lists.get(&id))?));
-        let recalled = cx.collections.values().flat_map(by_dot).filter_map(recall).collect();
-        self.is_unpublished |= std::mem::replace(&mut self.recalled, recalled) != self.recalled;
-        self.lost.observe(cx, &self.lists, &self.recalled);
+    /// Forgets the lists that may be stale, and decides which stand for lost partitions.
+    pub fn review(&mut self, cx: &mut MemberContext) {
+        self.notice_pause(cx);
+        self.notice_cut(cx);
+        let is_doubtful =
+            |id| (!self.is_in_touch || self.outdated.contains(&id)) && is_needed(cx, id);
+        let stale = self.lists.extract_if(.., |&id, _| is_doubtful(id) && is_silent(cx, id));
+        self.is_unpublished |= stale.count() > 0;
+        if cx.format >= FormatVersion::SAFEGUARDS {
+            let recalled = self.lost.review(cx, &self.lists, self.is_in_touch);
+            self.is_unpublished |= std::mem::replace(&mut self.recalled, recalled) != self.recalled;
+        }
+    }
+
+    fn notice_pause(&mut self, cx: &MemberContext) {
+        if cx.now - std::mem::replace(&mut self.last_ran, cx.now) > LONGEST_PAUSE {
+            self.handle_absence(cx);
+        }
+    }
+
+    /// Half of the servers must do, since two of four are all that is left when a partition is lost.
+    fn notice_cut(&mut self, cx: &MemberContext) {
+        self.last_up.retain(|&id, at| cx.now - *at < AT_ONCE && !cx.metadata.has_removed(id));
+        self.last_up.extend(cx.liveness.heartbeats().map(|(id, _)| (id, cx.now)));
+        let up = cx.liveness.heartbeats().count();
+        let is_in_touch = 2 * up >= self.last_up.len() && up >= cx.metadata.servers.len().min(2);
+        if std::mem::replace(&mut self.is_in_touch, is_in_touch) && !is_in_touch {
+            self.handle_absence(cx);
+        }
+    }
+
+    fn handle_absence(&mut self, cx: &MemberContext) {
+        self.is_unpublished |= !self.lists.is_empty() || !self.recalled.is_empty();
+        self.lists.retain(|&id, _| !is_needed(cx, id));
+        self.recalled.clear();
+        self.lost.handle_absence();
     }
 
     pub fn handle_saved(&mut self, cx: &mut MemberContext, is_saved: bool) {
@@ -135,31 +183,27 @@ impl LongVectorLists {
         });
         for (partition, is_in_use) in Vec::from_iter(partitions) {
             let mut servers = Vec::from_iter(cx.servers_serving(partition));
-            if servers.is_empty() && is_in_use {
+            // Before format 4 nobody vouches, and any server's list has to do.
+            if servers.is_empty() && is_in_use && cx.format < FormatVersion::SAFEGUARDS {
                 servers = cx.liveness.live_servers();
-                if cx.format >= FormatVersion::SAFEGUARDS {
-                    self.ask_about_lost(cx, partition);
-                }
+            }
+            if is_in_use {
+                self.ask_about_lost(cx, partition);
             }
             let next = servers.get(self.attempts % servers.len().max(1));
-            if let Some(&server) = next.filter(|&&to| to != cx.me && self.is_unlisted(partition)) {
+            let is_wanted = self.is_unlisted(partition) || self.outdated.contains(&partition);
+            if let Some(&server) = next.filter(|&&to| to != cx.me && is_wanted) {
                 cx.send(server, Message::LongVectors(partition, LongVectorsMessage::Want));
                 self.ask_at = cx.now + ASK_AGAIN_AFTER;
             }
         }
     }
 
-    /// Asks the servers that have yet to answer, or else the next in turn. An old answer is not
-    /// enough, as the partition may have come and gone while this server was cut off or paused.
     fn ask_about_lost(&mut self, cx: &mut MemberContext, partition: PartitionId) {
-        let mut asked = self.lost.unheard(cx, partition);
-        if asked.is_empty() {
-            let peers = Vec::from_iter(cx.liveness.live_peers());
-            asked.extend(peers.get((self.attempts + cx.me.0 as usize) % peers.len().max(1)));
-        }
-        let known = Vec::from_iter(self.lost.known(partition).into_keys());
-        for server in asked {
-            let recall = LongVectorsMessage::Recall(known.clone());
+        for server in self.lost.to_ask(cx, partition, self.attempts) {
+            let known = self.lost.known(cx, partition, self.lists.get(&partition));
+            let known = known.iter().map(|list| list.digest()).collect();
+            let recall = LongVectorsMessage::Recall { asked: cx.now, known };
             cx.send(server, Message::LongVectors(partition, recall));
             self.ask_at = cx.now + ASK_AGAIN_AFTER;
         }
@@ -187,26 +231,32 @@ impl LongVectorLists {
         partition: PartitionId,
         message: LongVectorsMessage,
     ) {
+        self.notice_pause(cx);
+        let watched = self.lists.get(&partition);
         let own = cx.partitions.long_vectors().find(|&(id, _)| id == partition);
         let own = own.filter(|_| cx.has_lease(partition)).map(|(_, list)| list);
         let answer = match (message, own) {
-            (LongVectorsMessage::Want, own) => match own.or(self.lists.get(&partition)) {
+            (LongVectorsMessage::Want, own) => match own.or(watched) {
                 Some(list) => LongVectorsMessage::List(list.clone()),
                 None => return,
             },
-            (LongVectorsMessage::Recall(known), _) => {
-                LongVectorsMessage::LastSeen(self.lost.last_seen(partition, &known))
+            (LongVectorsMessage::Recall { asked, known }, _) => {
+                let mut lists = self.lost.known(cx, partition, watched);
+                lists.retain(|list| !known.contains(&list.digest()));
+                let seen = self.lost.last_seen(cx, partition, watched.is_some());
+                LongVectorsMessage::LastSeen { asked, seen, lists }
             }
-            (LongVectorsMessage::LastSeen(seen), None) => {
-                return self.lost.handle_answer(from, partition, seen);
+            (LongVectorsMessage::LastSeen { asked, seen, lists }, _) => {
+                let answer = (asked, seen, lists);
+                return self.lost.handle_answer(from, partition, answer, watched.is_some());
             }
             (LongVectorsMessage::Announce(digest), None) if !self.has(partition, digest) => {
+                self.outdated.insert(partition);
                 LongVectorsMessage::Want
             }
             (LongVectorsMessage::List(list), None) => {
-                if is_silent(cx, partition) && self.lists.contains_key(&partition) {
-                    self.lost.add(partition, list);
-                } else {
+                let is_unvouched = is_silent(cx, partition) && is_needed(cx, partition);
+                if !is_unvouched || cx.format < FormatVersion::SAFEGUARDS {
                     self.keep(partition, &list);
                 }
                 return;
@@ -222,12 +272,20 @@ impl LongVectorLists {
 
     /// Stores a partition's list, and returns whether it differs from the last.
     fn keep(&mut self, partition: PartitionId, list: &Arc<LongVectors>) -> bool {
+        self.outdated.remove(&partition);
         let old = self.lists.insert(partition, list.clone());
         let is_new =
             old.is_none_or(|old| !Arc::ptr_eq(&old, list) && old.digest() != list.digest());
         self.is_unpublished |= is_new;
         is_new
     }
+}
+
+/// Whether searches are partial without a partition's list. Under other metrics they are not, so an old
+/// list is better than none.
+fn is_needed(cx: &MemberContext, partition: PartitionId) -> bool {
+    let mut others = cx.collections.values().filter(|open| by_dot(open).next().is_none());
+    !others.any(|open| open.layout.partitions.contains(&partition))
 }
 
 /// A collection's partitions, if it ranks by dot product.

@@ -1,15 +1,16 @@
-//! Keeps a lost partition's list of long vectors through a restart of every server.
+//! Decides which lists of long vectors may stand for a partition that is lost.
 //!
-//! A list is saved only once its partition takes no writes, and is struck out as soon as it may take
-//! them again. So no saved list is older than the one that searches were using. A list that was
-//! saved while the partition was serving could lack any number of later vectors, and so could that
-//! of a surviving replica.
+//! A server **vouches** for them only if it has watched the partition, with no
+//! [absence](super::long_vectors), since it had its list from a serving replica or from a server that
+//! vouched. Otherwise the partition may have saved anything, and searches are partial.
 //!
-//! A server may have been down or cut off while the partition was serving. So the saved lists count
-//! only when every live server has said what it last saw, and none last saw the partition serving.
-//! Searches then use all of them. So do those of a server that still has a list of its own.
+//! A server that is being cut off also sees the partition fall silent. So before it vouches to others,
+//! or saves the lists, every live server must answer it, and none may see the partition serving.
 //!
-//! No server can tell which of two lists is the later. So each saves all that it uses, adds that of
+//! If all have been absent, as after a power cut, nobody vouches. The saved lists then count once half of
+//! the servers are up, with all that were when the lists were saved, and none has seen the partition return.
+//!
+//! No server can tell which of two lists is the later. So each uses all that it hears of, and that of
 //! its own replica, and keeps asking the others in turn whether they have more.
 
 use std::collections::BTreeMap;
@@ -17,10 +18,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_cluster::ClusterId;
+use trellis_cluster::planner::ClusterHealth;
 use trellis_graph::LongVectors;
 use trellis_store::{Disk, read_small_file, write_small_file};
-use trellis_types::format::{self, Format, FormatVersion};
-use trellis_types::{PartitionId, ServerId};
+use trellis_types::format::{self, Format};
+use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::MemberContext;
 use super::long_vectors::by_dot;
@@ -30,11 +32,23 @@ use crate::wire::LastSeen;
 
 const FILE: &str = "lost-lists";
 
+type Lists = Vec<Arc<LongVectors>>;
+
 /// What a server last saw of each partition that ranks by dot product.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedLists {
     cluster: ClusterId,
-    partitions: BTreeMap<PartitionId, LastSeen>,
+    partitions: BTreeMap<PartitionId, Saved>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+enum Saved {
+    Serving,
+    /// It took no writes, as these servers all agreed.
+    Lost {
+        lists: Lists,
+        servers: Vec<ServerId>,
+    },
 }
 
 impl Format for SavedLists {
@@ -57,67 +71,126 @@ pub struct LostLists {
     own: SavedLists,
     is_unsaved: bool,
     is_saving: bool,
-    answers: BTreeMap<PartitionId, Answers>,
+    losses: BTreeMap<PartitionId, Loss>,
 }
 
-/// What other servers have said of a partition that is not serving.
+/// What this server has learned of a lost partition since its own last absence.
 #[derive(Default)]
-struct Answers {
-    /// For each that has answered, whether it last saw the partition serving.
-    saw_serving: BTreeMap<ServerId, bool>,
-    /// By their digests.
-    lists: BTreeMap<u64, Arc<LongVectors>>,
+struct Loss {
+    /// Whether this server has had lists from one that vouched, or has found its saved ones good.
+    is_vouched_for: bool,
+    /// The live servers. Whenever they change, all are asked afresh.
+    servers: Vec<ServerId>,
+    asked_since: Moment,
+    answers: BTreeMap<ServerId, LastSeen>,
+    lists: BTreeMap<ServerId, Lists>,
+}
+
+impl Loss {
+    /// The live servers that have yet to agree that the partition is not serving.
+    fn unheard(&self, me: ServerId) -> impl Iterator<Item = ServerId> {
+        let has_agreed = |id| self.answers.get(id).is_some_and(|&seen| seen != LastSeen::Serving);
+        self.servers.iter().filter(move |&id| *id != me && !has_agreed(id)).copied()
+    }
 }
 
 impl LostLists {
     pub fn new(own: SavedLists) -> Self {
-        Self { own, is_unsaved: false, is_saving: false, answers: BTreeMap::new() }
+        Self { own, is_unsaved: false, is_saving: false, losses: BTreeMap::new() }
     }
 
-    /// What this server last saw of a partition, without the lists whose digests are `known`.
-    pub fn last_seen(&self, partition: PartitionId, known: &[u64]) -> Option<LastSeen> {
-        let mut seen = self.own.partitions.get(&partition)?.clone();
-        if let LastSeen::Lost(lists) = &mut seen {
-            lists.retain(|list| !known.contains(&list.digest()));
+    /// Forgets what a restart would.
+    pub fn handle_absence(&mut self) {
+        self.losses.clear();
+    }
+
+    /// `has_list` is whether this server has watched the partition since it had its list.
+    pub fn last_seen(&self, cx: &MemberContext, id: PartitionId, has_list: bool) -> LastSeen {
+        let vouches = self.losses.get(&id).is_some_and(|loss| has_list || loss.is_vouched_for);
+        match self.own.partitions.get(&id) {
+            _ if !is_lost(cx, id) => LastSeen::Serving,
+            Some(Saved::Lost { .. }) if vouches => LastSeen::Lost,
+            Some(Saved::Lost { .. }) => LastSeen::WasLost,
+            Some(Saved::Serving) => LastSeen::WasServing,
+            None => LastSeen::Never,
         }
-        Some(seen)
     }
 
-    /// The lists of a partition that this server has saved or been sent, by their digests.
-    pub fn known(&self, partition: PartitionId) -> BTreeMap<u64, Arc<LongVectors>> {
-        let mut known = self.answers.get(&partition).map(|a| a.lists.clone()).unwrap_or_default();
-        if let Some(LastSeen::Lost(saved)) = self.own.partitions.get(&partition) {
-            known.extend(saved.iter().map(|list| (list.digest(), list.clone())));
-        }
-        known
+    /// Every distinct list that this server has of a partition, the `watched` one included.
+    pub fn known(
+        &self,
+        cx: &MemberContext,
+        id: PartitionId,
+        watched: Option<&Arc<LongVectors>>,
+    ) -> Lists {
+        let saved = match self.own.partitions.get(&id) {
+            Some(Saved::Lost { lists, .. }) => lists.as_slice(),
+            _ => &[],
+        };
+        let heard = self.losses.get(&id).into_iter().flat_map(|loss| loss.lists.values().flatten());
+        let all = saved.iter().chain(heard).chain(watched).chain(final_list_of_replica(cx, id));
+        BTreeMap::from_iter(all.map(|list| (list.digest(), list.clone()))).into_values().collect()
     }
 
-    /// Notes which partitions are serving, and saves the lists of those that are not.
-    pub fn observe(
+    /// Saves what this server sees of each partition. Returns the lists that may stand for those
+    /// that are lost.
+    pub fn review(
         &mut self,
         cx: &mut MemberContext,
-        lists: &BTreeMap<PartitionId, Arc<LongVectors>>,
-        recalled: &BTreeMap<PartitionId, Vec<Arc<LongVectors>>>,
-    ) {
-        self.answers.retain(|id, _| cx.metadata.partitions.contains_key(id) && is_silent(cx, *id));
-        if cx.format < FormatVersion::SAFEGUARDS {
-            return;
-        }
+        watched: &BTreeMap<PartitionId, Arc<LongVectors>>,
+        is_in_touch: bool,
+    ) -> BTreeMap<PartitionId, Lists> {
+        self.losses.retain(|id, _| cx.metadata.partitions.contains_key(id) && is_lost(cx, *id));
         self.own.partitions.retain(|id, _| cx.metadata.partitions.contains_key(id));
-        for id in cx.collections.values().flat_map(by_dot) {
-            let seen = match (recalled.get(&id), lists.get(&id)) {
-                (Some(recalled), _) => LastSeen::Lost(recalled.clone()),
-                _ if is_silent(cx, id) => continue,
-                // A lone replica answers searches until its lease runs out.
-                (_, Some(list)) if has_minority_up(cx, id) => LastSeen::Lost(vec![list.clone()]),
-                _ => LastSeen::Serving,
-            };
-            let is_news = self.own.partitions.get(&id) != Some(&seen);
-            if is_news && cx.metadata.partitions.contains_key(&id) {
-                self.own.partitions.insert(id, seen);
-                self.is_unsaved = true;
+        let mut usable = BTreeMap::new();
+        let partitions = cx.collections.values().flat_map(by_dot);
+        for id in partitions.filter(|id| cx.metadata.partitions.contains_key(id)) {
+            if !is_lost(cx, id) {
+                self.record(id, Saved::Serving);
+            } else if is_in_touch && let Some(lists) = self.review_loss(cx, id, watched.get(&id)) {
+                usable.insert(id, lists);
             }
         }
+        self.save(cx);
+        usable
+    }
+
+    fn review_loss(
+        &mut self,
+        cx: &MemberContext,
+        id: PartitionId,
+        watched: Option<&Arc<LongVectors>>,
+    ) -> Option<Lists> {
+        let lists = self.known(cx, id, watched);
+        let (loss, servers) = (self.losses.entry(id).or_default(), cx.liveness.live_servers());
+        if loss.servers != servers {
+            (loss.servers, loss.asked_since) = (servers.clone(), cx.now);
+            loss.answers.clear();
+        }
+        let is_agreed = loss.unheard(cx.me).next().is_none();
+        if is_agreed && let Some(Saved::Lost { servers, .. }) = self.own.partitions.get(&id) {
+            let mut others =
+                servers.iter().filter(|&&id| id != cx.me && !cx.metadata.has_removed(id));
+            loss.is_vouched_for |= watched.is_none()
+                && 2 * loss.servers.len() >= cx.metadata.servers.len()
+                && others.all(|id| loss.answers.get(id) == Some(&LastSeen::WasLost));
+        }
+        if watched.is_none() && !loss.is_vouched_for {
+            return None;
+        }
+        if is_agreed {
+            // They stay in use even if the saved ones are struck out.
+            loss.lists = BTreeMap::from([(cx.me, lists.clone())]);
+            self.record(id, Saved::Lost { lists: lists.clone(), servers });
+        }
+        Some(lists)
+    }
+
+    fn record(&mut self, partition: PartitionId, seen: Saved) {
+        self.is_unsaved |= self.own.partitions.insert(partition, seen.clone()) != Some(seen);
+    }
+
+    fn save(&mut self, cx: &mut MemberContext) {
         if !self.is_saving && std::mem::take(&mut self.is_unsaved) {
             self.is_saving = true;
             let (disk, saved) = (cx.disk.clone(), self.own.clone());
@@ -143,49 +216,38 @@ impl LostLists {
         &mut self,
         from: ServerId,
         partition: PartitionId,
-        seen: Option<LastSeen>,
+        (asked, seen, lists): (Moment, LastSeen, Lists),
+        has_list: bool,
     ) {
-        let answers = self.answers.entry(partition).or_default();
-        answers.saw_serving.insert(from, seen == Some(LastSeen::Serving));
-        if let Some(LastSeen::Lost(lists)) = seen {
-            lists.into_iter().for_each(|list| self.add(partition, list));
+        // An answer may have waited in a socket while this server was paused.
+        let loss = self.losses.get_mut(&partition).filter(|loss| asked >= loss.asked_since);
+        let Some(loss) = loss else { return };
+        loss.answers.insert(from, seen);
+        let heard = loss.lists.entry(from).or_default();
+        // A partition that serves can have any number of lists, one after another.
+        if seen == LastSeen::Serving && !lists.is_empty() {
+            heard.clear();
+        }
+        heard.retain(|old| lists.iter().all(|new| new.digest() != old.digest()));
+        heard.extend(lists);
+        loss.is_vouched_for |= seen == LastSeen::Lost;
+        // It may have served while this server was absent, and that stays true if `from` fails.
+        let was_absent = !has_list && !loss.is_vouched_for;
+        if seen == LastSeen::Serving || seen == LastSeen::WasServing && was_absent {
+            self.record(partition, Saved::Serving);
         }
     }
 
-    pub fn add(&mut self, partition: PartitionId, list: Arc<LongVectors>) {
-        self.answers.entry(partition).or_default().lists.insert(list.digest(), list);
-    }
-
-    /// The live servers that have yet to say what they last saw of a partition.
-    pub fn unheard(&self, cx: &MemberContext, partition: PartitionId) -> Vec<ServerId> {
-        let answers = self.answers.get(&partition).map(|answers| &answers.saw_serving);
-        let is_unheard = |server: &ServerId| answers.is_none_or(|all| !all.contains_key(server));
-        cx.liveness.live_peers().filter(is_unheard).collect()
-    }
-
-    /// The distinct lists that the servers have of a silent partition, if they can be relied on.
-    /// They always can as additions to a list that this server has `in_use`.
-    pub fn recall(
-        &self,
-        cx: &MemberContext,
-        id: PartitionId,
-        in_use: Option<&Arc<LongVectors>>,
-    ) -> Option<Vec<Arc<LongVectors>>> {
-        let is_reliable = || {
-            let mut answers =
-                self.answers.get(&id).into_iter().flat_map(|a| a.saw_serving.values());
-            self.unheard(cx, id).is_empty()
-                && self.own.partitions.get(&id) != Some(&LastSeen::Serving)
-                && answers.all(|saw_serving| !saw_serving)
-                && !self.known(id).is_empty()
-        };
-        if !is_silent(cx, id) || in_use.is_none() && !is_reliable() {
-            return None;
+    /// Whom to ask about a partition, if it is lost: those that have yet to agree, or else the next
+    /// in `turn`, which may have come by another list or have seen the partition return.
+    pub fn to_ask(&self, cx: &MemberContext, partition: PartitionId, turn: usize) -> Vec<ServerId> {
+        let Some(loss) = self.losses.get(&partition) else { return Vec::new() };
+        let mut asked = Vec::from_iter(loss.unheard(cx.me));
+        if asked.is_empty() {
+            let peers = Vec::from_iter(cx.liveness.live_peers());
+            asked.extend(peers.get((turn + cx.me.0 as usize) % peers.len().max(1)));
         }
-        let mut lists = self.known(id);
-        let own = in_use.into_iter().chain(final_list_of_replica(cx, id));
-        lists.extend(own.map(|list| (list.digest(), list.clone())));
-        Some(lists.into_values().collect())
+        asked
     }
 }
 
@@ -193,6 +255,11 @@ impl LostLists {
 fn final_list_of_replica(cx: &MemberContext, id: PartitionId) -> Option<&Arc<LongVectors>> {
     let is_final = has_minority_up(cx, id) && !cx.liveness.condition(cx.me)?.unloaded.contains(&id);
     cx.partitions.long_vectors().find(|&(of, _)| of == id && is_final).map(|(_, list)| list)
+}
+
+/// Whether a partition seems to take no writes. A lone replica answers searches until its lease ends.
+fn is_lost(cx: &MemberContext, partition: PartitionId) -> bool {
+    is_silent(cx, partition) || has_minority_up(cx, partition) && !cx.has_leader(partition)
 }
 
 /// Whether no replica of a partition answers searches.

@@ -258,7 +258,7 @@ impl Member {
         self.routers.follow_metadata(cx);
         self.replicas.start_missing(cx);
         self.replicas.ask_for_leases(cx, self.published.was_ever_ready());
-        self.long_vectors.review_lost(cx);
+        self.long_vectors.review(cx);
         self.long_vectors.ask_for_missing(cx);
 
         let versions = (cx.groups.view_version(), cx.liveness.version());

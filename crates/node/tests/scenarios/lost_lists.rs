@@ -1,5 +1,7 @@
 //! What searches know of a lost partition's long vectors, after restarts and broken links.
 
+use std::time::Duration;
+
 use trellis_cluster::Settings;
 use trellis_node::{Reply, Request, Write, WriteOutcome};
 use trellis_types::{CollectionId, Metric};
@@ -8,13 +10,17 @@ use crate::cluster::{Cluster, LONG_DEAD_S, config, settings};
 
 /// The collection's one partition is on a, b and c.
 fn cluster() -> (Cluster, CollectionId) {
+    cluster_with(&["d", "e"])
+}
+
+fn cluster_with(others: &[&str]) -> (Cluster, CollectionId) {
     let (mut cluster, mut settings) = (Cluster::of(&["a", "b", "c"]), settings());
     settings.schema.metric = Metric::Dot;
     let create = Request::Create(Settings { name: "dot".into(), ..settings });
     let Reply::Changed { collection: Some(collection), .. } = cluster.ask("a", create) else {
         panic!("not created")
     };
-    for address in ["d", "e"] {
+    for address in others {
         cluster.start(address, config(address), Default::default());
         cluster.until_ready(address);
     }
@@ -44,6 +50,11 @@ fn cut_off(cluster: &mut Cluster, address: &'static str) {
     let others = ["a", "b", "c", "d", "e"].into_iter().filter(|&other| other != address);
     cluster.cuts = others.flat_map(|other| [(address, other), (other, address)]).collect();
     cluster.run_for(LONG_DEAD_S);
+}
+
+fn split(cluster: &mut Cluster, one: &[&'static str], other: &[&'static str]) {
+    let pairs = one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)]));
+    cluster.cuts = pairs.collect();
 }
 
 /// The size of the components of the longest vector that a server's searches know of, or `None` if
@@ -158,30 +169,178 @@ fn known_issue_a3_a_list_outlasts_a_failure_of_all_from_which_a_majority_does_no
     assert!(longest(&cluster, "d", collection).is_some(), "known issue A3");
 }
 
+/// The survivors cannot tell whether b and c died with them, or outlived them and saved more.
 #[test]
-fn a_surviving_replica_adds_its_list_to_that_of_a_server_that_was_cut_off() {
+fn a_surviving_replica_does_not_make_good_the_list_of_a_server_that_was_cut_off() {
+    for is_outlived in [true, false] {
+        let (mut cluster, collection) = cluster();
+        cut_off(&mut cluster, "d");
+        save(&mut cluster, collection, 5.0);
+        cluster.run_for(1);
+        let disks = ["a", "e"].map(|address| (address, cluster.kill(address)));
+        if is_outlived {
+            cluster.run_for(3);
+            save(&mut cluster, collection, 9.0);
+        }
+        lose_majority(&mut cluster);
+        cluster.cuts.clear();
+        disks.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
+        cluster.run_for(5);
+        assert_eq!(["a", "d", "e"].map(|at| longest(&cluster, at, collection)), [None; 3]);
+    }
+}
+
+#[test]
+fn a_surviving_replica_adds_its_list_to_those_of_servers_that_missed_its_announcement() {
     let (mut cluster, collection) = cluster();
-    cut_off(&mut cluster, "d");
+    split(&mut cluster, &["a", "b", "c"], &["d", "e"]);
     save(&mut cluster, collection, 5.0);
-    cluster.run_for(1);
     lose_majority(&mut cluster);
+    (0..10).for_each(|_| cluster.step());
     cluster.cuts.clear();
-    restart(&mut cluster, &["a", "e"]);
+    cluster.run_for(3);
+    assert_eq!(["a", "d", "e"].map(|at| longest(&cluster, at, collection)), [Some(5.0); 3]);
+    restart(&mut cluster, &["a", "d", "e"]);
     assert_eq!(["a", "d", "e"].map(|at| longest(&cluster, at, collection)), [Some(5.0); 3]);
 }
 
 #[test]
-#[should_panic(expected = "known issue A3")]
-fn known_issue_a3_an_outdated_list_is_not_used_after_all_who_knew_a_later_one_have_failed() {
+fn an_outdated_list_is_not_used_after_all_who_knew_a_later_one_have_failed() {
+    for absence in ["cut off", "paused", "down"] {
+        let (mut cluster, collection) = cluster();
+        let host = (absence != "cut off").then(|| cluster.hosts.remove_entry("d").unwrap());
+        cut_off(&mut cluster, "d");
+        save(&mut cluster, collection, 5.0);
+        cluster.run_for(1);
+        cluster.kill("a");
+        lose_majority(&mut cluster);
+        cluster.cuts.clear();
+        cluster.hosts.extend(host);
+        restart(&mut cluster, if absence == "down" { &["d", "e"] } else { &["e"] });
+        for _ in 0..2 {
+            assert_eq!(["d", "e"].map(|at| longest(&cluster, at, collection)), [None; 2]);
+            cluster.run_for(LONG_DEAD_S);
+            assert_eq!(longest(&cluster, "d", collection), None, "{absence}");
+            restart(&mut cluster, &["d", "e"]);
+        }
+    }
+}
+
+#[test]
+fn servers_that_are_cut_off_from_most_do_without_the_lists_of_the_other_side() {
     let (mut cluster, collection) = cluster();
-    cut_off(&mut cluster, "d");
+    split(&mut cluster, &["a", "b", "c"], &["d", "e"]);
     save(&mut cluster, collection, 5.0);
-    cluster.run_for(1);
+    for seconds in [2, LONG_DEAD_S] {
+        cluster.run_for(seconds);
+        assert_eq!(["d", "e"].map(|at| longest(&cluster, at, collection)), [None; 2]);
+    }
+    restart(&mut cluster, &["d", "e"]);
+    assert_eq!(["d", "e"].map(|at| longest(&cluster, at, collection)), [None; 2]);
+    cluster.cuts.clear();
+    cluster.run_for(2);
+    assert_eq!(["d", "e"].map(|at| longest(&cluster, at, collection)), [Some(5.0); 2]);
+}
+
+#[test]
+fn saved_lists_are_not_used_without_a_server_that_may_have_seen_the_partition_return() {
+    let (mut cluster, collection) = cluster_with(&["d", "e", "f", "g"]);
+    let replicas = ["b", "c"].map(|address| (address, cluster.kill(address)));
+    cluster.run_for(3);
+    let others = ["d", "e", "f", "g"].map(|address| (address, cluster.kill(address)));
+    replicas.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
+    cluster.until_ready("b");
+    save(&mut cluster, collection, 5.0);
     cluster.kill("a");
     lose_majority(&mut cluster);
-    cluster.cuts.clear();
-    restart(&mut cluster, &["e"]);
-    assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue A3");
+    others.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
+    cluster.run_for(LONG_DEAD_S);
+    assert_eq!(longest(&cluster, "d", collection), None);
+}
+
+#[test]
+fn a_server_that_only_the_replicas_cannot_reach_has_their_lists_from_the_others() {
+    let (mut cluster, collection) = cluster_with(&["d", "e", "f", "g"]);
+    split(&mut cluster, &["a", "b", "c"], &["d"]);
+    cluster.run_for(3);
+    save(&mut cluster, collection, 5.0);
+    cluster.run_for(1);
+    assert_eq!(longest(&cluster, "d", collection), Some(5.0));
+}
+
+#[test]
+fn in_an_ordinary_loss_no_server_is_ever_without_the_list() {
+    let cases: [(&[&str], &[&str]); 4] = [
+        (&["d"], &["b", "c"]),
+        (&["d", "e"], &["b", "c"]),
+        (&["d", "e"], &["a", "b"]),
+        (&["d", "e", "f"], &["a", "b", "c"]),
+    ];
+    for (others, lost) in cases {
+        let (mut cluster, collection) = cluster_with(others);
+        lost.iter().for_each(|address| _ = cluster.kill(address));
+        let (end, left) = (cluster.now + Duration::from_secs(LONG_DEAD_S), cluster.hosts.keys());
+        let left = Vec::from_iter(left.cloned());
+        while cluster.now < end {
+            cluster.step();
+            assert!(left.iter().all(|at| longest(&cluster, at, collection).is_some()), "{lost:?}");
+        }
+        restart(&mut cluster, &Vec::from_iter(left.iter().map(String::as_str)));
+        assert!(left.iter().all(|at| longest(&cluster, at, collection).is_some()), "{lost:?}");
+    }
+}
+
+#[test]
+fn a_surviving_replica_spreads_at_once_a_vector_that_was_saved_as_the_others_died() {
+    for survivor in ["a", "b", "c"] {
+        let (mut cluster, collection) = cluster();
+        let dying = Vec::from_iter(["a", "b", "c"].into_iter().filter(|&at| at != survivor));
+        split(&mut cluster, &dying, &["d", "e"]);
+        save(&mut cluster, collection, 5.0);
+        dying.iter().for_each(|address| _ = cluster.kill(address));
+        (0..10).for_each(|_| cluster.step());
+        for seconds in [0, 1, 3] {
+            cluster.run_for(seconds);
+            assert_eq!(longest(&cluster, "d", collection), Some(5.0), "{survivor}, {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_list_is_not_used_if_a_later_one_was_announced_and_never_came() {
+    let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
+    let ways = ["d", "e", "f"].map(|from| ["a", "b", "c"].map(|to| (from, to)));
+    cluster.cuts = ways.concat();
+    save(&mut cluster, collection, 5.0);
+    (0..5).for_each(|_| cluster.step());
+    cluster.kill("a");
+    lose_majority(&mut cluster);
+    cluster.run_for(3);
+    assert_eq!(longest(&cluster, "d", collection), None);
+}
+
+/// To the others, this is the same as a run in which b and c have died.
+#[test]
+#[should_panic(expected = "known issue W15")]
+fn known_issue_w15_a_list_is_not_used_while_its_partition_saves_vectors_behind_a_cut() {
+    let (mut cluster, collection) = cluster();
+    split(&mut cluster, &["b", "c"], &["a", "d", "e"]);
+    cluster.run_for(3);
+    save(&mut cluster, collection, 5.0);
+    cluster.run_for(3);
+    assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue W15");
+}
+
+#[test]
+#[should_panic(expected = "known issue W15")]
+fn known_issue_w15_a_list_is_not_used_if_all_replicas_die_as_they_save_a_vector() {
+    let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
+    split(&mut cluster, &["a", "b", "c"], &["d", "e", "f"]);
+    save(&mut cluster, collection, 5.0);
+    cluster.kill("a");
+    lose_majority(&mut cluster);
+    cluster.run_for(3);
+    assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue W15");
 }
 
 #[test]

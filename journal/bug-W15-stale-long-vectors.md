@@ -1,0 +1,35 @@
+# W15: a stale list of long vectors gave wrong full replies (open)
+
+**How it showed.** Under `dot`, a server was cut off, paused or down while a [long vector](long-vectors.md) was saved. The partition was then lost,
+together with every server that knew of the vector. The first server gave full replies without it, and passed its list on to those that restarted.
+The fix of [A3](bug-A3-long-vectors-after-a-restart.md) widened this, since a list could now outlast a restart.
+
+**Cause.** Any list stood for a lost partition, whatever its holder had missed.
+
+**Fix** (`node/src/member/long_vectors.rs`, `lost_lists.rs`). A list counts only if its holder has had no *absence* since it came from a serving
+replica, or from a server for which it counted. An absence is a restart, a pause of over 0.7 s, or the loss of more than half of the servers, or of all
+others, within 10 s. Each makes a server forget its lists. Until it has new ones, its searches need those partitions.
+
+- A server that is being cut off also sees partitions fall silent. So it neither saves a list nor vouches for it until all live servers agree on the loss.
+- If all were absent, the saved lists count once half of the servers are up, with all that were up when they were saved, and none has seen the
+  partition serve since.
+- A vector may be saved just before the majority dies. Every serving replica now announces a change, and not only the leader, so the survivor spreads it
+  at once. A server that heard an announcement and never got the list does without.
+
+The half is of the servers that were up lately, and not of all. Otherwise a cluster of five with one server dead would be partial everywhere after an ordinary loss.
+
+**What is left.** In both cases the others see exactly what they see in an ordinary loss, where promise 9 wants full replies.
+- *A partition saves a long vector out of their sight*: its majority is cut off from them but not from its clients, or runs while all of them are down.
+  They cannot tell that from its death. Once they had all restarted, e9ff9b4 said partial here, but only because it did so in A3's run too, and the two runs are alike.
+  Only refusing such writes would help, and promise 8 forbids that.
+- *All who know die before the news is out.* That takes some milliseconds, or as long as a cut that is too short to be noticed: 0.8 to 1.6 s.
+  Holding the acknowledgement until the live servers have the list would close this. It would put every server on the path of such a write, and was not tried.
+
+**Tests.** `node/tests/scenarios/lost_lists.rs`, with a `known_issue_w15_` test for each case. One of A3's tests wanted full replies from a cut-off server's
+list and a restarted replica's. The same servers see the same if the majority outlived them and saved more, so its successor runs both, and wants partial.
+
+**Cost.** Under `dot` only.
+- Every search is partial until the partition returns, if no server can vouch: when most servers die at once (three of five), when all the others
+  are paused or restarted within about 2 s of the loss, or when one of them is missing after a restart of all.
+- After a pause, a server's searches visit every partition for a round trip.
+- A change of a list is announced three times. Format 4's `Recall`, `LastSeen` and `lost-lists` have changed.

@@ -725,7 +725,7 @@ mod tests {
 
     #[test]
     fn a_collection_can_be_revived_at_any_point_in_a_change_of_cells() {
-        (1000..1012).into_par_iter().for_each(|seed| {
+        (1000..1012).into_par_iter().chain([2778]).for_each(|seed| {
             revive_amid_growth(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
         });
     }

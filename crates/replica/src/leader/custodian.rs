@@ -108,9 +108,11 @@ impl Custodian {
                 self.relisting.gather_again();
                 self.proposals.push(PartitionCommand::Compare { with: from, revivals });
             }
-            // With an outdated layout, this server may not know of every partition to ask.
+            // With an outdated generation, this server may not know of every partition to ask. An
+            // earlier phase has them all, and a revived metadata stays there until this one resumes.
             RevivalMessage::Compared { revivals, position }
-                if revivals != self.revivals || position.layout_version > state.layout.version => {}
+                if revivals != self.revivals
+                    || position.layout_version.generation > state.layout.version.generation => {}
             RevivalMessage::Compared { position, .. }
                 if position.is_sealed || state.is_behind(from, &position) =>
             {

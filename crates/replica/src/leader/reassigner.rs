@@ -91,6 +91,10 @@ impl Reassigner {
     /// The partition's layout version, if it has done all that the version asks of it.
     pub fn finished(&self, state: &PartitionState, settled: u64) -> Option<LayoutVersion> {
         let (version, index) = self.reached;
+        // A revived metadata may be behind the log, which went on only once that version was finished.
+        if version > state.layout.version {
+            return Some(state.layout.version);
+        }
         let is_done = match version.phase {
             // Once the entry has settled, every replica that may answer a search has applied the
             // new generation.

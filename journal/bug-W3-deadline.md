@@ -89,6 +89,10 @@ A search that is partial already makes no hand-off without time for one such tur
 `a_walk_whose_slices_are_slow_replies_in_time` and `walks_that_run_out_of_time_together_all_reply_with_hits`. The cost is that a slow or busy thread
 may cut a walk short with up to half of its deadline left.
 
+An attack found that the measure never aged. A thread that had once been slow cut short a walk that had used half of its deadline, however much later.
+It now counts for 250 ms (`a_thread_that_was_slow_a_while_ago_cuts_no_walk_short`). Under `dot`, a walk that its rule would let stop can be cut
+before it has weighed the lengths, in a full reply. In 1,200 hurried searches among long vectors, no full reply lost a hit by that.
+
 **Still open**, by the last row of the table:
 
 | Case, kind | k | Recall | Partial, and errors, in 500 |

@@ -358,7 +358,7 @@ impl Engine {
         if baton.sifting.is_some() {
             sifting::narrow(&mut baton, &collection.in_frame().layout, is_here);
         }
-        let turn = self.suspended.turn();
+        let turn = self.suspended.turn(now);
         match self.next_step(view, &collection.layout, &mut baton, now) {
             Some(BatonStep::Stay) => self.hold(view, baton, now),
             Some(BatonStep::Pause) => self.paused.push_back((now, baton)),
@@ -507,7 +507,7 @@ impl Engine {
             self.next_shadow_slice = now + SHADOW_PAUSE;
         }
         let (time_left, shortlist_room) = (sliced.deadline() - now, self.shortlist_room);
-        let is_last = baton.must_end_walk(time_left, self.suspended.time_to_go_on(&sliced));
+        let is_last = baton.must_end_walk(time_left, self.suspended.time_to_go_on(&sliced, now));
         let tools = Tools { scratch, slice_edges, time_left, is_last, shortlist_room, recorder };
         let walked = walk(&mut baton, &point, &collection, progress, tools, now);
         let is_first_slice = guard.is_none();

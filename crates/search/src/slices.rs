@@ -20,6 +20,8 @@ use crate::walk::WalkProgress;
 pub(crate) const SLICE_EDGES: usize = 8192;
 /// How many suspended walks keep their progress, which can take megabytes each.
 const MAX_SAVED: usize = 8;
+/// How long a measure of the turns counts. Short walks make no new one.
+const TURNS_COUNT_FOR: Duration = Duration::from_millis(250);
 
 /// One holder's walk, from its first slice to its last.
 pub(crate) struct SlicedWalk {
@@ -55,6 +57,8 @@ pub(crate) struct Suspended {
     turn_began: Option<Moment>,
     /// How long its last two turns took. A *turn* is a slice and whatever else is served between two.
     turns: [Duration; 2],
+    /// When they cease to count.
+    turns_expire: Option<Moment>,
 }
 
 impl Suspended {
@@ -81,7 +85,8 @@ impl Suspended {
 
     pub fn begin_turn(&mut self, now: Moment) {
         if let Some(began) = self.turn_began.replace(now) {
-            self.turns = [self.turns[1], now - began];
+            let before = if self.has_turns(began) { self.turns[1] } else { Duration::ZERO };
+            (self.turns, self.turns_expire) = ([before, now - began], Some(now + TURNS_COUNT_FOR));
         }
     }
 
@@ -90,14 +95,18 @@ impl Suspended {
     }
 
     /// How long a turn takes now. One slow turn is taken for a pause, and ignored.
-    pub fn turn(&self) -> Duration {
-        self.turns[0].min(self.turns[1])
+    pub fn turn(&self, now: Moment) -> Duration {
+        if self.has_turns(now) { self.turns[0].min(self.turns[1]) } else { Duration::ZERO }
+    }
+
+    fn has_turns(&self, now: Moment) -> bool {
+        self.turns_expire.is_some_and(|expiry| now < expiry)
     }
 
     /// How long it would take to give `walk` one more slice, and then the last one to it and to each
     /// walk that must end at about the same time.
-    pub fn time_to_go_on(&self, walk: &SlicedWalk) -> Duration {
-        let turn = self.turn();
+    pub fn time_to_go_on(&self, walk: &SlicedWalk, now: Moment) -> Duration {
+        let turn = self.turn(now);
         let is_as_urgent = |&(place, other): &(u32, &SlicedWalk)| {
             other.deadline() <= walk.deadline() + turn * place
         };

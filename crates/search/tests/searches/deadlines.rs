@@ -97,6 +97,18 @@ fn one_pause_of_its_thread_does_not_cut_a_walk_short() {
 }
 
 #[test]
+fn a_thread_that_was_slow_a_while_ago_cuts_no_walk_short() {
+    let mut rig = lone_server(SCHEMA, &noise(0..16_000));
+    let wide = |beam| EngineRequest { beam: Some(beam), ..request(&noise(20_000..20_001), 10) };
+    rig.slice_time = Duration::from_millis(14);
+    assert!(rig.search(wide(10_000)).unwrap().partial);
+    (rig.slice_time, rig.now) = (Duration::ZERO, rig.now + Duration::from_secs(1));
+    let ticket = rig.begin(SERVER, wide(2000));
+    rig.now += Duration::from_millis(26);
+    assert!(!rig.is_answered(SERVER, ticket) && !rig.finish(SERVER, ticket).unwrap().partial);
+}
+
+#[test]
 fn reads_stop_at_the_deadline() {
     let mut rig = rig_of(&UNIT);
     rig.read_time = Duration::from_micros(20);

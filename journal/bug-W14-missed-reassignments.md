@@ -31,3 +31,7 @@ acted on them, so it resumed.
   vectors. That lasts until the export and import, and was not measured. A search that sifts is partial if such partitions have over 1,024 cells.
 - After any other revival, searches on the partition's own servers do the same during one generation, and its records are read once more.
 - Format 4 has two more commands and three fields.
+
+**Attack.** By reading only. A walk that is cut short before its scans is partial, and cells that a server's layout lacks are passed over. One doubt
+is left: only a walk reads the mark. A search that begins to sift before it reaches a resumed partition skips that partition's retired cells, until
+its leader has reassigned them.

@@ -116,12 +116,27 @@ missed no saved vector. After 40,000 upserts of tenants, equal vectors or tight 
 search does drop an earlier holder's copies at a hand-off, and equal points get only two or three edges each. Neither showed in any answer, since
 such vertices are found by scans, and orphans are adopted.
 
+## What a second attack found
+
+- **Under `cosine`, a query that lacks the large coordinate got arbitrary hits in a full reply**, and so did a query of ordinary size among tiny
+  vectors under L2. Recall was 0.02 and 0. The query shows nothing unusual there. So when a walk's best scores tie, the records that it reads are
+  examined too. If the last hit's score is 1e8 times what their own small components would give, the search sifts. Until an upgrade is finalized the
+  reply is partial instead. Tests: `cosines_that_tie_...`, `vectors_that_are_far_shorter_...` and `vectors_that_have_only_the_large_coordinate_...`.
+- **Plain duplicates made searches sift** if the query's components were very uneven, as probabilities are. With eight copies of each row, and
+  components that were fifth or ninth powers of normal numbers, a quarter or all of the searches did. In a large collection they would be partial.
+  A tie that one point makes, with at most 128 vertices, is now read whole instead. Larger groups still make such a query sift. Tests:
+  `plain_duplicates_...` and `a_few_equal_points_...`.
+- By reading, the digests count towards `--memory`. A start reads records for them only if a slab has 1,024 slots and a sixteenth share a point.
+
+**Cost.** One more field of a sifting in format 4. Every visit under L2 or `cosine` sorts its best scores once more, whose time was not measured.
+
 **What is left.** Such a search still takes time in proportion to the vectors that share the large value. Going by CPU times, it is partial
 beyond about 300,000 short vectors or 70,000 of 384 dimensions, or if their records are not in the cache (`known_issue_w2_...`). By estimate, it can
 lack a saved vector among millions of equal points. Exporting and importing gives the collection a frame.
 
 - Scoring apart does not help under `dot`, whose frame rotates every axis, or with numbers so small that f32 has values between them and their
   neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
-- Under `cosine`, a query that lacks the large coordinate is at distance 1 from every vector in f32 (`known_issue_w2_cosines_...`). Neither the
-  query nor the scores tell that from equal vectors, so the hits count as ties. The same goes for a query whose other components are all zero.
+- If every tied record that is read is one vector with no small component, and the query does not dwarf the scores, nothing tells that from plain
+  duplicates (`known_issue_w2_blank_rows_...`). Under `cosine` it takes a query within 10,000 times of their length. By reading, the same goes for
+  many zero vectors among tiny ones under L2.
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.

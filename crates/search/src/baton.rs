@@ -123,6 +123,10 @@ pub(crate) struct Baton {
     /// looked through it. The search is not complete without them.
     #[serde(with = "Since::<4>")]
     pub misplaced: BTreeMap<PartitionId, bool>,
+    /// The least [fine score](trellis_vector::Space::fine_score_of) of the records that the present
+    /// holder has measured. It is kept only where scores may be tied by a large coordinate.
+    #[serde(skip)]
+    pub finest: Option<f32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

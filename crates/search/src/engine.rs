@@ -353,6 +353,9 @@ impl Engine {
         let Some(collection) = view.collections.get(&baton.collection) else {
             return self.reject(view, &baton, SearchError::UnknownCollection, now);
         };
+        if baton.finest.is_some() {
+            sifting::begin_if_dwarfed(&mut baton, &collection.in_frame().layout, view.format);
+        }
         baton.result_set.lighten(view.format, baton.sifting.is_some());
         let is_here = |partition| collection.local.contains_key(&partition);
         if baton.sifting.is_some() {

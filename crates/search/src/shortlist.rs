@@ -150,6 +150,9 @@ impl Shortlist {
 /// provisional.
 pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
     let precise = space.precise_distance(&baton.query, record.vector);
+    if let Some(finest) = &mut baton.finest {
+        *finest = finest.min(space.fine_score_of(record.vector, &baton.query));
+    }
     let hit = EngineHit { id: record.id, distance: narrowed(precise) };
     baton.result_set.ranked.push(VersionedHit { hit, version: record.version, precise });
 }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::{SLAB_SLOTS, Slab};
 use trellis_routing::{RoutingLayout, add};
 use trellis_store::{BlockCache, RecordsInRam, Sought, VectorIndex};
+use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, Metric, Moment, PartitionId, ServerId};
 use trellis_vector::{Apart, Scorer, Scoring, fingerprint, narrowed};
 
@@ -34,6 +35,9 @@ const TIE: f32 = 5e-7;
 /// A score that is this many times the query's [fine score](trellis_vector::Space::fine_score) comes
 /// from a large coordinate. Vectors that are not at all alike can then tie in f32.
 const DWARFED: f32 = 1e4;
+/// The same for a stored vector's fine score. It takes more, since such vectors' scores differ by the
+/// product of their small components and the query's large ones.
+const DWARFED_VECTOR: f32 = 1e8;
 /// The share of such a score that rounding may have changed.
 const ROUNDED: f32 = 8e-6;
 /// The most records that one visit lists, and the most components of codes that it scans.
@@ -79,6 +83,8 @@ pub(crate) struct Sifting {
     /// The cell of the last record that was listed, and that of the last batch of equal vectors.
     last_cell: Option<CellId>,
     cell_of_equals: Option<CellId>,
+    /// The fine score of a vector that was read, if the last hit's score dwarfs it.
+    finest: Option<f32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -160,6 +166,11 @@ impl Sifting {
         }
     }
 
+    /// The size of the differences that must be told apart among the scores.
+    fn fine_score(&self, baton: &Baton, layout: &RoutingLayout) -> f32 {
+        layout.space.fine_score(&baton.query).min(self.finest.unwrap_or(f32::INFINITY))
+    }
+
     /// Whether earlier visits have read records.
     pub fn has_read(&self) -> bool {
         self.listed > self.last_batch
@@ -186,6 +197,23 @@ pub(crate) fn lost_in_rounding(score: f32, fine: f32, scoring: Scoring, blur: f6
     })
 }
 
+/// Begins to sift, or begins again, if a visit's reads have shown that the vectors' own small components
+/// are lost in their scores. Under cosine, a query that lacks their large coordinate is equally far
+/// from them all. Until they are read, nothing tells that from equal vectors.
+pub(crate) fn begin_if_dwarfed(baton: &mut Baton, layout: &RoutingLayout, format: FormatVersion) {
+    let (finest, kth) = (baton.finest.take(), baton.result_set.hits.get(baton.k - 1));
+    let Some((finest, kth)) = finest.zip(kth) else { return };
+    if layout.space.to_score(kth.hit.distance) <= DWARFED_VECTOR * finest {
+        return;
+    }
+    if format < FormatVersion::SAFEGUARDS {
+        baton.result_set.partial = true;
+    } else {
+        let sifting = Sifting::new(baton, layout, &baton.point(layout));
+        baton.sifting = Some(Sifting { finest: Some(finest), ..sifting });
+    }
+}
+
 /// Drops the cells that the hits so far rule out, and makes the rest the baton's only gains. Does
 /// nothing unless the search is sifting. `is_here` says which partitions this server has.
 pub(crate) fn narrow(
@@ -196,10 +224,9 @@ pub(crate) fn narrow(
     let Some(mut sifting) = baton.sifting.take() else { return };
     let (space, point) = (&layout.space, baton.point(layout));
     let kth = baton.result_set.hits.get(baton.k - 1).map(|kth| kth.hit.distance);
-    let is_dwarfed = |distance| {
-        let fine = space.fine_score(&baton.query);
-        lost_in_rounding(space.to_score(distance), fine, space.scoring(), 0.0).is_some()
-    };
+    let fine = sifting.fine_score(baton, layout);
+    let is_dwarfed =
+        |distance| lost_in_rounding(space.to_score(distance), fine, space.scoring(), 0.0).is_some();
     let least = least_distance(baton, layout);
     let is_perfect = match &baton.result_set.hits.get(baton.k - 1..).unwrap_or_default() {
         [] => false,
@@ -312,13 +339,16 @@ pub(crate) fn sift(
 ) -> Shortlist {
     let layout = &collection.layout;
     let mut sifting = baton.sifting.take().expect("the search is sifting");
+    if sifting.finest.is_none() && !sifting.has_read() && layout.space.scoring() == Scoring::L2 {
+        baton.finest = Some(f32::INFINITY);
+    }
     let kth = baton.result_set.hits.get(baton.k - 1);
     let to_beat = kth.map_or(f32::INFINITY, |kth| layout.space.to_score(kth.hit.distance));
     // The first batches are small, because their hits rule most other vertices out.
     let first_batch = if baton.is_shadow { BATCH_RECORDS } else { 2 * baton.k + 16 };
     let room = (sifting.listed + first_batch).min(BATCH_RECORDS);
     let room = if room <= shortlist_room { room } else { room.min(usual_length(baton.k)) };
-    let (blur, fine) = (layout.space.blur(point), layout.space.fine_score(&baton.query));
+    let (blur, fine) = (layout.space.blur(point), sifting.fine_score(baton, layout));
     let lost = lost_in_rounding(to_beat, fine, layout.space.scoring(), blur);
     let tie = if to_beat.is_finite() { TIE * to_beat.abs() } else { 0.0 };
     let mut batch = Batch {
@@ -354,7 +384,8 @@ pub(crate) fn sift(
         has_progressed = true;
         if index.generation > baton.generation {
             baton.generation = layout.version.generation;
-            sifting = Sifting { listed: sifting.listed, ..Sifting::new(baton, layout, point) };
+            let Sifting { listed, finest, .. } = sifting;
+            sifting = Sifting { listed, finest, ..Sifting::new(baton, layout, point) };
             at = 0;
             continue;
         }

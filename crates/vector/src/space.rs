@@ -214,6 +214,17 @@ impl Space {
         self.to_score(((usual / unit).powi(2) * query.len() as f64) as f32)
     }
 
+    /// The fine score of a stored vector. Under cosine it may have nothing but a large coordinate, while
+    /// its neighbours have components like the query's too.
+    pub fn fine_score_of(&self, stored: &[u8], query: &[f32]) -> f32 {
+        let vector = self.components(stored);
+        let own = self.fine_score(&vector);
+        if self.schema.metric != Metric::Cosine {
+            return own;
+        }
+        own.min(self.fine_score(query) * (length(query) / length(&vector)).powi(2) as f32)
+    }
+
     /// The axes of a point that are not rotated, and so hold a vector's components exactly.
     pub(crate) fn exact_axes(&self) -> Range<usize> {
         let dim = self.schema.dim;

@@ -1,6 +1,7 @@
 //! Two checks of what the stopping rule takes for granted: that codes can rank the vertices around
 //! the query, and that the best of them lie where the edges lead.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use trellis_graph::LongVectors;
@@ -21,6 +22,8 @@ const BLURRED: f32 = 0.2;
 /// its score, which is this share of the most that rounding can hide.
 const TIED: usize = 4;
 const USUAL_ROUNDING: f32 = 1.0 / 32.0;
+/// So many equal points that tie are all read. More of them make the search sift.
+const FEW_EQUALS: usize = 128;
 /// Codes are swamped if their error is this share of the deviation of the scores on a slab. It is
 /// usually a tenth.
 const SWAMPED: f32 = 0.45;
@@ -49,7 +52,7 @@ impl Walk<'_> {
         let has_doubts = self.baton.is_shadow
             || self.progress.has_more_duplicates
             || self.are_points_blurred()
-            || self.are_scores_dwarfed()
+            || self.are_scores_dwarfed(self.progress.fine_score)
             || !self.baton.effort.is_fixed
                 && !std::mem::replace(&mut self.progress.has_weighed_codes, true)
                 && self.are_codes_swamped();
@@ -82,22 +85,59 @@ impl Walk<'_> {
     }
 
     /// Whether a large coordinate adds so much to the best scores that their rounding is as large
-    /// as their differences.
-    fn are_scores_dwarfed(&self) -> bool {
+    /// as their differences. `fine` is the size of a score without it.
+    fn are_scores_dwarfed(&mut self, fine: f32) -> bool {
+        let ranks = [self.baton.k, self.baton.judged()];
+        ranks.into_iter().any(|rank| {
+            self.dwarfed_tie(rank, fine).is_some_and(|tie| self.few_equal_points(tie).is_none())
+        })
+    }
+
+    /// The scores that tie with that of `rank`, if they dwarf `fine` and several vertices have them.
+    fn dwarfed_tie(&self, rank: usize, fine: f32) -> Option<RangeInclusive<f32>> {
         let (scoring, blur) = (self.local_graph.scoring(), self.local_graph.blur());
-        let lost = |score| lost_in_rounding(score, self.progress.fine_score, scoring, blur);
+        let lost = |score| lost_in_rounding(score, fine, scoring, blur);
         let judged = self.baton.judged();
-        if self.progress.beam.live().iter().take(judged).all(|found| lost(found.score).is_none()) {
-            return false;
-        }
+        self.progress.beam.live().iter().take(judged).find_map(|found| lost(found.score))?;
         let scores = self.best_scores();
-        let is_tied = |rank: usize| {
-            let tie = scores.get(rank - 1).zip(scores.get(rank + TIED - 1));
-            tie.is_some_and(|(&first, &last)| {
-                lost(first).is_some_and(|lost| last - first <= USUAL_ROUNDING * lost)
-            })
-        };
-        is_tied(self.baton.k) || is_tied(judged)
+        let (&first, &last) = scores.get(rank - 1).zip(scores.get(rank + TIED - 1))?;
+        let lost = lost(first)?;
+        (last - first <= USUAL_ROUNDING * lost).then_some(first - lost..=first + lost)
+    }
+
+    /// The vertices that make a tie here, if they all have one point and are few enough to read.
+    /// Plain duplicates tie like that.
+    fn few_equal_points(&mut self, tie: RangeInclusive<f32>) -> Option<Vec<WalkVertex>> {
+        let (beam, copies) = (&self.progress.beam, &self.progress.copies.all);
+        let best = beam.live().iter().filter_map(|found| Some((found.here()?, found.score)));
+        let scored = best.chain(beam.pool()).chain(copies.iter().copied());
+        let mut points = scored.filter(|(_, score)| tie.contains(score)).map(|(vertex, _)| {
+            let slab = self.local_graph.local_slab(vertex).slab;
+            (slab.id().cell, slab.fingerprint(vertex.index()))
+        });
+        let (cell, fingerprint) = points.next()?;
+        points.all(|point| point == (cell, fingerprint)).then_some(())?;
+        let mut equals = Vec::new();
+        for slab in self.local_graph.slabs(cell) {
+            let number = self.local_graph.number_of(slab);
+            let found = slab.with_fingerprint(fingerprint).take(FEW_EQUALS + 1);
+            equals.extend(found.map(|index| WalkVertex::new(number, index)));
+        }
+        (equals.len() <= FEW_EQUALS).then_some(equals)
+    }
+
+    /// Leaves to the reads what the walk could not settle about a tie at the last result. They rank a
+    /// few equal points, and [show](crate::sifting::begin_if_dwarfed) whether a large coordinate of the
+    /// vectors has made others tie.
+    pub(super) fn doubt_ties(&mut self) {
+        if self.local_graph.scoring() == Scoring::L2 && self.are_scores_dwarfed(0.0) {
+            self.baton.finest = Some(f32::INFINITY);
+        }
+        let tie = self.dwarfed_tie(self.baton.k, self.progress.fine_score);
+        if let Some(mut equals) = tie.and_then(|tie| self.few_equal_points(tie)) {
+            equals.retain(|equal| !self.progress.duplicates.contains(equal));
+            self.shortlist_duplicates(equals);
+        }
     }
 
     /// The scores of the beam and of the copies, in order.

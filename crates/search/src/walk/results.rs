@@ -40,6 +40,7 @@ impl Walk<'_> {
                 self.progress.shortlist.allowance =
                     self.baton.effort.for_reads(self.baton.k, assessment.share);
                 self.baton.effort.distinct_results = self.distinct_results();
+                self.doubt_ties();
                 self.shortlist(&self.local_graph.layout().space, shortlist_room);
             }
             Purpose::Linking => self.gather_neighbours(self.local_graph.point()),

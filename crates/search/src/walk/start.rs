@@ -104,7 +104,7 @@ impl Walk<'_> {
         }
     }
 
-    fn shortlist_duplicates(&mut self, duplicates: Vec<WalkVertex>) {
+    pub(super) fn shortlist_duplicates(&mut self, duplicates: Vec<WalkVertex>) {
         let layout = self.local_graph.layout();
         for duplicate in duplicates {
             let record = self.local_graph.record(duplicate);

@@ -193,11 +193,74 @@ fn vectors_whose_distances_tie_in_f32_because_of_a_large_coordinate_are_ranked()
 }
 
 #[test]
+fn cosines_that_tie_in_f32_are_ranked_for_a_query_without_the_large_coordinate() {
+    let (old, new) = (FormatVersion::OLDEST, FormatVersion::NEWEST);
+    let kinds: [&[f32]; 6] = [&TIMES[..1], &TIMES, &[1.8e12], &[1e7], &[1e6], &[1e5]];
+    for (tags, format) in kinds.into_iter().flat_map(|tags| [(tags, old), (tags, new)]) {
+        let rows = rows_of(1500, 1, |noise| noise.tagged(tags));
+        let mut collection = Collection::new(&rows, Metric::Cosine, Datatype::F32, format);
+        for querys_tag in [0.0, -3.0, 1000.0] {
+            let queries = rows_of(5, 2, |noise| noise.tagged(&[querys_tag]));
+            collection.assert_recall(&queries, &format!("{tags:?}, {format:?}, {querys_tag}"));
+        }
+        let query = Noise(2).tagged(&[0.0]);
+        let right = ids(&collection.rig.search(patient(&query, 10)).unwrap());
+        assert_eq!(ids(&collection.rig.search(patient(&query, 1)).unwrap()), right[..1]);
+        collection.rig.views.values_mut().for_each(|view| view.format = old);
+        let answer = collection.rig.search(patient(&query, 10)).unwrap();
+        assert!(answer.partial || tags[0] < 1e7 || ids(&answer) == right, "{tags:?}");
+    }
+}
+
+#[test]
+fn vectors_that_are_far_shorter_than_the_query_are_ranked() {
+    let rows = rows_of(1500, 1, |noise| noise.vector(16).iter().map(|x| x * 1e-9).collect());
+    let queries = rows_of(5, 2, |noise| noise.vector(16));
+    Collection::old(&rows, Metric::L2).assert_recall(&queries, "short");
+}
+
+fn search_among_blank_rows_under_cosine(scale_of_queries: f32, what: &str) {
+    let mut rows = vec![[&[0.0; 16], &TIMES[..1]].concat(); 1000];
+    rows.extend(rows_of(1500, 1, |noise| noise.tagged(&TIMES[..1])));
+    let mut queries = rows_of(5, 2, |noise| noise.tagged(&[0.0]));
+    queries.iter_mut().flatten().for_each(|x| *x *= scale_of_queries);
+    Collection::old(&rows, Metric::Cosine).assert_recall(&queries, what);
+}
+
+#[test]
+fn vectors_that_have_only_the_large_coordinate_hide_no_others_under_cosine() {
+    search_among_blank_rows_under_cosine(1.0, "blank rows");
+}
+
+#[test]
 #[should_panic(expected = "known issue W2")]
-fn known_issue_w2_cosines_that_tie_in_f32_are_ranked_for_a_query_without_the_large_coordinate() {
-    let rows = rows_of(1500, 1, |noise| noise.tagged(&TIMES[..1]));
-    let queries = rows_of(5, 2, |noise| noise.tagged(&[0.0]));
-    Collection::old(&rows, Metric::Cosine).assert_recall(&queries, "known issue W2");
+fn known_issue_w2_blank_rows_hide_no_others_from_a_query_that_is_as_long_as_they_are() {
+    search_among_blank_rows_under_cosine(1e9, "known issue W2");
+}
+
+#[test]
+fn a_few_equal_points_that_tie_are_ranked() {
+    let times = Vec::from_iter((0..100).map(|month| 1.5e9 + 2_592_000.0 * month as f32));
+    let rows = rows_of(4000, 1, |noise| noise.tagged(&times));
+    for (metric, tag) in [(Metric::Dot, 1.0), (Metric::L2, 1.6e9)] {
+        let queries = rows_of(QUERIES, 2, |noise| noise.tagged(&[tag]));
+        Collection::old(&rows, metric).assert_recall(&queries, &format!("{metric:?}"));
+    }
+}
+
+#[test]
+fn plain_duplicates_among_vectors_with_uneven_components_make_no_search_sift() {
+    let row = |noise: &mut Noise| {
+        let row = Vec::from_iter(noise.vector(32).iter().map(|x| x.powi(9)));
+        let length = row.iter().map(|x| x * x).sum::<f32>().sqrt();
+        Vec::from_iter(row.iter().map(|x| x / length))
+    };
+    let rows = Vec::from_iter(rows_of(1000, 1, row).into_iter().flat_map(|row| vec![row; 8]));
+    for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
+        let mut collection = Collection::new(&rows, metric, Datatype::F32, FormatVersion::NEWEST);
+        let reads = collection.assert_recall(&rows_of(QUERIES, 2, row), &format!("{metric:?}"));
+        assert!(reads < 55, "{reads} reads under {metric:?}");
+    }
 }
 
 #[test]

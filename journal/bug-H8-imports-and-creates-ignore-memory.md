@@ -19,7 +19,8 @@ rows all share one cell. And an empty collection's router takes 256 bytes a dime
 **What is left.** Linking holds the codes of all of one cell's candidates, which nothing checks. Creates that arrive at different servers at the same
 moment do not see each other.
 
-**Tests.** `building_long_vectors_keeps_within_the_smallest_memory`, `a_cell_that_is_assembled_in_pieces_is_the_same_as_one_that_is_held_whole`,
+**Tests.** `a_cell_is_refused_if_its_different_rows_do_not_fit_however_many_equal_ones_do`,
+`building_long_vectors_keeps_within_the_smallest_memory`, `a_cell_that_is_assembled_in_pieces_is_the_same_as_one_that_is_held_whole`,
 `an_import_that_would_not_fit_is_refused_and_leaves_its_name_free`, `a_cell_of_equal_rows_is_imported_without_being_held_whole`
 and `a_collection_that_does_not_fit_is_refused_until_another_is_dropped`.
 

@@ -64,3 +64,21 @@ fn random_delivery(rng: &mut SmallRng) -> Delivery {
     let bytes = (0..32).map(|_| [0, 0, 0, 1, 0x7f, 0xff][rng.random_range(0..6)]).collect();
     Delivery { payload, runs, bytes }
 }
+
+#[test]
+fn a_cell_is_refused_if_its_different_rows_do_not_fit_however_many_equal_ones_do() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let ids: Vec<u64> = (0..1000).collect();
+    let different: Vec<f32> = (0..2000).map(|_| rng.random()).collect();
+    let seal = |vectors: &[f32], cell_bytes| {
+        let (shape, servers) = (Shape { cells: 1, partitions: 1 }, [(ServerId(1), None)]);
+        let plan = Arc::new(Plan::new(SCHEMA, shape, &ids, vectors, &servers).unwrap());
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let alone = Alone(Builder::new(ServerId(1), SCHEMA, plan, &disk, 1 << 20).unwrap());
+        alone.0.route(&ids, vectors, &alone).unwrap();
+        alone.0.seal_within(&alone, cell_bytes).map(drop)
+    };
+    assert!(matches!(seal(&different, 100 << 10), Err(Error::CellTooLarge(_))));
+    seal(&different, 1 << 20).unwrap();
+    seal(&different[..200].repeat(10), 100 << 10).unwrap();
+}

@@ -35,8 +35,26 @@ store anything, so servers below 128 MiB keep back less, and warn when they star
 A full server of 128 MiB that took vectors of 4,096 dimensions still peaked at 135 to 151 MiB. A slab of those is up to 8 MiB, and a checkpoint
 that folds layers holds one three times over. That was found last, and no fix was tried.
 
-**Tests.** `a_small_server_keeps_back_the_memory_that_its_work_needs`, which checks the mark and not a peak, and
+With 1,024 dimensions, one run of the same load peaked at 134.
+
+**What a review found.** The lower marks brought [H3](bug-H3-full-memory.md) back: a server that e9ff9b4 had filled to 70% was over its
+mark, and so refused every upsert for good, even at a constant count. Up to the old mark (`exhausted_at_bytes`), a full server now takes an
+overwrite whose old vector it also holds. The directory's leader decides that, so it begins once the upgrade is finalized. Such a server still
+exceeds its memory, as it did before the upgrade:
+
+| `--memory`, 70% full | Peak after the upgrade | Under overwrites |
+|---|---|---|
+| 96 MiB | 100 | 132 |
+| 128 | 122 | 161 |
+| 256 | 220 | 252 |
+
+All of those started, and refused new ids. Four servers of 128 MiB that were about 90% full started too, and refused overwrites as well. With one
+of them dead, its rebuild waited with a warning, and deleting 60% made room for upserts. One peaked at 208 MiB meanwhile.
+
+**Tests.** `a_server_that_is_over_its_mark_takes_overwrites_and_deletes_but_no_new_ids`,
+`known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory` for the peak at 4,096 dimensions,
+`a_small_server_keeps_back_the_memory_that_its_work_needs`, which checks the mark and not a peak, and
 `known_issue_h13_upserts_keep_a_small_server_within_its_memory` for 64 MiB. The limit on linking has no test.
 
-**Cost.** The capacity in the table. A server that is over the new mark refuses upserts after the upgrade. Below 384 MiB allocation may be
+**Cost.** The capacity in the table. A server that is over the new mark refuses new ids after the upgrade. Below 384 MiB allocation may be
 slower, and so may linking with less than 1.5 MiB of memory for each dimension. Neither was measured.

@@ -42,6 +42,12 @@ pub fn full_at_bytes(memory_bytes: u64) -> u64 {
     memory_bytes - (memory_bytes / HEADROOM_DIVISOR).clamp(working_bytes, MAX_HEADROOM_BYTES)
 }
 
+/// What a server's replicas may take before it refuses even overwrites, which take memory only until
+/// their tombstones are reclaimed. On a large server it is the same as [`full_at_bytes`].
+pub fn exhausted_at_bytes(memory_bytes: u64) -> u64 {
+    memory_bytes - (memory_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES)
+}
+
 /// What may be placed on a server. It is less than [`full_at_bytes`], so that placing stops no upserts.
 fn capacity_bytes(memory_bytes: u64) -> u64 {
     let share = |share: f64| (share * memory_bytes as f64) as u64;

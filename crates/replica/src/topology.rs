@@ -25,6 +25,8 @@ pub struct Topology {
     /// Those with full disks that still have room for deletes.
     pub takes_deletes: BTreeSet<ServerId>,
     pub memory_full: BTreeSet<ServerId>,
+    /// Those with full memory that still have room for the tombstones which overwrites leave.
+    pub takes_overwrites: BTreeSet<ServerId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -191,6 +193,17 @@ impl TopologyCache {
             Some(server) => Err(Refusal::MemoryFull(server)),
             None => Ok(()),
         }
+    }
+
+    /// Like [`Self::has_memory`], for an upsert whose id may exist. Its directory's leader knows
+    /// that, and decides with [`Self::has_memory_to_move`].
+    pub fn has_memory_to_overwrite(&self, to: PartitionId) -> Result<(), Refusal> {
+        let Topology { memory_full, takes_overwrites, .. } = &self.topology;
+        let refuses =
+            |server: &_| memory_full.contains(server) && !takes_overwrites.contains(server);
+        self.live_replicas(to)
+            .find(refuses)
+            .map_or(Ok(()), |server| Err(Refusal::MemoryFull(server)))
     }
 
     pub fn is_any_memory_full(&self) -> bool {

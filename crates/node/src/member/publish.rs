@@ -13,6 +13,7 @@ use trellis_types::{Metric, PartitionId, ServerId};
 use super::MemberContext;
 use super::collections::Open;
 use super::long_vectors::LongVectorLists;
+use super::sizes::takes_overwrites;
 use crate::{ApiView, Output};
 
 #[derive(Default)]
@@ -99,6 +100,7 @@ pub fn update_topology(cx: &mut MemberContext) {
         disk_hung,
         disk_long_hung,
         memory_full: up().filter(|&server| !cx.has_memory(server)).collect(),
+        takes_overwrites: up().filter(|&s| !cx.has_memory(s) && takes_overwrites(cx, s)).collect(),
         disk_full: up().filter(|&server| !cx.has_room(server)).collect(),
         takes_deletes: up()
             .filter(|&s| cx.liveness.condition(s).is_some_and(|c| c.takes_deletes))

@@ -3,9 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use trellis_cluster::memory::{REPLICA_BYTES, Room, collection_bytes};
+use trellis_cluster::memory::{
+    REPLICA_BYTES, Room, all_collections_bytes, collection_bytes, exhausted_at_bytes,
+};
 use trellis_cluster::read_replicas::Usage;
 use trellis_cluster::{Metadata, Settings};
+use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use super::MemberContext;
@@ -35,6 +38,18 @@ impl PartitionSizes {
         self.known.append(&mut self.this_round);
         self.known.retain(|id, _| metadata.partitions.contains_key(id));
     }
+}
+
+/// Whether a server whose memory is full is known to have room for overwrites. A directory's leader
+/// of an older build would let new ids pass as well.
+pub fn takes_overwrites(cx: &MemberContext, server: ServerId) -> bool {
+    let partitions = cx.metadata.partitions.iter();
+    let held = partitions.filter(|(_, partition)| partition.holders().any(|s| s == server));
+    let bytes: Option<u64> = held.map(|(&id, _)| Some(cx.sizes.get(id)? + REPLICA_BYTES)).sum();
+    cx.format >= FormatVersion::SAFEGUARDS
+        && bytes.zip(cx.metadata.servers.get(&server)).is_some_and(|(bytes, server)| {
+            bytes + all_collections_bytes(&cx.metadata) < exhausted_at_bytes(server.memory_bytes)
+        })
 }
 
 /// Refuses a new collection that would not fit beside those that are `pending`. Every server keeps

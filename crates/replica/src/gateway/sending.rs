@@ -151,7 +151,10 @@ impl Gateway {
             let writable =
                 needed.try_for_each(|partition| cx.topology.accepts(partition, home.is_none()));
             let from = item.reassigned_from();
-            let has_memory = home.map_or(Ok(()), |to| cx.topology.has_memory_to_move(from, to));
+            let has_memory = home.map_or(Ok(()), |to| match item.is_reassignment() {
+                true => cx.topology.has_memory_to_move(from, to),
+                false => cx.topology.has_memory_to_overwrite(to),
+            });
             if let Err(why) = writable.and(has_memory) {
                 return self.refuse(cx, number, why);
             }

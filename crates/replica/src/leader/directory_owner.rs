@@ -338,6 +338,12 @@ impl DirectoryOwner {
         {
             return turn.cx.respond(ticket, ItemResponse::Refused(why));
         }
+        if let Some(new) = new.as_ref().filter(|_| !is_reassignment)
+            && let from = old.map(|old| state.owner(old.address.cell))
+            && let Err(why) = turn.cx.topology.has_memory_to_move(from, state.owner(new.cell))
+        {
+            return turn.cx.respond(ticket, ItemResponse::Refused(why));
+        }
         // An id keeps its queue until its intent is applied. So this bounds the intents that wait
         // for the log, which `waiting_requests` no longer counts.
         if self.queues.len() > MAX_WAITING_REQUESTS {

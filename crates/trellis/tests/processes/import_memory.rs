@@ -4,7 +4,8 @@ use bytesize::ByteSize;
 use serde_json::json;
 use trellis_local::ClusterOptions;
 
-use crate::harness::{BINARY, Cluster, Vectors, fail};
+use crate::harness::{BINARY, Cluster, Vectors, eventually, fail};
+use crate::recovery::Manual;
 
 fn cluster(servers: usize, memory_mib: u64) -> Cluster {
     let memory = Some(ByteSize::mib(memory_mib));
@@ -58,6 +59,49 @@ fn a_small_server_keeps_back_the_memory_that_its_work_needs() {
     let file = cluster.path("large.fbin");
     std::fs::write(&file, Vectors { dim: 1, values: vec![1.0; 900_000] }.fbin()).unwrap();
     fail(cluster.command("import", "c").arg(file), "would not fit in memory");
+}
+
+/// The replicas take 76 MiB, as an older build let them on a server of 128.
+#[test]
+fn a_server_that_is_over_its_mark_takes_overwrites_and_deletes_but_no_new_ids() {
+    let mut cluster = cluster(1, 512);
+    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 900_000] }, &[]);
+    let http = cluster.http(0);
+    http.create("more", json!({"dim": 1})).ok();
+    http.save("more", [(1, &[1.0][..])]);
+    cluster.kill(0).unwrap();
+    let _smaller = Manual::start(&cluster, 0, &["--memory", "128MiB"]);
+    eventually("it is full", || http.get("/v1/cluster").text.contains("has no memory"));
+    let upsert = |id: u64| {
+        http.post("more", "upsert", json!({"points": [{"id": id, "vector": [2.0]}]})).text
+    };
+    eventually("an overwrite is saved", || upsert(1).contains("saved"));
+    eventually("a new id is refused", || upsert(2).contains("no memory"));
+    eventually("a delete is saved", || {
+        http.post("more", "delete", json!({"ids": [1]})).text.contains("saved")
+    });
+    eventually("the deleted id is refused", || upsert(1).contains("no memory"));
+}
+
+#[test]
+#[should_panic(expected = "known issue H13")]
+fn known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory() {
+    let cluster = cluster(1, 128);
+    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 600_000] }, &[]);
+    let http = cluster.http(0);
+    http.create("more", json!({"dim": 4096})).ok();
+    let is_refused = |batch: u64| {
+        let point = |id: u64| json!({"id": id, "vector": vec![id % 9; 4096]});
+        let points = Vec::from_iter((50 * batch..50 * (batch + 1)).map(point));
+        http.post("more", "upsert", json!({"points": points})).text.contains("no memory")
+    };
+    assert!((0..200).any(is_refused), "the server took {} MiB", peak_mib(&cluster));
+    // The peak comes with a checkpoint, which overwrites bring about if none has come yet.
+    for batch in (0..400).take_while(|_| peak_mib(&cluster) <= 128) {
+        is_refused(batch % 40);
+    }
+    let peak_mib = peak_mib(&cluster);
+    assert!(peak_mib <= 128, "known issue H13: the server took {peak_mib} MiB");
 }
 
 /// The smallest servers keep back less than the rest of the process needs.

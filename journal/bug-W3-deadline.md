@@ -83,7 +83,7 @@ scored vertex contended for the shortlist, and they were all sorted in no slice.
 only if an ordinary error could make it a result. The longest slice (p99) fell from 16 ms to 4 at k = 10 and to 7 at k = 100, and recall
 by 0.0004 at most. Only time changed, so this has no test.
 
-**Mended since.** The errors below were walks that ended too late to read anything. Slices of up to 6 ms, two walks to a thread, used up a
+**Mended since.** Some errors were walks that ended too late to read anything. Slices of up to 6 ms, two walks to a thread, used up a
 fixed reserve of 10 ms. A thread now times its turns, and ends a walk early enough to give it, and each walk that is due with it, a last slice.
 A search that is partial already makes no hand-off without time for one such turn, and a late holder ends with its first slice. Tests:
 `a_walk_whose_slices_are_slow_replies_in_time` and `walks_that_run_out_of_time_together_all_reply_with_hits`. The cost is that a slow or busy thread
@@ -93,7 +93,16 @@ An attack found that the measure never aged. A thread that had once been slow cu
 It now counts for 250 ms (`a_thread_that_was_slow_a_while_ago_cuts_no_walk_short`). Under `dot`, a walk that its rule would let stop can be cut
 before it has weighed the lengths, in a full reply. In 1,200 hurried searches among long vectors, no full reply lost a hit by that.
 
-**Still open**, by the last row of the table:
+**On real servers that did not lower the errors.** Both builds ran both cases at the same time, on a host with nothing else to do. Each query was sent
+twice at each k, from just after the import. So most of those errors have another cause, which was not found.
+
+| Searches | How many | Recall at 28a1cac | Partial, and errors | Recall after | Partial, and errors |
+|---|---|---|---|---|---|
+| `music-shingles`, speech | 3,000 | 0.980 | 188, 54 | 0.976 | 219, 63 |
+| ... its other kinds | 9,000 | 0.998 | 46, 13 | 0.998 | 63, 17 |
+| `edited-sentences` | 12,000 | 0.999 | 5, 4 | 0.999 | 5, 2 |
+
+**Still open**, by the last row of the first table in this section, which came before these changes:
 
 | Case, kind | k | Recall | Partial, and errors, in 500 |
 |---|---|---|---|

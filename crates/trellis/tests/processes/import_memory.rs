@@ -97,8 +97,10 @@ fn known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory(
     };
     assert!((0..200).any(is_refused), "the server took {} MiB", peak_mib(&cluster));
     // The peak comes with a checkpoint, which overwrites bring about if none has come yet.
-    for batch in (0..400).take_while(|_| peak_mib(&cluster) <= 128) {
-        is_refused(batch % 40);
+    for round in (0..100).take_while(|_| peak_mib(&cluster) <= 128) {
+        std::thread::scope(|scope| {
+            (0..8).for_each(|at| drop(scope.spawn(move || is_refused(round % 5 * 8 + at))));
+        });
     }
     let peak_mib = peak_mib(&cluster);
     assert!(peak_mib <= 128, "known issue H13: the server took {peak_mib} MiB");

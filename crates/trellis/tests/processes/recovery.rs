@@ -278,11 +278,7 @@ fn full_disks_refuse_writes_and_go_on_searching() {
     let mut full = Vec::new();
     for server in 0..3 {
         cluster.kill(server).unwrap();
-        full.push(Manual::launch(&cluster, server, &["--reserve-disk", "1PiB"]));
-    }
-    // The only server with a full disk gets no leases, and so is not ready until the others are full too.
-    for server in 0..3 {
-        eventually("it is ready", || cluster.http(server).get("/readyz").status == 200);
+        full.push(Manual::start(&cluster, server, &["--reserve-disk", "1PiB"]));
     }
     let http = cluster.http(0);
     eventually("it is known", || {

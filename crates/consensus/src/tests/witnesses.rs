@@ -354,3 +354,26 @@ fn a_server_that_stops_in_good_order_will_not_wait_for_one_that_has_just_fallen_
     cluster.start(1);
     assert!(cluster.write() < GRACE);
 }
+
+/// A leader sends an entry before its own log has it, so its follower knows of no position after that.
+#[test]
+#[should_panic(expected = "known issue L16")]
+fn known_issue_l16_what_a_search_has_seen_survives_a_rollback_although_it_had_not_settled() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    let old = cluster.servers[0].disk.clone();
+    cluster.cuts.insert((0, 2));
+    let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+    cluster.cuts.insert((0, 1));
+    cluster.ignores = Some(0);
+    cluster.run_for(ms(20));
+    assert!(cluster.answers(0) && cluster.state(0, GROUP).unwrap().last_index == index);
+    assert!(cluster.settled(GROUP) < index);
+
+    cluster.restart_with(0, old);
+    cluster.cuts.clear();
+    cluster.wait_until("it is vouched for", |c| c.groups(0).is_admitted());
+    cluster.isolate(1);
+    cluster.wait_until("it answers", |c| c.answers(0));
+    assert_eq!(cluster.state(0, GROUP).unwrap().last_index, index, "known issue L16");
+}

@@ -30,7 +30,8 @@ digest, and its own claim passes against the proxy's.
 - If A listened afterwards, it had added C, and some server D had confirmed that before C's present boot. D then gave the proxy up, and takes
   none from a heartbeat with an earlier position than that request's. If D has restarted, with whatever disk, it has forgotten the proxy, and takes one only from
   a heartbeat that echoes its new boot. If D was removed, the digest differs. So D holds no such proxy, and C waits.
-- If A has lost its disk, it can vote again only after a third server has heard of its new incarnation, and that one passes on no proxy of the old.
+- If A has lost its disk, it can vote again only after a third server has heard of its new incarnation, and then passes on no proxy of the old, or has heard
+  of a position of C from after C did. C's disk is then either known to be old, or knows the new incarnation and takes no proxy of the old.
 
 **What a second look found.** The third point took two things for granted: that every addition is confirmed, and that D confirmed before C's present boot. The
 first three cases below lost a saved write, and the last forked the log. Each has a test in `proxies.rs`.
@@ -42,8 +43,20 @@ first three cases below lost a saved write, and the last forked the log. Each ha
 | A restarts with `--without-witness D`, but D was only cut off, and still holds the proxy. | The first rule, and a holder passes on no proxy once it has heard a later boot of A. |
 | C acknowledges an entry to a paused A, is rolled back, and goes on by proxy. A wakes, has C confirmed, and commits the entry. | After leaving a proxy, A listens to C only once C has answered a request from after the confirmation. |
 
-One case is left to the operator. If A is told to do without *all* of its witnesses while they are in fact running, no holder hears of that, and a
-rollback of C after A's death goes unnoticed.
+**What a third look found.** The first case forked the log, and the second lost a saved write. The third was found by reading.
+
+| Case | Now |
+|---|---|
+| As in the last row above, but C answers from a later boot, or from the incarnation that it begins when A finds it out. A then counted the old acknowledgement. | A listens only to the very boot that has answered. |
+| A is emptied, and only C hears from it again. C leads, and makes it a voter with the help of B, who still holds the old proxy. A and C save a write, A dies, and C is rolled back. | C takes no proxy from another incarnation than the last that it has heard of. |
+| The same, but A is an initial member of a new partition. That takes one entry, which C could send before it had saved what it heard. | The metadata's leader ends its own proxy of A, and holds the entry back until its position has moved on (`Groups::prepare_to_name`). |
+
+`a_paused_author_of_a_proxy_wakes_to_late_packets_and_never_forks_the_log` is random, and about four rollbacks in five go on by proxy in it. It passed on 1,000 seeds,
+but did so before these fixes too: all seven cases took reasoning to find. Formats 3 and 4 were only read. No proxy is left without a logged set, which takes format 4.
+
+One case is left to the operator, and is listed under L1. If A is told to do without *all* of its witnesses while they are in fact running, no holder hears of that, and a
+rollback of C after A's death goes unnoticed. All see just what they would if A had died when it was cut off, so only doing without proxies would close it
+(`known_issue_l1_a_proxy_ends_when_its_author_does_without_all_of_its_running_witnesses`).
 
 **What still waits.** A cluster of three, where B cannot take C back. A second server that is down, that is being drained, or that has restarted since A died. A
 copied directory, and `require_witness`.
@@ -54,7 +67,7 @@ the position and the echo of a heartbeat, the digest, the claim, and the need fo
 seeds, of which the one that goes back and forth takes every second.
 
 **Cost.** Two fields of a heartbeat in format 4, of about 50 bytes each, which are set only while a server is silent. A server that was dropped is listened to
-a round trip and a sync later when it returns. Speed was not measured.
+a round trip and a sync later when it returns, and after each later restart. A change that founds partitions is sent again if it finds the set unsynced. Speed was not measured.
 
-That delay exposed a race in `full_disks_refuse_writes_and_go_on_searching`. It waited for each server to be ready as it restarted on a full disk, which the
-first is only if it gets a lease before its peers learn of the disk. It now restarts all three, and then waits for each to be ready.
+That delay made `full_disks_refuse_writes_and_go_on_searching` fail. The test was right: a server that restarted on a full disk was ready only if it
+got a lease before its peers learned of the disk. [H14](bug-H14-last-byte.md) mends that, and the test again waits for each server in turn.

@@ -67,6 +67,15 @@ struct Addition {
     is_asked: bool,
 }
 
+/// A server about which this boot has left a proxy. Only a boot of it that has answered a request from
+/// after its confirmation is listened to. Any other may have a successor that has gone on by the proxy.
+#[derive(Debug, Default)]
+struct Proxied {
+    answered_by: Option<BootId>,
+    is_due: bool,
+    request: Option<Addition>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct WitnessSet {
     /// `None` until a set has been logged, which needs format 4. Until then the replicas listen to
@@ -79,12 +88,9 @@ pub(crate) struct WitnessSet {
     pending_ticks: u32,
     /// How long each witness has been of no use, while another was running.
     idle_ticks: BTreeMap<ServerId, u32>,
-    /// Messages from pending witnesses since the last tick.
-    early: Vec<GroupEnvelope>,
-    /// The servers about which this boot has left a proxy. Each must answer a request that was made
-    /// after it was confirmed again. Until then its messages may be from a boot whose successor has gone
-    /// on by the proxy.
-    proxied: BTreeMap<ServerId, Option<Addition>>,
+    /// Messages from pending witnesses since the last tick, each with the boot that sent it.
+    early: Vec<(BootId, GroupEnvelope)>,
+    proxied: BTreeMap<ServerId, Proxied>,
     /// Witnesses that the cluster has removed, or that an operator does without.
     pub gone: BTreeSet<ServerId>,
 }
@@ -103,25 +109,38 @@ impl WitnessSet {
         self.list.as_ref()
     }
 
+    pub fn is_synced(&self, log: &LogBatcher) -> bool {
+        !self.is_unlogged && self.logged_in.is_none_or(|batch| log.is_synced(batch))
+    }
+
+    /// Logs the set again, which takes the log's position past all that has been heard so far.
+    pub fn log_again(&mut self) {
+        self.is_unlogged |= self.list.is_some();
+    }
+
     /// A silent server that the replicas do not listen to, and would not after a restart either.
     ///
     /// There is none unless only a listed server could confirm its return. So no witness may be
     /// unlisted, or gone, which makes a confirmation needless.
     pub fn absent(&self, peers: &Peers, log: &LogBatcher) -> Option<ServerId> {
-        let is_synced =
-            !self.is_unlogged && self.logged_in.is_none_or(|batch| log.is_synced(batch));
+        let is_synced = self.is_synced(log);
         let is_bound = |(id, _)| peers.is_listed(id) && !self.gone.contains(&id);
         let list = self.list.as_ref().filter(|list| is_synced && list.all().all(is_bound))?;
         peers.listed().find(|&server| !list.contains(server) && !peers.is_heard(server))
     }
 
     pub fn note_proxy(&mut self, absent: ServerId) {
-        self.proxied.insert(absent, None);
+        self.proxied.insert(absent, Proxied { is_due: true, ..Proxied::default() });
     }
 
     /// Returns a message for a replica if its sender is a confirmed witness. Otherwise this begins
     /// to add the sender, and keeps the message until then.
-    pub fn screen(&mut self, envelope: GroupEnvelope, peers: &Peers) -> Option<GroupEnvelope> {
+    pub fn screen(
+        &mut self,
+        boot_id: BootId,
+        envelope: GroupEnvelope,
+        peers: &Peers,
+    ) -> Option<GroupEnvelope> {
         use GroupMessage::{Absent, Expelled, Lost, Witnessed};
         let sender = envelope.from.server;
         // These come from servers that run no member, and so count towards no majority.
@@ -132,12 +151,14 @@ impl WitnessSet {
         };
         let Some(list) = self.list.as_ref().filter(|_| !is_harmless) else { return Some(envelope) };
         self.idle_ticks.remove(&sender);
-        if list.confirmed.contains_key(&sender) && !self.proxied.contains_key(&sender) {
-            return Some(envelope);
+        match self.proxied.get_mut(&sender) {
+            Some(proxied) if proxied.answered_by != Some(boot_id) => proxied.is_due = true,
+            _ if list.confirmed.contains_key(&sender) => return Some(envelope),
+            _ => {}
         }
         self.add(sender, peers);
         if self.early.len() < MAX_EARLY_MESSAGES {
-            self.early.push(envelope);
+            self.early.push((boot_id, envelope));
         }
         None
     }
@@ -192,7 +213,8 @@ impl WitnessSet {
     pub fn tick(&mut self) {
         self.early.clear();
         self.pending_ticks = if self.addition.is_some() { self.pending_ticks + 1 } else { 0 };
-        for addition in self.addition.iter_mut().chain(self.proxied.values_mut().flatten()) {
+        let requests = self.proxied.values_mut().flat_map(|proxied| &mut proxied.request);
+        for addition in self.addition.iter_mut().chain(requests) {
             addition.is_asked = false;
         }
     }
@@ -260,8 +282,8 @@ impl WitnessSet {
             to: MemberId::outside_witness(witness),
             message: GroupMessage::WitnessFromOutside(token, Vec::new()),
         };
-        for (&server, check) in self.proxied.iter_mut() {
-            if list.confirmed.contains_key(&server) {
+        for (&server, Proxied { is_due, request: check, .. }) in self.proxied.iter_mut() {
+            if *is_due && list.confirmed.contains_key(&server) {
                 let batch = effects.log.next_batch();
                 let token = boot_id.draw("proxied").wrapping_add(batch);
                 let check = check.get_or_insert(Addition { batch, token, is_asked: false });
@@ -280,9 +302,18 @@ impl WitnessSet {
     }
 
     /// `witness` has saved this server's position. Returns the messages that were waiting for that.
-    pub fn handle_saved(&mut self, witness: ServerId, token: u64) -> Vec<GroupEnvelope> {
-        if matches!(self.proxied.get(&witness), Some(Some(check)) if check.token == token) {
-            self.proxied.remove(&witness);
+    pub fn handle_saved(
+        &mut self,
+        witness: ServerId,
+        boot_id: BootId,
+        token: u64,
+    ) -> Vec<(BootId, GroupEnvelope)> {
+        if let Some(proxied) = self.proxied.get_mut(&witness)
+            && proxied.request.as_ref().is_some_and(|request| request.token == token)
+        {
+            *proxied = Proxied { answered_by: Some(boot_id), ..Proxied::default() };
+            self.early
+                .retain(|(sent_by, early)| early.from.server != witness || *sent_by == boot_id);
             return std::mem::take(&mut self.early);
         }
         let is_awaited = self.addition.as_ref().is_some_and(|addition| addition.token == token)

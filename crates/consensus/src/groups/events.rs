@@ -21,7 +21,14 @@ impl Groups {
         if from == self.config.server {
             return;
         }
-        let verdict = self.effects.witness.judge(from, packet.claim);
+        let witness = &mut self.effects.witness;
+        if witness.claim_of(from, packet.claim.incarnation).is_none()
+            && witness.newest_claim(from).is_some()
+        {
+            // The peer has lost its disk. See `prepare_to_name`.
+            self.witnesses.log_again();
+        }
+        let verdict = witness.judge(from, packet.claim);
         self.peers.set_verdict(from, verdict);
         // The sender's verdict on this server's disk counts even if the sender's own disk is old.
         // An old disk lacks recent claims, but those that it has are true.
@@ -54,7 +61,7 @@ impl Groups {
             {
                 self.handle_comparison(&envelope, what);
             } else if self.admission.covers(envelope.group) || is_waiting && is_for_server {
-                self.deliver(envelope, now);
+                self.deliver(packet.claim.boot_id, envelope, now);
             }
         }
     }
@@ -63,11 +70,15 @@ impl Groups {
         if heartbeat.echo.is_some_and(|echo| echo.sent.boot_id == self.boot_id) {
             self.proxies.hear(from, claim, heartbeat.proxy.as_deref().copied());
         }
-        let own = self.claim();
+        // An author that has lost its disk is bound by no proxy, and the holders may not have heard.
+        let (own, witness) = (self.claim(), &self.effects.witness);
+        let is_valid = |proxy: &&Proxy| {
+            let author = witness.newest_claim(proxy.author);
+            own.follows(&proxy.claim) && author.is_none_or(|a| a.incarnation == proxy.incarnation)
+        };
         if let Admission::Restarted(probation) = &mut self.admission
             && heartbeat.verdict == Some(DiskVerdict { boot_id: self.boot_id, old_disk: false })
-            && let Some(&proxy) =
-                heartbeat.held_proxy.as_deref().filter(|proxy| own.follows(&proxy.claim))
+            && let Some(&proxy) = heartbeat.held_proxy.as_deref().filter(is_valid)
         {
             probation.proxies.insert(from, proxy);
         }
@@ -158,7 +169,7 @@ impl Groups {
         self.peers.heartbeat_all_soon();
     }
 
-    fn deliver(&mut self, envelope: GroupEnvelope, now: Moment) {
+    fn deliver(&mut self, sent_by: BootId, envelope: GroupEnvelope, now: Moment) {
         let GroupEnvelope { group: id, from, to, .. } = envelope;
         let reply = |message| GroupEnvelope { group: id, from: to, to: from, message };
         if let GroupMessage::WitnessFromOutside(index, claims) = envelope.message {
@@ -166,8 +177,8 @@ impl Groups {
         }
         if to == MemberId::outside_witness(self.config.server) {
             if let GroupMessage::Witnessed(token) = envelope.message {
-                let early = self.witnesses.handle_saved(from.server, token);
-                early.into_iter().for_each(|envelope| self.deliver(envelope, now));
+                let early = self.witnesses.handle_saved(from.server, sent_by, token);
+                early.into_iter().for_each(|(sent_by, early)| self.deliver(sent_by, early, now));
             }
             return;
         }
@@ -179,7 +190,9 @@ impl Groups {
         let hosted = self.groups.get_mut(&id);
         let hosted_serial = hosted.as_ref().map(|group| group.me().serial);
         if let Some(group) = hosted.filter(|group| group.me() == to) {
-            let Some(envelope) = self.witnesses.screen(envelope, &self.peers) else { return };
+            let Some(envelope) = self.witnesses.screen(sent_by, envelope, &self.peers) else {
+                return;
+            };
             return group.handle_envelope(envelope, now, &mut self.effects);
         }
 

@@ -22,7 +22,7 @@ use crate::output::{
 use crate::peers::{PeerStatus, Peers};
 use crate::proxy::HeldProxies;
 use crate::wire::GroupEnvelope;
-use crate::witness::{BootId, Doubt, Incarnation, Probation, RequiredWitnesses};
+use crate::witness::{BootId, Claim, Doubt, Incarnation, Probation, RequiredWitnesses};
 use crate::witness_set::WitnessSet;
 
 /// All of one server's Raft groups.
@@ -155,6 +155,23 @@ impl Groups {
         after: Refounded,
     ) -> bool {
         self.found(group, Membership::refounding(initial_members, after), manifest)
+    }
+
+    /// Call this before proposing an entry in which `proposer` names an initial member of another group,
+    /// and propose it only once this returns `true`.
+    ///
+    /// The member may be a server that has lost its disk, and that only one peer has heard of since. A proxy
+    /// from its old disk must not vouch for that peer. So if the peer is another, this server ends the
+    /// proxy. If it is this one, the entry must show the followers a position from after it had heard.
+    pub fn prepare_to_name(&mut self, member: (ServerId, Incarnation), proposer: ServerId) -> bool {
+        let (server, incarnation) = member;
+        let witness = &self.effects.witness;
+        let Some(known) = witness.newest_claim(server) else { return true };
+        if known.incarnation != incarnation {
+            self.proxies.give_up(server, Claim { synced: u64::MAX, ..known });
+        }
+        let is_heard_of = server != proposer || witness.claim_of(server, incarnation).is_some();
+        is_heard_of && self.witnesses.is_synced(&self.effects.log)
     }
 
     fn found(&mut self, group: GroupId, membership: Membership, manifest: Bytes) -> bool {

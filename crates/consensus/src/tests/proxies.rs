@@ -224,3 +224,111 @@ fn an_author_does_not_count_what_a_boot_said_that_ended_before_the_proxy_did() {
     cluster.cuts.clear();
     cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
 }
+
+/// As above, but server 0 then hears from server 2 again: from a later boot, or from the incarnation
+/// that it begins when it is found out. The acknowledgement arrives before that one answers, or after.
+#[test]
+fn an_answer_from_a_later_boot_does_not_make_an_author_count_what_an_earlier_one_said() {
+    for (restarts, is_repeated) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::with_one_cut_off(4);
+        let old = cluster.servers[2].disk.clone();
+        cluster.isolate(0);
+        cluster.cuts.remove(&(0, 2));
+        cluster.wiretap = Some(Vec::new());
+        let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+        cluster.run_for(ms(150));
+        let sent = cluster.wiretap.take().unwrap();
+        let late = Vec::from_iter(sent.into_iter().filter(|sent| (sent.0, sent.1) == (2, 0)));
+        cluster.freeze(0, ms(6000));
+
+        cluster.restart_with(2, old);
+        cluster.cuts.clear();
+        cluster.isolate(0);
+        assert!(cluster.write() < ms(4000));
+        if restarts {
+            cluster.hang_up(2);
+            cluster.start(2);
+        }
+        cluster.wait_until("it wakes", |c| c.is_running(0));
+        cluster.cuts.clear();
+        cluster.cut(0, &[1]);
+        for _ in 0..if is_repeated { 10 } else { 1 } {
+            late.iter().cloned().for_each(|(from, to, bytes)| cluster.transmit(from, to, bytes));
+            cluster.run_for(ms(30));
+        }
+        assert!(cluster.state(0, GROUP).unwrap().last_index != index);
+        cluster.cuts.clear();
+        cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+    }
+}
+
+/// Server 0 is emptied, and only server 2 ever hears from it again. That one leads, and makes it a voter
+/// with the help of server 1.
+#[test]
+fn a_proxy_does_not_stand_for_a_later_incarnation_of_its_author() {
+    for size in [4, 5] {
+        let mut cluster = Cluster::with_one_cut_off(size);
+        cluster.hang_up(0);
+        cluster.cuts.clear();
+        cluster.write();
+        cluster.act(1, |process| process.groups.transfer_leadership(GROUP, ServerId(2)));
+        cluster.wait_until("it leads", |c| c.leaders(GROUP) == [2]);
+        let outsiders = Vec::from_iter(3..size);
+        [0, 2].into_iter().for_each(|server| cluster.cut(server, &outsiders));
+        cluster.cut(0, &[1]);
+        cluster.restart_with(0, Disk::new());
+        cluster.wait_until("it votes", |c| {
+            c.set_replicas(GROUP, &[0, 1, 2]);
+            c.status(0).is_some() && c.groups(0).non_voting().count() == 0
+        });
+        cluster.run_for(ms(1000));
+        cluster.save_unheard_and_roll_back();
+        cluster.assert_waits(2, &[0]);
+    }
+}
+
+/// Only server 2 hears that server 0 was emptied, and a new group is to have them both.
+#[test]
+fn a_proxy_ends_before_a_new_group_names_a_later_incarnation_of_its_author() {
+    let mut cluster = Cluster::with_one_cut_off(4);
+    let old = cluster.servers[2].disk.clone();
+    cluster.hang_up(0);
+    cluster.cuts.retain(|&link| link != (0, 2) && link != (2, 0));
+    cluster.cut(0, &[1, 3]);
+    cluster.restart_with(0, Disk::new());
+    let member = (ServerId(0), cluster.groups(0).incarnation());
+    let may_name = |cluster: &mut Cluster, leader, proposer| {
+        cluster.act(leader, |process| process.groups.prepare_to_name(member, ServerId(proposer)))
+    };
+    // If server 2 leads the group that decides this, it must first have saved what it heard.
+    assert!(!may_name(&mut cluster, 2, 0));
+    while cluster.groups(2).peer(member.0).unwrap().incarnation != member.1 {
+        cluster.run_for(ms(1));
+    }
+    assert!(!may_name(&mut cluster, 2, 2));
+    cluster.wait_until("it is saved", |c| may_name(c, 2, 2) && may_name(c, 2, 0));
+
+    // If server 1 does, it learns only from the proposal.
+    cluster.wait_until("it is ready", |c| may_name(c, 1, 2));
+    cluster.hang_up(0);
+    cluster.restart_with(2, old);
+    cluster.cuts.clear();
+    cluster.assert_waits(2, &[0]);
+}
+
+/// The others see just what they would if server 0 had died when it was cut off.
+#[test]
+#[should_panic(expected = "known issue L1")]
+fn known_issue_l1_a_proxy_ends_when_its_author_does_without_all_of_its_running_witnesses() {
+    let mut cluster = Cluster::with_one_cut_off(4);
+    cluster.isolate(0);
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.do_without(0, &[1, 3]);
+    cluster.save_unheard_and_roll_back();
+    // In short steps, since a stale replica has its lease a millisecond later.
+    for _ in 0..20_000 {
+        assert!(!cluster.groups(2).is_admitted(), "known issue L1");
+        cluster.run_for(ms(1) / 2);
+    }
+}

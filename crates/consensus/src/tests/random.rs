@@ -445,3 +445,72 @@ fn a_volume_that_is_rolled_back_after_a_long_absence_never_loses_a_write() {
     println!("{by_proxy} went on by proxy");
     assert!(by_proxy > 0, "the trial did too little");
 }
+
+/// Aims at proxies whose author only seems dead. Links fail one way, the volume goes back once or twice,
+/// and then the author wakes to some of its peers, and to what the volume's earlier boots had sent it.
+#[test]
+fn a_paused_author_of_a_proxy_wakes_to_late_packets_and_never_forks_the_log() {
+    let mut by_proxy = 0;
+    for seed in seeds() {
+        println!("seed {seed}");
+        let size = 4 + seed as usize % 3;
+        let mut cluster = Cluster::new(size, seed);
+        cluster.create(GROUPS[0], &[0, 1, 2]);
+        let placement = BTreeMap::from([(GROUPS[0], vec![0, 1, 2])]);
+        let mut trial = Trial { cluster, placement, has_read_replicas: false };
+        for _ in 0..3 {
+            trial.recover();
+            let author = trial.cluster.leaders(GROUPS[0])[0] % 2;
+            let mut snapshots = vec![trial.cluster.servers[2].disk.clone()];
+            trial.cluster.isolate(2);
+            trial.load(150);
+            trial.cluster.wiretap = Some(Vec::new());
+            trial.cluster.isolate(author);
+            trial.cluster.cuts.remove(&(author, 2));
+            for _ in 0..trial.cluster.rng.random_range(1..4) {
+                let cluster = &mut trial.cluster;
+                snapshots.push(cluster.servers[2].disk.clone());
+                let other = cluster.rng.random_range(0..size);
+                let links = [(2, author), (author, other), (other, author), (other, 2)];
+                cluster.cuts.retain(|link| !links.contains(link) || cluster.rng.random_bool(0.7));
+                let steps = [3, 8, 30][cluster.rng.random_range(0..3)];
+                trial.load(steps);
+            }
+            let mut late = trial.cluster.wiretap.take().unwrap();
+            late.retain(|&(from, to, _)| from == author || to == author);
+            trial.cluster.freeze(author, ms(8000));
+            for round in 0..trial.cluster.rng.random_range(1..3) {
+                let cluster = &mut trial.cluster;
+                snapshots.push(cluster.servers[2].disk.clone());
+                let old = snapshots[cluster.rng.random_range(0..snapshots.len())].clone();
+                cluster.cuts.clear();
+                cluster.isolate(author);
+                cluster.restart_with(2, old);
+                let needs_author =
+                    cluster.groups(2).awaited_witnesses().contains(&ServerId(author as u32));
+                let incarnation = cluster.groups(2).incarnation();
+                trial.load(130);
+                let groups = trial.cluster.groups(2);
+                let goes_on = groups.is_admitted() && groups.incarnation() == incarnation;
+                by_proxy += usize::from(round == 0 && needs_author && goes_on);
+            }
+            trial.cluster.wait_until("it wakes", |c| c.is_running(author));
+            for _ in 0..20 {
+                let cluster = &mut trial.cluster;
+                let cuts = std::mem::take(&mut cluster.cuts);
+                for (from, to, bytes) in &late {
+                    if *from != 1 - author && cluster.rng.random_bool(0.3) {
+                        cluster.transmit(*from, *to, bytes.clone());
+                    }
+                }
+                cluster.cuts = cuts;
+                let other = cluster.rng.random_range(2..size);
+                cluster.cuts.retain(|&link| link != (author, other) && link != (other, author));
+                trial.load(1);
+            }
+        }
+        trial.recover();
+    }
+    println!("{by_proxy} went on by proxy");
+    assert!(by_proxy > 0, "the trial did too little");
+}

@@ -263,9 +263,14 @@ impl LocalCluster {
         self.kill_together(self.indexes())
     }
 
-    /// Freezes a server, leaving its connections open.
+    /// Freezes a server, leaving its connections open. It waits until the server has stopped, since
+    /// on a busy host its threads can go on answering for milliseconds after the signal.
     pub fn pause(&self, index: usize) -> Result<()> {
-        process::signal(&self.servers()[index], Signal::STOP)
+        let server = &self.servers()[index];
+        process::signal(server, Signal::STOP)?;
+        let has_stopped = || Ok(process::state(server) != ProcessState::Running);
+        ensure!(poll_until(STOP_TIMEOUT, has_stopped)?, "server {index} did not pause");
+        Ok(())
     }
 
     pub fn resume(&self, index: usize) -> Result<()> {

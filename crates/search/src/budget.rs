@@ -27,6 +27,8 @@ const RESERVE_SHARE: f32 = 0.2;
 const REPLY_SHARE: f32 = 0.35;
 /// It begins no visit with less than this share of the reserve. That is time for one slice.
 const VISIT_SHARE: f32 = 0.7;
+/// A search is *costly* once it keeps this much time for its reply. Timers are no finer.
+const COSTLY_REPLY_RESERVE: Duration = Duration::from_millis(1);
 /// How many steps a read counts for.
 const STEPS_PER_READ: f32 = 4.0;
 
@@ -114,6 +116,10 @@ impl Baton {
         }
         let usual = self.reserve().mul_f32(VISIT_SHARE);
         if self.result_set.partial { usual.max(self.time_to_reply_after(turn)) } else { usual }
+    }
+
+    pub fn is_costly(&self) -> bool {
+        self.reply_reserve() >= COSTLY_REPLY_RESERVE
     }
 
     /// The part of the reserve that is kept back from reading too.

@@ -51,6 +51,8 @@ pub(crate) struct Coordinator {
 struct CoordinatedSearch {
     /// The baton as it last left this thread, or as it began. A restart carries on from here.
     baton: Baton,
+    /// The hits that another holder has reported, if they took more work than any before.
+    found: Option<Box<ResultSet>>,
     holder: ServerId,
     /// When the newest baton was started.
     started: Moment,
@@ -68,8 +70,8 @@ pub(crate) enum Overdue {
     /// Send this baton as a hedge or a replacement. Whichever baton finishes first gives the
     /// answer.
     Restart(Baton),
-    /// The deadline has passed. This baton is the last known state of the search.
-    Expired(Baton),
+    /// The deadline has passed. These are the search's best known results, if it has begun.
+    Expired(Baton, Option<Box<ResultSet>>),
 }
 
 impl Coordinator {
@@ -99,6 +101,7 @@ impl Coordinator {
         self.alarms.insert((alarm, baton.ticket));
         let search = CoordinatedSearch {
             baton: baton.clone(),
+            found: None,
             holder: self.me,
             started: now,
             restarts: 0,
@@ -126,6 +129,13 @@ impl Coordinator {
     pub fn record_hand_off(&mut self, ticket: SearchTicket, to: ServerId) {
         if let Some(search) = self.searches.get_mut(&ticket) {
             search.holder = to;
+        }
+    }
+
+    pub fn record_found(&mut self, ticket: SearchTicket, found: ResultSet) {
+        let Some(search) = self.searches.get_mut(&ticket) else { return };
+        if search.found.as_ref().is_none_or(|old| old.trace.steps <= found.trace.steps) {
+            search.found = Some(Box::new(found));
         }
     }
 
@@ -217,7 +227,10 @@ impl Coordinator {
             let (_, ticket) = self.alarms.pop_first()?;
             let mut search = self.searches.remove(&ticket).expect("an alarm has a search");
             if now >= search.deadline {
-                return Some(Overdue::Expired(search.baton));
+                let own = std::mem::take(&mut search.baton.result_set);
+                let own = search.baton.has_begun().then(|| Box::new(own));
+                let best = own.into_iter().chain(search.found).max_by_key(|set| set.trace.steps);
+                return Some(Overdue::Expired(search.baton, best));
             }
             let restart = self.restart_if_worthwhile(&mut search, view, is_behind, now);
             // From the third baton on the wait doubles, so that a long search is not hedged many

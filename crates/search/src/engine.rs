@@ -49,8 +49,6 @@ const SHORTLIST_ROOM: usize = 8 * MAX_LISTED;
 /// This is added to the number of a reranking when it becomes long. Its age says nothing about the
 /// disk's queue, so it must not be among the oldest.
 const LONG: u64 = 1 << 63;
-/// A reranking gets an alarm only if it keeps this much time for its reply. Timers are no finer.
-const LEAST_ALARM_LEAD: Duration = Duration::from_millis(1);
 /// While searches are queued, a shadow search has a slice only this often.
 const SHADOW_PAUSE: Duration = Duration::from_millis(20);
 /// A shadow search's slices are this many times shorter, since new searches wait for each.
@@ -273,10 +271,8 @@ impl Engine {
                 Overdue::Restart(baton) => {
                     self.pass(view, Box::new(baton), LocalVisit::Queued, now)
                 }
-                Overdue::Expired(mut baton) => {
-                    let mut result_set = take(&mut baton.result_set);
-                    result_set.partial = true;
-                    let outcome = baton.has_begun().then_some(result_set);
+                Overdue::Expired(baton, found) => {
+                    let outcome = found.map(|found| ResultSet { partial: true, ..*found });
                     self.answer(&baton, outcome.ok_or(SearchError::DeadlineExceeded), now);
                 }
             }
@@ -426,6 +422,14 @@ impl Engine {
         } else if baton.report_hand_offs && server != self.me.server {
             self.tell_coordinator(view, &baton, News::HandedOff(server), now);
         }
+        // A baton is not charged for its waits in sockets, so a later holder may end too late.
+        if baton.coordinator != self.me
+            && server != self.me.server
+            && baton.is_costly()
+            && view.format >= FormatVersion::SAFEGUARDS
+        {
+            self.tell_coordinator(view, &baton, News::FoundSoFar(baton.result_set.clone()), now);
+        }
         self.send(view, ThreadId { server, thread: self.me.thread }, MessageBody::Baton(baton));
     }
 
@@ -572,8 +576,7 @@ impl Engine {
     /// replies with the hits that it has even if a batch of reads is slow.
     fn keep_reranking(&mut self, number: u64, mut reranking: Reranking) {
         self.shortlist_room = self.shortlist_room.saturating_sub(reranking.room);
-        let is_costly = reranking.baton().reply_reserve() >= LEAST_ALARM_LEAD
-            && reranking.ends_at() > reranking.arrived;
+        let is_costly = reranking.baton().is_costly() && reranking.ends_at() > reranking.arrived;
         reranking.alarm = if is_costly { reranking.ends_at() } else { Moment::NEVER };
         self.alarms.extend(is_costly.then_some((reranking.alarm, number)));
         self.rerankings.insert(number, reranking);
@@ -672,6 +675,7 @@ impl Engine {
     fn handle_news(&mut self, ticket: SearchTicket, news: News, now: Moment) {
         match news {
             News::HandedOff(server) => self.coordinator.record_hand_off(ticket, server),
+            News::FoundSoFar(found) => self.coordinator.record_found(ticket, found),
             News::Abandoned(server) => self.coordinator.record_abandoned(ticket, server, now),
             News::Finished(mut outcome) => {
                 if let Some(baton) = self.coordinator.finish(ticket, &mut outcome, now) {

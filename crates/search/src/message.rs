@@ -61,6 +61,9 @@ pub(crate) enum News {
     /// behind, or does not have the collection.
     Abandoned(ServerId),
     Finished(Result<ResultSet, SearchError>),
+    /// A costly search is going on to another holder with these hits. They are the reply if it does
+    /// not come back in time. New in format 4.
+    FoundSoFar(ResultSet),
 }
 
 impl SearchMessage {
@@ -90,7 +93,7 @@ impl SearchMessage {
     pub fn ends_visit(&self) -> Option<SearchTicket> {
         match &self.body {
             MessageBody::Baton(baton) => Some(baton.ticket),
-            MessageBody::News { news: News::HandedOff(_), .. } => None,
+            MessageBody::News { news: News::HandedOff(_) | News::FoundSoFar(_), .. } => None,
             MessageBody::News { ticket, .. } => Some(*ticket),
         }
     }

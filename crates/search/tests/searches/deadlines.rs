@@ -87,6 +87,24 @@ fn walks_that_run_out_of_time_together_all_reply_with_hits() {
 }
 
 #[test]
+fn a_costly_search_whose_later_holder_is_too_late_replies_with_the_earlier_holders_hits() {
+    let mut cut_short = 0;
+    for query in queries().take(8) {
+        let mut rig = rig_of(&BUILT);
+        let wide = EngineRequest { beam: Some(1500), ..request(query, 10) };
+        let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
+        let via = if first == SERVER { ServerId(2) } else { SERVER };
+        rig.views.get_mut(&via).unwrap().loads.retain(|&server, _| server == first);
+        rig.frozen.extend(rig.views.keys().filter(|&&server| server != first && server != via));
+        rig.views.get_mut(&first).unwrap().loads.remove(&via);
+        let answer = rig.search_via(via, wide).unwrap();
+        assert_eq!(answer.hits.len(), 10);
+        cut_short += usize::from(answer.partial);
+    }
+    assert!(cut_short > 0);
+}
+
+#[test]
 fn one_pause_of_its_thread_does_not_cut_a_walk_short() {
     let mut rig = lone_server(SCHEMA, &noise(0..16_000));
     let wide = EngineRequest { beam: Some(2000), ..request(&noise(20_000..20_001), 10) };

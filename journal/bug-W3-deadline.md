@@ -94,13 +94,20 @@ It now counts for 250 ms (`a_thread_that_was_slow_a_while_ago_cuts_no_walk_short
 before it has weighed the lengths, in a full reply. In 1,200 hurried searches among long vectors, no full reply lost a hit by that.
 
 **On real servers that did not lower the errors.** Both builds ran both cases at the same time, on a host with nothing else to do. Each query was sent
-twice at each k, from just after the import. So most of those errors have another cause, which was not found.
+twice at each k, from just after the import. So most of those errors had another cause.
 
 | Searches | How many | Recall at 28a1cac | Partial, and errors | Recall after | Partial, and errors |
 |---|---|---|---|---|---|
 | `music-shingles`, speech | 3,000 | 0.980 | 188, 54 | 0.976 | 219, 63 |
 | ... its other kinds | 9,000 | 0.998 | 46, 13 | 0.998 | 63, 17 |
 | `edited-sentences` | 12,000 | 0.999 | 5, 4 | 0.999 | 5, 2 |
+
+They were searches whose *last* holder replied too late, so that the coordinator had nothing, although earlier holders had found most of the hits.
+By reading, a baton is not charged for the time that it lies in a socket while either thread runs a slice, so a later holder thinks that it has more
+time than it does. A holder that hands a costly search on now sends the coordinator its hits, which are the partial reply if nothing better comes.
+Side by side on a busy host, the 6,000 searches of `music-shingles` went from 18 errors and 86 partial replies to none and 94, and speech at k = 10 from a recall of
+0.988 to 0.998. Test: `a_costly_search_whose_later_holder_is_too_late_replies_with_the_earlier_holders_hits`. It costs one message for each such
+hand-off, which is new in format 4. A first holder that is too late still gives an error. Charging those waits was not tried.
 
 **Still open**, by the last row of the first table in this section, which came before these changes:
 

@@ -132,10 +132,10 @@ impl Coordinator {
         }
     }
 
-    pub fn record_found(&mut self, ticket: SearchTicket, found: ResultSet) {
+    pub fn record_found(&mut self, ticket: SearchTicket, found: Box<ResultSet>) {
         let Some(search) = self.searches.get_mut(&ticket) else { return };
         if search.found.as_ref().is_none_or(|old| old.trace.steps <= found.trace.steps) {
-            search.found = Some(Box::new(found));
+            search.found = Some(found);
         }
     }
 

@@ -428,7 +428,8 @@ impl Engine {
             && baton.is_costly()
             && view.format >= FormatVersion::SAFEGUARDS
         {
-            self.tell_coordinator(view, &baton, News::FoundSoFar(baton.result_set.clone()), now);
+            let found = Box::new(baton.result_set.clone());
+            self.tell_coordinator(view, &baton, News::FoundSoFar(found), now);
         }
         self.send(view, ThreadId { server, thread: self.me.thread }, MessageBody::Baton(baton));
     }

@@ -63,7 +63,7 @@ pub(crate) enum News {
     Finished(Result<ResultSet, SearchError>),
     /// A costly search is going on to another holder with these hits. They are the reply if it does
     /// not come back in time. New in format 4.
-    FoundSoFar(ResultSet),
+    FoundSoFar(Box<ResultSet>),
 }
 
 impl SearchMessage {

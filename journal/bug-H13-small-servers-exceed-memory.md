@@ -56,5 +56,6 @@ of them dead, its rebuild waited with a warning, and deleting 60% made room for 
 `a_small_server_keeps_back_the_memory_that_its_work_needs`, which checks the mark and not a peak, and
 `known_issue_h13_upserts_keep_a_small_server_within_its_memory` for 64 MiB. The limit on linking has no test.
 
-**Cost.** The capacity in the table. A server that is over the new mark refuses new ids after the upgrade. Below 384 MiB allocation may be
-slower, and so may linking with less than 1.5 MiB of memory for each dimension. Neither was measured.
+**Cost.** The capacity in the table. A server that is over the new mark refuses new ids after the upgrade. Linking may be
+slower with less than 1.5 MiB of memory for each dimension, which was not measured.
+Measured for [the later fixes together](../docs/benchmarks.md#the-later-fixes), not for this one alone: **servers of 256 MiB answer 46% fewer searches flat out**, probably because of the one arena.

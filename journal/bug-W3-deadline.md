@@ -64,6 +64,7 @@ searches were partial. No format has changed.
 
 Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: on the stand-in, recall and searches a second are unchanged. At
 20,000 a second p99 fell from 34 ms to 25, and failures from 0.33% to 0.03%.
+With [the later fixes together](../docs/benchmarks.md#the-later-fixes), which include the measured pace, a search takes about 5% more CPU, and none was partial at 20,000 a second on 5M.
 
 ## The whole suite at the default deadline
 `python -m hard run CASE --memory 3GiB --share-files`, on five servers with their files in memory. **The host was never idle**, so the first two

@@ -208,6 +208,15 @@ pub enum LongVectorsMessage {
         asked: Moment,
         known: Vec<u64>,
     },
+    /// Like `Want`, but with the sender's time, and only a serving replica answers. Since format 4.
+    Fetch {
+        asked: Moment,
+    },
+    /// The answer to `Fetch`. Since format 4.
+    Fetched {
+        asked: Moment,
+        list: Arc<LongVectors>,
+    },
 }
 
 /// What a server can say of a partition that another takes for lost.

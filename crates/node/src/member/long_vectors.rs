@@ -42,6 +42,8 @@ pub struct LongVectorLists {
     /// The partitions that have announced a list which has yet to come.
     outdated: BTreeSet<PartitionId>,
     last_ran: Moment,
+    /// When this server noticed its last absence.
+    back_at: Moment,
     /// When each server was last up, if that was within `AT_ONCE`.
     last_up: BTreeMap<ServerId, Moment>,
     is_in_touch: bool,
@@ -64,6 +66,7 @@ impl LongVectorLists {
             lists: BTreeMap::new(),
             outdated: BTreeSet::new(),
             last_ran: Moment::ZERO,
+            back_at: Moment::ZERO,
             last_up: BTreeMap::new(),
             is_in_touch: false,
             lost: LostLists::new(saved),
@@ -164,6 +167,7 @@ impl LongVectorLists {
         self.is_unpublished |= !self.lists.is_empty() || !self.recalled.is_empty();
         self.lists.retain(|&id, _| !is_needed(cx, id));
         self.recalled.clear();
+        self.back_at = cx.now;
         self.lost.handle_absence();
     }
 
@@ -193,7 +197,7 @@ impl LongVectorLists {
             let next = servers.get(self.attempts % servers.len().max(1));
             let is_wanted = self.is_unlisted(partition) || self.outdated.contains(&partition);
             if let Some(&server) = next.filter(|&&to| to != cx.me && is_wanted) {
-                cx.send(server, Message::LongVectors(partition, LongVectorsMessage::Want));
+                cx.send(server, Message::LongVectors(partition, request(cx, partition)));
                 self.ask_at = cx.now + ASK_AGAIN_AFTER;
             }
         }
@@ -252,13 +256,21 @@ impl LongVectorLists {
             }
             (LongVectorsMessage::Announce(digest), None) if !self.has(partition, digest) => {
                 self.outdated.insert(partition);
-                LongVectorsMessage::Want
+                request(cx, partition)
             }
-            (LongVectorsMessage::List(list), None) => {
-                let is_unvouched = is_silent(cx, partition) && is_needed(cx, partition);
-                if !is_unvouched || cx.format < FormatVersion::SAFEGUARDS {
-                    self.keep(partition, &list);
-                }
+            (LongVectorsMessage::List(list), None) if !must_be_fresh(cx, partition) => {
+                self.keep(partition, &list);
+                return;
+            }
+            (LongVectorsMessage::Fetch { asked }, Some(list)) => {
+                LongVectorsMessage::Fetched { asked, list: list.clone() }
+            }
+            // A list may have waited in a socket while this server was paused, and so may the
+            // heartbeats that say that its partition is serving.
+            (LongVectorsMessage::Fetched { asked, list }, None)
+                if (self.back_at..=cx.now).contains(&asked) && !is_silent(cx, partition) =>
+            {
+                self.keep(partition, &list);
                 return;
             }
             _ => return,
@@ -279,6 +291,18 @@ impl LongVectorLists {
         self.is_unpublished |= is_new;
         is_new
     }
+}
+
+fn request(cx: &MemberContext, partition: PartitionId) -> LongVectorsMessage {
+    match must_be_fresh(cx, partition) {
+        true => LongVectorsMessage::Fetch { asked: cx.now },
+        false => LongVectorsMessage::Want,
+    }
+}
+
+/// Whether a list must come from a serving replica, and have been asked for since the last absence.
+fn must_be_fresh(cx: &MemberContext, partition: PartitionId) -> bool {
+    cx.format >= FormatVersion::SAFEGUARDS && is_needed(cx, partition)
 }
 
 /// Whether searches are partial without a partition's list. Under other metrics they are not, so an old

@@ -1,9 +1,10 @@
 //! What searches know of a lost partition's long vectors, after restarts and broken links.
 
+use std::mem::take;
 use std::time::Duration;
 
 use trellis_cluster::Settings;
-use trellis_node::{Reply, Request, Write, WriteOutcome};
+use trellis_node::{Input, Operation, Reply, Request, RequestId, Write, WriteOutcome};
 use trellis_types::{CollectionId, Metric};
 
 use crate::cluster::{Cluster, LONG_DEAD_S, config, settings};
@@ -33,6 +34,15 @@ fn cluster_with(others: &[&str]) -> (Cluster, CollectionId) {
 fn save(cluster: &mut Cluster, collection: CollectionId, size: f32) {
     let write = Write::Upsert { id: size as u64, vector: vec![size; settings().schema.dim] };
     assert_eq!(cluster.write("b", collection, write), WriteOutcome::Saved);
+}
+
+/// Gives b a write, and does not wait for the reply.
+fn begin(cluster: &mut Cluster, collection: CollectionId, write: Write) -> RequestId {
+    cluster.counter += 1;
+    let (id, operation) = (RequestId(cluster.counter), Operation::Write(vec![write]));
+    let request = Request::Operate(collection, operation, Duration::from_secs(5));
+    cluster.give("b", Input::Request(id, request));
+    id
 }
 
 fn restart(cluster: &mut Cluster, addresses: &[&str]) {
@@ -223,6 +233,31 @@ fn an_outdated_list_is_not_used_after_all_who_knew_a_later_one_have_failed() {
             assert_eq!(longest(&cluster, "d", collection), None, "{absence}");
             restart(&mut cluster, &["d", "e"]);
         }
+    }
+}
+
+#[test]
+fn a_list_that_waited_in_a_socket_while_its_receiver_was_paused_is_not_used() {
+    for steps in 0..32 {
+        let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
+        cluster.slow = Some(("d", Duration::from_millis(50)));
+        let write = Write::Upsert { id: 2, vector: vec![2.0; settings().schema.dim] };
+        begin(&mut cluster, collection, write);
+        (0..steps).for_each(|_| cluster.step());
+        let (paused, socket) = (cluster.hosts.remove_entry("d"), take(&mut cluster.delayed));
+        cluster.slow = None;
+        cluster.run_for(3);
+        save(&mut cluster, collection, 5.0);
+        cluster.run_for(1);
+        cluster.kill("a");
+        lose_majority(&mut cluster);
+        restart(&mut cluster, &["e", "f"]);
+        cluster.hosts.extend(paused);
+        for (_, to, message) in socket.into_iter().filter(|(_, to, _)| to == "d") {
+            cluster.give(&to, Input::Message(message));
+        }
+        cluster.run_for(5);
+        assert_eq!(["d", "e"].map(|at| longest(&cluster, at, collection)), [None; 2], "{steps}");
     }
 }
 

@@ -28,6 +28,14 @@ The half is of the servers that were up lately, and not of all. Otherwise a clus
 **Tests.** `node/tests/scenarios/lost_lists.rs`, with a `known_issue_w15_` test for each case. One of A3's tests wanted full replies from a cut-off server's
 list and a restarted replica's. The same servers see the same if the majority outlived them and saved more, so its successor runs both, and wants partial.
 
+**Trying to break it.** One more way was found. A list that lay in a paused server's socket was taken as new when the server resumed, since the heartbeats
+beside it said that the partition was serving. The server then vouched for it, however much had been saved meanwhile. A request now carries its sender's time (`Fetch`,
+new in format 4), only a serving replica answers, and an answer to one from before an absence is dropped. Test: `a_list_that_waited_in_a_socket_while_its_receiver_was_paused_is_not_used`.
+Until an upgrade is finalized any server's list has to do, so that way stays open until then.
+
+In 1,500 random runs of kills, pauses and one-way cuts on four to seven servers, no list was too short, and all servers had one again once everything was back. On real servers, none of 300
+searches that waited for a paused server to resume was full without a long vector that had been saved meanwhile. Without the fix, seven of the tests fail.
+
 **Cost.** Under `dot` only.
 - Every search is partial until the partition returns, if no server can vouch: when most servers die at once (three of five), when all the others
   are paused or restarted within about 2 s of the loss, or when one of them is missing after a restart of all.

@@ -110,6 +110,10 @@ Side by side on a busy host, the 6,000 searches of `music-shingles` went from 18
 0.988 to 0.998. Test: `a_costly_search_whose_later_holder_is_too_late_replies_with_the_earlier_holders_hits`. It costs one message for each such
 hand-off, which is new in format 4. A first holder that is too late still gives an error. Charging those waits was not tried.
 
+**Trying to break it.** Nothing was found. Such a reply is always partial, and its hits are those that the baton carried, so a provisional vector is not among them. A search keeps
+one set, under its own ticket, which goes when it ends. With every hand-off made to send its hits, 150 seeds of the simulator gave 550 such replies, and passed.
+`an_earlier_holders_hits_are_the_searchs_own_and_are_sent_only_in_format_4` checks the distances among other searches, and that no older server is sent the message.
+
 **Still open**, by the last row of the first table in this section, which came before these changes:
 
 | Case, kind | k | Recall | Partial, and errors, in 500 |

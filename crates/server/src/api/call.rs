@@ -13,6 +13,7 @@ use trellis_cluster::Metadata;
 use super::access;
 use crate::connections::{CallGuard, Charge, Connection, Side, WorkGuard};
 use crate::searcher::Searcher;
+use crate::transport::Trust;
 
 /// The memory that every call is charged apart from its body: for its headers, its task and its
 /// buffers.
@@ -66,8 +67,10 @@ pub struct Terms {
 impl Terms {
     /// The terms of a route. One that is not listed gets the small body limit, so a new route is
     /// bounded by default.
-    pub fn of(method: &Method, path: &str, is_importing: impl Fn() -> bool) -> Self {
-        let side = if access::is_read(method, path) { Side::Reads } else { Side::Writes };
+    pub fn of(method: &Method, path: &str, trust: Trust, is_importing: impl Fn() -> bool) -> Self {
+        // A caller that may not write gets only a refusal, but that too holds memory until it is read.
+        let is_read = trust < Trust::Writer || access::is_read(method, path);
+        let side = if is_read { Side::Reads } else { Side::Writes };
         let (parent, last) = path.rsplit_once('/').unwrap_or_default();
         // A collection may be named like a call.
         let last = if parent == "/v1/collections" { "" } else { last };

@@ -173,7 +173,7 @@ impl ApiSession {
         }
         let waits = self.connection.is_stranger() && self.note_keyless_request();
         let is_importing = || self.api.handle.is_importing();
-        let terms = Terms::of(request.method(), request.uri().path(), is_importing);
+        let terms = Terms::of(request.method(), request.uri().path(), trust, is_importing);
         let call = match Call::begin(&self.connection, self.searcher.clone(), terms) {
             Ok(call) => call,
             Err(error) => return ready((self, error)).map(|(_session, error)| Err(error)).boxed(),

@@ -3,7 +3,7 @@
 //! Reads and writes each have a [`MemoryPool`], so that neither can starve the other. A request
 //! holds a [`Charge`] for what it has allocated or is about to. Small charges come first from an
 //! allowance of their own connection, so an ordinary request needs nothing from a pool, and no
-//! other client can lock it out.
+//! other client can lock it out. If one key fills a pool, the other keys still share a reserve.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,6 +32,8 @@ const ABANDONED_DIVISOR: u64 = 32;
 /// All keys together get this many such shares. One key can reach five, since the allowances of
 /// open connections come to four.
 const ABANDONED_SHARES: u64 = 6;
+/// Whatever one key holds of a pool, all the others together may hold its limit divided by this.
+const RESERVE_DIVISOR: usize = 8;
 const MIN_POOL_BYTES: u64 = 8 << 20;
 /// A charge this large shrinks the block cache at once, and not at the next measurement.
 const URGENT_BYTES: usize = 2 << 20;
@@ -54,7 +56,8 @@ pub struct Budget {
 
 #[derive(Default)]
 struct MemoryPool {
-    used_bytes: AtomicUsize,
+    /// The bytes in use, by key.
+    used_bytes: Mutex<FxHashMap<Option<usize>, usize>>,
     limit_bytes: AtomicUsize,
     /// Whether a charge has been refused since the last call of [`Budget::take_shortages`].
     is_short: AtomicBool,
@@ -89,14 +92,19 @@ impl Budget {
         self.pools.each_ref().map(|pool| pool.is_short.swap(false, Relaxed))
     }
 
-    fn take(&self, side: Side, bytes: usize, ceiling: Ceiling) -> bool {
+    fn take(&self, side: Side, key: Option<usize>, bytes: usize, ceiling: Ceiling) -> bool {
         let pool = &self.pools[side as usize];
-        let most = pool.limit_bytes.load(Relaxed) / 4 * ceiling as usize;
-        let add = |used: usize| Some(used + bytes).filter(|&used| used <= most);
-        if pool.used_bytes.fetch_update(Relaxed, Relaxed, add).is_err() {
+        let limit = pool.limit_bytes.load(Relaxed);
+        let mut used = pool.used_bytes.lock();
+        let all = used.values().sum::<usize>() + bytes;
+        let others = used.iter().filter(|&(&other, _)| other != key);
+        let hoard = others.map(|(_, &held)| held).max().unwrap_or(0);
+        if all > limit / 4 * ceiling as usize && all - hoard > limit / RESERVE_DIVISOR {
             pool.is_short.store(true, Relaxed);
             return false;
         }
+        *used.entry(key).or_default() += bytes;
+        drop(used);
         self.memory.add_lent(bytes as u64);
         if bytes >= URGENT_BYTES {
             self.memory.fit_cache();
@@ -115,8 +123,8 @@ impl Budget {
         to.has_allowance.load(Relaxed)
     }
 
-    fn give_back(&self, side: Side, bytes: usize) {
-        self.pools[side as usize].used_bytes.fetch_sub(bytes, Relaxed);
+    fn give_back(&self, side: Side, key: Option<usize>, bytes: usize) {
+        self.pools[side as usize].used_bytes.lock().entry(key).and_modify(|own| *own -= bytes);
         self.memory.remove_lent(bytes as u64);
     }
 
@@ -208,7 +216,7 @@ impl Charge {
         let held = &pools_used[self.side as usize];
         let is_large = more > ALLOWANCE_BYTES || held.load(Relaxed) > FAIR_SHARE_BYTES;
         let usual = if is_large { Ceiling::Large } else { Ceiling::Small };
-        if !budget.take(self.side, more, ceiling.unwrap_or(usual)) {
+        if !budget.take(self.side, self.connection.key(), more, ceiling.unwrap_or(usual)) {
             let message = "requests in flight have used the memory that this server has for them; \
                            try again, send fewer or smaller ones, or raise --memory";
             return Err(Error::new(ErrorCode::Overloaded, message));
@@ -225,7 +233,7 @@ impl Charge {
         let freed = self.from_pool - (bytes - from_allowance);
         if freed > 0 {
             pools_used[self.side as usize].fetch_sub(freed, Relaxed);
-            budget.give_back(self.side, freed);
+            budget.give_back(self.side, self.connection.key(), freed);
         }
         (self.from_allowance, self.from_pool) = (from_allowance, bytes - from_allowance);
     }

@@ -314,3 +314,28 @@ fn what_one_key_abandons_leaves_new_connections_with_another_their_allowances() 
     abandoned.extend((2..100).flat_map(flood));
     assert!(abandoned.len() * ALLOWANCE_BYTES < 384 * MIB, "{} were granted", abandoned.len());
 }
+
+#[test]
+fn a_key_that_fills_a_pool_leaves_other_keys_a_reserve_which_has_an_end() {
+    let connections = secured(400);
+    let with_key = |key| {
+        let permit = stranger(&connections, 1, Stage::Secured);
+        connections.recognize(&permit.connection, Some(key));
+        permit
+    };
+    // This is how HTTP/2's streams are charged, which costs their client nothing to keep up.
+    let fill = |key| {
+        let take = || {
+            let mut kept = Charge::lasting(with_key(key).connection.clone(), Side::Reads);
+            kept.resize_or_close(MIB).ok().map(|()| kept)
+        };
+        Vec::from_iter(std::iter::from_fn(take))
+    };
+    let hoard = fill(1);
+    assert!(charge(&with_key(1), Side::Reads, MIB).is_none());
+    for _ in 0..10 {
+        assert!(charge(&with_key(0), Side::Reads, 10 * MIB).is_some());
+    }
+    let others: Vec<_> = (2..100).flat_map(fill).collect();
+    assert!(others.len() <= hoard.len() / 8, "{} MiB more were granted", others.len());
+}

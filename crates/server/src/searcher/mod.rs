@@ -201,6 +201,11 @@ impl Searchers {
     /// Whether to accept a write request. A share of them is shed while the search threads are
     /// overloaded.
     pub fn admit_write(&self) -> bool {
+        // Searches that allow no time are shed even by an idle server, and cost it nothing.
+        const LEAST_OVERLOAD: f32 = 0.5;
+        if self.load.lock().load < LEAST_OVERLOAD {
+            return true;
+        }
         let (threads, now) = (&self.threads, now());
         let shares =
             threads.iter().map(|thread| thread.report.lock().shedder.share_of_writes_to_shed(now));

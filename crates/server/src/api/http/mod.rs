@@ -2,6 +2,7 @@
 
 mod json;
 mod page;
+mod pieces;
 
 use std::sync::Arc;
 
@@ -33,6 +34,8 @@ type HttpResult<T> = Result<Json<T>, Failed>;
 /// A reply with more floats is serialized on another thread, because it would hold up this thread's
 /// searches for over a millisecond.
 const MAX_INLINE_FLOATS: usize = 16 << 10;
+/// A reply with more floats is serialized a piece at a time.
+const MAX_WHOLE_FLOATS: usize = 256 << 10;
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(OpenApi)]
@@ -165,6 +168,9 @@ async fn get_points(
 ) -> Result<Response, Failed> {
     let reply = service.get(&call, &name.collection, request.ids).await?;
     let floats: usize = reply.points.iter().map(|point| point.vector.len()).sum();
+    if floats > MAX_WHOLE_FLOATS {
+        return Ok(pieces::print(reply, floats, call));
+    }
     let print = move || Json(reply).into_response();
     Ok(if floats <= MAX_INLINE_FLOATS { print() } else { call.offload(print).await? })
 }

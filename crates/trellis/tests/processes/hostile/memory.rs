@@ -88,6 +88,24 @@ fn large_replies_that_nobody_reads_are_counted() {
 }
 
 #[test]
+fn the_largest_get_stays_within_the_budget_though_its_json_is_four_times_as_large() {
+    let target = Target::start(&["--memory=160MiB"]);
+    target.large_get();
+    let body = json!({"ids": vec![1; 2048]}).to_string();
+    // HTTP/1.0 has no chunks, so the body is all that follows the headers.
+    let head = format!("POST /v1/collections/wide/get HTTP/1.0\r\nContent-Length: {}", body.len());
+    let mut reply = String::new();
+    target.send(format!("{head}\r\n\r\n{body}").as_bytes()).read_to_string(&mut reply).unwrap();
+    assert!(target.peak_mib() <= 160, "the server took {} MiB", target.peak_mib());
+
+    let one = target.http().post("wide", "get", json!({"ids": [1]})).ok();
+    let one: proto::GetReply = serde_json::from_value(one).unwrap();
+    let all: proto::GetReply =
+        serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert!(all == proto::GetReply { points: vec![one.points[0].clone(); 2048], partial: None });
+}
+
+#[test]
 fn a_server_with_little_memory_takes_an_import_one_batch_at_a_time() {
     let target = Target::start(&["--memory=128MiB"]);
     let file = target.dir.path().join("rows.fbin");

@@ -3,6 +3,7 @@
 
 mod browsers;
 mod memory;
+mod shedding;
 mod signals;
 mod sockets;
 mod strangers;

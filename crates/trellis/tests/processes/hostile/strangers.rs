@@ -1,4 +1,4 @@
-//! Callers with no key, and sometimes no TLS, at a server that asks for both.
+//! Callers with no key or a read-only one, and sometimes no TLS, at a server that asks for both.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -23,6 +23,7 @@ struct Secured {
     target: Target,
     tls: std::sync::Arc<ClientConfig>,
     key: String,
+    read_key: String,
 }
 
 impl Secured {
@@ -30,13 +31,15 @@ impl Secured {
         let dir = scratch_dir();
         let (certs, keys) = (dir.path().display(), dir.path().join("keys"));
         succeed(trellis(["certs", "127.0.0.1", "--dir"]).arg(dir.path()));
-        let key = succeed(trellis(["key", "read-write", "--file"]).arg(&keys)).trim().to_owned();
+        let [key, read_key] = ["read-write", "read-only"]
+            .map(|right| succeed(trellis(["key", right, "--file"]).arg(&keys)).trim().to_owned());
         let target = Target::listening(&[
             &format!("--tls={certs}/127.0.0.1"),
             &format!("--keys={}", keys.display()),
             &format!("--memory={MEMORY_MIB}MiB"),
         ]);
-        let secured = Self { target, tls: trusting(&dir.path().join("ca.pem")).into(), key };
+        let secured =
+            Self { target, tls: trusting(&dir.path().join("ca.pem")).into(), key, read_key };
         eventually("it is ready", || secured.lists(&mut secured.connect()));
         secured
     }
@@ -138,4 +141,47 @@ fn hellos_that_are_split_into_tiny_records_are_not_taken_for_replays() {
         server.target.send(&Vec::from_iter(records)).read_exact(&mut first).unwrap();
         assert_eq!(first, [0x16]);
     }
+}
+
+/// The payload of the next frame of this kind, unless the server hangs up first.
+fn next_frame(tls: &mut Tls, kind: u8) -> Option<Vec<u8>> {
+    loop {
+        let mut head = [0; 9];
+        tls.read_exact(&mut head).ok()?;
+        let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+        tls.read_exact(&mut payload).ok()?;
+        if head[3] == kind {
+            return Some(payload);
+        }
+    }
+}
+
+#[test]
+fn writes_that_a_read_only_key_may_not_make_take_nothing_from_the_budget_for_writes() {
+    let server = Secured::start();
+    let upsert = |key: &str| {
+        let (path, key) = ("/v1/collections/c/upsert", format!("Bearer {key}"));
+        // In HPACK: POST, http, a literal path, and a literal `authorization`.
+        let path = [&[0x83, 0x86, 4, path.len() as u8], path.as_bytes()].concat();
+        [&path, &[15, 8, key.len() as u8][..], key.as_bytes()].concat()
+    };
+    let forbidden = upsert(&server.read_key);
+    let leave_unread = |_| {
+        let (mut tls, no_window) = (server.connect(), http2_frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]));
+        tls.write_all(&[PREFACE, &no_window].concat()).ok();
+        (0..1000).try_for_each(|number| {
+            tls.write_all(&http2_frame(1, 5, 2 * number + 1, &forbidden)).ok()?;
+            next_frame(&mut tls, 1).map(drop)
+        });
+        tls
+    };
+    let _unread = [0, 1].map(leave_unread);
+
+    // A body of unknown length is charged 4 MiB. This one is read whole, and found not to be JSON.
+    let mut tls = server.connect();
+    let head = http2_frame(1, 4, 1, &upsert(&server.key));
+    let body = http2_frame(0, 1, 1, &[b' '; 16_000]);
+    tls.write_all(&[PREFACE, &http2_frame(4, 0, 0, &[]), &head, &body].concat()).unwrap();
+    let reply = String::from_utf8(next_frame(&mut tls, 0).unwrap()).unwrap();
+    assert!(reply.contains("send a JSON object"), "{reply}");
 }

@@ -1,0 +1,41 @@
+//! Searches that cost a server nothing, and are sent only to be refused.
+
+use std::time::{Duration, Instant};
+
+use futures::channel::mpsc;
+use trellis_api::proto::trellis_client::TrellisClient;
+use trellis_api::{Outcome, Point, proto};
+
+use super::Target;
+
+#[tokio::test]
+async fn searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes() {
+    let target = Target::start(&[]);
+    let mut stub = TrellisClient::connect(format!("http://{}", target.address)).await.unwrap();
+    let (batches, sent) = mpsc::unbounded();
+    let mut answers = stub.search_stream(sent).await.unwrap().into_inner();
+    let vector = vec![0; 8].into();
+    let search = proto::TaggedSearch { vector, k: 1, time_left_us: 1, ..Default::default() };
+    let batch = proto::SearchBatch { collection: "c".into(), searches: vec![search; 20] };
+    let points = vec![Point { id: 2, vector: vec![0.0, 5.0] }];
+    let upsert = proto::UpsertRequest { collection: "c".into(), points };
+
+    // On a busy host the server can really be overloaded, so its load is followed until well after
+    // the last write.
+    let (began, mut refused, mut most_load) = (Instant::now(), 0, 0.0f32);
+    while began.elapsed() < Duration::from_secs(6) {
+        batches.unbounded_send(batch.clone()).unwrap();
+        let mut unanswered = batch.searches.len();
+        while unanswered > 0 {
+            let answered = answers.message().await.unwrap().unwrap();
+            unanswered -= answered.answers.len();
+            most_load = most_load.max(answered.load);
+        }
+        if began.elapsed() < Duration::from_secs(5) {
+            let reply = stub.upsert(upsert.clone()).await.unwrap().into_inner();
+            refused += usize::from(reply.results[0].outcome() == Outcome::Refused);
+        }
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+    assert!(refused == 0 || most_load > 0.25, "{refused} were refused, at a load of {most_load}");
+}

@@ -35,6 +35,12 @@ fn hello_random(first: &[u8]) -> Option<&[u8]> {
     first.get(HELLO_RANDOM).filter(|_| record_end >= HELLO_RANDOM.end)
 }
 
+/// Whether the first record is known to be long enough for the whole hello.
+fn is_one_record(first: &[u8]) -> bool {
+    let [_, _, _, high, low, _, a, b, c, ..] = *first else { return false };
+    u32::from_be_bytes([0, 0, high, low]) >= 4 + u32::from_be_bytes([0, a, b, c])
+}
+
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// How far a caller is trusted. Each level may do all that the levels before it may.
@@ -95,6 +101,11 @@ impl Transport {
                     return Err(io::Error::other("it replays another connection's TLS hello"));
                 }
                 let handshake = async {
+                    // Joining thousands of tiny records costs more than answering a hello does.
+                    if !is_one_record(&first[..peeked]) {
+                        permit.await_handshake().await;
+                        permit.note_stage(Stage::Connected);
+                    }
                     let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
                     permit.await_handshake().await;
                     // Spend nothing on a caller that has already left.

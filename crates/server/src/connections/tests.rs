@@ -3,10 +3,14 @@
 
 use futures::FutureExt;
 use futures::executor::block_on;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use trellis_security::{Authority, Identity};
 
 use super::budget::ALLOWANCE_BYTES;
 use super::*;
 use crate::memory::Memory;
+use crate::transport::Transport;
 
 const MIB: usize = 1 << 20;
 
@@ -246,6 +250,23 @@ fn handshakes_queue_unless_their_address_has_shown_a_key_or_a_certificate() {
         stranger(&connections, address, Stage::Connected).await_handshake().now_or_never().is_some()
     };
     assert_eq!([1, 2, 3].map(is_answered), [true, true, false]);
+}
+
+#[tokio::test]
+async fn a_hello_in_many_records_is_not_parsed_before_its_turn() {
+    let dir = tempfile::tempdir().unwrap();
+    let issued = Authority::open(dir.path()).unwrap().issue(&["host"], 1).unwrap();
+    let transport = Transport::new(Some(Identity::load(&issued, "host").unwrap()));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    // This hello is empty, so parsing it would end the handshake with another error.
+    let records = [1, 0, 0, 0].map(|byte| [0x16, 3, 1, 0, 1, byte]).concat();
+    caller.write_all(&records).await.unwrap();
+
+    let (connections, (socket, from)) = (secured(400), listener.accept().await.unwrap());
+    let _flood = connections.handshakes.queue.try_lock().unwrap();
+    let error = transport.accept(socket, &connections.permit(from).await).await.err().unwrap();
+    assert_eq!(error.kind(), std::io::ErrorKind::TimedOut, "{error}");
 }
 
 #[test]

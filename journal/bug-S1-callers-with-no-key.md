@@ -50,6 +50,10 @@ share of the connections is now spared. Among those who share one key, such a fl
 **False replays.** A retry or a resumption has new random bytes, and the second hello after a `HelloRetryRequest` is not looked at. But a hello in records
 of one byte has only one of them in its first 43 bytes, and was closed if that matched. The check now applies only if the first record holds them all.
 
+**Hellos in 10,000 records** of one byte cost more to join than to answer, and were joined before they queued. So a flood of them delayed new connections
+by 2.3 s even from addresses that had shown no key. A hello that is not in one record now waits for a turn first, and the delay was 0.23 s. From an address
+that has shown a key they are part of the known issue. The test is `a_hello_in_many_records_is_not_parsed_before_its_turn`.
+
 **Tests.** `hostile::strangers` in the tests of processes, and the tests of strangers and of floods in `server/src/connections/tests.rs`.
 
 ## Cost

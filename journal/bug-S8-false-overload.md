@@ -1,0 +1,16 @@
+# S8: an idle server refused writes as overloaded
+
+**How it showed.** A read-only key sent 400 searches a second, each with 1 µs left. A fifth of another key's upserts were refused, and at 2,000 a second two fifths.
+The 400 did no harm when they had a second each, and so were really carried out.
+
+**Cause.** Any wait is too long for such a search, so it is shed. The share of searches that are shed was the only sign of overload, and that share of writes was refused.
+
+**Fix.** Writes are shed only while the server's load, which is how busy its search threads are or how long their queues, is at least a half.
+
+**Test.** `searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes`.
+
+**What it does not do.** CPU is still not shared out between keys. One that really overloads a server has others' searches and writes refused, as
+[the guide](../docs/operations.md#limits) says. On a server that is over half busy anyway, such searches still count.
+
+## Cost
+A server of many threads, of which only a few are overloaded, may no longer shed writes.

@@ -57,3 +57,25 @@ After that, in one run of all 30 bursts, no server died, and all of the client's
 |---|---|---|
 | No key | 77 MiB | 233 MiB |
 | A read-only key | 191 MiB | 359 MiB |
+
+## A third time
+
+Somebody else again, who wrote none of those mends, used the same cluster and limit. It held 30,000 vectors of 128 dimensions and 8,192 of 1,024. Each flood lasted
+6 s, with no key and with a read-only one where that made sense. A client with a read-write key searched and upserted over HTTP/1.1 and gRPC, on lasting connections and on new ones
+from two addresses. It also made calls that are too large for its allowance: k = 300, 50 ids or points, and 16 searches at once.
+
+| Protocol | Floods |
+|---|---|
+| TLS | Hellos that differ, are replayed, are huge or come in tiny records; silence after the handshake; a server's first byte |
+| HTTP/1.1 | Idle and unfinished connections from many addresses; blank lines; chunk extensions; `Expect` and `Upgrade`; endless bodies; the largest gets; listings; the slow log |
+| HTTP/2 | Unread 403s; streams that were open once; priority, unknown, empty and padded frames; provoked resets; abandoned gets and searches; unknown collections |
+| gRPC | Unread routes and largest gets; times; forbidden imports; streams of searches with no time left, or ten minutes |
+
+**With no key** no server died, and no call failed. Hellos from the client's own address delayed new connections from both addresses by up to 5.7 s, which is the
+known issue S1, while calls on open connections took at most 0.12 s. Hellos in tiny records [did so from any address](bug-S1-callers-with-no-key.md).
+
+**With a read-only key, a server died** ([S6](bug-S6-largest-get.md)), and 12 other floods had some of the client's calls refused ([S7](bug-S7-one-key-holds-the-budget.md),
+[S8](bug-S8-false-overload.md)).
+
+After those were mended, in one run of all 65, no server died, and the peak was 202 MiB. Every call succeeded in 61. The other four were streams of searches with the read-only
+key. One was meant to overload the server. The other three did so because the host's load average was over 200, and had done no harm when it was about 25.

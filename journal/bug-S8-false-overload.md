@@ -10,7 +10,8 @@ The 400 did no harm when they had a second each, and so were really carried out.
 **Test.** `searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes`.
 
 **What it does not do.** CPU is still not shared out between keys. One that really overloads a server has others' searches and writes refused, as
-[the guide](../docs/operations.md#limits) says. On a server that is over half busy anyway, such searches still count.
+[the guide](../docs/operations.md#limits) says. On a server that is over half busy anyway, such searches still count. So they did on a
+host with seven runnable threads for each core, where waiting for the CPU counts as being busy.
 
 ## Cost
 A server of many threads, of which only a few are overloaded, may no longer shed writes.

@@ -127,6 +127,9 @@ pub(crate) struct Baton {
     /// holder has measured. It is kept only where scores may be tied by a large coordinate.
     #[serde(skip)]
     pub finest: Option<f32>,
+    /// The last vector that went into `finest`.
+    #[serde(skip)]
+    pub last_examined: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -151,7 +151,8 @@ impl Shortlist {
 pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
     let precise = space.precise_distance(&baton.query, record.vector);
     if let Some(finest) = &mut baton.finest {
-        *finest = finest.min(space.fine_score_of(record.vector, &baton.query));
+        let last = baton.last_examined.replace(record.vector.to_vec());
+        *finest = finest.min(space.fine_score_of(record.vector, last.as_deref(), &baton.query));
     }
     let hit = EngineHit { id: record.id, distance: narrowed(precise) };
     baton.result_set.ranked.push(VersionedHit { hit, version: record.version, precise });

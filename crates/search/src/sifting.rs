@@ -201,9 +201,12 @@ pub(crate) fn lost_in_rounding(score: f32, fine: f32, scoring: Scoring, blur: f6
 /// are lost in their scores. Under cosine, a query that lacks their large coordinate is equally far
 /// from them all. Until they are read, nothing tells that from equal vectors.
 pub(crate) fn begin_if_dwarfed(baton: &mut Baton, layout: &RoutingLayout, format: FormatVersion) {
-    let (finest, kth) = (baton.finest.take(), baton.result_set.hits.get(baton.k - 1));
+    let (finest, kth) =
+        (baton.finest.take(), baton.result_set.hits.iter().take(baton.k).next_back());
     let Some((finest, kth)) = finest.zip(kth) else { return };
-    if layout.space.to_score(kth.hit.distance) <= DWARFED_VECTOR * finest {
+    // Under the dot product, a fine score is such a product already.
+    let dwarfed = if layout.space.scoring() == Scoring::Dot { DWARFED } else { DWARFED_VECTOR };
+    if layout.space.to_score(kth.hit.distance).abs() <= dwarfed * finest {
         return;
     }
     if format < FormatVersion::SAFEGUARDS {
@@ -339,7 +342,7 @@ pub(crate) fn sift(
 ) -> Shortlist {
     let layout = &collection.layout;
     let mut sifting = baton.sifting.take().expect("the search is sifting");
-    if sifting.finest.is_none() && !sifting.has_read() && layout.space.scoring() == Scoring::L2 {
+    if sifting.finest.is_none() && !sifting.has_read() {
         baton.finest = Some(f32::INFINITY);
     }
     let kth = baton.result_set.hits.get(baton.k - 1);
@@ -543,7 +546,11 @@ impl Batch<'_> {
                 };
                 match apart.as_ref().zip(moved.as_ref()) {
                     Some((apart, moved)) if is_covered(apart, at) => {
-                        apart.shared + f64::from(least(&moved[anchor], score)) < self.last_hit
+                        // The query may dwarf the vectors on the other axes too.
+                        let lost = |fine| lost_in_rounding(score, fine, Scoring::L2, self.blur);
+                        let lost = self.fine_if_dwarfed.and_then(lost).unwrap_or(0.0);
+                        apart.shared + f64::from(least(&moved[anchor], score) - lost)
+                            < self.last_hit
                     }
                     Some(_) => least(&scorers[anchor], scorers[anchor].score(code)) <= self.to_beat,
                     None => score <= self.to_beat || least(&scorers[anchor], score) <= self.to_beat,

@@ -193,7 +193,10 @@ pub(crate) fn walk(
     };
     // A search that goes on to sift reads its records then.
     match walk.baton.sifting.is_some() && !is_last {
-        true => walk.pack(),
+        true => {
+            walk.doubt_ties();
+            walk.pack();
+        }
         false => walk.finish(&assessment, shortlist_room),
     }
     Walked::Done(walk.progress.shortlist, assessment.evidence)

@@ -56,6 +56,22 @@ impl Rotation {
         }
         vector
     }
+
+    /// Undoes [`Self::apply`], but for rounding.
+    pub fn undo(&self, mut vector: Vec<f32>) -> Vec<f32> {
+        let mut next = vec![0.0; vector.len()];
+        let ones = vec![1.0; 1 << vector.len().ilog2()];
+        for RotationRound { order, factors: [head, tail] } in self.rounds.iter().rev() {
+            for (start, factors) in [(vector.len() - tail.len(), tail), (0, head)] {
+                let block = &mut vector[start..][..factors.len()];
+                hadamard(block, &ones);
+                block.iter_mut().zip(factors).for_each(|(x, factor)| *x *= factor);
+            }
+            order.iter().zip(&vector).for_each(|(&to, &x)| next[usize::from(to)] = x);
+            std::mem::swap(&mut vector, &mut next);
+        }
+        vector
+    }
 }
 
 widest! {

@@ -20,6 +20,8 @@ pub(crate) const MAX_LENGTH: f64 = 1e18;
 const MIN_LENGTH: f64 = 1e-20;
 /// The rotation's rounding moves a point by about this share of its length.
 const ROUNDING: f64 = 2.5e-7;
+/// A component that is under this share of a point's typical one may be nothing but rounding.
+const ERASED: f64 = 1e-5;
 /// A difference of this size in one component is lost when it is squared in f32.
 const UNDERFLOW: f64 = 1e-22;
 /// Below this distance, one minus the cosine has lost too many digits even in f64.
@@ -201,28 +203,39 @@ impl Space {
         }
     }
 
+    /// How many components of a point's vector are zero, or so small that the others' rounding has
+    /// erased them. Vectors that are not at all alike on those axes can all have this point.
+    pub fn erased_components(&self, point: &[f32]) -> usize {
+        let rotated = &point[..self.rotation.dim()];
+        let erased = ERASED * length(rotated) / (rotated.len() as f64).sqrt();
+        self.rotation.undo(rotated.to_vec()).iter().filter(|x| f64::from(x.abs()) < erased).count()
+    }
+
     /// The size of a score in which every axis counts as much as the query's usual component. It is
     /// infinite for a query of zero.
     pub fn fine_score(&self, query: &[f32]) -> f32 {
-        let mut sizes: Components<f32> =
-            query.iter().map(|x| x.abs()).filter(|&size| size > 0.0).collect();
-        let Some(middle) = sizes.len().checked_sub(1).map(|last| last / 2) else {
-            return f32::INFINITY;
-        };
-        let usual = f64::from(*sizes.select_nth_unstable_by(middle, f32::total_cmp).1);
         let unit = if self.schema.metric == Metric::Cosine { length(query) } else { 1.0 };
+        let usual = usual_size(query.iter().copied());
         self.to_score(((usual / unit).powi(2) * query.len() as f64) as f32)
     }
 
-    /// The fine score of a stored vector. Under cosine it may have nothing but a large coordinate, while
-    /// its neighbours have components like the query's too.
-    pub fn fine_score_of(&self, stored: &[u8], query: &[f32]) -> f32 {
+    /// The fine score of a stored vector, from its own usual component or from its usual one on the axes
+    /// where it is unlike `other`. Under cosine it may have nothing but a large coordinate, while its
+    /// neighbours have components like the query's too.
+    pub fn fine_score_of(&self, stored: &[u8], other: Option<&[u8]>, query: &[f32]) -> f32 {
         let vector = self.components(stored);
-        let own = self.fine_score(&vector);
-        if self.schema.metric != Metric::Cosine {
-            return own;
+        let mut usual = usual_size(vector.iter().copied());
+        if let Some(other) = other.filter(|&other| other != stored) {
+            let pairs = vector.iter().zip(self.components(other)).filter(|&(&a, b)| a != b);
+            usual = usual.min(usual_size(pairs.map(|(a, b)| a.abs().max(b.abs()))));
         }
-        own.min(self.fine_score(query) * (length(query) / length(&vector)).powi(2) as f32)
+        let querys = || usual_size(query.iter().copied());
+        let on_one_axis = match self.schema.metric {
+            Metric::L2 => usual * usual,
+            Metric::Cosine => (usual.min(querys()) / length(&vector)).powi(2),
+            Metric::Dot => usual * querys(),
+        };
+        self.to_score((on_one_axis * query.len() as f64) as f32)
     }
 
     /// The axes of a point that are not rotated, and so hold a vector's components exactly.
@@ -310,6 +323,13 @@ impl Space {
 pub fn narrowed(distance: f64) -> f32 {
     let least = f32::from_bits(1);
     if distance > 0.0 { (distance as f32).max(least) } else { distance as f32 }
+}
+
+/// The median size of the components that are not zero. It is infinite if there is none.
+fn usual_size(components: impl Iterator<Item = f32>) -> f64 {
+    let mut sizes: Components<f32> = components.map(f32::abs).filter(|&size| size > 0.0).collect();
+    let Some(last) = sizes.len().checked_sub(1) else { return f64::INFINITY };
+    f64::from(*sizes.select_nth_unstable_by(last / 2, f32::total_cmp).1)
 }
 
 fn length(vector: &[f32]) -> f64 {

@@ -96,3 +96,15 @@ proptest! {
         prop_assert!((space.scoring().score(&query, &point) - exact).abs() <= 1e-5 * scale);
     }
 }
+
+#[test]
+fn a_point_shows_which_components_rounding_has_erased() {
+    for dim in [2, 17, 64, 100, 1536] {
+        let space = space(dim, Metric::L2, Datatype::F32);
+        let mut vector = Vec::from_iter((0..dim).map(|at| 1.0 + at as f32 / 100.0));
+        assert_eq!(space.erased_components(&space.point(&vector)), 0);
+        vector[1] = 1e9;
+        assert_eq!(space.erased_components(&space.point(&vector)), dim - 1);
+        assert_eq!(space.erased_components(&space.point(&vec![0.0; dim])), 0);
+    }
+}

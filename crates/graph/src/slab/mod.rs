@@ -302,6 +302,16 @@ impl Slab {
             .map(|(index, _)| index)
     }
 
+    /// The indexes of the live vertices with any other fingerprint. It is quick if they are few.
+    pub fn without_fingerprint(&self, unwanted: u16) -> impl Iterator<Item = usize> {
+        const RUN: usize = 128;
+        let runs = self.fingerprints.chunks(RUN).enumerate();
+        runs.filter(move |(_, run)| run.iter().fold(0, |bits, found| bits | found ^ unwanted) != 0)
+            .flat_map(|(number, run)| (number * RUN..).zip(run))
+            .filter(move |&(index, &found)| found != unwanted && self.state(index).is_live())
+            .map(|(index, _)| index)
+    }
+
     pub fn fingerprint(&self, index: usize) -> u16 {
         self.fingerprints[index]
     }

@@ -11,7 +11,7 @@ use trellis_vector::{Scoring, blur_sigma, dot};
 use super::Walk;
 use super::start::sampled;
 use crate::baton::{MOST_NEAR_CELLS, Purpose};
-use crate::local_graph::WalkVertex;
+use crate::local_graph::{LocalSlab, WalkVertex};
 use crate::sifting::{Sifting, lost_in_rounding};
 use crate::stopping::{NearSlab, SAMPLES_PER_SLAB, depth_for};
 
@@ -24,6 +24,14 @@ const TIED: usize = 4;
 const USUAL_ROUNDING: f32 = 1.0 / 32.0;
 /// So many equal points that tie are all read. More of them make the search sift.
 const FEW_EQUALS: usize = 128;
+/// So many different vectors of a larger tie are read, and as many whose digests are not known.
+const WITNESSES: usize = 8;
+/// A point is blank if most of its components are erased, and at most this many are not. Far more of
+/// its vectors are then read, if their digests are not known.
+const BLANK_AXES: usize = 8;
+const MOST_UNKNOWN: usize = 512;
+/// The most digests that a walk compares, and the most codes that it scores, to find such vectors.
+const MOST_GLANCES: usize = 1 << 15;
 /// Codes are swamped if their error is this share of the deviation of the scores on a slab. It is
 /// usually a tenth.
 const SWAMPED: f32 = 0.45;
@@ -105,18 +113,24 @@ impl Walk<'_> {
         (last - first <= USUAL_ROUNDING * lost).then_some(first - lost..=first + lost)
     }
 
-    /// The vertices that make a tie here, if they all have one point and are few enough to read.
-    /// Plain duplicates tie like that.
-    fn few_equal_points(&mut self, tie: RangeInclusive<f32>) -> Option<Vec<WalkVertex>> {
+    /// The vertices here that the walk has scored within `tie`.
+    fn tied(&self, tie: RangeInclusive<f32>) -> impl Iterator<Item = WalkVertex> {
         let (beam, copies) = (&self.progress.beam, &self.progress.copies.all);
         let best = beam.live().iter().filter_map(|found| Some((found.here()?, found.score)));
         let scored = best.chain(beam.pool()).chain(copies.iter().copied());
-        let mut points = scored.filter(|(_, score)| tie.contains(score)).map(|(vertex, _)| {
+        scored.filter(move |(_, score)| tie.contains(score)).map(|(vertex, _)| vertex)
+    }
+
+    /// The vertices that make a tie here, if they all have one point and are few enough to read.
+    /// Plain duplicates tie like that.
+    fn few_equal_points(&mut self, tie: RangeInclusive<f32>) -> Option<Vec<WalkVertex>> {
+        let mut points = self.tied(tie).map(|vertex| {
             let slab = self.local_graph.local_slab(vertex).slab;
             (slab.id().cell, slab.fingerprint(vertex.index()))
         });
         let (cell, fingerprint) = points.next()?;
         points.all(|point| point == (cell, fingerprint)).then_some(())?;
+        drop(points);
         let mut equals = Vec::new();
         for slab in self.local_graph.slabs(cell) {
             let number = self.local_graph.number_of(slab);
@@ -130,14 +144,88 @@ impl Walk<'_> {
     /// few equal points, and [show](crate::sifting::begin_if_dwarfed) whether a large coordinate of the
     /// vectors has made others tie.
     pub(super) fn doubt_ties(&mut self) {
-        if self.local_graph.scoring() == Scoring::L2 && self.are_scores_dwarfed(0.0) {
+        if self.are_scores_dwarfed(0.0) {
             self.baton.finest = Some(f32::INFINITY);
         }
-        let tie = self.dwarfed_tie(self.baton.k, self.progress.fine_score);
-        if let Some(mut equals) = tie.and_then(|tie| self.few_equal_points(tie)) {
-            equals.retain(|equal| !self.progress.duplicates.contains(equal));
-            self.shortlist_duplicates(equals);
+        let Some(tie) = self.dwarfed_tie(self.baton.k, 0.0) else { return };
+        let Some(first) = self.tied(tie.clone()).next() else { return };
+        let slab = self.local_graph.local_slab(first).slab;
+        let point = slab.point(first.index());
+        let erased = self.local_graph.layout().space.erased_components(&point);
+        let is_blank = point.len() - erased <= BLANK_AXES.min(erased);
+        let is_dwarfed = self.dwarfed_tie(self.baton.k, self.progress.fine_score).is_some();
+        let mut to_read = match self.few_equal_points(tie.clone()) {
+            Some(equals) if is_dwarfed || erased > 0 && self.may_differ(&equals, is_blank) => {
+                equals
+            }
+            Some(_) => return,
+            None => self.witnesses(tie, first, erased > 0, is_blank),
+        };
+        to_read.retain(|vertex| !self.progress.duplicates.contains(vertex));
+        self.shortlist_duplicates(to_read);
+    }
+
+    fn digest(&self, vertex: WalkVertex) -> Option<u16> {
+        let LocalSlab { slab, index, .. } = self.local_graph.local_slab(vertex);
+        index.records.digest_at(slab.place(vertex.index()))
+    }
+
+    /// Whether the digests of equal points differ. Unknown ones count only if the point `is_blank`.
+    fn may_differ(&self, equals: &[WalkVertex], is_blank: bool) -> bool {
+        let known = Vec::from_iter(equals.iter().filter_map(|&equal| self.digest(equal)));
+        is_blank && known.len() < equals.len() || known.windows(2).any(|pair| pair[0] != pair[1])
+    }
+
+    /// Equal vectors may fill the shortlist, and show nothing unusual when they are read. This finds a
+    /// few different vectors that tie with them, in the cell of `first`. Those with its point are looked
+    /// at only if that `may_hide` their differences.
+    fn witnesses(
+        &mut self,
+        tie: RangeInclusive<f32>,
+        first: WalkVertex,
+        may_hide: bool,
+        is_blank: bool,
+    ) -> Vec<WalkVertex> {
+        let home = self.local_graph.local_slab(first).slab;
+        let (slabs, point) =
+            (self.local_graph.slabs(home.id().cell), home.fingerprint(first.index()));
+        let stride = slabs.iter().map(|slab| slab.slots()).sum::<usize>().div_ceil(MOST_GLANCES);
+        let mut others = Vec::from_iter(self.tied(tie.clone()));
+        let (mut unlike, mut unknown, mut last_digest) = (Vec::new(), Vec::new(), None);
+        for slab in slabs {
+            let number = self.local_graph.number_of(slab);
+            let found = slab.without_fingerprint(point).take(MOST_GLANCES - unlike.len());
+            unlike.extend(found.map(|index| (WalkVertex::new(number, index), 0.0)));
+            let glanced = (0..slab.slots()).step_by(stride).take_while(|_| may_hide);
+            for index in
+                glanced.filter(|&at| slab.fingerprint(at) == point && slab.state(at).is_live())
+            {
+                let vertex = WalkVertex::new(number, index);
+                match self.digest(vertex) {
+                    None => unknown.push(vertex),
+                    digest if std::mem::replace(&mut last_digest, digest) == digest => {}
+                    _ => others.push(vertex),
+                }
+            }
         }
+        self.local_graph.score_each(&unlike, &mut self.scores);
+        let scored = unlike.iter().zip(&self.scores);
+        others.extend(scored.filter(|(_, score)| tie.contains(score)).map(|(other, _)| other.0));
+
+        let mut kinds = Vec::new();
+        let is_of_new_kind = |&vertex: &WalkVertex| {
+            let point = self.local_graph.local_slab(vertex).slab.fingerprint(vertex.index());
+            let kind = (point, may_hide.then(|| self.digest(vertex)));
+            let is_new = !kinds.contains(&kind);
+            kinds.extend(is_new.then_some(kind));
+            is_new
+        };
+        let live = others.into_iter().filter(|&vertex| self.local_graph.state(vertex).is_live());
+        let mut found = Vec::from_iter(live.filter(is_of_new_kind).take(WITNESSES));
+        unknown.retain(|vertex| !found.contains(vertex));
+        let most = if is_blank { MOST_UNKNOWN } else { WITNESSES };
+        found.extend(unknown.iter().step_by(unknown.len().div_ceil(most).max(1)));
+        found
     }
 
     /// The scores of the beam and of the copies, in order.

@@ -233,9 +233,78 @@ fn vectors_that_have_only_the_large_coordinate_hide_no_others_under_cosine() {
 }
 
 #[test]
+fn blank_rows_hide_no_others_from_a_query_that_is_as_long_as_they_are() {
+    search_among_blank_rows_under_cosine(1e9, "a long query");
+}
+
+/// Every row has `time` on `large` axes. The blank ones have nothing else, and the queries are as
+/// large on all axes.
+fn search_with_long_queries(
+    counts: [usize; 2],
+    large: usize,
+    time: f32,
+    metric: Metric,
+    what: &str,
+) {
+    let row = |small: Vec<f32>| [small, vec![time; large]].concat();
+    let mut rows = vec![row(vec![0.0; 17 - large]); counts[0]];
+    rows.extend(rows_of(counts[1], 1, |noise| row(noise.vector(17 - large))));
+    let query =
+        |noise: &mut Noise| row(noise.vector(17 - large).iter().map(|x| x * time).collect());
+    let what = format!("{what}: {counts:?}, {large} of {time} under {metric:?}");
+    Collection::old(&rows, metric).assert_recall(&rows_of(5, 2, query), &what);
+}
+
+#[test]
+fn any_number_of_blank_rows_hide_no_others_under_any_metric() {
+    for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
+        for counts in [[1000, 1500], [6000, 12], [400, 12], [0, 100], [30, 20]] {
+            for time in [TIMES[0], 1.8e12] {
+                search_with_long_queries(counts, 1, time, metric, "blank rows");
+            }
+        }
+    }
+}
+
+#[test]
+fn vectors_that_tie_are_ranked_though_most_of_their_components_are_large() {
+    for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
+        for counts in [[0, 2000], [1000, 1500], [0, 100]] {
+            search_with_long_queries(counts, 10, TIMES[0], metric, "mostly large");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue W2")]
-fn known_issue_w2_blank_rows_hide_no_others_from_a_query_that_is_as_long_as_they_are() {
-    search_among_blank_rows_under_cosine(1e9, "known issue W2");
+fn known_issue_w2_a_few_rows_are_found_among_more_blank_ones_than_a_walk_compares() {
+    search_with_long_queries([140_000, 3], 1, 1.8e12, Metric::L2, "known issue W2");
+}
+
+#[test]
+fn a_query_that_dwarfs_the_small_components_too_is_ranked_in_a_frame() {
+    let rows = rows_of(2000, 1, |noise| noise.tagged(&TIMES[..1]));
+    let mut queries = rows_of(5, 2, |noise| noise.tagged(&[0.0]));
+    queries.iter_mut().flatten().for_each(|x| *x *= TIMES[0]);
+    Collection::new(&rows, Metric::L2, Datatype::F32, FormatVersion::NEWEST)
+        .assert_recall(&queries, "a long query");
+}
+
+#[test]
+fn sparse_duplicates_are_not_all_read() {
+    let half = |noise: &mut Noise| Vec::from_iter(noise.vector(32).iter().map(|x| x.max(0.0)));
+    let one = |noise: &mut Noise| {
+        let (hot, size) = (noise.below(32), 1.0 + noise.below(100) as f32);
+        Vec::from_iter((0..32).map(|at| if at == hot { size } else { 0.0 }))
+    };
+    for (kinds, copies) in [(rows_of(100, 1, half), 50), (rows_of(12, 1, one), 400)] {
+        let rows = Vec::from_iter(kinds.into_iter().flat_map(|row| vec![row; copies]));
+        for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
+            let reads = Collection::new(&rows, metric, Datatype::F32, FormatVersion::NEWEST)
+                .assert_recall(&rows_of(QUERIES, 2, half), "sparse duplicates");
+            assert!(reads < 55, "{reads} reads among {copies} copies under {metric:?}");
+        }
+    }
 }
 
 #[test]

@@ -13,9 +13,9 @@ use super::{Records, TAIL, split};
 
 /// Stands for a row whose digest is not known.
 const UNKNOWN: u16 = 0;
-/// A slab with fewer slots than this is quick to read whole.
-const LEAST_SLOTS: usize = 1024;
-/// A slab has many equal points if this many of so many samples have one fingerprint.
+/// Fewer equal points than this are quick to read.
+const FEWEST_EQUAL: usize = 64;
+/// A slab has many equal points only if this many of so many samples have one fingerprint.
 const EQUAL_SAMPLES: usize = 4;
 const SAMPLES: usize = 64;
 
@@ -36,11 +36,12 @@ pub(super) fn digest(vector: &[u8]) -> u16 {
 }
 
 fn has_equal_points(slab: &Slab) -> bool {
-    slab.slots() >= LEAST_SLOTS && {
+    slab.slots() >= FEWEST_EQUAL && {
         let mut samples: [u16; SAMPLES] =
             std::array::from_fn(|nth| slab.fingerprint(nth * slab.slots() / SAMPLES));
         samples.sort_unstable();
-        samples.windows(EQUAL_SAMPLES).any(|run| run.first() == run.last())
+        let equal = EQUAL_SAMPLES.max(FEWEST_EQUAL * SAMPLES / slab.slots());
+        samples.windows(equal).any(|run| run.first() == run.last())
     }
 }
 
@@ -51,9 +52,17 @@ impl Records {
         if number == TAIL {
             return self.tail.get(row).is_some_and(|record| record.vector == sought.vector);
         }
-        let digests = self.segment(number).and_then(|segment| segment.digests.get());
-        let known = digests.and_then(|digests| digests.get(row as usize));
-        known.is_none_or(|&known| known == UNKNOWN || known == sought.digest)
+        self.digest_at(place).is_none_or(|known| known == sought.digest)
+    }
+
+    /// The digest of a live vertex's vector, if it is known. This reads no disk.
+    pub fn digest_at(&self, place: u32) -> Option<u16> {
+        let (number, row) = split(place);
+        if number == TAIL {
+            return self.tail.get(row).map(|record| digest(record.vector));
+        }
+        let digests = self.segment(number)?.digests.get()?;
+        digests.get(row as usize).copied().filter(|&known| known != UNKNOWN)
     }
 
     /// A clone from which a checkpoint can write a segment, with digests if `graph` needs them.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use trellis_graph::LongVectors;
 use trellis_routing::NearCell;
+use trellis_store::Located;
 use trellis_vector::{Scoring, blur_sigma, dot};
 
 use super::Walk;
@@ -26,8 +27,8 @@ const USUAL_ROUNDING: f32 = 1.0 / 32.0;
 const FEW_EQUALS: usize = 128;
 /// So many different vectors of a larger tie are read, and as many whose digests are not known.
 const WITNESSES: usize = 8;
-/// A point is blank if most of its components are erased, and at most this many are not. Far more of
-/// its vectors are then read, if their digests are not known.
+/// A point is blank if all of its components but one are erased, or all but this many if its record is
+/// in RAM. Far more of its vectors are then read, if their digests are not known.
 const BLANK_AXES: usize = 8;
 const MOST_UNKNOWN: usize = 512;
 /// The most digests that a walk compares, and the most codes that it scores, to find such vectors.
@@ -152,7 +153,8 @@ impl Walk<'_> {
         let slab = self.local_graph.local_slab(first).slab;
         let point = slab.point(first.index());
         let erased = self.local_graph.layout().space.erased_components(&point);
-        let is_blank = point.len() - erased <= BLANK_AXES.min(erased);
+        let most_axes = if self.is_in_ram(first) { BLANK_AXES } else { 1 };
+        let is_blank = point.len() - erased <= most_axes.min(erased);
         let is_dwarfed = self.dwarfed_tie(self.baton.k, self.progress.fine_score).is_some();
         let mut to_read = match self.few_equal_points(tie.clone()) {
             Some(equals) if is_dwarfed || erased > 0 && self.may_differ(&equals, is_blank) => {
@@ -163,6 +165,14 @@ impl Walk<'_> {
         };
         to_read.retain(|vertex| !self.progress.duplicates.contains(vertex));
         self.shortlist_duplicates(to_read);
+    }
+
+    fn is_in_ram(&self, vertex: WalkVertex) -> bool {
+        self.local_graph.state(vertex).is_live()
+            && match self.local_graph.record(vertex).1 {
+                Located::Memory(_) => true,
+                Located::Disk(record) => record.is_cached(),
+            }
     }
 
     fn digest(&self, vertex: WalkVertex) -> Option<u16> {

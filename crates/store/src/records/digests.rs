@@ -13,11 +13,11 @@ use super::{Records, TAIL, split};
 
 /// Stands for a row whose digest is not known.
 const UNKNOWN: u16 = 0;
-/// Fewer equal points than this are quick to read.
-const FEWEST_EQUAL: usize = 64;
-/// A slab has many equal points only if this many of so many samples have one fingerprint.
+/// A slab has many equal points if this many of its samples have one fingerprint.
 const EQUAL_SAMPLES: usize = 4;
+/// The most samples of a slab, and the fewest slots for each. So it takes some 64 equal points.
 const SAMPLES: usize = 64;
+const SLOTS_PER_SAMPLE: usize = 16;
 
 /// A stored vector that is looked for.
 pub struct Sought {
@@ -36,13 +36,13 @@ pub(super) fn digest(vector: &[u8]) -> u16 {
 }
 
 fn has_equal_points(slab: &Slab) -> bool {
-    slab.slots() >= FEWEST_EQUAL && {
-        let mut samples: [u16; SAMPLES] =
-            std::array::from_fn(|nth| slab.fingerprint(nth * slab.slots() / SAMPLES));
-        samples.sort_unstable();
-        let equal = EQUAL_SAMPLES.max(FEWEST_EQUAL * SAMPLES / slab.slots());
-        samples.windows(equal).any(|run| run.first() == run.last())
+    let (mut samples, count) = ([0; SAMPLES], SAMPLES.min(slab.slots() / SLOTS_PER_SAMPLE));
+    let samples = &mut samples[..count];
+    for (nth, sample) in samples.iter_mut().enumerate() {
+        *sample = slab.fingerprint(nth * slab.slots() / count);
     }
+    samples.sort_unstable();
+    samples.windows(EQUAL_SAMPLES).any(|run| run.first() == run.last())
 }
 
 impl Records {

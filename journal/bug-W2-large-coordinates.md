@@ -131,13 +131,46 @@ such vertices are found by scans, and orphans are adopted.
 
 **Cost.** One more field of a sifting in format 4. Every visit under L2 or `cosine` sorts its best scores once more, whose time was not measured.
 
-**What is left.** Such a search still takes time in proportion to the vectors that share the large value. Going by CPU times, it is partial
+## Blank rows, and a third attack
+
+Blank rows have the large coordinate and nothing else. They filled the shortlist and showed nothing unusual when they were read, so a query as long
+as they are got only them, in a full reply. Sifting at every large tie would have made plain duplicates partial. Instead, a walk that ends in
+a tie now also reads *witnesses*: up to eight different vectors that tie, from the same cell (`search/src/walk/doubts.rs`). If one of them shows
+small components, the search sifts as before. Equal vectors give no witness.
+
+- A witness has another fingerprint, or the same point and another digest. Digests are compared only if undoing the rotation shows a component that
+  is zero or erased, so dense duplicates and zero vectors skip that. A slab now gets digests from some 64 equal points, however small it is.
+- Of those with no digest, eight are read. Up to 512 are if the point has only one component left, or at most eight and its record is in RAM.
+  Reading them all was tried first: rows that are half zeros, with 50 copies each, then took 120 to 190 reads instead of 10 to 35.
+
+The attack mixed 0 to 6,000 blank rows with 12 to 2,000 others, with one large axis or ten, at seven scales from 1e-9 to 1e16 and in f16, under each
+metric, with and without a frame, for six kinds of query. Of 3,024 such cases, nearly 490 had full replies with a recall under 0.93 in f64. Besides blank rows:
+
+- **Under `dot`, a long query** hid the tie, since only the query's components were examined. The records' are now, too.
+- **If most components were large**, a vector's usual one showed nothing. Two vectors that are read are now also judged by the axes where they differ.
+- **Up to 128 equal points** were read whole only if the query showed the large coordinate. They now are if their digests differ, or as above.
+- **Scoring apart** left rounding out, so in a frame a query that is large on the other axes had a recall of 0.2 to 0.9.
+
+Zero vectors among tiny ones were tried too, and so were 8 to 3,000 copies of dense, sparse, two-hot, byte, uneven and nearly equal rows.
+
+**Tests.** `blank_rows_hide_...`, `any_number_of_blank_rows_...`, `vectors_that_tie_are_ranked_though_...`, `a_query_that_dwarfs_...` and, for the
+cost, `sparse_duplicates_...`.
+
+**Cost.** No format changes. A search that ends in a tie undoes one rotation, and among sparse duplicates compares up to 32,768 digests. That time was
+not measured. Cached one-hot or two-hot rows in groups too small for digests are read whole: about 130 records instead of 20. Under `dot`, 300 copies
+of very uneven rows take twice the reads. More replicas with duplicates keep digests, and read those slabs when they load.
+
+## What is left
+
+A search among vectors that share a large value still takes time in proportion to their number. Going by CPU times, it is partial
 beyond about 300,000 short vectors or 70,000 of 384 dimensions, or if their records are not in the cache (`known_issue_w2_...`). By estimate, it can
 lack a saved vector among millions of equal points. Exporting and importing gives the collection a frame.
 
 - Scoring apart does not help under `dot`, whose frame rotates every axis, or with numbers so small that f32 has values between them and their
   neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
-- If every tied record that is read is one vector with no small component, and the query does not dwarf the scores, nothing tells that from plain
-  duplicates (`known_issue_w2_blank_rows_...`). Under `cosine` it takes a query within 10,000 times of their length. By reading, the same goes for
-  many zero vectors among tiny ones under L2.
+- Beyond 32,768 equal points only a sample of the digests is compared, so a few other vectors with that very point can be missed in a full reply
+  (`known_issue_w2_a_few_rows_...`). Comparing a million would take much of the deadline, in every search near a common placeholder.
+- Three rarer cases do the same. Under `dot` in a frame, 12 rows among 6,000 blank ones with ten large axes had a recall of 0.72, and we have not found why.
+  By reading, no witness is found if all are in other cells that the walk has not scored. Nor may one be among equal points with no digests, if they
+  have several large axes and are on disk, or have over eight.
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.

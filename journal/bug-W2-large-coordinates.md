@@ -151,7 +151,9 @@ metric, with and without a frame, for six kinds of query. Of 3,024 such cases, n
 - **Up to 128 equal points** were read whole only if the query showed the large coordinate. They now are if their digests differ, or as above.
 - **Scoring apart** left rounding out, so in a frame a query that is large on the other axes had a recall of 0.2 to 0.9.
 
-Zero vectors among tiny ones were tried too, and so were 8 to 3,000 copies of dense, sparse, two-hot, byte, uneven and nearly equal rows.
+Of some 1,400 cases that were run again, two still fail (see below). Zero vectors among tiny ones were right before and after. So were 8 to 3,000 copies of
+dense, half-zero, two-hot, byte and uneven rows, none of them partial, but for one set of nearly equal queries that had 0.90 both times. Copies that
+differ only in their last bit still count as tied: hits among them can be a rounding error from the best.
 
 **Tests.** `blank_rows_hide_...`, `any_number_of_blank_rows_...`, `vectors_that_tie_are_ranked_though_...`, `a_query_that_dwarfs_...` and, for the
 cost, `sparse_duplicates_...`.
@@ -168,9 +170,9 @@ lack a saved vector among millions of equal points. Exporting and importing give
 
 - Scoring apart does not help under `dot`, whose frame rotates every axis, or with numbers so small that f32 has values between them and their
   neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
-- Beyond 32,768 equal points only a sample of the digests is compared, so a few other vectors with that very point can be missed in a full reply
-  (`known_issue_w2_a_few_rows_...`). Comparing a million would take much of the deadline, in every search near a common placeholder.
-- Three rarer cases do the same. Under `dot` in a frame, 12 rows among 6,000 blank ones with ten large axes had a recall of 0.72, and we have not found why.
-  By reading, no witness is found if all are in other cells that the walk has not scored. Nor may one be among equal points with no digests, if they
-  have several large axes and are on disk, or have over eight.
+- Under `dot` in a frame, 12 rows among 6,000 blank ones with ten large axes had a recall of 0.72 in full replies, for a query as long as they are
+  (`known_issue_w2_a_few_rows_...`). We have not found why.
+- By reading, witnesses can be missed in three more ways. All may be in other cells that the walk has not scored. Equal points may have no digests, and
+  either over eight large axes, or several and records on disk. And beyond 32,768 equal points only a sample of those that the walk has not kept is
+  compared, since a million would take much of the deadline near any common placeholder. Three rows were still found among 140,000.
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.

@@ -69,6 +69,20 @@ impl Collection {
         Self::new(rows, metric, Datatype::F32, FormatVersion::OLDEST)
     }
 
+    /// One cell of unlinked vertices, in the order of the rows.
+    fn inserted(rows: &[Vec<f32>], metric: Metric) -> Self {
+        let schema = Schema { dim: 17, metric, datatype: Datatype::F32 };
+        let (space, mut index) = (Space::new(schema), VectorIndex::new(schema, Graph::new(17, 8)));
+        let stored = Vec::from_iter(rows.iter().map(|row| space.store(row).unwrap()));
+        for (id, (row, stored)) in (0..).zip(rows.iter().zip(&stored)) {
+            let place = index.records.append(id, 1, stored);
+            index.graph.insert(CellId(0), &space.point(row), place);
+        }
+        let (router, placement) = (Arc::new(Router::single(17)), vec![vec![ServerId(1)]]);
+        let rig = Rig::new(schema, &Plan { router, owners: vec![0], placement }, &[index]);
+        Self { rig, space, stored }
+    }
+
     /// Puts every record in a cache that all the engines share.
     fn cache_all(&mut self) {
         let cache = Arc::new(BlockCache::new(1 << 26));
@@ -153,17 +167,8 @@ fn equal_vectors_hide_no_others_that_rounding_has_given_their_code() {
     ] {
         let mut rows = vec![[vec![3.0; 16], vec![time]].concat(); 1500];
         rows.extend(rows_of(1500, 1, |noise| noise.tagged(&[time])));
-        let schema = Schema { dim: 17, metric, datatype: Datatype::F32 };
-        let (space, mut index) = (Space::new(schema), VectorIndex::new(schema, Graph::new(17, 8)));
-        let stored = Vec::from_iter(rows.iter().map(|row| space.store(row).unwrap()));
-        for (id, (row, stored)) in (0..).zip(rows.iter().zip(&stored)) {
-            let place = index.records.append(id, 1, stored);
-            index.graph.insert(CellId(0), &space.point(row), place);
-        }
-        let (router, placement) = (Arc::new(Router::single(17)), vec![vec![ServerId(1)]]);
-        let rig = Rig::new(schema, &Plan { router, owners: vec![0], placement }, &[index]);
         let queries = rows_of(QUERIES, 2, |noise| noise.tagged(&[querys_time]));
-        Collection { rig, space, stored }.assert_recall(&queries, &format!("{metric:?}, {time}"));
+        Collection::inserted(&rows, metric).assert_recall(&queries, &format!("{metric:?}, {time}"));
     }
 }
 
@@ -277,8 +282,21 @@ fn vectors_that_tie_are_ranked_though_most_of_their_components_are_large() {
 
 #[test]
 #[should_panic(expected = "known issue W2")]
-fn known_issue_w2_a_few_rows_are_found_among_more_blank_ones_than_a_walk_compares() {
-    search_with_long_queries([140_000, 3], 1, 1.8e12, Metric::L2, "known issue W2");
+fn known_issue_w2_a_few_rows_are_found_among_blank_ones_in_a_frame_for_the_dot_product() {
+    let row = |small: Vec<f32>| [small, vec![1.8e12; 10]].concat();
+    let mut rows = vec![row(vec![0.0; 6]); 6000];
+    rows.extend(rows_of(12, 1, |noise| row(noise.vector(6))));
+    let queries = rows_of(6, 2, |noise| row(noise.vector(6).iter().map(|x| x * 1.8e12).collect()));
+    Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST)
+        .assert_recall(&queries, "known issue W2");
+}
+
+#[test]
+fn a_few_upserted_rows_are_found_among_very_many_blank_ones() {
+    let mut rows = vec![[vec![0.0; 16], vec![1.8e12]].concat(); 70_000];
+    // Three rows that are nearer to the query.
+    rows[30_002..].iter_mut().step_by(3).take(3).for_each(|row| row[0] = 1.0);
+    Collection::inserted(&rows, Metric::L2).assert_recall(&[vec![1.8e12; 17]], "upserts");
 }
 
 #[test]

@@ -159,8 +159,8 @@ differ only in their last bit still count as tied: hits among them can be a roun
 cost, `sparse_duplicates_...`.
 
 **Cost.** No format changes. A search that ends in a tie undoes one rotation, and among sparse duplicates compares up to 32,768 digests. That time was
-not measured. Cached one-hot or two-hot rows in groups too small for digests are read whole: about 130 records instead of 20. Under `dot`, 300 copies
-of very uneven rows take twice the reads. More replicas with duplicates keep digests, and read those slabs when they load.
+not measured. Cached one-hot or two-hot rows in groups too small for digests are read whole: about 130 records instead of 20. Under `dot`, copies
+of two-hot or very uneven rows take up to 2.5 times the reads from disk. More replicas with duplicates keep digests, and read those slabs when they load.
 
 ## What is left
 

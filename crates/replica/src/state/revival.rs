@@ -165,3 +165,60 @@ impl PartitionState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use trellis_graph::Graph;
+    use trellis_graph::Router;
+    use trellis_store::{SharedIndex, VectorIndex};
+    use trellis_types::{CellId, CollectionId, Datatype, Metric, Schema};
+    use trellis_vector::Space;
+
+    use super::*;
+    use crate::WriteLayout;
+    use crate::state::{OutboxBatch, OutboxMessage, Put};
+
+    const REVIVED: PartitionId = PartitionId(1);
+    const HOME: PartitionId = PartitionId(2);
+
+    fn empty(partition: PartitionId) -> PartitionState {
+        let schema = Schema { dim: 1, metric: Metric::L2, datatype: Datatype::F32 };
+        let space = Arc::new(Space::new(schema));
+        let layout = Arc::new(WriteLayout {
+            collection: CollectionId(1),
+            router: Arc::new(Router::train(1, &space.point(&[1.0]), 1)),
+            space,
+            owners: vec![HOME],
+            partitions: vec![REVIVED, HOME],
+            first_partitions: 2,
+            version: LayoutVersion::default(),
+            former: None,
+        });
+        let graph = Graph::new(1, *Graph::DEGREES.start());
+        let index = Arc::new(SharedIndex::new(VectorIndex::new(schema, graph)));
+        let (directory, protocol, events) = Default::default();
+        PartitionState { partition, layout, index, directory, protocol, applied: 0, events }
+    }
+
+    #[test]
+    fn a_log_that_has_every_message_is_behind_if_it_needs_a_forgotten_answer() {
+        let (mut revived, mut home) = (empty(REVIVED), empty(HOME));
+        let (cell, vector) = (CellId(0), Default::default());
+        let put = Put { id: 7, version: 1, cell, vector, replaces: None, is_provisional: false };
+        let messages = [OutboxMessage::Put(put), OutboxMessage::Swept { epoch: 0 }];
+        messages.iter().for_each(|message| revived.enqueue(HOME, message.clone()));
+        // The second batch is from a leader that has recorded the answer to the first.
+        for (number, message) in (0..).zip(messages) {
+            let messages = vec![message];
+            let batch = OutboxBatch { first: number, messages, recorded: number, follows: None };
+            let inbox = home.protocol.mailboxes.inbox(REVIVED);
+            assert_eq!(inbox.open(batch).count(), 1);
+            if number == 0 {
+                inbox.keep_answer(number, Address { cell, slot: 0 });
+            }
+            assert_eq!(revived.is_behind(HOME, &home.position_with(REVIVED)), number == 1);
+        }
+    }
+}

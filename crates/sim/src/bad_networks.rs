@@ -193,6 +193,40 @@ fn a_link_that_stalls_once_is_gone_round_before_its_ends_give_each_other_up() {
     (0..2).for_each(|seed| drop(hold(seed, Trial { run, ..Trial::of(|_, _| Vec::new()) })));
 }
 
+/// Each way round the link that breaks has one that was cut a moment ago, and is still gone round.
+fn break_a_link_after_others(world: &mut World, victim: usize) -> Vec<usize> {
+    let servers = world.scenario.servers;
+    let both_ways = |(one, other)| {
+        let (one, other) = ((victim + one) % servers, (victim + other) % servers);
+        [(one, other), (other, one)]
+    };
+    world.network.cuts.extend((2..servers).flat_map(|relay| both_ways((relay % 2, relay))));
+    world.run_for(Duration::from_millis(1500));
+    world.network.cuts.clear();
+    world.run_for(GRACE);
+    world.network.cuts.extend(both_ways((0, 1)));
+    Vec::new()
+}
+
+#[test]
+fn a_broken_link_is_gone_round_over_links_that_have_just_healed() {
+    assert_served(Trial::of(break_a_link_after_others));
+}
+
+#[test]
+#[should_panic(expected = "known issue A1")]
+fn known_issue_a1_a_link_that_breaks_just_after_others_have_healed_fails_no_write() {
+    let run = |world: &mut World, _| world.run_for(3 * GRACE);
+    let trial = Trial { servers: 4, run, ..Trial::of(break_a_link_after_others) };
+    let has_failed = |operation: &Operation| match operation.response() {
+        Some((_, Response::Written(all))) => all.iter().any(|o| *o != WriteOutcome::Saved),
+        _ => false,
+    };
+    // About one seed in fifty shows it, and the first that does ends the search.
+    let fails = |seed| hold(seed, trial).iter().any(has_failed);
+    assert!(!(0..1000).into_par_iter().any(fails), "known issue A1");
+}
+
 fn lossy_zone() -> Trial {
     let trial = Trial::of(|world, victim| {
         let (inside, outside): (Vec<_>, Vec<_>) = (0..6).partition(|s| s % 3 == victim % 3);

@@ -134,6 +134,13 @@ impl RelayRoutes {
         let is_fit = |relay, to| {
             is_known(relay).is_some() && are_linked(self.me, relay) && are_linked(relay, to)
         };
+        // A link that is gone round may well have healed, so it is better than one that is broken.
+        let last_resort = |to| {
+            let is_in_vain = is_known(to).is_none() || cannot_hear(to, self.me);
+            let heard = self.peers.iter().filter(|(_, peer)| now < peer.direct_until);
+            let mut heard = heard.map(|(&relay, _)| relay).filter(|_| is_in_vain);
+            heard.find(|&relay| relay != to && is_known(relay).is_some() && are_linked(relay, to))
+        };
         let relay_for = |to| {
             let mut fit = self.peers.keys().copied().filter(|&relay| is_fit(relay, to));
             let PeerRoute { lossy_until, direct_until, .. } = self.peers[&to];
@@ -143,7 +150,7 @@ impl RelayRoutes {
                 // The present relay is kept, or one that is heard rarely would come and go.
                 fit.filter(is_heard).min_by_key(|&relay| self.relay_for(to) != Some(relay))
             } else {
-                fit.next()
+                fit.next().or_else(|| last_resort(to))
             };
             relay.map(|relay| (to, relay))
         };
@@ -238,6 +245,21 @@ mod tests {
             routes.revise([ME, LOSSY, RELAY].into_iter(), now);
             assert_eq!(routes.relay_for(LOSSY).is_some(), (15..78).contains(&tick), "{tick}");
         }
+    }
+
+    #[test]
+    fn a_link_that_is_gone_round_is_the_last_resort_for_a_broken_one() {
+        let broken = ServerId(3);
+        let mut routes = RelayRoutes::new(ME);
+        for tick in 0..20 {
+            let now = Moment::ZERO + tick * TICK;
+            routes.avoid(LOSSY, now);
+            routes.hear(LOSSY, &[], true, now);
+            routes.hear(RELAY, &[broken], true, now);
+            routes.revise([ME, LOSSY, RELAY, broken].into_iter(), now);
+        }
+        assert_eq!(routes.relay_for(LOSSY), Some(RELAY));
+        assert_eq!(routes.relay_for(broken), Some(LOSSY));
     }
 
     #[test]

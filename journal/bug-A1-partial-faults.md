@@ -67,6 +67,12 @@ And a link that had been relayed for its silence was trusted again at its first 
 Afterwards no write took over 0.5 s in those seeds, or in 150 others. In 2 of the 300, two requests failed in the first 0.2 s after the grace period, since loss is still
 found only by its effects. A lossy zone is not helped: 6 of 60 seeds had a failure before and 9 after, all in the first 0.4 s. The cost is that a link which was cut for a moment is gone round for 6 to 12 s.
 
+**Trying to break it.** On three to five simulated servers, a link broke 2 s after other faults had healed. A split, a server that was cut off in one direction or
+both, and a cut that moved from link to link did no harm, in 12 seeds each. But if each way round had a link that had just been cut, those were still avoided, and the broken
+link had no relay. Writes failed after the grace period, in some runs for all 8 s that we watched. That was so in all 8 seeds with four or five servers, and also without the two rules above. Now a link
+that is only avoided is the last resort for a broken one. Of about 17,500 written items, 510 failed without that and none with it
+(`a_broken_link_is_gone_round_over_links_that_have_just_healed`). It has no cost that we know of.
+
 **Two hung disks.** With all of a partition's servers up, writes ended unknown for as long as two of its disks hung. Now a disk that has hung for 5 s, which is a
 write's time-out, does not count towards the majority (`with_two_disks_hung_writes_are_refused`). Disks that share a host stall together for a moment, and
 until then a write can still be saved by waiting (`a_write_waits_for_two_disks_that_stall_together_for_a_few_seconds`).
@@ -87,6 +93,9 @@ of time is late if its thread then waits longer than that for a core. That is th
   `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`.
 - Writes that are sent in the first 5 s of two hung disks still end unknown, although the grace period is 2 s:
   `known_issue_a1_with_two_disks_hung_no_write_after_the_grace_period_ends_unknown`. The 5 s count from when the logs first have something to sync.
+- When a link breaks just after others have healed, a few writes still fail in one seed of 48, or in 2 of 12 with another order of servers. In the one that we
+  traced, the relays were right, and both ends of the link were being done without. The cause was not found:
+  `known_issue_a1_a_link_that_breaks_just_after_others_have_healed_fails_no_write`.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
 
 **Attack on the refusal.** Five servers took small batches and batches of 2,000 while the syncs of two, three or all were held for 3 to 12 s. None of 9,549

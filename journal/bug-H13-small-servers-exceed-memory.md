@@ -51,6 +51,10 @@ exceeds its memory, as it did before the upgrade:
 All of those started, and refused new ids. Four servers of 128 MiB that were about 90% full started too, and refused overwrites as well. With one
 of them dead, its rebuild waited with a warning, and deleting 60% made room for upserts. One peaked at 208 MiB meanwhile.
 
+**Trying to break it.** Overwrites might carry a server from the new mark to the old one. One of 128 MiB was filled with 684,000 vectors of 16 dimensions until
+it refused, and peaked at 113 MiB. It saved all of 66,500 overwrites and peaked at 121. With 65,000 more that moved the vectors into a sixteenth of the
+clusters, it peaked at 129 and fell back to 121. Each load lasted only 40 s, on a busy host. The test fails if no server takes overwrites.
+
 **Tests.** `a_server_that_is_over_its_mark_takes_overwrites_and_deletes_but_no_new_ids`,
 `known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory` for the peak at 4,096 dimensions,
 `a_small_server_keeps_back_the_memory_that_its_work_needs`, which checks the mark and not a peak, and

@@ -13,3 +13,7 @@ log is past the layout reports that version as finished (`replica/src/leader/rea
 **Tests.** `a_collection_can_be_revived_at_any_point_in_a_change_of_cells` failed without the fix, in one of its seeds.
 
 **Cost.** None.
+
+**Trying to break it.** The test fails with either half of the fix taken out. In 420 seeds the survivor returned up to a second before the disks were
+lost, so that its logs and its metadata had caught up unevenly. None was left waiting. By reading, a log that is a whole generation ahead of every
+copy of the metadata would still make the others wait. No run reached that.

@@ -35,3 +35,7 @@ acted on them, so it resumed.
 **Attack.** By reading only. A walk that is cut short before its scans is partial, and cells that a server's layout lacks are passed over. One doubt
 is left: only a walk reads the mark. A search that begins to sift before it reaches a resumed partition skips that partition's retired cells, until
 its leader has reassigned them.
+
+**Trying to break it.** All three tests fail with the marks and the look through the partition taken out. In 780 simulated revivals at random points of a change of
+cells, of which 399 ended read-only, a search found every stored vector under `l2`. Those searches came once the cluster was whole, so they say nothing
+of the doubt above.

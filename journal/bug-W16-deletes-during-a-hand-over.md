@@ -14,3 +14,8 @@ only the rest. For a range of ids that may not have arrived, the donor goes by t
 
 **Cost.** Format 4 has two more messages and a field. In such a revival, the new partitions' shares of the records cross the network once more.
 A range that was sent in format 3 does not say where it begins, so its donor cannot speak for it.
+
+**Trying to break it.** Screening discards records, and the drill excuses any missing id once a survivor has lagged during a change of cells. So
+two stricter drills were run. In 120 seeds no survivor lagged, and nothing could be missing. In 120 one did, and every vector whose old and new homes
+both kept their majorities had to remain. In 120 more, clients wrote for up to 3 s after the loss. All passed, and the test fails with either half of the fix taken out.
+By reading, one gap is left, which no run reached: a leader that begins to relist while its server's layout still lacks the new partitions never screens.

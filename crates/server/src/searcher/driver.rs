@@ -97,20 +97,17 @@ impl Driver {
         let mut events = Vec::new();
         loop {
             let due = timer_at;
-            if self.queue.is_empty()
+            let is_idle = self.queue.is_empty()
                 && self.background_queue.is_empty()
-                && !self.has_suspended_walk()
-            {
+                && !self.has_suspended_walk();
+            let alarm = async {
                 tokio::select! {
                     biased;
-                    _ = inbox.recv_many(&mut events, usize::MAX) => {}
                     Ok(mut ready) = reads.readable() => ready.clear_ready(),
                     () = &mut timer => timer_at = Moment::NEVER,
                 }
-            } else {
-                tokio::task::yield_now().await;
-                events.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
-            }
+            };
+            take_events(&mut inbox, &mut events, is_idle.then_some(alarm)).await;
             self.outwait_date_jump().await;
             let wake = self.turn(events.drain(..), due);
             // Reset the timer only if it has fired or must fire sooner. Waking too early is
@@ -393,10 +390,61 @@ impl Driver {
     }
 }
 
+/// Lets the thread's sockets be served, and takes the next turn's events. An idle driver gives an
+/// `alarm`, and waits for that or for an event.
+async fn take_events<T>(
+    inbox: &mut UnboundedReceiver<T>,
+    events: &mut Vec<T>,
+    alarm: Option<impl Future<Output = ()>>,
+) {
+    // Waiting for an event that is already there would not yield, and a search that sifts sends
+    // its baton to this thread in every turn.
+    if let Some(alarm) = alarm.filter(|_| inbox.is_empty()) {
+        tokio::select! {
+            biased;
+            _ = inbox.recv_many(events, usize::MAX) => {}
+            () = alarm => {}
+        }
+    } else {
+        tokio::task::yield_now().await;
+        events.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
+    }
+}
+
 /// Registers a copy of the reader's descriptor with this thread's runtime.
 #[allow(unsafe_code)]
 fn register_reader(reader: &impl AsFd) -> std::io::Result<AsyncFd<OwnedFd>> {
     let descriptor = reader.as_fd().try_clone_to_owned()?;
     // SAFETY: an `OwnedFd` stays open, and stays the same, for as long as the `AsyncFd` owns it.
     Ok(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::io::Write;
+
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn sockets_are_served_while_a_driver_keeps_sending_itself_events() {
+        let (mut client, socket) = std::os::unix::net::UnixStream::pair().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let mut socket = tokio::net::UnixStream::from_std(socket).unwrap();
+        let server = tokio::spawn(async move { socket.read_u8().await });
+        let driver = tokio::spawn(async move {
+            let (to_self, mut inbox) = tokio::sync::mpsc::unbounded_channel();
+            let mut events = Vec::new();
+            client.write_all(b"?").unwrap();
+            for turn in 0..4 {
+                to_self.send(turn).unwrap();
+                take_events(&mut inbox, &mut events, Some(pending())).await;
+            }
+            assert_eq!(events, [0, 1, 2, 3]);
+            assert!(server.is_finished(), "a request has waited for four turns");
+        });
+        driver.await.unwrap();
+    }
 }

@@ -222,9 +222,12 @@ fn known_issue_a1_a_link_that_breaks_just_after_others_have_healed_fails_no_writ
         Some((_, Response::Written(all))) => all.iter().any(|o| *o != WriteOutcome::Saved),
         _ => false,
     };
-    // About one seed in fifty shows it, and the first that does ends the search.
-    let fails = |seed| hold(seed, trial).iter().any(has_failed);
-    assert!(!(0..1000).into_par_iter().any(fails), "known issue A1");
+    // About one seed in fifty shows it. They are tried in batches, so that every host runs the same.
+    let fails = |&seed: &u64| hold(seed, trial).iter().any(has_failed);
+    for first in (0..1000).step_by(8) {
+        let failed: Vec<_> = (first..first + 8).into_par_iter().filter(fails).collect();
+        assert!(failed.is_empty(), "known issue A1, in seeds {failed:?}");
+    }
 }
 
 fn lossy_zone() -> Trial {

@@ -72,6 +72,8 @@ both, and a cut that moved from link to link did no harm, in 12 seeds each. But 
 link had no relay. Writes failed after the grace period, in some runs for all 8 s that we watched. That was so in all 8 seeds with four or five servers, and also without the two rules above. Now a link
 that is only avoided is the last resort for a broken one. Of about 17,500 written items, 510 failed without that and none with it
 (`a_broken_link_is_gone_round_over_links_that_have_just_healed`). It has no cost that we know of.
+The last resort was the first such server, even if that one could not hear the sender and another could. One that hears it is now preferred
+(`the_last_resort_is_a_server_that_hears_this_one_if_there_is_any`). By reading, no loop is possible, since a relay always sends directly.
 
 **Two hung disks.** With all of a partition's servers up, writes ended unknown for as long as two of its disks hung. Now a disk that has hung for 5 s, which is a
 write's time-out, does not count towards the majority (`with_two_disks_hung_writes_are_refused`). Disks that share a host stall together for a moment, and

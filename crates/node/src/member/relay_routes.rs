@@ -138,8 +138,10 @@ impl RelayRoutes {
         let last_resort = |to| {
             let is_in_vain = is_known(to).is_none() || cannot_hear(to, self.me);
             let heard = self.peers.iter().filter(|(_, peer)| now < peer.direct_until);
-            let mut heard = heard.map(|(&relay, _)| relay).filter(|_| is_in_vain);
-            heard.find(|&relay| relay != to && is_known(relay).is_some() && are_linked(relay, to))
+            let heard = heard.map(|(&relay, _)| relay).filter(|_| is_in_vain);
+            heard
+                .filter(|&relay| relay != to && is_known(relay).is_some() && are_linked(relay, to))
+                .min_by_key(|&relay| cannot_hear(relay, self.me))
         };
         let relay_for = |to| {
             let mut fit = self.peers.keys().copied().filter(|&relay| is_fit(relay, to));
@@ -260,6 +262,21 @@ mod tests {
         }
         assert_eq!(routes.relay_for(LOSSY), Some(RELAY));
         assert_eq!(routes.relay_for(broken), Some(LOSSY));
+    }
+
+    #[test]
+    fn the_last_resort_is_a_server_that_hears_this_one_if_there_is_any() {
+        let [deaf, avoided, relay, broken] = [1, 2, 3, 4].map(ServerId);
+        let mut routes = RelayRoutes::new(ME);
+        for tick in 0..20 {
+            let now = Moment::ZERO + tick * TICK;
+            routes.avoid(avoided, now);
+            routes.hear(deaf, &[ME], true, now);
+            routes.hear(avoided, &[], true, now);
+            routes.hear(relay, &[broken], true, now);
+            routes.revise([ME, deaf, avoided, relay, broken].into_iter(), now);
+        }
+        assert_eq!(routes.relay_for(broken), Some(avoided));
     }
 
     #[test]

@@ -162,6 +162,18 @@ cost, `sparse_duplicates_...`.
 not measured. Cached one-hot or two-hot rows in groups too small for digests are read whole: about 130 records instead of 20. Under `dot`, copies
 of two-hot or very uneven rows take up to 2.5 times the reads from disk. More replicas with duplicates keep digests, and read those slabs when they load.
 
+**An attack with ordinary data.** Real servers with and without witnesses took 16 kinds of 20,000 rows: exact and near duplicates, sparse, binary,
+small integers, probabilities, zero rows and one dimension. That was under each metric, and in f16 under `dot`. Recall was 1.0 and reads were much the
+same. Nothing panicked at k = 1 or 1,000, or after the tied rows were deleted. But among 200,000 rows with 200 copies each, three kinds now sift:
+
+| Copies, with a new query | Codes scanned, before | and after | Reads, before | and after |
+|---|---|---|---|---|
+| Exact, of very uneven probabilities, under `dot` | 203,000 | 275,000 | 204 | 251 |
+| Half zeros, with 1e-7 added on one axis, under L2 (`dot` is alike) | 185,000 | 385,000 | 22 | 210 |
+| Binary, with noise of 1e-8, under `dot` | 200,000 | 402,000 | 10 | 753 |
+
+So these turn partial at about half the size. On a very busy host, 3 of 80 searches of the first kind were, and none before.
+
 ## What is left
 
 A search among vectors that share a large value still takes time in proportion to their number. Going by CPU times, it is partial

@@ -16,14 +16,18 @@ others, within 10 s. Each makes a server forget its lists. Until it has new ones
 - A vector may be saved just before the majority dies. Every serving replica now announces a change, and not only the leader, so the survivor spreads it
   at once. A server that heard an announcement and never got the list does without.
 
+- The replicas may all die with the news. So the leader *holds* the ack of an entry that inserts a vector which belongs in the list, and later acks with it. It demands that every
+  live server fetch the list, and waits for their receipts, but for 0.4 s at most (`list_receipts.rs`, `replica/src/long_vectors.rs`). A reassignment is held too, and a delete is not.
+  For a second, a list that was fetched is not displaced by another replica's earlier one.
+
 The half is of the servers that were up lately, and not of all. Otherwise a cluster of five with one server dead would be partial everywhere after an ordinary loss.
 
 **What is left.** In both cases the others see exactly what they see in an ordinary loss, where promise 9 wants full replies.
 - *A partition saves a long vector out of their sight*: its majority is cut off from them but not from its clients, or runs while all of them are down.
   They cannot tell that from its death. Once they had all restarted, e9ff9b4 said partial here, but only because it did so in A3's run too, and the two runs are alike.
   Only refusing such writes would help, and promise 8 forbids that.
-- *All who know die before the news is out.* That takes some milliseconds, or as long as a cut that is too short to be noticed: 0.8 to 1.6 s.
-  Holding the acknowledgement until the live servers have the list would close this. It would put every server on the path of such a write, and was not tried.
+- *All who know die, and could not get the news out while the write was held.* That takes a cut of over 0.4 s, or a pass over the partition's graph that lasts as long,
+  during which the list is not revised. A longer hold, after a slow replica has been waited for, would overrun promise 8's grace.
 
 **Tests.** `node/tests/scenarios/lost_lists.rs`, with a `known_issue_w15_` test for each case. One of A3's tests wanted full replies from a cut-off server's
 list and a restarted replica's. The same servers see the same if the majority outlived them and saved more, so its successor runs both, and wants partial.
@@ -39,5 +43,8 @@ searches that waited for a paused server to resume was full without a long vecto
 **Cost.** Under `dot` only.
 - Every search is partial until the partition returns, if no server can vouch: when most servers die at once (three of five), when all the others
   are paused or restarted within about 2 s of the loss, or when one of them is missing after a restart of all.
+- A write that changes a list waits up to 15 ms for its revision, and two round trips to the slowest server. So do the partition's writes behind it. Most of a partition's first 128 do.
+  On six real servers on a busy host, the median for such writes was 10 ms, and 9 ms before, which is within the noise. While a server is very slow, or dead and not yet missed, each takes 0.4 s.
+  `Demand` and `Receipt` are new in format 4, and nothing is held before it.
 - After a pause, a server's searches visit every partition for a round trip.
 - A change of a list is announced three times. Format 4's `Recall`, `LastSeen` and `lost-lists` have changed.

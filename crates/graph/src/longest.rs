@@ -131,7 +131,7 @@ impl Longest {
     }
 
     fn look_at_slots(&mut self, slab: &Slab, slots: std::ops::Range<usize>) {
-        let from_origin = slab.scan(Scoring::L2, &vec![0.0; slab.dim()], slots.clone());
+        let from_origin = squared_lengths(slab, slots.clone());
         for (index, length) in slots.zip(from_origin).filter(|&(at, _)| slab.state(at).is_live()) {
             self.squared_lengths += f64::from(length);
             self.vectors += 1;
@@ -176,6 +176,22 @@ impl Longest {
         LongVectors { digest, addresses, anchor, codes, far_groups: FarGroups::default() }
     }
 
+    /// The squared length that a new vertex must exceed to change the list.
+    pub fn least_to_enter(&self, graph: &Graph) -> f32 {
+        self.listed(graph).nth(LISTED - 1).map_or(self.least_listed(graph), |(length, _)| length)
+    }
+
+    /// A vertex's squared length, as it is measured for the list.
+    pub fn squared_length(graph: &Graph, address: Address) -> Option<f32> {
+        let (slab, index) = graph.find(address)?;
+        squared_lengths(slab, index..index + 1).pop()
+    }
+
+    /// With only a few vectors the mean is no guide, because all of them may be long.
+    fn least_listed(&self, graph: &Graph) -> f32 {
+        if graph.counts().live() <= 2 * LISTED { 0.0 } else { self.threshold() }
+    }
+
     /// The squared length that a vector must exceed to be listed.
     fn threshold(&self) -> f32 {
         LONGER * (self.squared_lengths / self.vectors.max(1) as f64) as f32
@@ -183,9 +199,12 @@ impl Longest {
 
     /// The vertices to list and their squared lengths, the longest first.
     fn listed(&self, graph: &Graph) -> impl Iterator<Item = (f32, Address)> {
-        // With only a few vectors the mean is no guide, because all of them may be long.
-        let threshold = if graph.counts().live() <= 2 * LISTED { 0.0 } else { self.threshold() };
+        let threshold = self.least_listed(graph);
         let long = self.best.iter().copied().take_while(move |&(length, _)| length > threshold);
         long.filter(|&(_, address)| graph.state(address).is_live()).take(LISTED)
     }
+}
+
+fn squared_lengths(slab: &Slab, slots: std::ops::Range<usize>) -> Vec<f32> {
+    slab.scan(Scoring::L2, &vec![0.0; slab.dim()], slots)
 }

@@ -212,11 +212,17 @@ pub enum LongVectorsMessage {
     Fetch {
         asked: Moment,
     },
-    /// The answer to `Fetch`. Since format 4.
+    /// The answer to `Fetch`, with the log index up to which the list is right. Since format 4.
     Fetched {
         asked: Moment,
         list: Arc<LongVectors>,
+        index: u64,
     },
+    /// From the leader: a write waits until the receiver has a list that is right up to this index.
+    /// Since format 4.
+    Demand(u64),
+    /// The sender has a list that is right up to this index. Since format 4.
+    Receipt(u64),
 }
 
 /// What a server can say of a partition that another takes for lost.

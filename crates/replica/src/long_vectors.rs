@@ -2,12 +2,17 @@
 //!
 //! The list is not replicated. Every replica works out its own, so a server that has just started
 //! can get one from any of them, whether or not the partition has a leader.
+//!
+//! An entry that inserts a vector which belongs in the list is *held*: the leader acks neither it nor a
+//! later one until the other servers have the new list, or `LONGEST_HOLD` has passed.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_graph::{FarGroups, GroupSurvey, LongVectors, Longest};
 use trellis_types::format::FormatVersion;
+use trellis_types::timing::LONGEST_HOLD;
 use trellis_types::{Address, Metric, Moment};
 
 use crate::context::WriteContext;
@@ -31,6 +36,12 @@ pub(crate) struct LongVectorTracker {
     /// The partition's count of inserts and deletes when the list was last found to be right.
     revised_at_changes: Option<u64>,
     next_revision: Moment,
+    /// The list is right for the log up to this index.
+    listed_to: u64,
+    /// The squared length above which a new vertex changes that list.
+    least_to_enter: f32,
+    /// The indexes of the held entries, each with when its hold ends at the latest.
+    held: VecDeque<(u64, Moment)>,
     survey: GroupSurvey,
     /// The same count when the last such pass began.
     surveyed_at_changes: Option<u64>,
@@ -46,6 +57,9 @@ impl LongVectorTracker {
             list: None,
             revised_at_changes: None,
             next_revision: Moment::ZERO,
+            listed_to: 0,
+            least_to_enter: 0.0,
+            held: VecDeque::new(),
             survey: GroupSurvey::default(),
             surveyed_at_changes: None,
             next_survey: Moment::ZERO,
@@ -57,17 +71,44 @@ impl LongVectorTracker {
         self.list.as_ref()
     }
 
-    pub fn handle_inserted(&mut self, state: &PartitionState, vertex: Address) {
+    pub fn listed_to(&self) -> u64 {
+        self.listed_to
+    }
+
+    /// The last held entry that the list covers.
+    pub fn last_held(&self) -> Option<u64> {
+        self.held.iter().map(|&(index, _)| index).rfind(|&index| index <= self.listed_to)
+    }
+
+    /// Entries up to this index may be acked.
+    pub fn released_to(&self) -> u64 {
+        self.held.front().map_or(u64::MAX, |&(index, _)| index - 1)
+    }
+
+    /// Ends the holds up to `index`, and returns whether there were any.
+    pub fn release(&mut self, index: u64) -> bool {
+        let count = self.held.partition_point(|held| held.0 <= index);
+        self.held.drain(..count).len() > 0
+    }
+
+    pub fn handle_inserted(&mut self, cx: &WriteContext, state: &PartitionState, vertex: Address) {
         let graph = &state.index.read().graph;
         self.survey.look_at_vertex(graph, vertex);
         if let Some(longest) = &mut self.longest {
             longest.look_at_vertex(graph, vertex);
+            if cx.format >= FormatVersion::SAFEGUARDS
+                && self.held.back().is_none_or(|&(index, _)| index < state.applied)
+                && Longest::squared_length(graph, vertex) > Some(self.least_to_enter)
+            {
+                self.held.push_back((state.applied, cx.now + LONGEST_HOLD));
+            }
         }
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
         let changes = Some(state.protocol.totals.inserts + state.protocol.totals.deletes);
         self.revise_longest(cx, state, changes);
+        while self.held.pop_front_if(|held| cx.due(held.1)).is_some() {}
         let awaits_longest = self.longest.is_some() && self.list.is_none();
         if cx.format >= FormatVersion::SAFEGUARDS && !awaits_longest {
             self.survey_groups(cx, state, changes);
@@ -97,6 +138,7 @@ impl LongVectorTracker {
         }
         self.next_revision = cx.now + REVISE_INTERVAL;
         self.revised_at_changes = changes;
+        (self.listed_to, self.least_to_enter) = (state.applied, longest.least_to_enter(graph));
         if longest.is_stale(graph) {
             *longest = Longest::new(graph);
             self.revised_at_changes = None;

@@ -117,7 +117,7 @@ impl Replica {
                 }
                 StateEvent::Intended { ticket, .. } => _ = self.in_doubt.remove(&ticket),
                 StateEvent::Inserted(vertex) => {
-                    self.long_vectors.handle_inserted(&self.state, vertex)
+                    self.long_vectors.handle_inserted(cx, &self.state, vertex)
                 }
                 _ => {}
             }
@@ -197,7 +197,8 @@ impl Replica {
         }
         self.custodian.iter_mut().for_each(|custodian| custodian.poll(cx, groups, &self.state));
         let Some(leader) = &mut self.leader else { return };
-        if let Some((index, tickets)) = leader.poll(cx, groups, &self.state) {
+        let released_to = self.long_vectors.released_to();
+        if let Some((index, tickets)) = leader.poll(cx, groups, &self.state, released_to) {
             self.in_doubt.extend(tickets.into_iter().map(|ticket| (ticket, index)));
         }
     }

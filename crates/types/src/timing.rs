@@ -46,6 +46,8 @@ pub const QUORUM_SILENCE_TICKS: u32 = SILENCE_TICKS - 1;
 /// A replica that has lagged, or been slow, for this long gets no more grants. So a slow replica
 /// holds up writes little longer than a dead one.
 pub const LAG_TICKS: u32 = SILENCE_TICKS / 2;
+/// How long a long vector's acknowledgement waits for every server to learn of it.
+pub const LONGEST_HOLD: Duration = ticks(LAG_TICKS);
 /// An idle log is synced at the first tick at which a read or a small write has waited this long.
 /// If the disk has stalled, that sync makes the server slow.
 pub const PROBE_DISK_AFTER: Duration = TICK.checked_div(2).unwrap();
@@ -83,6 +85,8 @@ const _: () = {
     assert!(is_shorter(ticks(SILENCE_TICKS + 3 * STAGGER_TICKS), LONGEST_ELECTION));
     // Writes resume within the grace period, whether a server is dead or slow.
     assert!(is_shorter(ticks(LAG_TICKS).saturating_add(GRANT), GRACE));
+    // That is so even if the write's next step is then held for the same server.
+    assert!(is_shorter(ticks(LAG_TICKS).saturating_add(GRANT).saturating_add(LONGEST_HOLD), GRACE));
     // They also do so after a job meets a stalled disk while the log is idle. The probe waits for a
     // tick, and so do the heartbeat that reports it and the peers' verdict.
     let found_slow = PROBE_DISK_AFTER.saturating_add(ticks(3 + LAG_TICKS));

@@ -25,6 +25,7 @@ use trellis_types::{Metric, Moment, PartitionId, ServerId};
 
 use super::MemberContext;
 use super::collections::Open;
+use super::list_receipts::ListReceipts;
 use super::lost_lists::{LostLists, SavedLists, is_silent};
 use crate::Channel;
 use crate::wire::{LongVectorsMessage, Message};
@@ -36,11 +37,17 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = ticks(SILENCE_TICKS - 1);
 /// Servers that go down within this time may have been cut off by one fault.
 const AT_ONCE: Duration = Duration::from_secs(10);
+/// For this long a list is not displaced by an earlier one from another replica. It must not be for
+/// good, since a revival can shorten the log.
+const KEEP_LATER_FOR: Duration = Duration::from_secs(1);
 
 pub struct LongVectorLists {
     lists: BTreeMap<PartitionId, Arc<LongVectors>>,
     /// The partitions that have announced a list which has yet to come.
     outdated: BTreeSet<PartitionId>,
+    /// The log index of the latest list that was fetched of each partition, and when it came.
+    fetched: BTreeMap<PartitionId, (u64, Moment)>,
+    receipts: ListReceipts,
     last_ran: Moment,
     /// When this server noticed its last absence.
     back_at: Moment,
@@ -65,6 +72,8 @@ impl LongVectorLists {
         Self {
             lists: BTreeMap::new(),
             outdated: BTreeSet::new(),
+            fetched: BTreeMap::new(),
+            receipts: ListReceipts::default(),
             last_ran: Moment::ZERO,
             back_at: Moment::ZERO,
             last_up: BTreeMap::new(),
@@ -100,12 +109,14 @@ impl LongVectorLists {
             self.announce_at = cx.now + ANNOUNCE_EVERY;
             self.lists.retain(|id, _| cx.metadata.partitions.contains_key(id));
             self.outdated.retain(|id| cx.metadata.partitions.contains_key(id));
+            self.fetched.retain(|_, &mut (_, at)| cx.now - at < KEEP_LATER_FOR);
             self.ask_for_groups_of_silent(cx);
         }
+        let told = self.receipts.poll(cx);
         for (id, list) in cx.partitions.long_vectors() {
             let is_new = cx.has_lease(id) && self.keep(id, list);
             let is_due = (is_new || is_round) && cx.has_lease(id) && cx.leads(id);
-            if is_due || is_new && is_needed(cx, id) {
+            if (is_due || is_new && is_needed(cx, id)) && !told.contains(&id) {
                 let message = Message::LongVectors(id, LongVectorsMessage::Announce(list.digest()));
                 for server in cx.liveness.live_peers() {
                     cx.messenger.send(server, Channel::Control, &message);
@@ -263,15 +274,32 @@ impl LongVectorLists {
                 return;
             }
             (LongVectorsMessage::Fetch { asked }, Some(list)) => {
-                LongVectorsMessage::Fetched { asked, list: list.clone() }
+                let index = cx.partitions.listed_to(partition);
+                LongVectorsMessage::Fetched { asked, list: list.clone(), index }
             }
             // A list may have waited in a socket while this server was paused, and so may the
             // heartbeats that say that its partition is serving.
-            (LongVectorsMessage::Fetched { asked, list }, None)
+            (LongVectorsMessage::Fetched { asked, list, index }, None)
                 if (self.back_at..=cx.now).contains(&asked) && !is_silent(cx, partition) =>
             {
-                self.keep(partition, &list);
-                return;
+                let later = self.fetched.get(&partition).filter(|fetched| fetched.0 > index);
+                if later.is_some() && watched.is_some() {
+                    self.outdated.remove(&partition);
+                } else {
+                    self.fetched.insert(partition, (index, cx.now));
+                    self.keep(partition, &list);
+                }
+                LongVectorsMessage::Receipt(index)
+            }
+            (LongVectorsMessage::Demand(index), Some(_)) => {
+                return self.receipts.owe(from, partition, index);
+            }
+            (LongVectorsMessage::Demand(_), None) => {
+                self.outdated.insert(partition);
+                request(cx, partition)
+            }
+            (LongVectorsMessage::Receipt(index), _) => {
+                return self.receipts.handle_receipt(from, partition, index);
             }
             _ => return,
         };

@@ -30,6 +30,7 @@ mod gossip;
 pub mod growth;
 mod heat;
 mod leadership;
+mod list_receipts;
 mod liveness;
 pub mod log_writer;
 mod lone_disk;

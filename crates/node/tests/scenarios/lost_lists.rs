@@ -4,7 +4,10 @@ use std::mem::take;
 use std::time::Duration;
 
 use trellis_cluster::Settings;
-use trellis_node::{Input, Operation, Reply, Request, RequestId, Write, WriteOutcome};
+use trellis_node::{
+    Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
+};
+use trellis_types::timing::LONGEST_HOLD;
 use trellis_types::{CollectionId, Metric};
 
 use crate::cluster::{Cluster, LONG_DEAD_S, config, settings};
@@ -354,6 +357,75 @@ fn a_list_is_not_used_if_a_later_one_was_announced_and_never_came() {
     assert_eq!(longest(&cluster, "d", collection), None);
 }
 
+/// Kills all three replicas as soon as a write is saved, with whatever they have yet to send.
+fn die_once_saved(cluster: &mut Cluster, write: RequestId) {
+    cluster.until("it replies", |cluster| cluster.replies.contains_key(&write));
+    let Reply::Operated(WritePathReply::Written(written)) = &cluster.replies[&write] else {
+        panic!("not written")
+    };
+    assert_eq!(written[0].outcome, WriteOutcome::Saved);
+    cluster.delayed.clear();
+    cluster.kill("a");
+    lose_majority(cluster);
+}
+
+fn sized(size: u64) -> Write {
+    Write::Upsert { id: size, vector: vec![size as f32; settings().schema.dim] }
+}
+
+#[test]
+fn a_vector_that_is_saved_during_a_short_cut_is_known_after_all_replicas_die() {
+    for steps in [0, 5, 15, 25] {
+        let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
+        split(&mut cluster, &["a", "b", "c"], &["d", "e", "f"]);
+        let write = begin(&mut cluster, collection, sized(5));
+        let end = cluster.now + Duration::from_millis(10 * steps);
+        cluster.until("the cut ends", |c| c.now >= end || c.replies.contains_key(&write));
+        cluster.cuts.clear();
+        die_once_saved(&mut cluster, write);
+        for seconds in [0, 3] {
+            cluster.run_for(seconds);
+            let known = ["d", "e", "f"].map(|at| longest(&cluster, at, collection));
+            assert_eq!(known, [Some(5.0); 3], "{steps} steps, {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_slow_replicas_earlier_list_does_not_displace_one_for_which_a_write_waited() {
+    let slow = ["a", "b", "c", "d"].into_iter().flat_map(|at| [(at, 20), (at, 40)]);
+    for ((slow, ms), gap) in slow.flat_map(|slow| (0..12).map(move |gap| (slow, 2 * gap))) {
+        let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
+        cluster.slow = Some((slow, Duration::from_millis(ms)));
+        begin(&mut cluster, collection, sized(5));
+        (0..gap).for_each(|_| cluster.step());
+        let write = begin(&mut cluster, collection, sized(9));
+        die_once_saved(&mut cluster, write);
+        let known = ["d", "e", "f"].map(|at| longest(&cluster, at, collection));
+        assert_eq!(known, [Some(9.0); 3], "{slow}, {ms} ms, {gap}");
+    }
+}
+
+#[test]
+fn a_silent_server_holds_up_only_long_vectors_and_those_not_for_long() {
+    let (mut cluster, collection) = cluster();
+    for id in 100..300 {
+        let write = Write::Upsert { id, vector: vec![1.0; settings().schema.dim] };
+        assert_eq!(cluster.write("b", collection, write), WriteOutcome::Saved);
+    }
+    let time_to_save = |cluster: &mut Cluster, size| {
+        let began = cluster.now;
+        save(cluster, collection, size);
+        cluster.now - began
+    };
+    assert!(time_to_save(&mut cluster, 3.0) < LONGEST_HOLD / 2);
+    cluster.kill("d");
+    assert!(time_to_save(&mut cluster, 1.0) < LONGEST_HOLD / 2);
+    assert!((LONGEST_HOLD..LONGEST_HOLD * 3 / 2).contains(&time_to_save(&mut cluster, 5.0)));
+    cluster.run_for(2);
+    assert!(time_to_save(&mut cluster, 7.0) < LONGEST_HOLD / 2);
+}
+
 /// To the others, this is the same as a run in which b and c have died.
 #[test]
 #[should_panic(expected = "known issue W15")]
@@ -366,6 +438,7 @@ fn known_issue_w15_a_list_is_not_used_while_its_partition_saves_vectors_behind_a
     assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue W15");
 }
 
+/// The cut outlasts the hold on the write.
 #[test]
 #[should_panic(expected = "known issue W15")]
 fn known_issue_w15_a_list_is_not_used_if_all_replicas_die_as_they_save_a_vector() {

@@ -227,16 +227,18 @@ impl Leader {
     }
 
     /// Does the turn's work. If that proposes a log entry, returns the entry's index and the writes
-    /// that it begins.
+    /// that it begins. No entry after `released_to` is acked.
     pub fn poll(
         &mut self,
         cx: &mut WriteContext,
         groups: &mut Groups,
         state: &PartitionState,
+        released_to: u64,
     ) -> Option<(u64, Vec<ItemTicket>)> {
         let turn = &mut LeaderTurn { cx, state, proposals: &mut self.proposals, epoch: self.epoch };
         self.donor.poll(turn, &mut self.directory_owner);
         self.directory_owner.poll(turn, groups);
+        self.outbox_sender.send_acks(turn.cx, state, self.settled.min(released_to));
         self.outbox_sender.poll(turn.cx, state, self.settled);
         if std::mem::take(&mut self.outbox_sender.has_urgent_held) {
             groups.settle_promptly(state.partition);

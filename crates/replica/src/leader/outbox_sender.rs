@@ -182,7 +182,8 @@ impl OutboxSender {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState, settled: u64) {
+    /// Sends the acks that are owed for entries up to `settled`.
+    pub fn send_acks(&mut self, cx: &mut WriteContext, state: &PartitionState, settled: u64) {
         let from = state.partition;
         while let Some(Owed { index, to, next }) = self.owed.pop_front_if(|o| o.index <= settled) {
             if let Some(server) = cx.topology.leader(to) {
@@ -191,7 +192,10 @@ impl OutboxSender {
                 cx.send(server, ReplicaMessage::Ack { from, to, ack });
             }
         }
-        let outboxes = &state.protocol.mailboxes.outboxes;
+    }
+
+    pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState, settled: u64) {
+        let (from, outboxes) = (state.partition, &state.protocol.mailboxes.outboxes);
         let is_round = cx.is_new_round(&mut self.round);
         if is_round {
             let unacked = outboxes.iter().filter(|(_, outbox)| outbox.len() > 0);

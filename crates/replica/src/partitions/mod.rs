@@ -159,6 +159,24 @@ impl Partitions {
         replicas.filter_map(|(&id, replica)| Some((id, replica.long_vectors.list()?)))
     }
 
+    /// The log index up to which a replica's list of long vectors is right.
+    pub fn listed_to(&self, partition: PartitionId) -> u64 {
+        self.replicas.get(&partition).map_or(0, |replica| replica.long_vectors.listed_to())
+    }
+
+    /// The leaders here whose acks wait until the other servers have a list that is right up to this
+    /// index. Without [`release_acks`](Self::release_acks) they wait for `LONGEST_HOLD`.
+    pub fn held_for_lists(&self) -> impl Iterator<Item = (PartitionId, u64)> {
+        let led = self.replicas.iter().filter(|(_, replica)| replica.leader.is_some());
+        led.filter_map(|(&id, replica)| Some((id, replica.long_vectors.last_held()?)))
+    }
+
+    pub fn release_acks(&mut self, partition: PartitionId, index: u64) {
+        if self.replicas.get_mut(&partition).is_some_and(|r| r.long_vectors.release(index)) {
+            self.cx.resume_soon();
+        }
+    }
+
     /// Begins to replace what a damaged replica's bad blocks held, from these other replicas, unless
     /// it has begun already. When that is done, a checkpoint is due.
     pub fn salvage(&mut self, partition: PartitionId, peers: Vec<ServerId>) {

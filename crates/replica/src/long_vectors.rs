@@ -7,6 +7,7 @@
 //! later one until the other servers have the new list, or `LONGEST_HOLD` has passed.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,9 +76,10 @@ impl LongVectorTracker {
         self.listed_to
     }
 
-    /// The last held entry that the list covers.
-    pub fn last_held(&self) -> Option<u64> {
-        self.held.iter().map(|&(index, _)| index).rfind(|&index| index <= self.listed_to)
+    /// From the first held entry to the last one that the list covers.
+    pub fn held_and_listed(&self) -> Option<RangeInclusive<u64>> {
+        let last = self.held.iter().rfind(|held| held.0 <= self.listed_to)?;
+        Some(self.held[0].0..=last.0)
     }
 
     /// Entries up to this index may be acked.

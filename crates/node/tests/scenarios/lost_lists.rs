@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use trellis_cluster::Settings;
 use trellis_node::{
-    Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
+    Config, Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
 };
+use trellis_types::format::FormatVersion;
 use trellis_types::timing::LONGEST_HOLD;
 use trellis_types::{CollectionId, Metric};
 
@@ -18,7 +19,15 @@ fn cluster() -> (Cluster, CollectionId) {
 }
 
 fn cluster_with(others: &[&str]) -> (Cluster, CollectionId) {
-    let (mut cluster, mut settings) = (Cluster::of(&["a", "b", "c"]), settings());
+    configured_cluster(others, config)
+}
+
+fn configured_cluster(others: &[&str], config: fn(&str) -> Config) -> (Cluster, CollectionId) {
+    let (mut cluster, mut settings) = (Cluster::default(), settings());
+    for address in ["a", "b", "c"] {
+        cluster.start(address, config(address), Default::default());
+        cluster.until_ready(address);
+    }
     settings.schema.metric = Metric::Dot;
     let create = Request::Create(Settings { name: "dot".into(), ..settings });
     let Reply::Changed { collection: Some(collection), .. } = cluster.ask("a", create) else {
@@ -41,10 +50,14 @@ fn save(cluster: &mut Cluster, collection: CollectionId, size: f32) {
 
 /// Gives b a write, and does not wait for the reply.
 fn begin(cluster: &mut Cluster, collection: CollectionId, write: Write) -> RequestId {
+    begin_at(cluster, "b", collection, write)
+}
+
+fn begin_at(cluster: &mut Cluster, at: &str, collection: CollectionId, write: Write) -> RequestId {
     cluster.counter += 1;
     let (id, operation) = (RequestId(cluster.counter), Operation::Write(vec![write]));
     let request = Request::Operate(collection, operation, Duration::from_secs(5));
-    cluster.give("b", Input::Request(id, request));
+    cluster.give(at, Input::Request(id, request));
     id
 }
 
@@ -239,29 +252,35 @@ fn an_outdated_list_is_not_used_after_all_who_knew_a_later_one_have_failed() {
     }
 }
 
+/// What d and e know after d was paused, this many steps into a write, and missed a later one.
+fn after_a_pause(steps: usize, config: fn(&str) -> Config) -> [Option<f32>; 2] {
+    let (mut cluster, collection) = configured_cluster(&["d", "e", "f"], config);
+    cluster.slow = Some(("d", Duration::from_millis(50)));
+    let write = Write::Upsert { id: 2, vector: vec![2.0; settings().schema.dim] };
+    begin(&mut cluster, collection, write);
+    (0..steps).for_each(|_| cluster.step());
+    let (paused, socket) = (cluster.hosts.remove_entry("d"), take(&mut cluster.delayed));
+    cluster.slow = None;
+    cluster.run_for(3);
+    save(&mut cluster, collection, 5.0);
+    cluster.run_for(1);
+    cluster.kill("a");
+    lose_majority(&mut cluster);
+    for (at, disk) in ["e", "f"].map(|at| (at, cluster.kill(at))) {
+        cluster.start(at, config(at), disk);
+    }
+    cluster.run_for(5);
+    cluster.hosts.extend(paused);
+    for (_, to, message) in socket.into_iter().filter(|(_, to, _)| to == "d") {
+        cluster.give(&to, Input::Message(message));
+    }
+    cluster.run_for(5);
+    ["d", "e"].map(|at| longest(&cluster, at, collection))
+}
+
 #[test]
 fn a_list_that_waited_in_a_socket_while_its_receiver_was_paused_is_not_used() {
-    for steps in 0..32 {
-        let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
-        cluster.slow = Some(("d", Duration::from_millis(50)));
-        let write = Write::Upsert { id: 2, vector: vec![2.0; settings().schema.dim] };
-        begin(&mut cluster, collection, write);
-        (0..steps).for_each(|_| cluster.step());
-        let (paused, socket) = (cluster.hosts.remove_entry("d"), take(&mut cluster.delayed));
-        cluster.slow = None;
-        cluster.run_for(3);
-        save(&mut cluster, collection, 5.0);
-        cluster.run_for(1);
-        cluster.kill("a");
-        lose_majority(&mut cluster);
-        restart(&mut cluster, &["e", "f"]);
-        cluster.hosts.extend(paused);
-        for (_, to, message) in socket.into_iter().filter(|(_, to, _)| to == "d") {
-            cluster.give(&to, Input::Message(message));
-        }
-        cluster.run_for(5);
-        assert_eq!(["d", "e"].map(|at| longest(&cluster, at, collection)), [None; 2], "{steps}");
-    }
+    (0..32).for_each(|steps| assert_eq!(after_a_pause(steps, config), [None; 2], "{steps}"));
 }
 
 #[test]
@@ -357,13 +376,17 @@ fn a_list_is_not_used_if_a_later_one_was_announced_and_never_came() {
     assert_eq!(longest(&cluster, "d", collection), None);
 }
 
-/// Kills all three replicas as soon as a write is saved, with whatever they have yet to send.
-fn die_once_saved(cluster: &mut Cluster, write: RequestId) {
+fn until_saved(cluster: &mut Cluster, write: RequestId) {
     cluster.until("it replies", |cluster| cluster.replies.contains_key(&write));
     let Reply::Operated(WritePathReply::Written(written)) = &cluster.replies[&write] else {
         panic!("not written")
     };
     assert_eq!(written[0].outcome, WriteOutcome::Saved);
+}
+
+/// Kills all three replicas as soon as a write is saved, with whatever they have yet to send.
+fn die_once_saved(cluster: &mut Cluster, write: RequestId) {
+    until_saved(cluster, write);
     cluster.delayed.clear();
     cluster.kill("a");
     lose_majority(cluster);
@@ -426,6 +449,45 @@ fn a_silent_server_holds_up_only_long_vectors_and_those_not_for_long() {
     assert!(time_to_save(&mut cluster, 7.0) < LONGEST_HOLD / 2);
 }
 
+/// Lengths that keep growing put every vector in the list.
+#[test]
+fn a_slow_server_without_a_replica_does_not_hold_up_every_long_vector() {
+    for ms in [70, 150, 300] {
+        let (mut cluster, collection) = cluster();
+        cluster.slow = Some(("d", Duration::from_millis(ms)));
+        cluster.run_for(3);
+        let began = cluster.now;
+        (2..42).for_each(|size| save(&mut cluster, collection, size as f32));
+        let each = (cluster.now - began) / 40;
+        assert!(each < LONGEST_HOLD / 3, "{ms} ms: {each:?}");
+        cluster.slow = None;
+        cluster.run_for(LONG_DEAD_S);
+        split(&mut cluster, &["a", "b", "c"], &["d"]);
+        let began = cluster.now;
+        save(&mut cluster, collection, 99.0);
+        assert!(cluster.now - began >= LONGEST_HOLD, "d is waited for again");
+    }
+}
+
+#[test]
+fn a_held_write_is_finished_and_listed_whichever_replica_dies_during_the_hold() {
+    for dying in ["a", "b", "c"] {
+        for steps in [10, 20, 35] {
+            let (mut cluster, collection) = cluster();
+            split(&mut cluster, &["a", "b", "c"], &["d"]);
+            let write = begin_at(&mut cluster, "e", collection, sized(5));
+            (0..steps).for_each(|_| cluster.step());
+            cluster.kill(dying);
+            cluster.cuts.clear();
+            cluster.run_for(3);
+            assert!(cluster.replies.contains_key(&write), "{dying}, {steps}");
+            assert_eq!(cluster.stored("e", collection), [1, 5]);
+            assert_eq!(cluster.write("e", collection, sized(5)), WriteOutcome::Saved);
+            assert_eq!(["d", "e"].map(|at| longest(&cluster, at, collection)), [Some(5.0); 2]);
+        }
+    }
+}
+
 /// To the others, this is the same as a run in which b and c have died.
 #[test]
 #[should_panic(expected = "known issue W15")]
@@ -449,6 +511,36 @@ fn known_issue_w15_a_list_is_not_used_if_all_replicas_die_as_they_save_a_vector(
     lose_majority(&mut cluster);
     cluster.run_for(3);
     assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue W15");
+}
+
+/// To the others, this is the same as a run in which b and c never came back.
+#[test]
+#[should_panic(expected = "known issue W15")]
+fn known_issue_w15_a_saved_list_is_not_used_if_the_majority_saved_more_while_the_rest_were_down() {
+    let (mut cluster, collection) = cluster();
+    let paused = ["b", "c"].map(|address| cluster.hosts.remove_entry(address).unwrap());
+    cluster.run_for(3);
+    let rest = ["a", "d", "e"].map(|address| (address, cluster.kill(address)));
+    cluster.hosts.extend(paused);
+    cluster.run_for(5);
+    save(&mut cluster, collection, 5.0);
+    lose_majority(&mut cluster);
+    rest.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
+    cluster.run_for(5);
+    assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue W15");
+}
+
+#[test]
+#[should_panic(expected = "known issue W15")]
+fn known_issue_w15_an_old_list_is_not_accepted_before_an_upgrade_is_finalized() {
+    let in_format_3 = |address: &str| {
+        let mut config = config(address);
+        config.server.build.formats = FormatVersion::OLDEST..=FormatVersion(3);
+        config
+    };
+    for steps in 0..32 {
+        assert_eq!(after_a_pause(steps, in_format_3), [None; 2], "known issue W15");
+    }
 }
 
 #[test]

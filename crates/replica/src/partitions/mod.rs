@@ -4,6 +4,7 @@ mod messages;
 mod requests;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -164,11 +165,11 @@ impl Partitions {
         self.replicas.get(&partition).map_or(0, |replica| replica.long_vectors.listed_to())
     }
 
-    /// The leaders here whose acks wait until the other servers have a list that is right up to this
-    /// index. Without [`release_acks`](Self::release_acks) they wait for `LONGEST_HOLD`.
-    pub fn held_for_lists(&self) -> impl Iterator<Item = (PartitionId, u64)> {
+    /// The leaders here whose acks wait until the other servers have a list that is right up to these
+    /// indexes. Without [`release_acks`](Self::release_acks) they wait for `LONGEST_HOLD`.
+    pub fn held_for_lists(&self) -> impl Iterator<Item = (PartitionId, RangeInclusive<u64>)> {
         let led = self.replicas.iter().filter(|(_, replica)| replica.leader.is_some());
-        led.filter_map(|(&id, replica)| Some((id, replica.long_vectors.last_held()?)))
+        led.filter_map(|(&id, replica)| Some((id, replica.long_vectors.held_and_listed()?)))
     }
 
     pub fn release_acks(&mut self, partition: PartitionId, index: u64) {

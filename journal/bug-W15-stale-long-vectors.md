@@ -18,7 +18,7 @@ others, within 10 s. Each makes a server forget its lists. Until it has new ones
 
 - The replicas may all die with the news. So the leader *holds* the ack of an entry that inserts a vector which belongs in the list, and later acks with it. It demands that every
   live server fetch the list, and waits for their receipts, but for 0.4 s at most (`list_receipts.rs`, `replica/src/long_vectors.rs`). A reassignment is held too, and a delete is not.
-  For a second, a list that was fetched is not displaced by another replica's earlier one.
+  For a second, a list that was fetched is not displaced by another replica's earlier one. A server whose receipt took over 0.2 s is still told, but is not waited for in the next 10 s.
 
 The half is of the servers that were up lately, and not of all. Otherwise a cluster of five with one server dead would be partial everywhere after an ordinary loss.
 
@@ -27,7 +27,8 @@ The half is of the servers that were up lately, and not of all. Otherwise a clus
   They cannot tell that from its death. Once they had all restarted, e9ff9b4 said partial here, but only because it did so in A3's run too, and the two runs are alike.
   Only refusing such writes would help, and promise 8 forbids that.
 - *All who know die, and could not get the news out while the write was held.* That takes a cut of over 0.4 s, or a pass over the partition's graph that lasts as long,
-  during which the list is not revised. A longer hold, after a slow replica has been waited for, would overrun promise 8's grace.
+  during which the list is not revised. A longer hold, after a slow replica has been waited for, would overrun promise 8's grace. A server that was late in the last 10 s
+  has no such protection, and is as exposed as before the hold.
 
 **Tests.** `node/tests/scenarios/lost_lists.rs`, with a `known_issue_w15_` test for each case. One of A3's tests wanted full replies from a cut-off server's
 list and a restarted replica's. The same servers see the same if the majority outlived them and saved more, so its successor runs both, and wants partial.
@@ -40,11 +41,15 @@ Until an upgrade is finalized any server's list has to do, so that way stays ope
 In 1,500 random runs of kills, pauses and one-way cuts on four to seven servers, no list was too short, and all servers had one again once everything was back. On real servers, none of 300
 searches that waited for a paused server to resume was full without a long vector that had been saved meanwhile. Without the fix, seven of the tests fail.
 
+The hold at first made a slow server worse than a dead one. With growing lengths every write is held, and a server 70 ms away, with no replica, more than doubled
+their time for as long as it was slow. Hence the 10 s (`a_slow_server_without_a_replica_does_not_hold_up_every_long_vector`).
+
 **Cost.** Under `dot` only.
 - Every search is partial until the partition returns, if no server can vouch: when most servers die at once (three of five), when all the others
   are paused or restarted within about 2 s of the loss, or when one of them is missing after a restart of all.
 - A write that changes a list waits up to 15 ms for its revision, and two round trips to the slowest server. So do the partition's writes behind it. Most of a partition's first 128 do.
-  On six real servers on a busy host, the median for such writes was 10 ms, and 9 ms before, which is within the noise. While a server is very slow, or dead and not yet missed, each takes 0.4 s.
+  On six real servers on a busy host, the median for such writes was 10 ms, and 9 ms before, which is within the noise. A server that is very slow, or dead and not yet missed, costs each leader one hold of up to 0.4 s in 10 s.
+  A write whose leader dies during its hold ends unknown.
   `Demand` and `Receipt` are new in format 4, and nothing is held before it.
 - After a pause, a server's searches visit every partition for a round trip.
 - A change of a list is announced three times. Format 4's `Recall`, `LastSeen` and `lost-lists` have changed.

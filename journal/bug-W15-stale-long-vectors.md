@@ -43,6 +43,8 @@ searches that waited for a paused server to resume was full without a long vecto
 
 The hold at first made a slow server worse than a dead one. With growing lengths every write is held, and a server 70 ms away, with no replica, more than doubled
 their time for as long as it was slow. Hence the 10 s (`a_slow_server_without_a_replica_does_not_hold_up_every_long_vector`).
+On six real servers with growing lengths, one of which paused and was then killed, no write ended unknown or was lost. In one run each on a busy host, the median write took
+51 ms with the hold and 32 ms without, and 30% fewer were saved by four writers that each wait for their reply. The build with the hold was the less optimized.
 
 **Cost.** Under `dot` only.
 - Every search is partial until the partition returns, if no server can vouch: when most servers die at once (three of five), when all the others

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::thread::scope;
+use std::time::Instant;
 
 use futures::future::join_all;
 use futures::{TryStreamExt, stream};
@@ -11,7 +12,7 @@ use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::{Error, ErrorCode, proto};
 
 use super::{MEMORY_MIB, Target, post, status_of};
-use crate::harness::{PATIENT_MS, Vectors, eventually, succeed, trellis};
+use crate::harness::{PATIENCE, PATIENT_MS, Vectors, eventually, succeed, trellis};
 
 const CLIENTS: usize = 48;
 const BODY_BYTES: usize = 30 << 20;
@@ -25,10 +26,41 @@ impl Target {
         self.serves_a_newcomer();
     }
 
+    /// While memory is short, the server hangs up on a client that moves under a MiB a second, as
+    /// any may on a busy host. Asserts that it has done so, and that there is time to try again.
+    #[track_caller]
+    fn has_closed_a_slow_client(&self, began: Instant) {
+        assert!(self.log().contains("it was slow, and held memory"), "it hung up for no reason");
+        assert!(began.elapsed() < PATIENCE, "it keeps hanging up");
+    }
+
+    /// Sends a request until it is answered, and returns the status.
+    fn answer_to(&self, request: &[u8]) -> u16 {
+        let began = Instant::now();
+        loop {
+            match status_of(&self.send(request)) {
+                0 => self.has_closed_a_slow_client(began),
+                status => return status,
+            }
+        }
+    }
+
+    /// Makes a gRPC call until it succeeds, or the server itself refuses it.
+    async fn grpc_answer<T>(&self, call: impl AsyncFn() -> tonic::Result<T>) -> Result<T, Error> {
+        let began = Instant::now();
+        loop {
+            match call().await.map_err(|status| Error::sent_by_server(&status)) {
+                Ok(reply) => return Ok(reply),
+                Err(Some(error)) => return Err(error),
+                Err(None) => self.has_closed_a_slow_client(began),
+            }
+        }
+    }
+
     /// Has many clients send the same request at once. Returns the statuses.
     fn crowd(&self, request: &[u8]) -> Vec<u16> {
         scope(|scope| {
-            let clients = [(); CLIENTS].map(|()| scope.spawn(|| status_of(&self.send(request))));
+            let clients = [(); CLIENTS].map(|()| scope.spawn(|| self.answer_to(request)));
             self.serves_a_newcomer();
             clients.map(|client| client.join().unwrap()).into()
         })
@@ -73,7 +105,7 @@ fn stalled_uploads_keep_out_neither_searches_nor_another_large_upload() {
     let upload = post("c/upsert", &format!(r#"{{"points": []{}}}"#, " ".repeat(BODY_BYTES)));
     let _stalled = [(); 3].map(|()| target.send(&upload[..100_000]));
     target.serves_a_newcomer();
-    assert_eq!(status_of(&target.send(&upload)), 200);
+    assert_eq!(target.answer_to(&upload), 200);
 }
 
 #[test]
@@ -175,16 +207,16 @@ async fn grpc_messages_are_counted_at_their_decoded_size() {
     }
 
     let rows = proto::RowBatch::new(Vec::new(), vec![0; BODY_BYTES].into());
-    let upload = |_| async {
+    let upload = async || {
         let url = format!("http://{}", target.address);
         let mut stub = proto::import_client::ImportClient::connect(url).await.unwrap();
         stub.send_rows(proto::SendRowsRequest { import: 9, rows: Some(rows.clone()) }).await
     };
-    let outcomes = join_all((0..CLIENTS).map(upload)).await;
+    let outcomes = join_all((0..CLIENTS).map(|_| target.grpc_answer(&upload))).await;
     target.has_kept_its_budget();
     for outcome in outcomes {
-        let code = code(outcome.unwrap_err());
-        assert!(matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable)), "{code:?}");
+        let code = outcome.unwrap_err().code;
+        assert!(matches!(code, ErrorCode::Overloaded | ErrorCode::Unavailable), "{code:?}");
     }
 
     let deadline_ms = Some(PATIENT_MS);
@@ -250,14 +282,14 @@ async fn imports_that_wait_for_memory_at_once_all_get_it_in_turn() {
     // The server reads the whole of this message before it finds that it comes out of turn.
     let rows = proto::RowBatch { vectors: vec![0; 4 << 20].into(), ..Default::default() };
     let step = proto::ImportStep { step: Some(proto::import_step::Step::Sample(rows)) };
-    let import = |_| async {
+    let import = async || {
         let url = format!("http://{}", target.address);
         let mut stub = proto::import_client::ImportClient::connect(url).await.unwrap();
         let steps = futures::StreamExt::chain(stream::iter([step.clone()]), stream::pending());
         stub.run(steps).await?.into_inner().message().await
     };
-    for outcome in join_all((0..16).map(import)).await {
-        let error = Error::from(outcome.unwrap_err());
+    for outcome in join_all((0..16).map(|_| target.grpc_answer(&import))).await {
+        let error = outcome.unwrap_err();
         assert!(error.message.contains("out of turn"), "{error}");
     }
 }

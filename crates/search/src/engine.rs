@@ -168,6 +168,19 @@ impl Engine {
         ticket
     }
 
+    /// Like [`Self::search`], but neither its wait nor a refusal at once counts as overload.
+    pub fn search_uncounted(
+        &mut self,
+        view: &View,
+        request: EngineRequest,
+        now: Moment,
+    ) -> SearchTicket {
+        let shedder = self.shedder;
+        let ticket = self.search(view, request, now);
+        self.shedder = shedder;
+        ticket
+    }
+
     /// Begins a linking search. Exactly one [`Output::Neighbours`] with the returned ticket will
     /// follow.
     pub fn link(&mut self, view: &View, request: LinkingRequest, now: Moment) -> SearchTicket {

@@ -127,6 +127,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue S8")]
+    fn known_issue_s8_one_callers_hasty_searches_do_not_have_others_refused() {
+        let (mut shedder, ms) = (Shedder::default(), Duration::from_millis);
+        // Every wait is 1 ms, which any ordinary search can afford. One caller allows only that.
+        for at in 0..3000 {
+            let now = Moment::ZERO + ms(at);
+            let is_admitted = shedder.admits(ms(1), ms(1), now);
+            shedder.record(!is_admitted, now);
+        }
+        let share = shedder.share_of_writes_to_shed(Moment::ZERO + ms(3000));
+        assert!(share == 0.0, "known issue S8: {share} of everybody's writes are refused");
+    }
+
+    #[test]
     fn an_overload_ends_when_searches_stop_coming() {
         let (shedder, now) = after(&[OVERLOADED; 8]);
         assert!(shedder.share_of_writes_to_shed(now + PERIOD) > 0.0);

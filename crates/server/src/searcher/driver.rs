@@ -31,6 +31,9 @@ use crate::clock::{self, now};
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
 const MAX_QUEUED: usize = 16_384;
+/// A search that arrives with less time can afford hardly any wait, so shedding it is no sign of
+/// overload. This is half of the shortest deadline that a client can set.
+const LEAST_TIME: Duration = Duration::from_micros(500);
 /// Linking and shadow searches give way to clients' searches for this long, and then get at least
 /// one walk in each turn.
 const BACKGROUND_WAIT: Duration = Duration::from_millis(20);
@@ -265,11 +268,16 @@ impl Driver {
                 if is_for_client {
                     engine.set_queue_wait(waited);
                 }
+                let came_with_time = request.deadline >= LEAST_TIME;
                 request.deadline = request.deadline.saturating_sub(waited);
                 let (handle, me) = (&self.shared.handle, engine.endpoint().server);
                 let reply =
                     handle.observe_recall(&mut request, reply, (view, me, now), &self.searcher);
-                let ticket = engine.search(view, request, now);
+                let ticket = if came_with_time {
+                    engine.search(view, request, now)
+                } else {
+                    engine.search_uncounted(view, request, now)
+                };
                 self.answers.insert(ticket, reply);
                 if is_for_client {
                     spans.begin_search(ticket, arrived, started);

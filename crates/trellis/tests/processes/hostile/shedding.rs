@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::channel::mpsc;
+use tokio::task::JoinSet;
 use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::{Outcome, Point, proto};
 
@@ -38,4 +39,40 @@ async fn searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes() {
         tokio::time::sleep(Duration::from_millis(30)).await;
     }
     assert!(refused == 0 || most_load > 0.25, "{refused} were refused, at a load of {most_load}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn searches_with_no_time_left_do_not_have_a_busy_server_refuse_writes() {
+    let target = Target::start(&[]);
+    let connect = async || TrellisClient::connect(format!("http://{}", target.address)).await;
+    let vector = vec![0; 8].into();
+    let search = proto::TaggedSearch { vector, k: 1, time_left_us: 1, ..Default::default() };
+    let batch = proto::SearchBatch { collection: "c".into(), searches: vec![search; 500] };
+    // So many of them keep both threads busy.
+    let mut floods = JoinSet::new();
+    for _ in 0..4 {
+        let (mut stub, batch) = (connect().await.unwrap(), batch.clone());
+        floods.spawn(async move {
+            let (batches, sent) = mpsc::unbounded();
+            let mut answers = stub.search_stream(sent).await.unwrap().into_inner();
+            let mut unanswered = 0;
+            loop {
+                while unanswered < 1000 {
+                    batches.unbounded_send(batch.clone()).unwrap();
+                    unanswered += batch.searches.len();
+                }
+                unanswered -= answers.message().await.unwrap().unwrap().answers.len();
+            }
+        });
+    }
+
+    let points = vec![Point { id: 2, vector: vec![0.0, 5.0] }];
+    let upsert = proto::UpsertRequest { collection: "c".into(), points };
+    let (mut stub, began) = (connect().await.unwrap(), Instant::now());
+    while began.elapsed() < Duration::from_secs(5) {
+        let reply = stub.upsert(upsert.clone()).await.unwrap().into_inner();
+        assert_ne!(reply.results[0].outcome(), Outcome::Refused, "{reply:?}");
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+    assert!(floods.try_join_next().is_none(), "a flood has ended");
 }

@@ -79,3 +79,14 @@ known issue S1, while calls on open connections took at most 0.12 s. Hellos in t
 
 After those were mended, in one run of all 65, no server died, and the peak was 202 MiB. Every call succeeded in 61. The other four were streams of searches with the read-only
 key. One was meant to overload the server. The other three did so because the host's load average was over 200, and had done no harm when it was about 25.
+
+## The fixes of S6 to S8
+
+- A get that is printed in pieces was byte for byte what smaller gets give, over HTTP/1.1 and HTTP/2: with f32 and f16, from 33 to 4,096 dimensions,
+  with absent and repeated ids, and on both sides of the threshold. A slow reader and the Python client got it whole. After 40 clients had hung up on
+  gets of 19 MiB of vectors, another such get was served.
+- Writes are still shed under a real overload. A busy server also shed them for searches with no time left, which is [now fixed](bug-S8-false-overload.md).
+- While a read-only key floods the reads' budget, another key's gets of 2,000 ids fill its reserve. Some of those were refused, and so were up to 2% of the
+  searches that it sent 16 at once beside them. No reply was cut short.
+- Two tests of memory failed when their own clients were starved or paused, because the server closes an uploader that is slow while memory is short.
+  Their uploads are now sent again until they are answered, but only if the server has logged that reason.

@@ -139,6 +139,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-H14-last-byte.md](bug-H14-last-byte.md): disks filled themselves to the last byte, and then took no deletes.
 - [bug-H15-forgotten-answer.md](bug-H15-forgotten-answer.md): a revived partition resumed, and then halted.
 - [bug-H16-log-ahead-of-the-metadata.md](bug-H16-log-ahead-of-the-metadata.md): revived partitions waited for ever when a log was ahead of the metadata.
+- [bug-H17-a-move-blocks-a-replacement.md](bug-H17-a-move-blocks-a-replacement.md): a drain stalled, and a partition lost its spread over zones.
 - [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down.
 - [bug-S2-costly-searches.md](bug-S2-costly-searches.md): one search could harm all others.
 - [bug-S3-round-the-budget.md](bug-S3-round-the-budget.md): ways round the memory budget.

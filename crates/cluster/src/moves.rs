@@ -46,6 +46,9 @@ fn surplus(
     let receiver = placement[REPLICAS];
     let keeps_spread = |&server: &ServerId| metadata.may_move(voters, server, receiver);
     let mut replaceable = voters.iter().copied().filter(keeps_spread);
+    if blocks_a_replacement(metadata, health, group, rebuild_after) {
+        return Some(receiver);
+    }
     if !health.serves(receiver, group) {
         return match can_receive(health, receiver) {
             true => replaceable.find(|&server| is_gone(metadata, health, server, rebuild_after)),
@@ -67,6 +70,28 @@ fn surplus(
         let crowding = metadata.crowding(placement, server, server);
         (is_draining(server), is_unwanted, crowding, counts[&server])
     })
+}
+
+/// Whether a moving partition must replace a voter, and the zone rules let another server do that but
+/// not the move's receiver. Neither the move nor the replacement could then go on.
+fn blocks_a_replacement(
+    metadata: &Metadata,
+    health: &impl ClusterHealth,
+    group: PartitionId,
+    rebuild_after: Duration,
+) -> bool {
+    let (placement, voters) = (metadata.placement(group), metadata.voters(group));
+    let mut idle = voters.iter().copied().filter(|&server| !health.serves(server, group));
+    // With two voters idle, the receiver's copy is worth more than the spread.
+    let (Some(lost), None) = (idle.next(), idle.next()) else { return false };
+    (metadata.draining.contains(&lost) || is_dead(health, lost, rebuild_after))
+        && !metadata.may_move(voters, lost, placement[REPLICAS])
+        && metadata.staying_servers().any(|server| {
+            !placement.contains(&server)
+                && can_receive(health, server)
+                && metadata.may_move(voters, lost, server)
+                && Room::of(metadata, health).fits(metadata, group, server)
+        })
 }
 
 /// Whether a server has been down for `after`, and so is to be given up on.

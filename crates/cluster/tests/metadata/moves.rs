@@ -275,3 +275,55 @@ fn a_dead_draining_server_is_not_replaced_from_another_zone_while_its_own_is_onl
     cluster.follow_plans();
     assert!(cluster.metadata().voters(id).contains(&ServerId(4)));
 }
+
+#[test]
+fn a_move_gives_way_to_the_replacement_of_a_voter_in_another_zone() {
+    let lose: [fn(&mut Cluster); 3] = [
+        |cluster| _ = cluster.down.insert(ServerId(2), REBUILD_AFTER),
+        |cluster| {
+            cluster.down.insert(ServerId(2), Duration::from_secs(1));
+            cluster.apply(MetadataCommand::Drain(ServerId(2))).unwrap();
+        },
+        |cluster| {
+            cluster.catching_up.insert(ServerId(2));
+            cluster.apply(MetadataCommand::Drain(ServerId(2))).unwrap();
+        },
+    ];
+    for (case, lose) in lose.into_iter().enumerate() {
+        for is_copying in [false, true] {
+            let (mut cluster, id) = move_under_way("abcbc");
+            lose(&mut cluster);
+            cluster.is_copying = is_copying;
+            cluster.follow_plans();
+            assert!(!cluster.metadata().placement(id).contains(&ServerId(3)), "case {case}");
+            cluster.is_copying = false;
+            cluster.follow_plans();
+            if cluster.down.is_empty() {
+                cluster.aim();
+                cluster.follow_plans();
+            }
+            let voters = cluster.metadata().voters(id);
+            assert!(voters.contains(&ServerId(4)) && !voters.contains(&ServerId(2)), "case {case}");
+            assert_eq!(cluster.zones_of(id).len(), 3, "case {case}");
+        }
+    }
+}
+
+#[test]
+fn a_moves_receiver_replaces_a_dead_voter_of_another_zone_if_no_other_server_can() {
+    let (mut cluster, id) = move_under_way("abcb");
+    cluster.down.insert(ServerId(2), REBUILD_AFTER);
+    cluster.follow_plans();
+    assert_eq!(cluster.metadata().placement(id), ids(&[0, 1, 3]));
+}
+
+/// A partition on servers 0 to 2, which has begun a move to server 3.
+fn move_under_way(zones: &str) -> (Cluster, PartitionId) {
+    let mut cluster = Cluster::in_zones(zones);
+    cluster.import_onto("photos", vec![ids(&[0, 1, 2])]);
+    let group = *cluster.metadata().partitions.keys().next().unwrap();
+    let from = cluster.metadata().placement(group).to_vec();
+    let to = [&from[..], &[ServerId(3)]].concat();
+    cluster.apply(MetadataCommand::Place { group, from, to }).unwrap();
+    (cluster, group)
+}

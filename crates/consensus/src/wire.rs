@@ -136,7 +136,8 @@ pub(crate) enum GroupMessage {
     /// This boot of the sender will never answer again.
     Release(BootId),
     /// Asks the addressee to save the sender's [`Claim`] durably, and to reply `Witnessed` with
-    /// this index, up to which the sender's log is synced.
+    /// this number. It is an index up to which the sender's log is synced, or before that index is
+    /// committed a token for it. See `group::commit`.
     Witness(u64),
     /// The same request to an outside witness, with the claims of the sender's followers.
     WitnessFromOutside(u64, Vec<(ServerId, Claim)>),

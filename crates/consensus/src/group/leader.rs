@@ -10,6 +10,7 @@ use trellis_types::ServerId;
 use trellis_types::timing::QUORUM_SILENCE_TICKS;
 
 use super::Group;
+use super::commit::Commitment;
 use super::flow::AppendWindow;
 use super::settle::Settlement;
 use crate::effects::Effects;
@@ -35,6 +36,7 @@ pub(super) struct Leadership {
     ticks: u32,
     /// The tick at which each follower was last heard.
     heard_at: BTreeMap<MemberId, u32>,
+    pub commitment: Commitment,
     pub settlement: Settlement,
     pub windows: BTreeMap<MemberId, AppendWindow>,
     read_wanted: bool,
@@ -85,6 +87,9 @@ impl Group {
     /// one message.
     pub(super) fn add_entry(&mut self, entry: LogEntry, urgency: Urgency) -> Result<u64, NotTaken> {
         self.leadership_mut()?;
+        if self.may_be_gaining_a_third_voter() {
+            return Err(NotTaken::Busy);
+        }
         let index = self.last_index() + 1;
         let raft = &mut self.node.raft;
         if raft.lead_transferee.is_some() || !raft.append_entry(&mut [entry.into_raft(index)]) {
@@ -223,6 +228,7 @@ impl Group {
 
     pub(super) fn tick_leader(&mut self, effects: &mut Effects) {
         self.track_leadership(effects);
+        self.tick_commitment(effects);
         self.ask_for_witnesses(effects);
         let Some(leadership) = &mut self.leadership else { return };
         let raft = &mut self.node.raft;

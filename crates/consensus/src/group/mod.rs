@@ -1,10 +1,11 @@
 //! One replica of one group: Raft, its leases, and the loop that turns their work into outputs.
 //!
-//! The `raft` crate decides what is committed and who leads. It is never ticked: time-outs and
-//! heartbeats are in `heartbeats`, where they are shared between groups and free of ambient
-//! randomness.
+//! The `raft` crate decides who leads and, with `commit`, what is committed. It is never ticked:
+//! time-outs and heartbeats are in `heartbeats`, where they are shared between groups and free of
+//! ambient randomness.
 
 mod checkpoints;
+mod commit;
 mod flow;
 mod fork;
 mod halt;
@@ -40,7 +41,7 @@ use crate::log::{HardState, LogRecord, RecoveredGroup};
 use crate::membership::{GroupMember, MemberId, Membership};
 use crate::output::{GroupEvent, GroupStatus, Removal, ReplicaStatus};
 use crate::terms::Terms;
-use crate::wire::{Commit, GroupEnvelope, GroupMessage, PACKET_BYTES, RaftMessage};
+use crate::wire::{Commit, GroupEnvelope, GroupMessage, MAX_COUNTER, PACKET_BYTES, RaftMessage};
 use crate::witness::{BootId, Incarnation};
 
 /// The most messages that may wait for the log to sync. If the disk stalls, further ones are
@@ -130,8 +131,11 @@ fn start_raft(durable: RecoveredGroup) -> RawNode<LogTail> {
         ..Default::default()
     };
     let tail = LogTail::new(initial, (checkpoint.index, checkpoint.term), entries);
-    RawNode::new(&config, tail, &slog::Logger::root(slog::Discard, slog::o!()))
-        .expect("the settings are fixed and the checkpoint was validated")
+    let mut node = RawNode::new(&config, tail, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the settings are fixed and the checkpoint was validated");
+    // No voter is given a commit group, so this makes Raft wait for them all. See `commit`.
+    node.raft.enable_group_commit(true);
+    node
 }
 
 impl Group {
@@ -312,6 +316,9 @@ impl Group {
                 unreachable!("it is for a server, and not for a member")
             }
             GroupMessage::Compare(_) | GroupMessage::Same(_) => {}
+            GroupMessage::Witnessed(token @ MAX_COUNTER..) => {
+                self.handle_commit_witness(from, token)
+            }
             GroupMessage::Witnessed(index) => self.handle_witnessed(from, index),
             GroupMessage::Offer(offer) if self.is_contradicted_by_snapshot(&offer.checkpoint) => {
                 self.mark_forked(from, effects)
@@ -403,8 +410,10 @@ impl Group {
         }
         self.send_synced_witness_replies(effects);
         self.announce_saved_checkpoints(effects);
-        self.needs_advance |=
-            self.leadership.as_ref().is_some_and(|own| own.settlement.awaits_sync());
+        self.needs_advance |= self
+            .leadership
+            .as_ref()
+            .is_some_and(|own| own.settlement.awaits_sync() || own.commitment.awaits_sync());
     }
 
     /// Does all the work that has become possible. Until the server is `admitted`, the replica only
@@ -420,6 +429,7 @@ impl Group {
             self.campaign_if_due();
         }
         self.track_leadership(effects);
+        self.commit_witnessed(effects);
         self.replicate();
         while self.node.has_ready() {
             self.process_ready(effects);

@@ -16,6 +16,9 @@ use crate::effects::Effects;
 use crate::membership::MemberId;
 use crate::wire::{GroupMessage, MAX_COUNTER};
 
+/// How long a leader's disk may stay behind a majority's, unless it is nearly full.
+const STUCK_TICKS: u32 = 30;
+
 /// The leader's state for committing entries that some voter lacks.
 #[derive(Default)]
 pub(super) struct Commitment {
@@ -28,6 +31,10 @@ pub(super) struct Commitment {
     witnessed: BTreeMap<MemberId, u64>,
     /// What a majority had at the last tick. A voter that lacks some of it is not waited for.
     overdue: u64,
+    /// What a majority had at the last tick, with or without this leader, and for how many ticks the
+    /// leader's own disk has been a tick behind that.
+    elsewhere: u64,
+    behind_ticks: u32,
 }
 
 impl Commitment {
@@ -92,11 +99,26 @@ impl Group {
         self.ask_for_commit_witnesses(effects);
     }
 
+    /// Hands over if only this leader's disk holds up the group. Its followers usually find it slow
+    /// before that, but not if one of them has a nearly full disk, which counts as slow too.
+    pub fn hand_over_if_stuck(&mut self, is_disk_full: bool) {
+        let elsewhere = self.membership.majority_value(|id| self.matched(id));
+        let Some(Leadership { commitment, .. }) = &mut self.leadership else { return };
+        let earlier = std::mem::replace(&mut commitment.elsewhere, elsewhere);
+        let is_behind = self.node.raft.raft_log.persisted < earlier;
+        commitment.behind_ticks = if is_behind { commitment.behind_ticks + 1 } else { 0 };
+        if commitment.behind_ticks > if is_disk_full { 0 } else { STUCK_TICKS } {
+            self.hand_over(|_| true);
+        }
+    }
+
     fn ask_for_commit_witnesses(&self, effects: &mut Effects) {
         let Some(Leadership { commitment, .. }) = &self.leadership else { return };
         if commitment.sought > self.node.raft.raft_log.committed {
             let request = GroupMessage::Witness(self.token_base() + commitment.sought);
-            self.other_voters().for_each(|to| self.send(to, request.clone(), effects));
+            // A voter that is behind may be short of room, and every sync takes some.
+            let holders = self.other_voters().filter(|&id| self.matched(id) >= commitment.sought);
+            holders.for_each(|to| self.send(to, request.clone(), effects));
         }
     }
 

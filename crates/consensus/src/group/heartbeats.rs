@@ -50,6 +50,9 @@ pub(super) struct Timers {
     /// member that is behind the oldest is lagging. The list does not advance while there is no
     /// leader, so no member counts as lagging for want of entries that nobody is sending.
     applied_at_heartbeats: VecDeque<u64>,
+    /// At the same moments, how much of the log a majority had synced if this replica led, and
+    /// otherwise how much it had itself.
+    synced_at_heartbeats: VecDeque<u64>,
 }
 
 impl Group {
@@ -275,7 +278,9 @@ impl Group {
                 _ if leader == Some(to) => SenderRole::Follower,
                 _ => SenderRole::Neither,
             };
-            let asks = self.wants_lease && self.timers.asking.contains_key(&to);
+            let asks = self.wants_lease
+                && !self.is_lagging_leader()
+                && self.timers.asking.contains_key(&to);
             let heartbeat = GroupHeartbeat {
                 incarnation: self.membership.get(to).map(|member| member.incarnation),
                 term: raft.term,
@@ -360,15 +365,31 @@ impl Group {
     }
 
     fn note_leader_heartbeat(&mut self) {
-        let history = &mut self.timers.applied_at_heartbeats;
-        history.push_back(self.leases.applied());
-        if history.len() > LAG_TICKS as usize {
-            history.pop_front();
+        let synced = match self.leadership {
+            Some(_) => self.membership.majority_value(|id| self.matched(id)),
+            None => self.node.raft.raft_log.persisted,
+        };
+        let timers = &mut self.timers;
+        timers.applied_at_heartbeats.push_back(self.leases.applied());
+        timers.synced_at_heartbeats.push_back(synced);
+        if timers.applied_at_heartbeats.len() > LAG_TICKS as usize {
+            timers.applied_at_heartbeats.pop_front();
+            timers.synced_at_heartbeats.pop_front();
         }
+    }
+
+    /// Whether this replica leads, and its disk lags behind a majority's. Nothing is committed
+    /// without that disk, so the followers cannot see the lag in what has been applied.
+    fn is_lagging_leader(&self) -> bool {
+        let earlier = self.timers.synced_at_heartbeats.front();
+        self.leadership.is_some() && earlier > Some(&self.node.raft.raft_log.persisted)
     }
 
     /// Whether a member that has applied this much is close enough behind to wait for.
     pub(super) fn keeps_up(&self, applied: u64) -> bool {
-        self.timers.applied_at_heartbeats.front().is_none_or(|&earlier| applied >= earlier)
+        let Timers { applied_at_heartbeats, synced_at_heartbeats, .. } = &self.timers;
+        // An entry that some voter is slow to take is committed up to a tick late. That tick counts.
+        let held_up = synced_at_heartbeats.front().min(applied_at_heartbeats.get(1));
+        Some(&applied) >= applied_at_heartbeats.front().max(held_up)
     }
 }

@@ -301,6 +301,7 @@ impl Groups {
             let slow = self.peers.slow_in(group.membership(), disk_wait, now);
             group.tick(slow, now, &mut self.effects);
             group.outside_witnesses = self.peers.outside_witnesses(group.id(), group.membership());
+            group.hand_over_if_stuck(self.is_disk_full);
             group.forget_returned(&incarnation_of);
             let terms = RevivalTerms {
                 is_wanted: self.may_revive,

@@ -317,6 +317,18 @@ fn a_stalled_disk_holds_up_writes_for_well_under_the_grace_period() {
 }
 
 #[test]
+fn a_leader_whose_disk_has_stopped_hands_over_although_its_followers_have_nearly_full_disks() {
+    for (is_own_disk_full, patience) in [(true, GRACE), (false, 3 * GRACE)] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.act(0, |process| process.groups.set_disk_full(is_own_disk_full));
+        (1..3).for_each(|s| cluster.act(s, |process| process.groups.set_disk_full(true)));
+        cluster.run_for(GRACE);
+        cluster.servers[0].sync_time = ms(60_000);
+        assert!(cluster.try_write(GROUP, patience).is_some());
+    }
+}
+
+#[test]
 fn a_disk_that_is_nearly_full_stalls_no_write_when_it_stops() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.act(2, |process| process.groups.set_disk_full(true));
@@ -531,9 +543,11 @@ fn an_entry_is_seen_to_settle_while_the_leadership_is_being_handed_over() {
     cluster.run_for(ms(1000));
     // Server 2 is the last to apply the entry, and no vote for the new leader is synced until
     // later.
-    cluster.servers[2].sync_time = ms(30);
     let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
-    cluster.run_for(ms(8));
+    cluster.run_for(2 * DELAY + SYNC - ms(1));
+    cluster.servers[2].sync_time = ms(100);
+    cluster.servers[2].link_delay = ms(15);
+    cluster.run_for(ms(5));
     cluster.servers[0].sync_time = ms(100);
     cluster.act(0, |process| process.groups.transfer_leadership(GROUP, ServerId(1)));
     cluster.run_for(ms(10));

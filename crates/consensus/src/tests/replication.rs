@@ -67,7 +67,7 @@ fn a_write_settles_one_round_trip_after_it_commits() {
 }
 
 #[test]
-fn with_a_voter_down_a_write_waits_for_one_more_sync_and_no_more_round_trips() {
+fn with_a_voter_down_a_write_waits_for_two_more_syncs_and_one_more_round_trip() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.kill(2);
     cluster.write();
@@ -75,7 +75,7 @@ fn with_a_voter_down_a_write_waits_for_one_more_sync_and_no_more_round_trips() {
         cluster.run_for(ms(7));
         cluster.write()
     }));
-    assert_eq!(*times.select_nth_unstable(25).1, 4 * DELAY + 2 * SYNC);
+    assert_eq!(*times.select_nth_unstable(25).1, 6 * DELAY + 3 * SYNC);
 }
 
 #[test]

@@ -355,25 +355,84 @@ fn a_server_that_stops_in_good_order_will_not_wait_for_one_that_has_just_fallen_
     assert!(cluster.write() < GRACE);
 }
 
+/// Cuts off `server` after each number of milliseconds in turn, while an entry is on its way and
+/// `setting` keeps server 2 from getting it. It is then rolled back, with or without a power cut to the
+/// other holder, who may vouch for it and is then away. The cluster checks that no replica applies
+/// anything else in the entry's place. Returns how often the entry had been applied.
+fn roll_back_a_holder(server: usize, setting: fn(&mut Cluster)) -> usize {
+    let (holder, mut seen) = (1 - server, 0);
+    let formats = [FormatVersion::OLDEST, FormatVersion::NEWEST];
+    for (format, loses_power) in formats.into_iter().flat_map(|f| [(f, false), (f, true)]) {
+        for (delay_ms, urgency) in (0..14).zip([Urgency::Prompt, Urgency::Lazy].into_iter().cycle())
+        {
+            let mut cluster = Cluster::in_format(3, delay_ms, format).and_group(&[0, 1, 2]);
+            cluster.run_for(ms(1000));
+            setting(&mut cluster);
+            let old = cluster.servers[server].disk.clone();
+            let index = cluster.propose(0, GROUP, urgency).unwrap();
+            if delay_ms > 0 {
+                cluster.run_for(ms(delay_ms));
+            }
+            cluster.cuts.insert((0, 1));
+            cluster.run_for(ms(if loses_power { 0 } else { 20 }));
+            let is_seen = (0..2).any(|s| cluster.state(s, GROUP).unwrap().last_index == index);
+            seen += usize::from(is_seen);
+
+            cluster.kill(server);
+            if loses_power {
+                // Nothing that it had yet to sync is kept.
+                cluster.restart_with(holder, cluster.servers[holder].disk.clone());
+            }
+            cluster.cuts = [(holder, 2), (2, holder)].into();
+            cluster.restart_with(server, old);
+            cluster.wait_until("its disk is judged", |c| c.groups(server).is_admitted());
+            cluster.isolate(holder);
+            cluster.try_write(GROUP, 2 * GRACE);
+            for answering in [server, 2].into_iter().filter(|&s| is_seen && cluster.answers(s)) {
+                assert!(cluster.state(answering, GROUP).unwrap().last_index >= index);
+            }
+            cluster.cuts.clear();
+            cluster.write();
+            cluster.wait_until("all answer", |c| (0..3).all(|s| c.answers(s)));
+        }
+    }
+    seen
+}
+
+const LOSES_THE_ENTRY: fn(&mut Cluster) = |cluster| cluster.cuts.extend([(0, 2)]);
+const HAS_NO_LEASE: fn(&mut Cluster) = |cluster| {
+    cluster.cuts.insert((0, 2));
+    cluster.run_for(GRACE);
+};
+
 /// A leader sends an entry before its own log has it, so its follower knows of no position after that.
 #[test]
-#[should_panic(expected = "known issue L16")]
-fn known_issue_l16_what_a_search_has_seen_survives_a_rollback_although_it_had_not_settled() {
-    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
-    cluster.run_for(ms(1000));
-    let old = cluster.servers[0].disk.clone();
-    cluster.cuts.insert((0, 2));
-    let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
-    cluster.cuts.insert((0, 1));
-    cluster.ignores = Some(0);
-    cluster.run_for(ms(20));
-    assert!(cluster.answers(0) && cluster.state(0, GROUP).unwrap().last_index == index);
-    assert!(cluster.settled(GROUP) < index);
+fn what_a_search_has_seen_survives_a_rollback_of_the_leader_although_it_had_not_settled() {
+    roll_back_a_holder(0, LOSES_THE_ENTRY);
+    assert!(roll_back_a_holder(0, HAS_NO_LEASE) > 0, "the trial did too little");
+}
 
-    cluster.restart_with(0, old);
-    cluster.cuts.clear();
-    cluster.wait_until("it is vouched for", |c| c.groups(0).is_admitted());
-    cluster.isolate(1);
-    cluster.wait_until("it answers", |c| c.answers(0));
-    assert_eq!(cluster.state(0, GROUP).unwrap().last_index, index, "known issue L16");
+/// The leader has heard the follower's new position, but loses power before it has saved that.
+#[test]
+fn what_a_search_has_seen_survives_a_rollback_of_a_follower_although_it_had_not_settled() {
+    roll_back_a_holder(1, LOSES_THE_ENTRY);
+    assert!(roll_back_a_holder(1, HAS_NO_LEASE) > 0, "the trial did too little");
+}
+
+/// Were the entry committed with the promotion, the new voter would lack it and nobody would be its witness.
+#[test]
+fn no_entry_follows_the_promotion_of_a_third_voter_until_that_is_applied() {
+    let mut cluster = Cluster::with_group(3, &[0, 1]);
+    cluster.set_replicas(GROUP, &[0, 1, 2]);
+    cluster.wait_until("the learner has a replica", |c| c.state(2, GROUP).is_some());
+    cluster.servers[1].sync_time = ms(50);
+    let has_three_voters = |c: &Cluster| c.status(0).unwrap().replicas.iter().all(|r| r.voter);
+    let mut was_refused = false;
+    while !has_three_voters(&cluster) {
+        let taken = cluster.propose(0, GROUP, Urgency::Lazy);
+        cluster.run_for(ms(1));
+        was_refused = taken.is_err();
+    }
+    assert!(was_refused, "an entry was taken while the promotion was under way");
+    cluster.write();
 }

@@ -115,11 +115,16 @@ impl Group {
     fn ask_for_commit_witnesses(&self, effects: &mut Effects) {
         let Some(Leadership { commitment, .. }) = &self.leadership else { return };
         if commitment.sought > self.node.raft.raft_log.committed {
-            let request = GroupMessage::Witness(self.token_base() + commitment.sought);
-            // A voter that is behind may be short of room, and every sync takes some.
-            let holders = self.other_voters().filter(|&id| self.matched(id) >= commitment.sought);
-            holders.for_each(|to| self.send(to, request.clone(), effects));
+            let token = self.token_base() + commitment.sought;
+            self.ask_holders_to_witness(commitment.sought, token, effects);
         }
+    }
+
+    /// Asks the followers that have `index`. One that is behind may be short of room, and every sync
+    /// takes some.
+    pub(super) fn ask_holders_to_witness(&self, index: u64, token: u64, effects: &mut Effects) {
+        let holders = self.others().filter(|&id| self.matched(id) >= index);
+        holders.for_each(|to| self.send(to, GroupMessage::Witness(token), effects));
     }
 
     pub(super) fn handle_commit_witness(&mut self, from: MemberId, token: u64) {

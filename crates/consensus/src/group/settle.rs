@@ -188,7 +188,7 @@ impl Group {
         let Some(Leadership { settlement, .. }) = &self.leadership else { return };
         let Settlement { settled, sought, attested, .. } = settlement;
         if sought > settled {
-            self.broadcast(GroupMessage::Witness(*sought), effects);
+            self.ask_holders_to_witness(*sought, *sought, effects);
         }
         if sought > settled.max(attested) {
             let followers = self.others().filter_map(|id| self.membership.get(id));

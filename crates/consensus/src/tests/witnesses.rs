@@ -355,10 +355,9 @@ fn a_server_that_stops_in_good_order_will_not_wait_for_one_that_has_just_fallen_
     assert!(cluster.write() < GRACE);
 }
 
-/// Cuts off `server` after each number of milliseconds in turn, while an entry is on its way and
-/// `setting` keeps server 2 from getting it. It is then rolled back, with or without a power cut to the
-/// other holder, who may vouch for it and is then away. The cluster checks that no replica applies
-/// anything else in the entry's place. Returns how often the entry had been applied.
+/// Cuts the leader off at each moment in turn, while an entry is on its way and `setting` keeps server 2
+/// from getting it. Then `server` is rolled back, with or without a power cut to the entry's other holder,
+/// who may vouch for it and is then away for an election. Returns how often the entry had been applied.
 fn roll_back_a_holder(server: usize, setting: fn(&mut Cluster)) -> usize {
     let (holder, mut seen) = (1 - server, 0);
     let formats = [FormatVersion::OLDEST, FormatVersion::NEWEST];
@@ -387,13 +386,13 @@ fn roll_back_a_holder(server: usize, setting: fn(&mut Cluster)) -> usize {
             cluster.restart_with(server, old);
             cluster.wait_until("its disk is judged", |c| c.groups(server).is_admitted());
             cluster.isolate(holder);
-            cluster.try_write(GROUP, 2 * GRACE);
-            for answering in [server, 2].into_iter().filter(|&s| is_seen && cluster.answers(s)) {
-                assert!(cluster.state(answering, GROUP).unwrap().last_index >= index);
-            }
+            cluster.run_for(2 * GRACE);
             cluster.cuts.clear();
-            cluster.write();
+            cluster.run_for(2 * GRACE);
             cluster.wait_until("all answer", |c| (0..3).all(|s| c.answers(s)));
+            let has_it = |s| cluster.state(s, GROUP).unwrap().last_index == index;
+            assert!(!is_seen || (0..3).all(has_it), "what was seen at {delay_ms} ms is gone");
+            cluster.write();
         }
     }
     seen

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{ClusterSettings, MetadataCommand, Settings};
-use trellis_node::{Config, Input, Reply, Request, WriteOutcome};
+use trellis_node::{Config, Input, Reply, Request, RequestId, WriteOutcome};
 use trellis_types::ServerId;
 
 use crate::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
@@ -297,4 +297,45 @@ fn a_forgotten_revive_does_not_shorten_the_wait_after_a_witness_has_lost_its_dis
     assert_eq!(awaited(&cluster), [ServerId(5)]);
     cluster.start("f", config("f"), of_f);
     cluster.until("it waits no longer", |cluster| awaited(cluster).is_empty());
+}
+
+/// A change to the metadata takes effect as soon as it is committed. One of its two holders is cut off at
+/// each moment in turn and is rolled back. The other may vouch for it, and is then away.
+#[test]
+fn a_collection_that_a_server_has_listed_survives_a_rollback_although_it_was_not_acknowledged() {
+    let lists = |cluster: &Cluster, address: &str| {
+        let mut collections = cluster.metadata(address).collections.values();
+        collections.any(|collection| collection.name == settings().name)
+    };
+    let both_ways = |one, other| [(one, other), (other, one)];
+    let mut listed = 0;
+    for [old, holder, third] in [["a", "b", "c"], ["b", "c", "a"], ["c", "a", "b"]] {
+        for steps in 0..8 {
+            let mut cluster = Cluster::of(&["a", "b", "c"]);
+            cluster.run_for(3);
+            cluster.cuts = [both_ways(third, old), both_ways(third, holder)].concat();
+            cluster.run_for(3);
+            let image = cluster.hosts[old].disk.image();
+            cluster.give(old, Input::Request(RequestId(0), Request::Create(settings())));
+            (0..steps).for_each(|_| cluster.step());
+            cluster.cuts.push((old, holder));
+            (0..5).for_each(|_| cluster.step());
+            let was_listed = lists(&cluster, old) || lists(&cluster, holder);
+            listed += usize::from(was_listed);
+
+            cluster.kill(old);
+            cluster.cuts = both_ways(third, holder).into();
+            cluster.start(old, config(old), Arc::new(image));
+            (0..15).for_each(|_| cluster.step());
+            cluster.cuts.extend(both_ways(old, holder));
+            cluster.run_for(5);
+            cluster.cuts.clear();
+            cluster.run_for(20);
+            for address in [old, holder, third] {
+                assert!(!was_listed || lists(&cluster, address), "{old} after {steps} steps");
+                assert_eq!(cluster.warnings(address), [""; 0]);
+            }
+        }
+    }
+    assert!(listed > 0, "the trial did too little");
 }

@@ -101,7 +101,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-L13-unknown-outcomes.md](bug-L13-unknown-outcomes.md): unknown outcomes that were reported as failures.
 - [bug-L14-no-survivor.md](bug-L14-no-survivor.md): a group with no surviving replica could not be revived.
 - [bug-L15-matching-counts.md](bug-L15-matching-counts.md): a revived partition took another history for its own.
-- [bug-L16-unsettled-entry.md](bug-L16-unsettled-entry.md) (open): a rollback can undo a write that a search has seen, if it was never acknowledged.
+- [bug-L16-unsettled-entry.md](bug-L16-unsettled-entry.md): a rollback could undo a write that a search had seen, if it was never acknowledged.
 - [bug-W1-unsettled-outbox.md](bug-W1-unsettled-outbox.md): outbox messages left before their entry had settled.
 - [bug-W2-large-coordinates.md](bug-W2-large-coordinates.md): a large coordinate, or only tiny ones, hid saved vectors.
 - [bug-W3-deadline.md](bug-W3-deadline.md): hard searches missed the default deadline (open).

@@ -44,9 +44,10 @@ ends, and for up to a second a restarted voter backs nobody who is behind a vote
 The first version waited for the voters of its checkpoint, of which some had since been removed. When the second was over two
 stood at once and split the vote, so a few seeds in some thousands had no leader by the end of the grace.
 
-The guard cannot save such an entry if its other holder stays away for that second. Seed 2168 of `a_volume_that_goes_back_and_forth_…` shows this: a leader is
+The guard could not save such an entry if its other holder stays away for that second. Seed 2168 of `a_volume_that_goes_back_and_forth_…` shows this: a leader is
 rolled back in the instant in which it commits, before anyone has heard of that step. No saved write is lost, but a search may have seen
-the entry. That is [L16](bug-L16-unsettled-entry.md).
+the entry. That was [L16](bug-L16-unsettled-entry.md). Since its fix a committed entry has witnesses too, and the guard matters only for what an
+older build committed.
 
 ## A copy is known for a copy
 The time-out was at first the only rule, and the audit's `old-unwitnessed` fault showed its price. One replica is down, a

@@ -8,6 +8,7 @@
 //! - **Read leases** (`lease`) let every replica answer searches without asking anyone. In return
 //!   a write is acknowledged only once it is *settled*: applied by every replica that may answer.
 //! - **Witnesses** (`witness`, `witness_set`, `proxy`) notice a server that comes back with an old disk.
+//!   An entry that some voter lacks is committed only once it has witnesses.
 //! - **Shared heartbeats** (`peers`): one packet for each pair of servers, whatever the number of
 //!   groups, which also tells every server who leads each group and who may answer for it.
 //! - **Peer latency** (`peer_latency`): a member that is much slower than a majority gets no grants

@@ -90,7 +90,7 @@ pub enum Urgency {
 pub enum NotTaken {
     #[error("this server does not lead the group")]
     NotLeader,
-    #[error("the group is changing its leader, or has too much waiting to commit")]
+    #[error("the group is changing its leader or voters, or has too much waiting to commit")]
     Busy,
     #[error("the group has been closed")]
     Closed,

@@ -5,7 +5,8 @@
 //! unnoticed. So such an entry also waits for **witnesses**: the leader saves how far its
 //! followers' logs have got, and enough followers save how far the leader's has. An **outside
 //! witness**, a server outside the group, saves these positions too, since the old disk may come
-//! back while the only other server that has the entry is down.
+//! back while the only other server that has the entry is down. `commit` has sought witnesses
+//! already, but those did not save that the entry is committed, and included none from outside.
 //!
 //! Here a *report* is a member's `LeaseReport`, which says how far it and the holders of its grants
 //! have applied. A *batch* is one write of the log file that all of a server's groups share, and a

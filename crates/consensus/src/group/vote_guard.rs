@@ -1,10 +1,10 @@
 //! The first election after a restart, in which the longest log must win.
 //!
-//! Witnesses protect only entries that have settled. A rolled-back disk may lack just one entry
-//! that is committed but not settled, and that others have already acted on. Raft would let its
-//! server elect a replica that never had that entry, even while a replica that has the entry is up.
-//! So a restarted voter first hears from every voter that is up, and votes for no candidate whose
-//! log is behind any of theirs.
+//! A leader of an older build commits entries that have no witnesses. A rolled-back disk may lack
+//! just one such entry, which others have already acted on. Raft would let its server elect a
+//! replica that never had that entry, even while a replica that has the entry is up. So a restarted
+//! voter first hears from every voter that is up, and votes for no candidate whose log is behind
+//! any of theirs.
 
 use std::collections::BTreeSet;
 

@@ -48,6 +48,9 @@ Each fails without its part of the fix. Two tests described the old rule, and we
 | `with_a_voter_down_a_write_waits_for_one_more_sync_and_no_more_round_trips` | It asserts the new cost, as exactly. |
 | `an_entry_is_seen_to_settle_while_the_leadership_is_being_handed_over` | A slow link, and not a slow disk, makes one voter the last to apply. The checks and their times are the same. |
 
+With the fix, seeds 2000 to 2999 of the random tests in `consensus` passed, as did seeds 50,000 to 51,499 of those that roll a volume back, and 600 fresh
+seeds of the simulator. Its first 40 seeds no longer catch the planted bug `follower-acks-early`, so that patch now names the test of a follower's rollback.
+
 ## Cost
 These are in virtual time, with 1 ms for a message and 2 ms for a sync. Nothing was measured on real servers.
 

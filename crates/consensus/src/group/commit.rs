@@ -41,6 +41,10 @@ impl Commitment {
     pub fn awaits_sync(&self) -> bool {
         !self.saving.is_empty()
     }
+
+    pub fn waits_for_own_disk(&self) -> bool {
+        self.behind_ticks > 0
+    }
 }
 
 impl Group {

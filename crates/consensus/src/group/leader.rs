@@ -258,9 +258,13 @@ impl Group {
             eligible(id.server) && is_prompt && self.keeps_up(self.matched(id))
         };
         // The successor must have applied the last change of membership. Otherwise Raft would not
-        // let it stand, and proposals would be refused until the transfer was abandoned.
-        let may_stand =
-            |&id: &MemberId| self.leases.applied_by(id) >= self.node.raft.pending_conf_index;
+        // let it stand, and proposals would be refused until the transfer was abandoned. But a change
+        // that waits for this leader's disk may never be committed, and does not hinder a candidate.
+        let mut needed = self.node.raft.pending_conf_index;
+        if leadership.commitment.waits_for_own_disk() {
+            needed = needed.min(self.node.raft.raft_log.committed);
+        }
+        let may_stand = |&id: &MemberId| self.leases.applied_by(id) >= needed;
         let candidates = self.membership.new_voters().filter(fit).filter(may_stand);
         let successor = candidates.max_by_key(|&id| self.matched(id));
         if let (Some(successor), None) = (successor, self.node.raft.lead_transferee) {

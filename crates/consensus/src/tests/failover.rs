@@ -328,6 +328,17 @@ fn a_leader_whose_disk_has_stopped_hands_over_although_its_followers_have_nearly
     }
 }
 
+/// The change cannot be committed without the leader's disk, so no successor will have applied it.
+#[test]
+fn a_leader_whose_disk_has_stopped_hands_over_although_a_change_of_membership_is_under_way() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.act(2, |process| process.groups.set_disk_full(true));
+    cluster.run_for(GRACE);
+    cluster.servers[0].sync_time = ms(60_000);
+    cluster.set_replicas(GROUP, &[0, 1, 3]);
+    assert!(cluster.try_write(GROUP, 3 * GRACE).is_some());
+}
+
 #[test]
 fn a_disk_that_is_nearly_full_stalls_no_write_when_it_stops() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);

@@ -514,3 +514,35 @@ fn a_paused_author_of_a_proxy_wakes_to_late_packets_and_never_forks_the_log() {
     println!("{by_proxy} went on by proxy");
     assert!(by_proxy > 0, "the trial did too little");
 }
+
+/// The other trials end with every voter up, when a commit needs no witness.
+#[test]
+fn groups_go_on_committing_when_a_server_or_its_disk_stops_for_good_amid_swaps_and_late_packets() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let mut trial = Trial::new(seed);
+        trial.has_read_replicas = trial.cluster.rng.random();
+        trial.recover();
+        trial.load(50);
+        trial.cluster.mishaps = trial.cluster.rng.random_range(0.0..0.1);
+        for server in 0..SERVERS {
+            trial.cluster.servers[server].sync_time = ms(trial.cluster.rng.random_range(1..40));
+        }
+        if seed % 4 > 0 {
+            trial.begin_swap();
+        }
+        let steps = trial.cluster.rng.random_range(0..10);
+        trial.load(steps);
+        let victim = trial.cluster.rng.random_range(0..SERVERS);
+        match seed % 3 {
+            0 => trial.cluster.kill(victim),
+            1 => trial.cluster.servers[victim].sync_time = ms(1_000_000),
+            _ => trial.cluster.cuts.extend((0..SERVERS).map(|from| (from, victim))),
+        }
+        trial.load(50);
+        trial.cluster.mishaps = 0.0;
+        for group in GROUPS {
+            trial.cluster.try_write(group, ms(10_000)).expect("the group takes writes");
+        }
+    }
+}

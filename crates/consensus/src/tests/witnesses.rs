@@ -6,8 +6,9 @@ use std::time::Duration;
 use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
-use super::cluster::{Cluster, GROUP, ids, ms};
+use super::cluster::{Cluster, DELAY, GROUP, SYNC, ids, ms};
 use super::host::Disk;
+use crate::wire::{GroupMessage, MAX_COUNTER, Packet};
 use crate::{RequiredWitnesses, Urgency};
 
 const GRACE: Duration = ms(2000);
@@ -434,4 +435,44 @@ fn no_entry_follows_the_promotion_of_a_third_voter_until_that_is_applied() {
     }
     assert!(was_refused, "an entry was taken while the promotion was under way");
     cluster.write();
+}
+
+/// After a rollback, one leader may give an index to a second entry. The reply is renumbered to match that.
+#[test]
+fn a_witness_of_an_earlier_term_commits_nothing() {
+    for is_same_term in [true, false] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.kill(2);
+        cluster.write();
+        cluster.wiretap = Some(Vec::new());
+        let first = cluster.propose(0, GROUP, Urgency::Lazy).unwrap();
+        cluster.run_for(ms(50));
+        let tapped = cluster.wiretap.take().unwrap();
+
+        for leader in [1, 0].into_iter().filter(|_| !is_same_term) {
+            let to = ServerId(leader as u32);
+            cluster.act(1 - leader, |process| process.groups.transfer_leadership(GROUP, to));
+            cluster.wait_until("it leads", |c| c.leaders(GROUP) == [leader]);
+            cluster.run_for(GRACE);
+        }
+        let second = cluster.propose(0, GROUP, Urgency::Lazy).unwrap();
+        cluster.run_for(2 * DELAY + SYNC);
+        cluster.cuts.insert((0, 1));
+        cluster.servers[1].sync_time = LONG;
+        cluster.run_for(ms(20));
+        let is_applied = |c: &Cluster| c.state(0, GROUP).unwrap().last_index == second;
+        assert!(!is_applied(&cluster));
+
+        for (from, to, bytes) in tapped {
+            let mut packet: Packet = postcard::from_bytes(&bytes).unwrap();
+            for envelope in &mut packet.envelopes {
+                if let GroupMessage::Witnessed(token @ MAX_COUNTER..) = &mut envelope.message {
+                    *token += second - first;
+                }
+            }
+            cluster.transmit(from, to, postcard::to_stdvec(&packet).unwrap());
+        }
+        cluster.run_for(ms(20));
+        assert_eq!(is_applied(&cluster), is_same_term);
+    }
 }

@@ -476,3 +476,17 @@ fn a_witness_of_an_earlier_term_commits_nothing() {
         assert_eq!(is_applied(&cluster), is_same_term);
     }
 }
+
+#[test]
+fn an_entry_is_committed_although_the_request_for_its_witness_is_lost_and_no_other_follows() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.kill(2);
+    cluster.write();
+    let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+    cluster.cuts.insert((0, 1));
+    cluster.run_for(ms(20));
+    assert!(cluster.state(0, GROUP).unwrap().last_index < index);
+    cluster.cuts.clear();
+    cluster.run_for(ms(120));
+    assert!(cluster.settled(GROUP) >= index);
+}

@@ -51,13 +51,24 @@ Each fails without its part of the fix. Two tests described the old rule, and we
 With the fix, seeds 2000 to 2999 of the random tests in `consensus` passed, as did seeds 50,000 to 51,499 of those that roll a volume back, and 600 fresh
 seeds of the simulator. Its first 40 seeds no longer catch the planted bug `follower-acks-early`, so that patch now names the test of a follower's rollback.
 
+## Trying to break it
+**One new bug.** A leader whose disk had stopped, beside a follower with a nearly full disk, never handed over once it had proposed a change of
+membership. It waited for a successor to apply that change, which could no longer be committed. It now asks only that the successor has applied what is
+committed. The test is `a_leader_whose_disk_has_stopped_hands_over_although_a_change_of_membership_is_under_way`.
+
+Three more tests found nothing: a witness's reply from an earlier term, a lost request for a witness, and a server or disk that stops for good in the
+middle of a swap (1,500 seeds). Nor did twelve parts of the audit, among them the upgrade from e9ff9b4 and those with hung disks, rollbacks and revivals.
+Real servers also lost no write while a cluster grew from one to three, or was upgraded with one of three dead.
+
 ## Cost
-These are in virtual time, with 1 ms for a message and 2 ms for a sync. Nothing was measured on real servers.
+These are in virtual time, with 1 ms for a message and 2 ms for a sync.
 
 - **With all voters up** an entry takes as many messages and syncs as before. But its commit waits for the slowest of three disks, where it used to wait for the
   second, so that wait no longer overlaps the round trip that settles it. If a tick comes meanwhile, witnesses are sought too.
 - **With a voter down, behind or without a lease,** each entry takes one more round trip and one more sync on two servers: 12 ms where it took 8.
-  So does a new leader's first entry.
+  So does a new leader's first entry. On real servers and a busy host, a write then took about 4 ms longer.
+- Slow disks feel that sync. If the leader's syncs begin to take 0.6 s, the slowest write takes 2.2 s, where it took 1.2 s. At 0.7 s it takes 2.1 s,
+  as it did. If all three disks take 0.25 s or more, about a sixth fewer writes are saved.
 - When a voter fails, the entry that is under way is committed up to 0.1 s later. Writes resume as soon as before, since they wait for its lease.
 - The metadata, like a partition, now waits for a leader with a stalled disk to be replaced.
 - A group of two voters holds back entries for a round trip and a sync at each change of membership.

@@ -327,3 +327,77 @@ fn move_under_way(zones: &str) -> (Cluster, PartitionId) {
     cluster.apply(MetadataCommand::Place { group, from, to }).unwrap();
     (cluster, group)
 }
+
+/// Servers die, slow down, return and are drained between the planner's steps, with little memory or much.
+#[test]
+fn moves_end_and_keep_the_spread_whatever_happens_to_their_servers() {
+    for seed in 0..2000u64 {
+        let mut state = seed;
+        let mut below = |limit: usize| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (state >> 33) as usize % limit
+        };
+        let mut cluster = Cluster::in_zones("abc");
+        cluster.import("photos", 1 + below(4) as u32);
+        cluster.replica_bytes = [0, 0, 200 << 20, 400 << 20][below(4)];
+        cluster.admit(&String::from_iter((0..=below(4)).map(|_| ['a', 'b', 'c', 'd'][below(4)])));
+        for _ in 0..12 {
+            cluster.is_copying = below(2) == 0;
+            cluster.step_checking_spread(seed);
+            let servers = Vec::from_iter(cluster.metadata().servers.keys().copied());
+            let server = servers[below(servers.len())];
+            match below(12) {
+                0 => _ = cluster.down.insert(server, REBUILD_AFTER),
+                1 => _ = cluster.down.insert(server, Duration::from_secs(1)),
+                2 => _ = cluster.catching_up.insert(server),
+                3 => _ = cluster.apply(MetadataCommand::Drain(server)),
+                4 => _ = (cluster.down.remove(&server), cluster.catching_up.remove(&server)),
+                _ => {}
+            }
+        }
+        for is_copying in [true, false] {
+            cluster.is_copying = is_copying;
+            let ends = (0..100).any(|_| !cluster.step_checking_spread(seed));
+            assert!(ends, "seed {seed}: the moves never end");
+        }
+        // Drains end once only draining servers are unwell.
+        let draining = cluster.metadata().draining.clone();
+        cluster.down.retain(|server, _| draining.contains(server));
+        cluster.catching_up.retain(|server| draining.contains(server));
+        cluster.replica_bytes = 0;
+        assert!((0..100).any(|_| !cluster.step_checking_spread(seed)), "seed {seed}");
+        let metadata = cluster.metadata();
+        let staying = Vec::from_iter(metadata.staying_servers());
+        let is_unwell =
+            |s: &&ServerId| cluster.down.contains_key(s) || cluster.catching_up.contains(s);
+        let are_well = |&id| metadata.voters(id).iter().filter(is_unwell).count() < 2;
+        if metadata.spread(&staying) == 3 && metadata.partitions.keys().all(are_well) {
+            let left = metadata.draining.iter().map(|&server| metadata.replicas_on(server));
+            assert_eq!(left.sum::<usize>(), 0, "seed {seed}: a drain has stalled");
+        }
+    }
+}
+
+impl Cluster {
+    /// Follows one plan, and says whether it changed a placement. Only a dead voter may be replaced
+    /// at the cost of a zone.
+    fn step_checking_spread(&mut self, seed: u64) -> bool {
+        if self.metadata().target_placement.is_none()
+            && balance::sharers(self.metadata(), self).is_some()
+        {
+            self.aim();
+        }
+        let plan = self.plan();
+        for command in plan.clone() {
+            if let MetadataCommand::Place { group, from, to } = &command
+                && *group != METADATA_GROUP
+                && self.metadata().spread(&to[..3]) < self.metadata().spread(&from[..3])
+            {
+                let dropped = from.iter().find(|server| !to.contains(server)).unwrap();
+                assert_eq!(self.down.get(dropped), Some(&REBUILD_AFTER), "seed {seed}");
+            }
+            _ = self.apply(command);
+        }
+        !plan.is_empty()
+    }
+}

@@ -12,4 +12,9 @@ replace it, but not the receiver. The repair or the drain then picks such a serv
 **Tests.** `a_move_gives_way_to_the_replacement_of_a_voter_in_another_zone`, for a dead voter, a dead and draining one, and a slow and draining one, during
 and after the copy. `a_moves_receiver_replaces_a_dead_voter_of_another_zone_if_no_other_server_can` shows what has not changed.
 
+**Trying to break it.** `moves_end_and_keep_the_spread_whatever_happens_to_their_servers` has servers die, slow down, return and be drained between the planner's steps,
+over random zones and sizes. In 50,000 seeds the planner never went round in circles, and only a dead voter was replaced at the cost of a zone. But 342 drains stalled, all of those
+that we read by an older fault: a move waited for a receiver that had been drained for being too slow to finish its copy. Such a move is now undone, unless a voter is down, since a repair may
+choose a draining server on purpose. No seed stalls now. This was tried on the planner alone, and not on real servers.
+
 **Cost.** The undone move's copy is made again later. Until the replacement has been copied the partition has two replicas that serve, where it could have had three in two zones.

@@ -11,6 +11,8 @@ at once. It gets the same answer as before.
 
 **Tests.** `searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes` and `searches_with_no_time_left_do_not_have_a_busy_server_refuse_writes`.
 
+By reading, such a search still counts if it is admitted and then shed by another thread or server. Each of those has cost real work.
+
 **What is left.** CPU is still not shared out between keys. One that really overloads a server has others' searches and writes refused, as
 [the guide](../docs/operations.md#limits) says. On a server that is over half busy, searches that allow a millisecond or so still count, and so does the
 tail of a large burst. Leaving those out would stop writes from being shed when such searches really overload a server. A cure needs queues and shares

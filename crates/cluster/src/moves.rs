@@ -50,7 +50,10 @@ fn surplus(
         return Some(receiver);
     }
     if !health.serves(receiver, group) {
-        return match can_receive(health, receiver) {
+        // A server may be drained for being too slow to finish its copy. Only a repair waits for it.
+        let is_given_up = metadata.draining.contains(&receiver)
+            && voters.iter().all(|&server| health.down_for(server).is_none());
+        return match can_receive(health, receiver) && !is_given_up {
             true => replaceable.find(|&server| is_gone(metadata, health, server, rebuild_after)),
             false => Some(receiver),
         };

@@ -6,6 +6,8 @@
 //!
 //! While lengths keep growing, every write is held. A server that was late for one is therefore
 //! *excused* for a while: it is still told of each list, but like a dead one it is not waited for.
+//! It would get the list from the others, so excuses count only while half of the servers that have no
+//! replica are still waited for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -79,7 +81,11 @@ impl ListReceipts {
                 awaited.demand_again_at = cx.now + DEMAND_AGAIN_AFTER;
             }
             told.extend(is_new.then_some(id));
-            let needed = || cx.liveness.live_peers().filter(|id| !self.excused.contains_key(id));
+            let is_excused = |server: &ServerId| self.excused.contains_key(server);
+            let voters = cx.metadata.voters(id);
+            let outsiders = || cx.liveness.live_peers().filter(|server| !voters.contains(server));
+            let needs_all = 2 * outsiders().filter(is_excused).count() > outsiders().count();
+            let needed = || cx.liveness.live_peers().filter(|id| needs_all || !is_excused(id));
             let late_at = cx.now + LATE_AFTER;
             let timed =
                 awaited.timed.get_or_insert(Timed { index, late_at, late: BTreeSet::new() });

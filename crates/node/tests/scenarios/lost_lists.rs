@@ -469,6 +469,37 @@ fn a_slow_server_without_a_replica_does_not_hold_up_every_long_vector() {
     }
 }
 
+/// The first of the two cuts makes all the others late, though none of them is slow.
+#[test]
+fn a_vector_that_is_saved_during_a_second_short_cut_is_known_after_all_replicas_die() {
+    for others in [&["d"][..], &["d", "e"], &["d", "e", "f"]] {
+        let (mut cluster, collection) = cluster_with(others);
+        for size in [5, 9] {
+            cluster.run_for(2);
+            split(&mut cluster, &["a", "b", "c"], others);
+            let write = begin(&mut cluster, collection, sized(size));
+            let end = cluster.now + Duration::from_millis(300);
+            cluster.until("the cut ends", |c| c.now >= end || c.replies.contains_key(&write));
+            cluster.cuts.clear();
+            if size == 9 {
+                die_once_saved(&mut cluster, write);
+            }
+        }
+        assert!(others.iter().all(|at| longest(&cluster, at, collection) == Some(9.0)));
+    }
+}
+
+#[test]
+fn a_server_that_was_not_waited_for_gets_the_list_from_one_that_was() {
+    let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
+    split(&mut cluster, &["a", "b", "c"], &["d"]);
+    save(&mut cluster, collection, 5.0);
+    let write = begin(&mut cluster, collection, sized(9));
+    die_once_saved(&mut cluster, write);
+    cluster.run_for(2);
+    assert_eq!(longest(&cluster, "d", collection), Some(9.0));
+}
+
 #[test]
 fn a_held_write_is_finished_and_listed_whichever_replica_dies_during_the_hold() {
     for dying in ["a", "b", "c"] {

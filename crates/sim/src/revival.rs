@@ -540,11 +540,20 @@ mod tests {
     }
 
     fn start_growing(seed: u64, partitions_at_first: usize, min_writes: u64) -> World {
+        start_growing_on(5, seed, partitions_at_first, min_writes)
+    }
+
+    fn start_growing_on(
+        servers: usize,
+        seed: u64,
+        partitions_at_first: usize,
+        min_writes: u64,
+    ) -> World {
         let mut rng = SeededRng::new(seed);
         let drawn = Scenario::draw(seed, &mut rng);
         let magnification = if partitions_at_first > 1 { 12 } else { 4 };
         let scenario = Scenario {
-            servers: 5,
+            servers,
             partitions: partitions_at_first,
             schema: Schema { metric: Metric::L2, ..drawn.schema },
             imported: 150,
@@ -728,6 +737,74 @@ mod tests {
         (1000..1012).into_par_iter().chain([2778]).for_each(|seed| {
             revive_amid_growth(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
         });
+    }
+
+    fn generation_in_metadata(world: &World, machine: usize) -> Option<u32> {
+        let collection = &world.api_view(machine)?.metadata.collections[&world.workload.collection];
+        Some(collection.layout.as_ref()?.version.generation)
+    }
+
+    /// Looks every millisecond, for so many seconds.
+    fn comes_about(world: &mut World, seconds: u32, is_so: impl Fn(&World) -> bool) -> bool {
+        (0..1000 * seconds).any(|_| {
+            world.run_for(Duration::from_millis(1));
+            is_so(world)
+        })
+    }
+
+    /// The last of three servers just misses the beginning of a generation, and returns over a bad
+    /// network. The other disks are lost once one of its logs has the generation, and its metadata has
+    /// not. Returns `None` unless the metadata then lacks it for good.
+    fn lose_a_generation(seed: u64, partitions: usize) -> Option<World> {
+        let [mut rehearsal, mut world] =
+            [(); 2].map(|()| start_growing_on(3, seed, partitions, 10));
+        let has_begun = |w: &World| (0..3).any(|at| generation_in_metadata(w, at) == Some(1));
+        rehearsal.start_clients();
+        comes_about(&mut rehearsal, 10, has_begun).then_some(())?;
+        world.start_clients();
+        world.run_for(rehearsal.now().checked_sub(world.now() + Duration::from_millis(40))?);
+        world.network.cuts.extend([(0, 2), (1, 2)]);
+        world.run_for(Duration::from_millis(300));
+        world.crash(2);
+        world.network.cuts.clear();
+        world.workload.is_running = false;
+        world.run_for(Duration::from_secs(2 + seed % 4));
+
+        world.network.noise = 0.3;
+        world.start(2).unwrap();
+        let is_ahead = |world: &World| {
+            let view = &world.machines[2].process.as_ref().unwrap().view;
+            let collection = view.collections.get(&world.workload.collection);
+            let mut logs = collection.into_iter().flat_map(|open| open.local.values());
+            generation_in_metadata(world, 2) == Some(0) && logs.any(|log| log.read().generation > 0)
+        };
+        comes_about(&mut world, 2, is_ahead).then_some(())?;
+        world.network.noise = 0.0;
+        restart_reviving(&mut world, &[0, 1], None);
+        (generation_in_metadata(&world, 2) == Some(0)).then_some(world)
+    }
+
+    #[test]
+    fn a_collection_can_be_read_in_full_if_a_log_has_a_generation_that_the_metadata_has_lost() {
+        let read = |seed| {
+            let world = &mut lose_a_generation(seed, [3, 0][seed as usize % 2])?;
+            let missable = Some((Time::ZERO, world.now()));
+            let found = wait_until_whole(world).and_then(|_| read_back(world, missable));
+            let found = found.unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+            let metric = world.scenario.schema.metric;
+            for (id, query) in &found {
+                let Answer { hits, partial, .. } = search(world, query.clone(), 3);
+                let is_stored = |hit: &EngineHit| {
+                    found.get(&hit.id).is_some_and(|vector| is_at(metric, query, vector, hit))
+                };
+                assert!(hits.iter().all(is_stored), "seed {seed}");
+                assert!(partial || hits.iter().any(|hit| hit.id == *id), "seed {seed}");
+            }
+            assert_eq!(write_and_check(world).unwrap(), Revived::ReadOnly, "seed {seed}");
+            Some(())
+        };
+        let reached = (0..96).into_par_iter().filter_map(read).count();
+        assert!(reached > 0, "the trial did too little");
     }
 
     #[test]

@@ -123,12 +123,19 @@ impl PendingItem {
     /// Asks for the vector that a get has located. The vector of a given version never changes, so
     /// the replica that answers needs no lease.
     pub fn fetch(&mut self, cx: &mut WriteContext, number: u64, dir_entry: DirectoryEntry) {
-        // A server that is a generation behind may not know the cell. The get will soon be retried.
-        let cell = dir_entry.address.cell;
-        let Some(&partition) = self.layout.owners.get(cell.0 as usize) else { return };
-        self.awaited = partition;
-        if let Some(server) = cx.topology.leader(partition) {
-            cx.send(server, ReplicaMessage::Fetch { partition, number, id: self.id, dir_entry });
+        // A server that is a generation behind may not know the cell, and retries the get. If that does
+        // not help it asks every partition, since a revival may have lost the generation for good.
+        let partitions = match self.layout.owners.get(dir_entry.address.cell.0 as usize) {
+            Some(owner) => std::slice::from_ref(owner),
+            None if self.timeouts > 0 => &self.layout.partitions,
+            None => return,
+        };
+        for &partition in partitions {
+            self.awaited = partition;
+            let fetch = ReplicaMessage::Fetch { partition, number, id: self.id, dir_entry };
+            if let Some(server) = cx.topology.leader(partition) {
+                cx.send(server, fetch);
+            }
         }
     }
 

@@ -26,6 +26,9 @@ use crate::state::{PartitionCommand, PartitionState, Position, Seal};
 /// How often a question to another partition is repeated until it is answered.
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+/// How long the layout may take to reach a generation that some log has. After that the metadata is
+/// taken to have lost it in a revival of its own.
+const AWAIT_GENERATION: Duration = Duration::from_secs(10);
 
 /// A message between the leaders of two partitions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +66,8 @@ pub(crate) struct Custodian {
     revivals: u32,
     /// The partitions that have acted on nothing that this one lacks.
     agreed: BTreeSet<PartitionId>,
+    /// The latest generation that any log is known to have, and since when.
+    latest_generation: (u32, Moment),
     /// Whether it has been proposed to resume or to seal.
     has_decided: bool,
     is_sealing: bool,
@@ -81,6 +86,7 @@ impl Custodian {
             proposals: Proposals::default(),
             revivals,
             agreed: BTreeSet::new(),
+            latest_generation: (0, cx.now),
             has_decided: false,
             is_sealing: false,
             ask_at: Moment::ZERO,
@@ -110,9 +116,12 @@ impl Custodian {
             }
             // With an outdated generation, this server may not know of every partition to ask. An
             // earlier phase has them all, and a revived metadata stays there until this one resumes.
-            RevivalMessage::Compared { revivals, position }
-                if revivals != self.revivals
-                    || position.layout_version.generation > state.layout.version.generation => {}
+            RevivalMessage::Compared { position, .. }
+                if position.layout_version.generation > state.layout.version.generation =>
+            {
+                self.hear_of_generation(position.layout_version.generation, cx.now)
+            }
+            RevivalMessage::Compared { revivals, .. } if revivals != self.revivals => {}
             RevivalMessage::Compared { position, .. }
                 if position.is_sealed || state.is_behind(from, &position) =>
             {
@@ -183,9 +192,13 @@ impl Custodian {
         let (partition, revivals) = (state.partition, self.revivals);
         let is_awaited = |other: &_| *other != partition && !self.agreed.contains(other);
         let awaited: Vec<_> = state.layout.partitions.iter().copied().filter(is_awaited).collect();
-        if self.is_lost() || state.is_behind_layout() {
+        self.hear_of_generation(state.layout_version().generation, cx.now);
+        let (generation, since) = self.latest_generation;
+        let lacks_generation = generation > state.layout.version.generation;
+        let is_generation_lost = lacks_generation && cx.now - since >= AWAIT_GENERATION;
+        if self.is_lost() || state.is_behind_layout() || is_generation_lost {
             self.seal(state);
-        } else if awaited.is_empty() {
+        } else if awaited.is_empty() && !lacks_generation {
             tracing::info!(%partition, "the revived partition agrees with the others, and resumes");
             self.has_decided = true;
             self.proposals.push(PartitionCommand::Resume { revivals });
@@ -201,6 +214,12 @@ impl Custodian {
             for other in awaited {
                 RevivalMessage::Compare { revivals }.send(cx, partition, other);
             }
+        }
+    }
+
+    fn hear_of_generation(&mut self, generation: u32, now: Moment) {
+        if generation > self.latest_generation.0 {
+            self.latest_generation = (generation, now);
         }
     }
 

@@ -172,7 +172,9 @@ impl Relisting {
         let mut rest = rest.iter().copied().filter(is_wanted);
         let records = rest.by_ref().take(PAGE_IDS).collect();
         let next = rest.next().map(|(id, _)| id);
-        let misplaced_since = state.misplaced_since(state.partition);
+        // No router leads to the cells of a generation that the metadata has lost.
+        let is_ahead = state.layout_version().generation > state.layout.version.generation;
+        let misplaced_since = is_ahead.then_some(0).or(state.misplaced_since(state.partition));
         Some(RecordPage { records, next, is_lost: state.is_lost(), misplaced_since })
     }
 

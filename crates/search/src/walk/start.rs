@@ -80,9 +80,14 @@ impl Walk<'_> {
         }
         for partition in replicas.partitions() {
             let Some(is_done @ false) = self.baton.misplaced.get_mut(&partition) else { continue };
+            let index = replicas.get(partition).expect("a leased replica");
+            // This server cannot look through the cells of a generation that it has not loaded.
+            if index.generation > layout.version.generation {
+                continue;
+            }
             *is_done = true;
             self.mark_searched(partition);
-            let mut cells = replicas.get(partition).expect("a leased replica").graph.cells();
+            let mut cells = index.graph.cells();
             cells.retain(|&cell| {
                 self.local_graph.slabs(cell).iter().any(|slab| slab.counts().live() > 0)
             });

@@ -78,8 +78,18 @@ It now sends each awaited address a cookie, and knows the one that comes back. T
 full to save the metadata, and exited when that one called after a restart. A lone server now welcomes nobody until the metadata is saved. No drain
 leaves fewer than three servers, so a cluster never becomes lone again.
 
-The tests are in `node/tests/scenarios/lone_disks.rs`. A lone disk that admits a new or emptied server before the others return is no longer
-lone, and these guards end there.
+The tests are in `node/tests/scenarios/lone_disks.rs`. A client cannot stop such a server, since it knows only the cluster's id, which is the same.
+
+**If it admits new servers** before the others return, it is no longer lone, and gives out ids that they have used. They used to adopt its metadata if that had
+the higher version, with whatever it had created and dropped, and their own cluster never came back. Between two revivals no id is given out twice. So a server now refuses a version in which a counter of ids has gone back,
+or an id has another meaning, and ignores its sender until that restarts (`Metadata::cannot_lead_to`). The test is `a_lone_disk_that_has_admitted_new_servers_deletes_no_collection_…`.
+
+Each version that a server fetches is compared with the last, which was not timed. Two things are left.
+- If the fork has admitted as many servers, and has used and dropped every later id, or given it the same name, its metadata passes.
+- The old disk may be found old and rebuilt, which erases its copy of what the fork saved (`known_issue_l1_a_lone_disk_that_has_admitted_…`). It hears just what it would if the
+  server that it admitted had been emptied and moved, the cluster had grown, and it had then been rolled back. In that run it must be rebuilt.
+
+Neither is beyond repair. It would take a mark that is drawn when the second server joins, in the metadata and in every envelope, and so a new format. That was not built.
 
 ## Flags that are forgotten
 `--without-witness` and `--revive` shortened the wait at every start for as long as they stayed in a unit file. Each now lapses, and a file in the data

@@ -10,7 +10,8 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::PartitionId;
+use trellis_types::format::FormatVersion;
+use trellis_types::{CollectionId, PartitionId};
 
 use crate::command::Result;
 use crate::{Metadata, PartitionOrigin, Rejection};
@@ -39,6 +40,21 @@ impl Metadata {
     /// How many revivals this version is from after.
     pub fn revivals(&self) -> u32 {
         (self.version >> CHANGE_BITS) as u32
+    }
+
+    /// Whether a `later` version is known not to descend from this one. Between two revivals, no id is
+    /// given out twice. Before format 4 a revival may have gone uncounted.
+    pub fn cannot_lead_to(&self, later: &Self) -> bool {
+        let mut collections = later.collections.range(..CollectionId(self.next_id));
+        let mut partitions = later.partitions.range(..PartitionId(self.next_id));
+        let agrees = later.next_server >= self.next_server
+            && later.next_id >= self.next_id
+            && collections
+                .all(|(id, c)| self.collections.get(id).is_some_and(|own| own.name == c.name))
+            && partitions.all(|(id, p)| {
+                self.partitions.get(id).is_some_and(|own| own.collection == p.collection)
+            });
+        !agrees && self.format >= FormatVersion::SAFEGUARDS && self.revivals() == later.revivals()
     }
 
     /// How often a partition has lost all of its replicas.

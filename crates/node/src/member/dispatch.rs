@@ -92,7 +92,10 @@ impl Member {
             return self.strangers.handle_messages(&mut self.cx, header);
         }
         let from = header.from;
-        if !self.addresses.screen(&mut self.cx, header) || self.stop_if_outdated(header.format) {
+        if self.gossip.shuns(header, self.cx.now)
+            || !self.addresses.screen(&mut self.cx, header)
+            || self.stop_if_outdated(header.format)
+        {
             return;
         }
         if self.lone_disk.is_forked_from(&self.cx, header) {
@@ -106,6 +109,11 @@ impl Member {
         self.witnesses.hear(cx, header);
         while !messages.is_empty() {
             match format::take(&mut messages) {
+                Ok(Message::Metadata(MetadataMessage::Copy(metadata)))
+                    if self.gossip.is_of_another_history(&metadata) =>
+                {
+                    return self.gossip.shun(header);
+                }
                 Ok(message) => self.handle_message(from, message, is_new),
                 Err(error) => {
                     let what = format_args!("a message from server {from}");

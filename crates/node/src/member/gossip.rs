@@ -2,7 +2,11 @@
 //!
 //! A version is saved to disk before it is used, unless the save fails. So a server that restarts
 //! knows all that it acted on, and can serve with no help from the metadata's group.
+//!
+//! A [lone disk](super::lone_disk) that admits new servers begins another history. To adopt its metadata
+//! would delete the collections that it lacks, so a server that offers such a version is *shunned*.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,9 +17,10 @@ use super::MemberContext;
 use crate::Lane;
 use crate::enrolment::Enrolment;
 use crate::job::JobResult;
-use crate::wire::{Message, MetadataMessage};
+use crate::wire::{Header, Message, MetadataMessage};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// How long a server waits after receiving a copy before it asks for another. In a large cluster,
 /// changes can come faster than the metadata voters could send each of them to everyone.
@@ -32,6 +37,9 @@ pub struct Gossip {
     is_saving: bool,
     /// Whether the version in use could not be saved.
     is_unsaved: bool,
+    /// The boot of each server that has offered a version from another history.
+    shunned: BTreeMap<ServerId, u64>,
+    complain_at: Moment,
 }
 
 impl Gossip {
@@ -42,6 +50,8 @@ impl Gossip {
             ask_at: Moment::ZERO,
             is_saving: false,
             is_unsaved: false,
+            shunned: BTreeMap::new(),
+            complain_at: Moment::ZERO,
         }
     }
 
@@ -68,6 +78,29 @@ impl Gossip {
 
     pub fn is_news(&self, metadata: &Metadata) -> bool {
         metadata.version > self.newest.version && metadata.cluster == self.newest.cluster
+    }
+
+    pub fn is_of_another_history(&self, metadata: &Metadata) -> bool {
+        self.is_news(metadata) && self.newest.cannot_lead_to(metadata)
+    }
+
+    pub fn shun(&mut self, header: &Header) {
+        self.shunned.insert(header.from, header.boot_id);
+        self.newest_heard = self.newest.version;
+    }
+
+    /// Whether to ignore an envelope.
+    pub fn shuns(&mut self, header: &Header, now: Moment) -> bool {
+        let is_shunned = self.shunned.get(&header.from) == Some(&header.boot_id);
+        if is_shunned && now >= self.complain_at {
+            self.complain_at = now + COMPLAIN_EVERY;
+            tracing::error!(
+                "{} has another history of this cluster's metadata, and is ignored; see \"Two \
+                 histories\" in docs/operations.md",
+                header.endpoint,
+            );
+        }
+        is_shunned
     }
 
     /// Saves a version that [is news](Self::is_news).

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trellis_cluster::Settings;
+use trellis_cluster::{MetadataCommand, Settings};
 use trellis_node::{Config, Failure, Input, Reply, Request, WriteOutcome};
 use trellis_store::{Faults, MemoryDisk};
 use trellis_types::CollectionId;
@@ -49,6 +49,25 @@ impl Grown {
     fn start_others(&mut self) {
         for (address, disk) in ALL.into_iter().zip(self.disks.clone()).skip(1) {
             self.cluster.start(address, config(address), disk);
+        }
+    }
+
+    /// The old disk admits `new` servers, saves id 2 with them, and changes its metadata.
+    fn fork(&mut self, new: &[&str], creates: usize) {
+        self.start_old(config("a"), 3);
+        for address in new {
+            self.cluster.start(address, config(address), Arc::default());
+            self.cluster.until_ready(address);
+        }
+        self.cluster.run_for(10);
+        assert_eq!(self.cluster.write("a", self.collection, upsert(2)), WriteOutcome::Saved);
+        (0..creates).for_each(|n| _ = self.create(format!("alone-{n}")));
+    }
+
+    fn create(&mut self, name: String) -> CollectionId {
+        match self.cluster.ask("a", Request::Create(Settings { name, ..settings() })) {
+            Reply::Changed { collection: Some(collection), .. } => collection,
+            other => panic!("{other:?}"),
         }
     }
 
@@ -180,6 +199,41 @@ fn a_lone_disk_that_has_saved_writes_is_kept_and_harms_nothing_when_the_others_r
 }
 
 #[test]
+fn a_lone_disk_that_has_admitted_new_servers_deletes_no_collection_when_the_others_return() {
+    for (new, stay) in
+        [(&["x"][..], true), (&["x"], false), (&["x", "y"], true), (&["x", "y"], false)]
+    {
+        let mut grown = Grown::new();
+        grown.cluster.start("a", config("a"), grown.disks[0].clone());
+        grown.start_others();
+        grown.cluster.until_ready("a");
+        let later = grown.create("later".into());
+        grown.cluster.run_for(2);
+        assert_eq!(grown.cluster.write("a", later, upsert(3)), WriteOutcome::Saved);
+        ALL.iter().for_each(|address| _ = grown.cluster.kill(address));
+
+        grown.fork(new, 20);
+        let dropped =
+            grown.cluster.ask("a", Request::Change(MetadataCommand::Drop(grown.collection)));
+        assert!(matches!(dropped, Reply::Changed { .. }));
+        new.iter().filter(|_| !stay).for_each(|address| _ = grown.cluster.kill(address));
+        grown.start_others();
+        grown.cluster.run_for(30);
+
+        // These are the steps of the guide.
+        new.iter().for_each(|&address| _ = grown.cluster.hosts.remove(address));
+        grown.cluster.start("a", listing_all("a"), Arc::default());
+        grown.cluster.run_for(10);
+        for address in ALL {
+            grown.cluster.until_ready(address);
+            assert_eq!(grown.cluster.metadata(address).collections.len(), 2, "{new:?}, {stay}");
+            assert_eq!(grown.cluster.stored(address, grown.collection), [0, 1]);
+            assert_eq!(grown.cluster.stored(address, later), [3]);
+        }
+    }
+}
+
+#[test]
 fn a_disk_from_between_init_and_the_first_start_never_passes_for_the_cluster() {
     for config in [listing_all("a"), config("a")] {
         let mut grown = Grown::new();
@@ -206,4 +260,17 @@ fn known_issue_l1_a_disk_from_when_the_cluster_had_one_server_does_not_answer_al
     grown.start_old(config("a"), 10);
     let is_right = !grown.is_ready() || grown.cluster.stored("a", grown.collection) == [0, 1];
     assert!(is_right, "known issue L1");
+}
+
+/// To the old disk, the others look like the server that it admitted after a move, and one that joined later.
+#[test]
+#[should_panic(expected = "known issue L1")]
+fn known_issue_l1_a_lone_disk_that_has_admitted_a_new_server_is_kept_when_the_others_return() {
+    let mut grown = Grown::new();
+    grown.fork(&["x"], 0);
+    grown.start_others();
+    grown.cluster.run_for(30);
+    let has_stopped = grown.cluster.hosts["a"].node.failure().is_some();
+    let is_kept = has_stopped || grown.cluster.stored("a", grown.collection).contains(&2);
+    assert!(is_kept, "known issue L1");
 }

@@ -15,6 +15,7 @@ and after the copy. `a_moves_receiver_replaces_a_dead_voter_of_another_zone_if_n
 **Trying to break it.** `moves_end_and_keep_the_spread_whatever_happens_to_their_servers` has servers die, slow down, return and be drained between the planner's steps,
 over random zones and sizes. In 50,000 seeds the planner never went round in circles, and only a dead voter was replaced at the cost of a zone. But 342 drains stalled, all of those
 that we read by an older fault: a move waited for a receiver that had been drained for being too slow to finish its copy. Such a move is now undone, unless a voter is down, since a repair may
-choose a draining server on purpose. No seed stalls now. This was tried on the planner alone, and not on real servers.
+choose a draining server on purpose. No seed stalls now. `a_move_goes_to_another_server_when_its_stalled_receiver_is_drained` tries that on whole nodes, but
+not on real servers.
 
 **Cost.** The undone move's copy is made again later. Until the replacement has been copied the partition has two replicas that serve, where it could have had three in two zones.

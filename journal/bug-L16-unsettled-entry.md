@@ -55,6 +55,7 @@ seeds of the simulator. Its first 40 seeds no longer catch the planted bug `foll
 **One new bug.** A leader whose disk had stopped, beside a follower with a nearly full disk, never handed over once it had proposed a change of
 membership. It waited for a successor to apply that change, which could no longer be committed. It now asks only that the successor has applied what is
 committed. The test is `a_leader_whose_disk_has_stopped_hands_over_although_a_change_of_membership_is_under_way`.
+That mend held in 600 seeds of `groups_go_on_committing_when_a_disk_stops_amid_swaps_beside_nearly_full_ones`.
 
 Three more tests found nothing: a witness's reply from an earlier term, a lost request for a witness, and a server or disk that stops for good in the
 middle of a swap (1,500 seeds). Nor did twelve parts of the audit, among them the upgrade from e9ff9b4 and those with hung disks, rollbacks and revivals.

@@ -26,6 +26,9 @@ with the magic and is not the first of its batch.
 guesses the file, the very page at which the log ends, and the exact number of records, or if its author knows the incarnation.
 The founder's first incarnation can be worked out from the cluster's id.
 
+The old files need not be retired early. That start reads them all, and neither appends to nor reuses one in which a decoy claims a position that is still to come. After its first
+append no decoy counts (`a_decoy_that_an_older_build_left_is_harmless_after_one_append`).
+
 **Why that cannot be closed.** Take a lone server of an older build, and two runs. In one it saves a write, as the last batch of its log. In the other
 it does not, and a client has left those very bytes in that page, which it can, since it knows the founder's incarnation. The files are then the same
 (`such_a_decoy_leaves_the_same_files_as_a_batch_that_was_saved`). An older build writes nothing when it stops, no other file says where the log ends, and there is no peer to

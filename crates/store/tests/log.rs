@@ -318,6 +318,36 @@ fn known_issue_l7_a_decoy_that_an_older_build_left_just_where_the_log_ends_is_be
     assert_eq!(open(&disk).unwrap().1.records.len(), 10, "known issue L7");
 }
 
+/// The decoy aims at every place and position that a later end of the log could have.
+#[test]
+fn a_decoy_that_an_older_build_left_is_harmless_after_one_append() {
+    let places = [(0, 1), (0, 2), (0, 3), (2, 3)];
+    let aims = (2..6).flat_map(|file| (10..24).map(move |first| (file, first)));
+    for ((file, first), (lies_in, page)) in aims.flat_map(|aim| places.map(|place| (aim, place))) {
+        let disk = ten_batches();
+        let (mut log, _) = open(&disk).unwrap();
+        log.release_before(4);
+        log.append(NOTHING).unwrap();
+        overwrite(
+            &disk,
+            &format!("log-{lies_in:012}"),
+            page,
+            &forged(file, page, first, b"forged"),
+        );
+        // What the first start makes of it is the known issue.
+        let Ok((mut log, mut replay)) = open(&disk) else { continue };
+        for n in 10..24 {
+            log.append(&[[n; 100]]).unwrap();
+            replay.records.push(vec![n; 100].into());
+            assert_eq!(
+                open(&disk.image()).unwrap().1,
+                replay,
+                "{file}, {first}, {lies_in}, {page}"
+            );
+        }
+    }
+}
+
 /// So no reader of these files can drop the one and keep the other.
 #[test]
 fn such_a_decoy_leaves_the_same_files_as_a_batch_that_was_saved() {

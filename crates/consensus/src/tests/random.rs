@@ -546,3 +546,29 @@ fn groups_go_on_committing_when_a_server_or_its_disk_stops_for_good_amid_swaps_a
         }
     }
 }
+
+/// A nearly full disk counts as slow, so the followers may not turn against a leader whose disk stops.
+#[test]
+fn groups_go_on_committing_when_a_disk_stops_amid_swaps_beside_nearly_full_ones() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let mut trial = Trial::new(seed);
+        trial.has_read_replicas = trial.cluster.rng.random();
+        trial.recover();
+        for server in 0..SERVERS {
+            let is_full = trial.cluster.rng.random();
+            trial.cluster.act(server, |process| process.groups.set_disk_full(is_full));
+            trial.cluster.servers[server].sync_time = ms(trial.cluster.rng.random_range(1..40));
+        }
+        trial.load(100);
+        trial.begin_swap();
+        let steps = trial.cluster.rng.random_range(0..5);
+        trial.load(steps);
+        let victim = trial.cluster.leaders(GROUPS[0]).first().copied().unwrap_or(0);
+        trial.cluster.servers[victim].sync_time = ms(1_000_000);
+        trial.load(50);
+        for group in GROUPS {
+            trial.cluster.try_write(group, ms(10_000)).expect("the group takes writes");
+        }
+    }
+}

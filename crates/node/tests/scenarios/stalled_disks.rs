@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use trellis_node::{Input, Operation, Refusal, Request, RequestId, WriteOutcome};
-use trellis_types::CollectionId;
+use trellis_cluster::MetadataCommand;
+use trellis_node::{Input, Operation, Refusal, Reply, Request, RequestId, WriteOutcome};
+use trellis_types::{CollectionId, ServerId};
 
-use crate::cluster::{Cluster, upsert};
+use crate::cluster::{Cluster, config, upsert};
 
 const SERVERS: [&str; 3] = ["a", "b", "c"];
 const GRACE: Duration = Duration::from_secs(2);
@@ -133,4 +134,33 @@ fn a_sound_disk_is_not_probed() {
         cluster.step();
     }
     assert_eq!(cluster.syncs, before);
+}
+
+#[test]
+fn a_move_goes_to_another_server_when_its_stalled_receiver_is_drained() {
+    for steps in [0, 3, 10, 30] {
+        let mut cluster = Cluster::of(&["a", "b", "c"]);
+        let collection = cluster.create();
+        assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+        cluster.start("d", config("d"), Default::default());
+        cluster.until_ready("d");
+        let drain = |id| Request::Change(MetadataCommand::Drain(ServerId(id)));
+        let placed = |cluster: &Cluster, id| cluster.metadata("a").replicas_on(ServerId(id));
+        assert!(matches!(cluster.ask("a", drain(2)), Reply::Changed { .. }));
+        cluster.until("the move begins", |cluster| placed(cluster, 3) == 1);
+        cluster.hung_disk = Some("d");
+        cluster.start("e", config("e"), Default::default());
+        cluster.until_ready("e");
+        (0..steps).for_each(|_| cluster.step());
+        assert_eq!([2, 3].map(|id| placed(&cluster, id)), [1, 1], "the move is under way");
+        assert!(matches!(cluster.ask("a", drain(3)), Reply::Changed { .. }));
+        (0..30).for_each(|_| cluster.step());
+        assert_eq!(placed(&cluster, 3), 0, "the move is undone before its receiver is missed");
+        cluster.until("it has moved", |c| [2, 3, 4].map(|id| placed(c, id)) == [0, 0, 1]);
+        assert_eq!(cluster.write("e", collection, upsert(2)), WriteOutcome::Saved);
+
+        cluster.resume_disks();
+        cluster.until("both are removed", |cluster| cluster.metadata("a").servers.len() == 3);
+        assert_eq!(cluster.stored("e", collection), [1, 2]);
+    }
 }

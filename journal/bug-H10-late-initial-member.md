@@ -55,8 +55,11 @@ first three cases below lost a saved write, and the last forked the log. Each ha
 but did so before these fixes too: all seven cases took reasoning to find. Formats 3 and 4 were only read. No proxy is left without a logged set, which takes format 4.
 
 One case is left to the operator, and is listed under L1. If A is told to do without *all* of its witnesses while they are in fact running, no holder hears of that, and a
-rollback of C after A's death goes unnoticed. All see just what they would if A had died when it was cut off, so only doing without proxies would close it
-(`known_issue_l1_a_proxy_ends_when_its_author_does_without_all_of_its_running_witnesses`).
+rollback of C after A's death goes unnoticed. Take two runs in which C is away, and A leaves its proxy and falls silent. In the first A is dead. In the second it is cut off, restarts with the flag,
+saves a write with C, and dies, and C is rolled back. Only A and C knew of any of that, so the servers that are up have the same disks and hear the same. C must go on in the first run, or this bug is
+back, and so it does in the second. Nor can A refuse C, since it sees just what it would if its witnesses were dead, which is what the flag is for. A proxy that lapsed would bring the bug back for any
+C that returns later. So the flag cannot be made safe against a false statement while there are proxies. `require_witness` does without them.
+The test is `known_issue_l1_a_proxy_ends_when_its_author_does_without_all_of_its_running_witnesses`.
 
 **What still waits.** A cluster of three, where B cannot take C back. A second server that is down, that is being drained, or that has restarted since A died. A
 copied directory, and `require_witness`.

@@ -4,8 +4,9 @@
 unable to commit for 30 s. When it returned, its edges to those slots were followed until it had swept them, even to a slot's next tenant. No hit was
 wrong, since each is read from its own partition, but promise 13 forbids such an edge.
 
-**What cannot be done.** Let P be lost, Q free a slot that P points at, and then Q be lost and P return. P cannot learn what to remove. Either Q must
-not have freed the slot, which was H3, or P must stay silent although it has a majority, against promises 8 and 9. Even with Q up, keeping
+**What cannot be done.** Promise 13, read strictly, conflicts with promise 8. Let P be lost, and Q's memory be full. A client deletes vectors in Q that P points at, and inserts
+others. Those writes do not need P, so by promise 8 they succeed, and Q must free the slots for that. Not to was H3. P's disks, which nobody can reach, now hold dangling edges.
+Nor can P remove them before it serves. If Q is lost and P returns, P cannot learn which they are, and by promise 8 it must resume. Even with Q up, keeping
 searches out of P until it has swept would outlast the grace period in a large partition. Nor would it help a P that was only cut off from Q, or
 had full disks, since that keeps its leases throughout.
 

@@ -18,17 +18,27 @@ others, within 10 s. Each makes a server forget its lists. Until it has new ones
 
 - The replicas may all die with the news. So the leader *holds* the ack of an entry that inserts a vector which belongs in the list, and later acks with it. It demands that every
   live server fetch the list, and waits for their receipts, but for 0.4 s at most (`list_receipts.rs`, `replica/src/long_vectors.rs`). A reassignment is held too, and a delete is not.
-  For a second, a list that was fetched is not displaced by another replica's earlier one. A server whose receipt took over 0.2 s is still told, but is not waited for in the next 10 s.
+  For a second, a list that was fetched is not displaced by another replica's earlier one. A server whose receipt took over 0.2 s is still told, but is not waited for in the next 10 s,
+  unless that goes for over half of the servers that have no replica.
 
 The half is of the servers that were up lately, and not of all. Otherwise a cluster of five with one server dead would be partial everywhere after an ordinary loss.
 
-**What is left.** In both cases the others see exactly what they see in an ordinary loss, where promise 9 wants full replies.
-- *A partition saves a long vector out of their sight*: its majority is cut off from them but not from its clients, or runs while all of them are down.
-  They cannot tell that from its death. Once they had all restarted, e9ff9b4 said partial here, but only because it did so in A3's run too, and the two runs are alike.
-  Only refusing such writes would help, and promise 8 forbids that.
+**What is left, and why no fix keeps promises 8 and 9.** Take two runs. In the first, a partition's majority dies. In the second it is cut off from the rest, but not from
+a client, who sends it a long vector. The rest have the same disks and hear the same in both, so they give the same reply to a search whose home is far from that partition.
+
+- In the first run that reply must be full, by promise 9.
+- In the second the write must be saved, by promise 8, since its partition has a majority. The vector can be as long as the client likes, so it is the best hit. The full reply is then wrong, by promise 6.
+
+So one of the three must give way. Either every search under `dot` is partial while any partition is lost, as in [A3](bug-A3-long-vectors-after-a-restart.md), or no vector that belongs in a list
+is saved until every server has it or has stopped vouching. With growing lengths that is every write, and a silent server can only be known to have stopped if vouching needs a lease from the
+partition, which is the first way again. A lease from a majority of the servers would confine the refusals to the smaller side of a cut, but that is still against promise 8.
+
+The same two runs cover the other cases.
+- *The majority runs while all the rest are down*, and then dies. Once they had all restarted, e9ff9b4 said partial here, but only because it did so in A3's run too.
 - *All who know die, and could not get the news out while the write was held.* That takes a cut of over 0.4 s, or a pass over the partition's graph that lasts as long,
-  during which the list is not revised. A longer hold, after a slow replica has been waited for, would overrun promise 8's grace. A server that was late in the last 10 s
-  has no such protection, and is as exposed as before the hold.
+  during which the list is not revised. A longer hold, after a slow replica has been waited for, would overrun promise 8's grace.
+
+A server that is not waited for has its old list until it notices the loss and asks the others (`a_server_that_was_not_waited_for_gets_the_list_from_one_that_was`).
 
 **Tests.** `node/tests/scenarios/lost_lists.rs`, with a `known_issue_w15_` test for each case. One of A3's tests wanted full replies from a cut-off server's
 list and a restarted replica's. The same servers see the same if the majority outlived them and saved more, so its successor runs both, and wants partial.
@@ -43,6 +53,8 @@ searches that waited for a paused server to resume was full without a long vecto
 
 The hold at first made a slow server worse than a dead one. With growing lengths every write is held, and a server 70 ms away, with no replica, more than doubled
 their time for as long as it was slow. Hence the 10 s (`a_slow_server_without_a_replica_does_not_hold_up_every_long_vector`).
+That in turn let one break of 0.3 s in the leader's links excuse every server, so that nothing was held for 10 s. Hence the half
+(`a_vector_that_is_saved_during_a_second_short_cut_is_known_after_all_replicas_die`).
 On six real servers with growing lengths, one of which paused and was then killed, no write ended unknown or was lost. In one run each on a busy host, the median write took
 51 ms with the hold and 32 ms without, and 30% fewer were saved by four writers that each wait for their reply. The build with the hold was the less optimized.
 
@@ -51,6 +63,7 @@ On six real servers with growing lengths, one of which paused and was then kille
   are paused or restarted within about 2 s of the loss, or when one of them is missing after a restart of all.
 - A write that changes a list waits up to 15 ms for its revision, and two round trips to the slowest server. So do the partition's writes behind it. Most of a partition's first 128 do.
   On six real servers on a busy host, the median for such writes was 10 ms, and 9 ms before, which is within the noise. A server that is very slow, or dead and not yet missed, costs each leader one hold of up to 0.4 s in 10 s.
+  If most of the servers without a replica are slow, as the fourth of four may be, every such write waits for them.
   A write whose leader dies during its hold ends unknown.
   `Demand` and `Receipt` are new in format 4, and nothing is held before it.
 - After a pause, a server's searches visit every partition for a round trip.

@@ -54,5 +54,7 @@ tests, whose clocks drift by 4% either way and which restart servers. Nor did it
 rule that answers from local state alone can be right in both runs. Every search would have to hear from a majority of each partition that it uses, or
 writes would have to wait for a silent replica without limit, so that one dead server would stop them.
 
-The first of those was built and measured earlier ([read-leases.md](read-leases.md)): it took 1.6 times the CPU, and missed the rated
-load. It was not tried again. `known_issue_w9_...` shows the stale answer.
+So with leases, promise 3 conflicts with promise 8: a dead server and a paused one look the same to the others, who must go on saving deletes without it.
+
+Without leases it does not, and so a fix is possible, at a price. It was built and measured earlier ([read-leases.md](read-leases.md#against-a-quorum-barrier)). It took 1.6 times
+the CPU, and missed the rated load. It was not tried again. `known_issue_w9_...` shows the stale answer.

@@ -147,7 +147,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-S5-limits-as-stated.md](bug-S5-limits-as-stated.md): limits that did not hold as stated.
 - [bug-S6-largest-get.md](bug-S6-largest-get.md): one get killed a small server.
 - [bug-S7-one-key-holds-the-budget.md](bug-S7-one-key-holds-the-budget.md): a read-only key held both request budgets.
-- [bug-S8-false-overload.md](bug-S8-false-overload.md): an idle server refused writes as overloaded.
+- [bug-S8-false-overload.md](bug-S8-false-overload.md): one key's searches had other keys' calls refused.
 - [bug-S9-sifting-holds-the-thread.md](bug-S9-sifting-holds-the-thread.md): a search that sifts kept other clients waiting.
 - [bug-A1-partial-faults.md](bug-A1-partial-faults.md): partial faults were worse than dead servers.
 - [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.

@@ -1,22 +1,42 @@
-# S8: an idle server refused writes as overloaded
+# S8: one key's searches had other keys' calls refused
 
-**How it showed.** A read-only key sent 400 searches a second, each with 1 µs left. A fifth of another key's upserts were refused, and at 2,000 a second two fifths.
-The 400 did no harm when they had a second each, and so were really carried out.
+**How it showed.** A read-only key sent 400 searches a second, each with 1 µs left. A fifth of another key's upserts were refused, although the server was idle.
+A key that really overloaded a server, or sent searches of 2 ms or large bursts, had half of the other's upserts refused, and many of its searches.
 
-**Cause.** Any wait is too long for such a search, so it is shed. The share of searches that are shed was the only sign of overload, and that share of writes was refused.
+**Cause.** All searches of a thread waited in one queue, and were counted by one shedder. The share of searches that it shed was the only sign of overload, and that
+share of everybody's writes was refused.
 
-**Fix.** Writes are shed only while the server's load, which is how busy its search threads are or how long their queues, is at least a half.
-That left a server that was over half busy anyway, or whose host was. So a search that arrives with under 0.5 ms is now not counted when it is shed
-at once. It gets the same answer as before.
+**Fix.** Writes are shed only while the server's load is at least a half, and a search that arrives with under 0.5 ms is not counted. And if a server has
+several keys, each thread is shared out between them (`search/src/shares.rs`, `server/src/searcher/queue.rs`):
 
-**Tests.** `searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes` and `searches_with_no_time_left_do_not_have_a_busy_server_refuse_writes`.
+- Each key's walks have a queue of their own, and the queues get equal time. A key that is alone gets all of it.
+- Long walks and long rerankings take turns by key. The reads of a key that has few go first.
+- Each key has its own shedder, which sees only its own waits, and sheds only its own searches and writes.
+- Each bound on a thread's searches and batons has a further quarter, for the keys that hold under a sixteenth of it.
 
-By reading, such a search still counts if it is admitted and then shed by another thread or server. Each of those has cost real work.
+Doing this only where searches are admitted would not be enough, since a flood through one server overloads others with its batons. So the top 16 bits of a
+search's ticket are now a *tag*, from a hash of its key. No holder ever looked inside a ticket, so no format changes. A tag that a server does not know counts as
+no key. So do the searches that an older build coordinates.
 
-**What is left.** CPU is still not shared out between keys. One that really overloads a server has others' searches and writes refused, as
-[the guide](../docs/operations.md#limits) says. On a server that is over half busy, searches that allow a millisecond or so still count, and so does the
-tail of a large burst. Leaving those out would stop writes from being shed when such searches really overload a server. A cure needs queues and shares
-for each key, and was not tried. **It is a known issue**, shown by `known_issue_s8_one_callers_hasty_searches_do_not_have_others_refused`.
+**Measured** on three servers of one thread, on a host with a load average of 130. A read-only key flooded for 5 s, and another key searched and upserted.
+These are the calls of that key that failed, of 500 to 1,400:
+
+| Flood of searches | Before | After |
+|---|---|---|
+| 20,000 a second at one server | 123 | 0 |
+| 70,000 a second at all three | 127 | 0 |
+| Only at the other two servers | 6 | 0 |
+| With deadlines of 2 ms | 113 | 0 |
+| With deadlines of 5 s | 33 | 0 |
+| In bursts of 3,000 | 4 | 0 |
+| With a beam of 4,096 | 96 | 0 |
+| With k = 1,000 | 86 | 0 |
+
+**Tests.** `hasty_searches_with_a_read_only_key_have_no_writes_of_another_key_refused` on a real server, `searches/keys.rs` in `search`, and the tests in `queue.rs`.
+Also `searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes`, and the same for a busy one.
+
+**What it does not do.** Clients that share a key share its fate, and so do two keys with the same tag, which is one pair in 65,536.
 
 ## Cost
-A server of many threads, of which only a few are overloaded, may no longer shed writes.
+An application that searches with one key and writes with another no longer has its writes shed when its searches overload a server. With several keys, a thread can
+hold a quarter more searches and queued batons, and the progress of a few more long walks. A server of many threads, of which only a few are overloaded, may not shed writes.

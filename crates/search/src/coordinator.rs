@@ -86,6 +86,10 @@ impl Coordinator {
         self.searches.len()
     }
 
+    pub fn tickets(&self) -> impl Iterator<Item = SearchTicket> {
+        self.searches.keys().copied()
+    }
+
     /// Whether a wait in one queue is so long that a search, which waits in several, would be
     /// overdue. The deviation is left out of the threshold, because a stall raises it within a few
     /// searches.

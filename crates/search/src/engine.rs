@@ -28,6 +28,7 @@ use crate::request::{EngineRequest, LinkingRequest, SearchError};
 use crate::rerank::Reranking;
 use crate::result_set::ResultSet;
 use crate::route::next_stop;
+use crate::shares::{KeyTag, KeyTags, Rota, has_room};
 use crate::shedding::Shedder;
 use crate::shortlist::{MAX_LISTED, Shortlist};
 use crate::sifting;
@@ -38,6 +39,8 @@ use crate::walk::{Tools, Walked, walk};
 
 /// The most searches that a thread coordinates, and the most batons that it holds, at once.
 const MAX_SEARCHES: usize = 8192;
+/// A key that has few of this many oldest rerankings is not the cause of the disk's queue.
+const OLDEST_RERANKINGS: usize = 256;
 /// How long a thread counts as behind after it was paused or a read was slow. The state has to
 /// last, because a lightly loaded thread may have no read in flight to show that its disk is still
 /// slow.
@@ -64,7 +67,7 @@ pub struct Engine {
     rerankings: BTreeMap<u64, Reranking>,
     next_reranking: u64,
     /// The long rerankings that wait for their turn to ask for more records, by when they must end.
-    resting: BTreeSet<(Moment, u64)>,
+    resting: Rota<()>,
     /// The rerankings that have an alarm.
     alarms: BTreeSet<(Moment, u64)>,
     /// What is left of [`SHORTLIST_ROOM`].
@@ -79,7 +82,8 @@ pub struct Engine {
     next_walk: u64,
     next_shadow_slice: Moment,
     slice_edges: usize,
-    shedder: Shedder,
+    keys: KeyTags,
+    shedders: BTreeMap<KeyTag, Shedder>,
     queue_wait: Duration,
     behind_until: Moment,
     queue_len: usize,
@@ -110,7 +114,7 @@ impl Engine {
             coordinator: Coordinator::new(me.server),
             rerankings: BTreeMap::new(),
             next_reranking: 0,
-            resting: BTreeSet::new(),
+            resting: Rota::default(),
             alarms: BTreeSet::new(),
             shortlist_room: SHORTLIST_ROOM,
             paused: VecDeque::new(),
@@ -119,7 +123,8 @@ impl Engine {
             next_walk: 0,
             next_shadow_slice: Moment::ZERO,
             slice_edges: SLICE_EDGES,
-            shedder: Shedder::default(),
+            keys: KeyTags::default(),
+            shedders: BTreeMap::new(),
             queue_wait: Duration::ZERO,
             behind_until: Moment::ZERO,
             queue_len: 0,
@@ -136,6 +141,11 @@ impl Engine {
         Self { cache: Some(cache), ..self }
     }
 
+    /// Shares the thread out between these keys.
+    pub fn with_keys(self, keys: KeyTags) -> Self {
+        Self { keys, ..self }
+    }
+
     /// Sets how many edges a walk follows before it is suspended. Tests use very small slices.
     pub fn with_slice(self, edges: usize) -> Self {
         Self { slice_edges: edges.max(1), ..self }
@@ -144,14 +154,17 @@ impl Engine {
     /// Begins a search, with this thread as its coordinator. Exactly one [`Output::Answer`] with
     /// the returned ticket will follow.
     pub fn search(&mut self, view: &View, mut request: EngineRequest, now: Moment) -> SearchTicket {
-        let ticket = self.issue_ticket();
+        let ticket = self.issue_ticket(request.key);
+        let key = self.keys.of(ticket);
         // Finish a fortieth early, because timers fire a little late. The caller must allow for the
         // time that the reply takes to reach the client.
         request.deadline -= request.deadline / 40;
         // Admission is decided before the router is consulted, so that shedding costs almost
         // nothing.
-        let has_room = self.coordinator.len() < MAX_SEARCHES
-            && self.shedder.admits(self.wait(now), request.deadline, now);
+        let mut own = self.coordinator.tickets().filter(|&other| self.keys.of(other) == key);
+        let has_room =
+            has_room(self.coordinator.len(), MAX_SEARCHES, move |n| own.nth(n).is_some())
+                && self.admits(key, request.deadline, now);
         let collection = view.collections.get(&request.collection);
         let result = match collection.filter(|c| c.layout.router.dim() == request.vector.len()) {
             None => Err(SearchError::UnknownCollection),
@@ -161,7 +174,7 @@ impl Engine {
         match result {
             Ok(baton) => self.start(view, baton, now),
             Err(error) => {
-                self.shedder.record(error == SearchError::Overloaded, now);
+                self.shedder(key).record(error == SearchError::Overloaded, now);
                 self.outputs.push_back(Output::Answer { ticket, result: Err(error) });
             }
         }
@@ -175,16 +188,17 @@ impl Engine {
         request: EngineRequest,
         now: Moment,
     ) -> SearchTicket {
-        let shedder = self.shedder;
+        let key = self.keys.known(request.key);
+        let shedder = *self.shedder(key);
         let ticket = self.search(view, request, now);
-        self.shedder = shedder;
+        *self.shedder(key) = shedder;
         ticket
     }
 
     /// Begins a linking search. Exactly one [`Output::Neighbours`] with the returned ticket will
     /// follow.
     pub fn link(&mut self, view: &View, request: LinkingRequest, now: Moment) -> SearchTicket {
-        let ticket = self.issue_ticket();
+        let ticket = self.issue_ticket(KeyTag::default());
         match view.collections.get(&request.collection) {
             Some(collection) => {
                 self.start(view, Baton::for_linking(ticket, self.me, request, collection), now);
@@ -226,12 +240,12 @@ impl Engine {
         let reranking = self.take_reranking(id.reranking);
         self.report_progress(view, reranking.baton(), now);
         self.keep_reranking(number, reranking);
-        self.resting.insert((ends_at, number));
+        self.resting.waiting.insert((self.keys.of(id.ticket), ends_at, number), ());
     }
 
     /// Whether the host should call [`Self::resume_walk`], once it has served what else is waiting.
     pub fn has_suspended_walk(&self) -> bool {
-        self.suspended.len() + self.resting.len() + self.sifting_here.len() > 0
+        self.suspended.len() + self.resting.waiting.len() + self.sifting_here.len() > 0
     }
 
     /// Runs one more slice of the most urgent suspended walk. `guard` is the host's guard against
@@ -252,7 +266,8 @@ impl Engine {
             None => drop(guard),
         }
         self.suspended.end_turn();
-        if let Some((_, number)) = self.resting.pop_first() {
+        self.resting.begin_turn();
+        if let Some(((.., number), ())) = self.resting.pop() {
             if self.is_wanted(self.rerankings[&number].baton()) {
                 self.rerank(view, number, now);
             } else {
@@ -309,10 +324,26 @@ impl Engine {
 
     /// How long a new search would wait for the thread and then for the disk.
     pub fn wait(&self, now: Moment) -> Duration {
+        self.wait_behind(|_| true, now)
+    }
+
+    /// The same, if at the disk it waits only behind the searches for which `is_ahead` holds.
+    fn wait_behind(&self, is_ahead: impl Fn(SearchTicket) -> bool, now: Moment) -> Duration {
         // Measure the fifth oldest reranking, because a few slow reads do not mean that the disk
         // has a queue.
-        let waiting = self.rerankings.range(..LONG).nth(4);
+        let oldest = self.rerankings.range(..LONG).take(OLDEST_RERANKINGS);
+        let waiting = oldest.filter(|(_, other)| is_ahead(other.baton().ticket)).nth(4);
         self.queue_wait + waiting.map_or(Duration::ZERO, |(_, waiting)| now - waiting.arrived)
+    }
+
+    /// Whether a new search can afford its wait. The host queues each key's walks and reads apart.
+    fn admits(&mut self, key: KeyTag, time_left: Duration, now: Moment) -> bool {
+        let wait = self.wait_behind(|other| self.keys.of(other) == key, now);
+        self.shedder(key).admits(wait, time_left, now)
+    }
+
+    fn shedder(&mut self, key: KeyTag) -> &mut Shedder {
+        self.shedders.entry(key).or_default()
     }
 
     /// Whether this thread is behind: its searches are waiting, or have just waited, for so long
@@ -328,8 +359,10 @@ impl Engine {
         self.me
     }
 
-    pub fn shedder(&self) -> Shedder {
-        self.shedder
+    /// The keys whose writes are being shed, and their shedders.
+    pub fn overloading_keys(&self, now: Moment) -> impl Iterator<Item = (KeyTag, Shedder)> {
+        let shedders = self.shedders.iter().map(|(&key, &shedder)| (key, shedder));
+        shedders.filter(move |(_, shedder)| shedder.share_of_writes_to_shed(now) > 0.0)
     }
 
     pub fn work(&self) -> WorkCounts {
@@ -347,9 +380,9 @@ impl Engine {
         self.outputs.pop_front()
     }
 
-    fn issue_ticket(&mut self) -> SearchTicket {
+    fn issue_ticket(&mut self, key: KeyTag) -> SearchTicket {
         self.next_ticket = self.next_ticket.wrapping_add(1);
-        SearchTicket(self.next_ticket)
+        self.keys.ticket(self.next_ticket, key)
     }
 
     fn start(&mut self, view: &View, mut baton: Baton, now: Moment) {
@@ -489,8 +522,8 @@ impl Engine {
             self.work.visits += 1;
         }
         self.next_walk += 1;
-        let walk =
-            SlicedWalk { arrived: now, number: self.next_walk, original: baton, saved: None };
+        let (key, number) = (self.keys.of(baton.ticket), self.next_walk);
+        let walk = SlicedWalk { key, arrived: now, number, original: baton, saved: None };
         self.walk_slice(view, walk, None::<()>, now);
     }
 
@@ -553,7 +586,8 @@ impl Engine {
             }
             Walked::Suspended(progress) => {
                 let is_new = is_first_slice && sliced.original.is_new_search();
-                if is_new && !self.suspended.admits(&sliced, &mut self.shedder, now) {
+                let shedder = self.shedders.entry(sliced.key).or_default();
+                if is_new && !self.suspended.admits(&sliced, shedder, now) {
                     return self.reject(view, &baton, SearchError::Overloaded, now);
                 }
                 self.report_progress(view, &baton, now);
@@ -601,7 +635,8 @@ impl Engine {
         self.shortlist_room = (self.shortlist_room + reranking.room).min(SHORTLIST_ROOM);
         self.alarms.remove(&(reranking.alarm, number));
         if number >= LONG {
-            self.resting.remove(&(reranking.ends_at(), number));
+            let key = self.keys.of(reranking.baton().ticket);
+            self.resting.waiting.remove(&(key, reranking.ends_at(), number));
         }
         reranking
     }
@@ -629,16 +664,25 @@ impl Engine {
         baton: &Baton,
         now: Moment,
     ) -> Result<&'v CollectionView, SearchError> {
-        let wait = self.wait(now);
-        if self.rerankings.len() + self.paused.len() + self.suspended.len() >= MAX_SEARCHES
+        let key = self.keys.of(baton.ticket);
+        let held = self.rerankings.len() + self.paused.len() + self.suspended.len();
+        if !has_room(held, MAX_SEARCHES, |count| self.held_for(key).nth(count).is_some())
             || baton.is_spare && self.is_behind(now)
-            || baton.is_new_search() && !self.shedder.admits(wait, baton.time_left, now)
+            || baton.is_new_search() && !self.admits(key, baton.time_left, now)
         {
             return Err(SearchError::Overloaded);
         }
         let collection = view.collections.get(&baton.collection);
         let collection = collection.filter(|c| baton.is_well_formed(c.layout.router.dim()));
         collection.ok_or(SearchError::UnknownCollection)
+    }
+
+    /// The batons of a key's searches that wait here for a slice, for records, or to ask again.
+    fn held_for(&self, key: KeyTag) -> impl Iterator<Item = &Baton> {
+        let paused = self.paused.iter().map(|(_, baton)| &**baton);
+        let others = self.rerankings.values().map(Reranking::baton).chain(paused);
+        let suspended = self.suspended.of(key).map(|walk| &*walk.original);
+        suspended.chain(others.filter(move |baton| self.keys.of(baton.ticket) == key))
     }
 
     /// Tells the coordinator that this thread will not work on the baton. A server that is starting
@@ -702,7 +746,8 @@ impl Engine {
     fn answer(&mut self, baton: &Baton, outcome: Result<ResultSet, SearchError>, now: Moment) {
         let ticket = baton.ticket;
         if baton.is_for_client() {
-            self.shedder.record(matches!(outcome, Err(SearchError::Overloaded)), now);
+            let was_shed = matches!(outcome, Err(SearchError::Overloaded));
+            self.shedder(self.keys.of(ticket)).record(was_shed, now);
         }
         self.outputs.push_back(match baton.purpose {
             Purpose::Hits => {

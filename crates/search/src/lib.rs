@@ -10,7 +10,7 @@
 //!
 //! | Step | Read |
 //! |---|---|
-//! | A search is admitted, or shed. | `shedding`, `coordinator` |
+//! | A search is admitted, or shed. | `shedding`, `shares`, `coordinator` |
 //! | The router says where to begin. | `baton`, and the crate `routing` |
 //! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `local_graph`, `slices` |
 //! | The walk stops when its expected misses fit its allowance. | `stopping`, `effort` |
@@ -42,6 +42,7 @@ mod request;
 mod rerank;
 mod result_set;
 mod route;
+mod shares;
 mod shedding;
 mod shortlist;
 mod sifting;
@@ -57,6 +58,7 @@ pub use recall_monitor::{RecallMonitor, recall};
 pub use request::{
     Answer, EngineHit, EngineRequest, LinkCandidate, LinkingRequest, SearchError, Trace,
 };
+pub use shares::{KeyTag, KeyTags, has_room};
 pub use shedding::{Shedder, WriteQuota, affordable_wait};
 pub use stopping::{Question, RecordedAssessment, Recorder};
 pub use trellis_routing::{FormerLayout, RoutingLayout, ServingReplicas};

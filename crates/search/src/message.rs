@@ -89,6 +89,13 @@ impl SearchMessage {
         Some((baton.ticket, baton.coordinator))
     }
 
+    pub fn ticket(&self) -> SearchTicket {
+        match &self.body {
+            MessageBody::Baton(baton) => baton.ticket,
+            MessageBody::News { ticket, .. } => *ticket,
+        }
+    }
+
     /// The ticket of the search, if any, whose visit to the sender is over.
     pub fn ends_visit(&self) -> Option<SearchTicket> {
         match &self.body {

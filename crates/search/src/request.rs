@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_types::{Address, CollectionId, PartitionId, ServerId};
 
+use crate::shares::KeyTag;
+
 /// A search for the `k` nearest vectors.
 #[derive(Clone, Debug)]
 pub struct EngineRequest {
@@ -22,12 +24,15 @@ pub struct EngineRequest {
     /// Whether this is a shadow search: a slow and nearly exact repeat of another search, by which
     /// that search's recall is measured.
     pub is_shadow: bool,
+    /// The API key whose share of each thread it uses.
+    pub key: KeyTag,
 }
 
 impl EngineRequest {
     /// A search at the collection's own settings.
     pub fn new(collection: CollectionId, vector: Vec<f32>, k: usize, deadline: Duration) -> Self {
-        Self { collection, vector, k, deadline, beam: None, strictness: 1.0, is_shadow: false }
+        let key = KeyTag::default();
+        Self { collection, vector, k, deadline, beam: None, strictness: 1.0, is_shadow: false, key }
     }
 }
 

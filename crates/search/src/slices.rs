@@ -5,26 +5,28 @@
 //! ordinary walk fits in one slice. A wide one resumes when its thread has served the other
 //! searches.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_types::Moment;
 
 use crate::baton::Baton;
 use crate::local_graph::Scratch;
+use crate::shares::{KeyTag, Rota};
 use crate::shedding::Shedder;
 use crate::view::CollectionView;
 use crate::walk::WalkProgress;
 
 /// The work in one slice, in edges followed. That is several ordinary walks.
 pub(crate) const SLICE_EDGES: usize = 8192;
-/// How many suspended walks keep their progress, which can take megabytes each.
+/// How many suspended walks keep their progress, which can take megabytes each. The keys divide
+/// them, but each has at least one.
 const MAX_SAVED: usize = 8;
 /// How long a measure of the turns counts. Short walks make no new one.
 const TURNS_COUNT_FOR: Duration = Duration::from_millis(250);
 
 /// One holder's walk, from its first slice to its last.
 pub(crate) struct SlicedWalk {
+    pub key: KeyTag,
     pub arrived: Moment,
     /// Breaks ties between walks with the same deadline. A walk keeps its number until it ends.
     pub number: u64,
@@ -48,11 +50,11 @@ impl SlicedWalk {
     }
 }
 
-/// The suspended walks of one thread. The earliest deadline goes first, so a search that is allowed
-/// minutes cannot hold up one that is allowed milliseconds.
+/// The suspended walks of one thread. Of each key's, the earliest deadline goes first, so a search
+/// that is allowed minutes cannot hold up one that is allowed milliseconds.
 #[derive(Default)]
 pub(crate) struct Suspended {
-    walks: BTreeMap<(Moment, u64), SlicedWalk>,
+    walks: Rota<SlicedWalk>,
     /// When the thread's last turn began, if a walk has been waiting for the next one since.
     turn_began: Option<Moment>,
     /// How long its last two turns took. A *turn* is a slice and whatever else is served between two.
@@ -63,27 +65,35 @@ pub(crate) struct Suspended {
 
 impl Suspended {
     pub fn len(&self) -> usize {
-        self.walks.len()
+        self.walks.waiting.len()
+    }
+
+    pub fn of(&self, key: KeyTag) -> impl Iterator<Item = &SlicedWalk> {
+        self.walks.of(key).map(|(_, walk)| walk)
     }
 
     /// Whether a new search that has turned out to be long can afford to wait behind the others.
     pub fn admits(&self, walk: &SlicedWalk, shedder: &mut Shedder, now: Moment) -> bool {
-        let ahead = self.walks.values().next().filter(|first| first.deadline() <= walk.deadline());
+        let ahead = self.of(walk.key).next().filter(|first| first.deadline() <= walk.deadline());
         let wait = ahead.map_or(Duration::ZERO, |first| now - first.arrived);
         shedder.admits(wait, walk.original.time_left, now)
     }
 
     pub fn push(&mut self, walk: SlicedWalk) {
-        let key = (walk.deadline(), walk.number);
-        self.walks.insert(key, walk);
-        // Only the first `MAX_SAVED` walks keep their progress. So at most one walk loses it here:
-        // the new one if it is not among those, or else the one that it has displaced.
-        if let Some((&first_without, _)) = self.walks.iter().nth(MAX_SAVED) {
-            self.walks.entry(key.max(first_without)).and_modify(|walk| walk.saved = None);
+        let (key, place) = (walk.key, (walk.key, walk.deadline(), walk.number));
+        self.walks.waiting.insert(place, walk);
+        // Only a key's first walks keep their progress. Any later one that has some is the new one,
+        // or was among the first `MAX_SAVED`.
+        let kept = (MAX_SAVED / self.walks.keys_with(key)).max(1);
+        let later = self.walks.of(key).take(MAX_SAVED + 1).skip(kept);
+        let later = Vec::from_iter(later.map(|(&place, _)| place));
+        for place in later.first().map(|&first| first.max(place)).into_iter().chain(later) {
+            self.walks.waiting.entry(place).and_modify(|walk| walk.saved = None);
         }
     }
 
     pub fn begin_turn(&mut self, now: Moment) {
+        self.walks.begin_turn();
         if let Some(began) = self.turn_began.replace(now) {
             let before = if self.has_turns(began) { self.turns[1] } else { Duration::ZERO };
             (self.turns, self.turns_expire) = ([before, now - began], Some(now + TURNS_COUNT_FOR));
@@ -91,7 +101,7 @@ impl Suspended {
     }
 
     pub fn end_turn(&mut self) {
-        self.turn_began.take_if(|_| self.walks.is_empty());
+        self.turn_began.take_if(|_| self.walks.waiting.is_empty());
     }
 
     /// How long a turn takes now. One slow turn is taken for a pause, and ignored.
@@ -106,24 +116,24 @@ impl Suspended {
     /// How long it would take to give `walk` one more slice, and then the last one to it and to each
     /// walk that must end at about the same time.
     pub fn time_to_go_on(&self, walk: &SlicedWalk, now: Moment) -> Duration {
-        let turn = self.turn(now);
+        let turn = self.turn(now) * self.walks.keys_with(walk.key) as u32;
         let is_as_urgent = |&(place, other): &(u32, &SlicedWalk)| {
             other.deadline() <= walk.deadline() + turn * place
         };
-        let others = (1..).zip(self.walks.values().take(MAX_SAVED)).take_while(is_as_urgent);
+        let others = (1..).zip(self.of(walk.key).take(MAX_SAVED)).take_while(is_as_urgent);
         turn * (2 + others.count() as u32)
     }
 
     /// Whether the next slice would be of a shadow search.
     pub fn is_shadow_next(&self) -> bool {
-        self.walks.values().next().is_some_and(|walk| walk.original.is_shadow)
+        self.walks.peek().is_some_and(|(_, walk)| walk.original.is_shadow)
     }
 
     /// Takes the walk that should have the next slice. A client's walk ends by itself a little
     /// before its deadline. One that had no turn even then is dropped silently, because its
     /// coordinator has answered.
     pub fn pop(&mut self, now: Moment) -> Option<SlicedWalk> {
-        let walks = std::iter::from_fn(|| self.walks.pop_first());
+        let walks = std::iter::from_fn(|| self.walks.pop());
         walks.map(|(_, walk)| walk).find(|walk| now < walk.deadline())
     }
 }

@@ -10,6 +10,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use ring::digest::{SHA256, digest};
 use subtle::ConstantTimeEq;
 
 use crate::secret_file;
@@ -70,6 +71,13 @@ impl Keys {
     /// A number that tells the presented key from the others, if it is known.
     pub fn number_of(&self, shown: &[u8]) -> Option<usize> {
         self.positions_of(shown).min()
+    }
+
+    /// A tag for each key, in the order of their numbers. A key has the same on every server, whatever
+    /// else its file holds. A tag is never zero, and is no secret.
+    pub fn tags(&self) -> impl Iterator<Item = u16> {
+        let hashes = self.0.iter().map(|(_, key)| digest(&SHA256, key.as_bytes()));
+        hashes.map(|hash| u16::from_be_bytes([hash.as_ref()[0], hash.as_ref()[1]]).max(1))
     }
 
     fn positions_of(&self, shown: &[u8]) -> impl Iterator<Item = usize> {

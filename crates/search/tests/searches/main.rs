@@ -5,6 +5,7 @@ mod deadlines;
 mod effort;
 mod faults;
 mod generations;
+mod keys;
 mod magnitudes;
 mod overwrites;
 mod rig;

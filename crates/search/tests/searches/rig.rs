@@ -153,6 +153,14 @@ impl Rig {
 
     pub fn finish(&mut self, via: ServerId, ticket: SearchTicket) -> Result<Answer, SearchError> {
         self.run(via);
+        self.take_answer(via, ticket)
+    }
+
+    pub fn take_answer(
+        &mut self,
+        via: ServerId,
+        ticket: SearchTicket,
+    ) -> Result<Answer, SearchError> {
         self.answers.remove(&(via, ticket)).expect("every search is answered")
     }
 

@@ -38,6 +38,7 @@ use tokio::sync::Notify;
 use tokio_util::either::Either;
 use tonic::server::NamedService;
 use trellis_api::Result;
+use trellis_search::{KeyTag, KeyTags};
 use trellis_security::Keys;
 
 use self::bodies::ReplyBody;
@@ -70,6 +71,9 @@ pub struct Api {
     handle: Arc<Handle>,
     routes: TowerToHyperService<Router>,
     keys: Option<Keys>,
+    pub key_tags: KeyTags,
+    /// Each key's tag, by its number.
+    tags: Vec<KeyTag>,
     hosts: AllowedHosts,
 }
 
@@ -96,7 +100,9 @@ impl Api {
         let routes = http::routes(service)
             .route_service(&grpc_path(&grpc), grpc)
             .route_service(&grpc_path(&import), import);
-        Self { handle, routes: TowerToHyperService::new(routes), keys, hosts }
+        let tags = Vec::from_iter(keys.iter().flat_map(Keys::tags).map(KeyTag));
+        let key_tags = KeyTags::new(tags.clone());
+        Self { handle, routes: TowerToHyperService::new(routes), keys, key_tags, tags, hosts }
     }
 
     /// Serves HTTP/1.1 or HTTP/2 until the client leaves or is too slow. `searcher` belongs to the
@@ -167,14 +173,16 @@ impl ApiSession {
     ) -> BoxFuture<'static, Result<Response<ReplyBody>>> {
         self.connection.note_request(request.version() == Version::HTTP_2);
         let trust = access::trust(request.headers(), self.trust, self.api.keys.as_ref());
+        let key = access::key_number(request.headers(), self.api.keys.as_ref());
         if trust >= Trust::Reader && self.connection.is_stranger() {
-            let key = access::key_number(request.headers(), self.api.keys.as_ref());
             self.connections.recognize(&self.connection, key);
         }
         let waits = self.connection.is_stranger() && self.note_keyless_request();
         let is_importing = || self.api.handle.is_importing();
         let terms = Terms::of(request.method(), request.uri().path(), trust, is_importing);
-        let call = match Call::begin(&self.connection, self.searcher.clone(), terms) {
+        let tag =
+            key.map_or_else(KeyTag::default, |key| self.api.key_tags.known(self.api.tags[key]));
+        let call = match Call::begin(&self.connection, self.searcher.for_key(tag), terms) {
             Ok(call) => call,
             Err(error) => return ready((self, error)).map(|(_session, error)| Err(error)).boxed(),
         };

@@ -55,14 +55,14 @@ impl Service {
         };
         let id = self.resolve_for(name, points.len(), are_storable).await?;
         let writes = points.into_iter().map(|Point { id, vector }| Write::Upsert { id, vector });
-        self.write(name, id, writes.collect()).await
+        self.write(call, name, id, writes.collect()).await
     }
 
     pub async fn delete(&self, call: &Call, name: &str, ids: Vec<u64>) -> Result<WriteReply> {
         limits::batch("ids", ids.len())?;
         call.reserve(ids.len() * BYTES_PER_ID).await?;
         let id = self.resolve_for(name, ids.len(), |_| Ok(())).await?;
-        self.write(name, id, ids.into_iter().map(|id| Write::Delete { id }).collect()).await
+        self.write(call, name, id, ids.into_iter().map(|id| Write::Delete { id }).collect()).await
     }
 
     pub async fn get(&self, call: &Call, name: &str, ids: Vec<u64>) -> Result<GetReply> {
@@ -123,8 +123,14 @@ impl Service {
         })
     }
 
-    async fn write(&self, name: &str, id: CollectionId, writes: Vec<Write>) -> Result<WriteReply> {
-        let results: Vec<_> = if self.handle.searchers().admit_write() {
+    async fn write(
+        &self,
+        call: &Call,
+        name: &str,
+        id: CollectionId,
+        writes: Vec<Write>,
+    ) -> Result<WriteReply> {
+        let results: Vec<_> = if self.handle.searchers().admit_write(call.searcher().key()) {
             let began = Instant::now();
             let written = self.handle.operate(id, Operation::Write(writes)).await;
             self.metrics.time_write(began.elapsed());

@@ -1,6 +1,6 @@
 //! One search thread's loop: it feeds events to the engine, and carries out what the engine asks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,14 +14,15 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 use trellis_node::Input;
 use trellis_search::{
-    Answer, Engine, LinkCandidate, Output, Read, RecordReadId, SearchError, SearchTicket, ThreadId,
-    View, affordable_wait,
+    Answer, Engine, KeyTag, LinkCandidate, Output, Read, RecordReadId, SearchError, SearchTicket,
+    ThreadId, View, affordable_wait,
 };
 use trellis_store::{Reader, RecordHandle};
 use trellis_types::Moment;
 
 use super::date_watch::Reading;
 use super::links::{self, Links};
+use super::queue::{DiskShares, Queued, WalkQueue};
 use super::quota::QueueQuota;
 use super::spans::{Mark, Part, Spans};
 use super::stalls::StallWatch;
@@ -48,17 +49,15 @@ pub(super) struct Driver {
     shared: Arc<Shared>,
     searcher: Searcher,
     reader: Reader<ReadTag>,
+    disk_shares: DiskShares,
     /// One round of records, which are looked up together so that their cache misses overlap.
     wanted: Vec<(RecordReadId, RecordHandle)>,
     record_buffer: Vec<u8>,
     /// `None` until the server has joined a cluster.
     joined: Option<(Engine, Links, Spans)>,
     stalls: StallWatch,
-    /// The events that start a walk, each with its arrival time. They are ordered by the latest
-    /// time at which each can afford to start.
-    queue: BTreeMap<(Moment, u64), (SearcherEvent, Mark)>,
-    enqueued: u64,
-    quota: QueueQuota,
+    /// The events that start a walk, each with its arrival time.
+    queue: WalkQueue<(SearcherEvent, Mark)>,
     /// A separate queue for the walks of linking and of shadow searches. A bulk load sends as many
     /// as the thread can run, so in one queue they would delay clients' searches or get them shed.
     background_queue: VecDeque<(SearcherEvent, Mark)>,
@@ -77,17 +76,16 @@ impl Driver {
         let quota = || QueueQuota::new(shared.handle.server.memory_bytes, shared.handle.threads());
         Self {
             thread,
-            quota: quota(),
+            queue: WalkQueue::new(quota()),
             background_quota: quota(),
             stalls: StallWatch::new(shared.handle.slow_log.clone()),
             shared,
             searcher,
             reader,
+            disk_shares: DiskShares::default(),
             wanted: Vec::new(),
             record_buffer: Vec::new(),
             joined: None,
-            queue: BTreeMap::new(),
-            enqueued: 0,
             background_queue: VecDeque::new(),
             answers: FxHashMap::default(),
             linkings: FxHashMap::default(),
@@ -156,6 +154,7 @@ impl Driver {
                 }
                 event => (matches!(event, SearcherEvent::Link(..)), None),
             };
+            let key = self.key_of(&event);
             match (event, affordable) {
                 (SearcherEvent::Message(_, bytes), _)
                     if is_background
@@ -163,16 +162,15 @@ impl Driver {
                             || !self.background_quota.admit(bytes)) => {}
                 (event, _) if is_background => self.background_queue.push_back((event, arrived)),
                 (event, None) => self.handle(&view, event, None),
-                (SearcherEvent::Search(_, reply), _) if self.queue.len() >= MAX_QUEUED => {
+                (SearcherEvent::Search(_, reply), _) if !self.queue.has_room(key, MAX_QUEUED) => {
                     reply(Err(SearchError::Overloaded));
                 }
                 // Drop the message. If it is a baton, its coordinator will send another copy.
-                (SearcherEvent::Message(_, bytes), _)
-                    if self.queue.len() >= 2 * MAX_QUEUED || !self.quota.admit(bytes) => {}
+                (SearcherEvent::Message(..), _) if !self.queue.has_room(key, 2 * MAX_QUEUED) => {}
                 (event, Some(affordable)) => {
                     self.stalls.record_search(arrived.at);
-                    self.enqueued += 1;
-                    self.queue.insert((arrived.at + affordable, self.enqueued), (event, arrived));
+                    let walk = Queued { bytes: event.message_bytes(), event: (event, arrived) };
+                    self.queue.push(key, arrived.at + affordable, walk);
                 }
             }
         }
@@ -181,12 +179,12 @@ impl Driver {
         let began = now();
         let mut time = began;
         while time - began < TURN
-            && let Some((_, (event, arrived))) = self.queue.pop_first()
+            && let Some((key, (event, arrived))) = self.queue.pop()
         {
-            self.quota.release(event.message_bytes());
             self.handle(&view, event, Some(arrived));
             self.reader.submit();
-            time = now();
+            let walk_began = std::mem::replace(&mut time, now());
+            self.queue.charge(key, time - walk_began);
         }
         // Long walks get one slice in each turn, so they neither starve nor hold up the others.
         if self.has_suspended_walk() {
@@ -210,13 +208,22 @@ impl Driver {
         self.carry_out(&view);
         self.reader.submit();
         let Some((engine, _, spans)) = &mut self.joined else { return Moment::NEVER };
-        let head = self.queue.first_key_value();
-        engine.set_queue_wait(head.map_or(Duration::ZERO, |(_, &(_, since))| time - since.at));
+        let waits = self.queue.heads().map(|(_, since)| time - since.at);
+        engine.set_queue_wait(waits.max().unwrap_or_default());
         engine.set_queue_len(self.queue.len());
         self.searcher.backlog.store(engine.backlog(), Relaxed);
-        let (work, wait, shedder) = (engine.work(), engine.wait(time), engine.shedder());
-        *self.searcher.report.lock() = DriverReport { work, wait, shedder, times: spans.totals };
+        let (work, wait) = (engine.work(), engine.wait(time));
+        let shedders = engine.overloading_keys(time).collect();
+        *self.searcher.report.lock() = DriverReport { work, wait, shedders, times: spans.totals };
         engine.poll_timeout().min(self.stalls.poll(engine.endpoint(), due, time))
+    }
+
+    fn key_of(&self, event: &SearcherEvent) -> KeyTag {
+        match event {
+            SearcherEvent::Search(request, _) => request.key,
+            SearcherEvent::Message(message, _) => self.shared.keys.of(message.ticket()),
+            _ => KeyTag::default(),
+        }
     }
 
     fn has_suspended_walk(&self) -> bool {
@@ -239,6 +246,7 @@ impl Driver {
         {
             let first_ticket = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
             let engine = Engine::new(ThreadId { server, thread: self.thread }, first_ticket)
+                .with_keys(self.shared.keys.clone())
                 .with_cache(self.shared.handle.memory.cache.clone());
             let (handle, searcher) = (self.shared.handle.clone(), self.searcher.clone());
             let links = Links::new(cluster, engine.endpoint(), handle, searcher);
@@ -325,6 +333,7 @@ impl Driver {
         let Some((engine, ..)) = &mut self.joined else { return };
         let now = now();
         self.reader.complete(|(id, first), record| {
+            self.disk_shares.end(self.shared.keys.of(id.ticket()));
             let read = match record {
                 Ok(record) if first => Read::Fetched(record),
                 Ok(record) => Read::Shared(record),
@@ -360,7 +369,9 @@ impl Driver {
             } else {
                 spans.switch(id.ticket(), Part::Disk, || self.stalls.mark(clock::now()));
                 let first = !self.reader.is_reading(&record);
-                self.reader.request(record, id.began(), (id, first));
+                let goes_first = self.disk_shares.begin(self.shared.keys.of(id.ticket()));
+                let since = if goes_first { Moment::ZERO } else { id.began() };
+                self.reader.request(record, since, (id, first));
             }
         }
     }

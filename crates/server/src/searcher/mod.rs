@@ -4,11 +4,13 @@
 mod date_watch;
 mod driver;
 mod links;
+mod queue;
 mod quota;
 mod recall;
 mod spans;
 mod stalls;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -20,8 +22,8 @@ use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_api::SearchParts;
 use trellis_search::{
-    Answer, EngineRequest, LinkCandidate, LinkingRequest, SearchError, SearchMessage, Shedder,
-    ThreadId, WorkCounts, WriteQuota,
+    Answer, EngineRequest, KeyTag, KeyTags, LinkCandidate, LinkingRequest, SearchError,
+    SearchMessage, Shedder, ThreadId, WorkCounts, WriteQuota,
 };
 use trellis_store::Reader;
 use trellis_types::{Moment, ServerId};
@@ -47,6 +49,7 @@ struct Shared {
     api: Arc<Api>,
     gate: Arc<WalkGate>,
     date: DateWatch,
+    keys: KeyTags,
 }
 
 enum SearcherEvent {
@@ -76,16 +79,29 @@ pub struct Searcher {
     events: mpsc::UnboundedSender<(SearcherEvent, Moment)>,
     backlog: Arc<AtomicU32>,
     report: Arc<Mutex<DriverReport>>,
+    /// The API key whose searches it submits.
+    key: KeyTag,
 }
 
 impl Searcher {
+    pub fn for_key(&self, key: KeyTag) -> Self {
+        Self { key, ..self.clone() }
+    }
+
+    pub fn key(&self) -> KeyTag {
+        self.key
+    }
+
     /// Calls `reply` once, on the search thread, unless the server stops first.
     pub fn submit(
         &self,
         request: EngineRequest,
         reply: impl FnOnce(Result<Answer, SearchError>) + Send + 'static,
     ) {
-        self.send(SearcherEvent::Search(request, Box::new(reply)));
+        self.send(SearcherEvent::Search(
+            EngineRequest { key: self.key, ..request },
+            Box::new(reply),
+        ));
     }
 
     /// The searches that the thread had queued or running at the end of its last turn.
@@ -100,11 +116,12 @@ impl Searcher {
 }
 
 /// What a driver tells the rest of the server after each turn.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct DriverReport {
     work: WorkCounts,
     wait: Duration,
-    shedder: Shedder,
+    /// Those of the keys whose writes are being shed.
+    shedders: BTreeMap<KeyTag, Shedder>,
     times: PartTimes,
 }
 
@@ -116,7 +133,7 @@ pub struct Searchers {
     next_for_api: AtomicUsize,
     next_for_others: AtomicUsize,
     load: Mutex<LoadMeter>,
-    write_quota: Mutex<WriteQuota>,
+    write_quotas: Mutex<BTreeMap<KeyTag, WriteQuota>>,
 }
 
 #[derive(Default)]
@@ -133,14 +150,15 @@ impl Searchers {
         gate: Arc<WalkGate>,
         read_depth: usize,
     ) -> io::Result<Self> {
-        let shared =
-            Arc::new(Shared { handle, api: Arc::new(api), gate, date: DateWatch::default() });
+        let (keys, date) = (api.key_tags.clone(), DateWatch::default());
+        let shared = Arc::new(Shared { handle, api: Arc::new(api), gate, date, keys });
         let mut searchers = Self::default();
         for number in 0..shared.handle.threads() as u16 {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let reader = Reader::new(shared.handle.memory.cache.clone(), read_depth)?;
             let (events, inbox) = mpsc::unbounded_channel();
-            let searcher = Searcher { events, backlog: Arc::default(), report: Arc::default() };
+            let (backlog, report, key) = Default::default();
+            let searcher = Searcher { events, backlog, report, key };
             searchers.threads.push(searcher.clone());
             searchers.runtimes.push(runtime.handle().clone());
             let shared = shared.clone();
@@ -198,19 +216,20 @@ impl Searchers {
         load
     }
 
-    /// Whether to accept a write request. A share of them is shed while the search threads are
-    /// overloaded.
-    pub fn admit_write(&self) -> bool {
+    /// Whether to accept a write request. A share of a key's are shed while its own searches
+    /// overload the search threads.
+    pub fn admit_write(&self, key: KeyTag) -> bool {
         // Searches that allow no time are shed even by an idle server, and cost it nothing.
         const LEAST_OVERLOAD: f32 = 0.5;
         if self.load.lock().load < LEAST_OVERLOAD {
             return true;
         }
         let (threads, now) = (&self.threads, now());
-        let shares =
-            threads.iter().map(|thread| thread.report.lock().shedder.share_of_writes_to_shed(now));
+        let shedders =
+            threads.iter().filter_map(|each| each.report.lock().shedders.get(&key).copied());
+        let shares = shedders.map(|shedder| shedder.share_of_writes_to_shed(now));
         let share = shares.sum::<f32>() / threads.len() as f32;
-        self.write_quota.lock().admits(share)
+        self.write_quotas.lock().entry(key).or_default().admits(share)
     }
 
     pub fn work(&self) -> WorkCounts {

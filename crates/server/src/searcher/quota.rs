@@ -1,6 +1,8 @@
 //! Bounds in bytes the batons that wait for a search thread. Each coordinator bounds only its own, and
 //! all of a cluster's may be sent to one server.
 
+use trellis_search::has_room;
+
 /// Each of the two queues of all threads together may hold the server's memory divided by this.
 const MEMORY_DIVISOR: u64 = 32;
 const MIN_BYTES: usize = 2 << 20;
@@ -20,7 +22,13 @@ impl QueueQuota {
     /// Charges for a baton, unless the queue is full. The last one may overfill it, so that no baton
     /// is too large for an empty queue. Those of this thread's own searches count as no bytes.
     pub fn admit(&mut self, bytes: usize) -> bool {
-        let has_room = bytes == 0 || self.used_bytes < self.limit_bytes;
+        self.admit_beside(bytes, self.used_bytes)
+    }
+
+    /// The same, for a key that has `held_bytes` in the queue. If those are few, it has a reserve.
+    pub fn admit_beside(&mut self, bytes: usize, held_bytes: usize) -> bool {
+        let has_room =
+            bytes == 0 || has_room(self.used_bytes, self.limit_bytes, |much| held_bytes >= much);
         self.used_bytes += if has_room { bytes } else { 0 };
         has_room
     }

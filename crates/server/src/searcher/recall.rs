@@ -55,7 +55,7 @@ impl Handle {
         let monitors = &self.recall_monitors.0;
         let shadow = monitors.lock().entry(id).or_default().prepare_search(request, load, now);
         let Some(shadow) = shadow else { return reply };
-        let (handle, searcher) = (self.clone(), searcher.clone());
+        let (handle, searcher) = (self.clone(), searcher.for_key(request.key));
         Box::new(move |result| {
             match result.clone() {
                 Ok(usual) => searcher.submit(shadow, move |shadow| {

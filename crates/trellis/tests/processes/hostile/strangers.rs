@@ -1,8 +1,9 @@
 //! Callers with no key or a read-only one, and sometimes no TLS, at a server that asks for both.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -184,4 +185,42 @@ fn writes_that_a_read_only_key_may_not_make_take_nothing_from_the_budget_for_wri
     tls.write_all(&[PREFACE, &http2_frame(4, 0, 0, &[]), &head, &body].concat()).unwrap();
     let reply = String::from_utf8(next_frame(&mut tls, 0).unwrap()).unwrap();
     assert!(reply.contains("send a JSON object"), "{reply}");
+}
+
+#[test]
+fn hasty_searches_with_a_read_only_key_have_no_writes_of_another_key_refused() {
+    let server = Secured::start();
+    let request = |call: &str, key: &str, body: &str| {
+        let headers = format!("Authorization: Bearer {key}\r\nContent-Length: {}", body.len());
+        format!("{call} HTTP/1.1\r\n{headers}\r\n\r\n{body}")
+    };
+    let ask = |call: &str, body: &str| {
+        let request = request(call, &server.key, body).replacen('\n', "\nConnection: close\r\n", 1);
+        let (mut tls, mut reply) = (server.connect(), String::new());
+        tls.write_all(request.as_bytes()).unwrap();
+        tls.read_to_string(&mut reply).ok();
+        reply
+    };
+    let created = ask("PUT /v1/collections/c", r#"{"dim": 2}"#);
+    assert!(created.starts_with("HTTP/1.1 20"), "{created}");
+
+    let hasty = r#"{"vector": [0, 1], "deadline_ms": 1}"#;
+    let searches = request("POST /v1/collections/c/search", &server.read_key, hasty).repeat(50);
+    let (began, span) = (Instant::now(), Duration::from_secs(5));
+    let flood = || {
+        let mut tls = server.connect();
+        while began.elapsed() < span && tls.write_all(searches.as_bytes()).is_ok() {
+            // Each reply has one line that ends its headers.
+            let lines = BufReader::new(&mut tls).lines().map_while(Result::ok);
+            lines.filter(String::is_empty).take(50).for_each(drop);
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..128).for_each(|_| drop(scope.spawn(flood)));
+        while began.elapsed() < span {
+            let points = r#"{"points": [{"id": 1, "vector": [1, 0]}]}"#;
+            let reply = ask("POST /v1/collections/c/upsert", points);
+            assert!(reply.contains("outcome") && !reply.contains("send fewer"), "{reply}");
+        }
+    });
 }

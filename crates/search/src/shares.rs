@@ -1,0 +1,128 @@
+//! Shares a search thread out between API keys, so that a key that overloads it delays and sheds
+//! only its own searches.
+//!
+//! A search's ticket goes wherever its baton does, and its holders never looked inside it. So the
+//! ticket's top bits say whose search it is, and servers that know nothing of that are unaffected.
+//! See journal/bug-S8-false-overload.md.
+
+use std::collections::BTreeMap;
+
+use trellis_types::Moment;
+
+use crate::message::SearchTicket;
+
+/// The rest of a ticket still has to differ from that of any baton from before a restart.
+const TAG_SHIFT: u32 = 48;
+
+/// Stands for one API key on every server. The default stands for all work that has no key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KeyTag(pub u16);
+
+/// The keys that a server tells apart. With fewer than two there is nothing to share out.
+#[derive(Clone, Default)]
+pub struct KeyTags(Vec<KeyTag>);
+
+impl KeyTags {
+    pub fn new(tags: impl IntoIterator<Item = KeyTag>) -> Self {
+        let mut tags = Vec::from_iter(tags);
+        tags.sort();
+        tags.dedup();
+        Self(if tags.len() > 1 { tags } else { Vec::new() })
+    }
+
+    /// `tag` if it is one of these, and otherwise the default.
+    pub fn known(&self, tag: KeyTag) -> KeyTag {
+        if self.0.binary_search(&tag).is_ok() { tag } else { KeyTag::default() }
+    }
+
+    /// Whose search this is. A ticket with no tag has random bits there, which name no known key.
+    pub fn of(&self, ticket: SearchTicket) -> KeyTag {
+        self.known(KeyTag((ticket.0 >> TAG_SHIFT) as u16))
+    }
+
+    pub(crate) fn ticket(&self, number: u64, key: KeyTag) -> SearchTicket {
+        if self.0.is_empty() {
+            return SearchTicket(number);
+        }
+        SearchTicket(u64::from(self.known(key).0) << TAG_SHIFT | number & ((1 << TAG_SHIFT) - 1))
+    }
+}
+
+/// Whether a key may add to something of which all keys hold `used`. Beyond `limit` there is a
+/// reserve for the keys that hold little. `holds` says whether this key holds at least so much.
+pub fn has_room(used: usize, limit: usize, holds: impl FnOnce(usize) -> bool) -> bool {
+    used < limit || used < limit + limit / 4 && !holds(limit / 16)
+}
+
+/// Where a piece of work waits: with its key's, by its deadline, and then by its number.
+pub(crate) type Place = (KeyTag, Moment, u64);
+
+/// Work that waits for the thread. The keys take turns, and each key's most urgent goes first.
+pub(crate) struct Rota<T> {
+    pub waiting: BTreeMap<Place, T>,
+    /// Whose turn it is.
+    key: KeyTag,
+}
+
+impl<T> Default for Rota<T> {
+    fn default() -> Self {
+        Self { waiting: BTreeMap::new(), key: KeyTag::default() }
+    }
+}
+
+impl<T> Rota<T> {
+    pub fn of(&self, key: KeyTag) -> impl Iterator<Item = (&Place, &T)> {
+        self.waiting.range((key, Moment::ZERO, 0)..=(key, Moment::NEVER, u64::MAX))
+    }
+
+    /// How many keys have work waiting, if `key` has.
+    pub fn keys_with(&self, key: KeyTag) -> usize {
+        let first = self.waiting.keys().next().map(|&(first, ..)| first);
+        let keys = std::iter::successors(first, |&key| self.key_after(key));
+        1 + keys.filter(|&other| other != key).count()
+    }
+
+    /// Gives the turn to the next key that has work waiting.
+    pub fn begin_turn(&mut self) {
+        let first = self.waiting.keys().next().map(|&(first, ..)| first);
+        self.key = self.key_after(self.key).or(first).unwrap_or_default();
+    }
+
+    /// The most urgent work of the key whose turn it is.
+    pub fn peek(&self) -> Option<(&Place, &T)> {
+        self.of(self.key).next()
+    }
+
+    pub fn pop(&mut self) -> Option<(Place, T)> {
+        let place = *self.peek()?.0;
+        self.waiting.remove_entry(&place)
+    }
+
+    fn key_after(&self, key: KeyTag) -> Option<KeyTag> {
+        let next = (KeyTag(key.0.checked_add(1)?), Moment::ZERO, 0);
+        self.waiting.range(next..).next().map(|(&(key, ..), _)| key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ticket_names_its_key_only_where_there_are_several() {
+        let (one, two) = (KeyTags::new([KeyTag(7)]), KeyTags::new([9, 7].map(KeyTag)));
+        assert_eq!(one.ticket(u64::MAX, KeyTag(7)), SearchTicket(u64::MAX));
+        let tagged = two.ticket(u64::MAX, KeyTag(7));
+        assert_eq!([two.of(tagged), one.of(tagged)], [KeyTag(7), KeyTag::default()]);
+        assert_eq!(two.of(SearchTicket(u64::MAX)), KeyTag::default());
+    }
+
+    #[test]
+    fn only_a_key_that_holds_little_may_pass_a_limit_and_not_by_much() {
+        let admitted = |(used, own): (usize, usize)| has_room(used, 160, |much| own >= much);
+        assert_eq!(
+            [(159, 159), (160, 160), (160, 9), (160, 10), (200, 0)].map(admitted),
+            [true, false, true, false, false]
+        );
+    }
+}

@@ -8,9 +8,13 @@ for its inbox. An event was already there, so that wait never yielded, and the r
 
 **Fix.** The driver yields whenever its inbox is not empty after a turn, whatever the event is.
 
-On one server, a cheap search with the default deadline then waited at most 18 ms during a zero query, where it had waited 25 to 67. It still
-queues behind a search that is under way, for up to the fifth of its own deadline that it can afford. So one that allows 2 s can wait for all 45 ms.
+On one server, a cheap search with the default deadline then waited at most 18 ms during a zero query, where it had waited 25 to 67.
 
-**Test.** `sockets_are_served_while_a_driver_keeps_sending_itself_events`. It counts turns. A test that timed a real server was tried first, but on a busy host it passed without the fix.
+One that allowed 2 s still waited for all 45 ms, because each batch came back more urgent than it was. Giving a batch the urgency of a new search would not
+help beside a zero query with a shorter deadline. So another walk now goes between two batches. It overtakes at most three: more are an overload, and new searches
+must then wait, or none would be shed.
 
-**Cost.** One more look at the sockets after a turn during which an event arrived. It was not measured.
+**Tests.** `a_patient_search_waits_for_one_batch_of_a_search_that_sifts_but_not_in_an_overload`, and
+`sockets_are_served_while_a_driver_keeps_sending_itself_events`, which counts turns. A test that timed a real server was tried first, but on a busy host it passed without the fix.
+
+**Cost.** One more look at the sockets after a turn during which an event arrived. It was not measured. A search that sifts can wait for one walk in each batch.

@@ -76,6 +76,11 @@ impl SearchMessage {
         Some(if baton.is_new_search() { wait } else { wait / 8 })
     }
 
+    /// Whether this baton comes to sift one batch of records, of what may be hundreds.
+    pub fn is_sifting(&self) -> bool {
+        self.baton_to_walk().is_some_and(|baton| baton.sifting.is_some())
+    }
+
     /// Whether this is the baton of a linking search or of a shadow search, for which no client
     /// waits.
     pub fn is_background(&self) -> bool {

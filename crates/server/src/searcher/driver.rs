@@ -169,7 +169,8 @@ impl Driver {
                 (SearcherEvent::Message(..), _) if !self.queue.has_room(key, 2 * MAX_QUEUED) => {}
                 (event, Some(affordable)) => {
                     self.stalls.record_search(arrived.at);
-                    let walk = Queued { bytes: event.message_bytes(), event: (event, arrived) };
+                    let (bytes, sifts) = (event.message_bytes(), event.is_sifting());
+                    let walk = Queued { event: (event, arrived), bytes, sifts };
                     self.queue.push(key, arrived.at + affordable, walk);
                 }
             }

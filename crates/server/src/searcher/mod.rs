@@ -66,6 +66,10 @@ enum SearcherEvent {
 }
 
 impl SearcherEvent {
+    fn is_sifting(&self) -> bool {
+        matches!(self, Self::Message(message, _) if message.is_sifting())
+    }
+
     fn message_bytes(&self) -> usize {
         if let Self::Message(_, bytes) = self { *bytes } else { 0 }
     }

@@ -14,6 +14,9 @@ use super::quota::QueueQuota;
 
 /// A walk is charged no more than this. If it took longer, the thread was kept from running.
 const LONGEST_WALK: Duration = Duration::from_millis(2);
+/// A walk overtakes no more batons that sift than this. More are an overload, in which new searches
+/// have to wait so that some are shed.
+const MAX_OVERTAKEN: usize = 3;
 
 pub(super) struct WalkQueue<T> {
     lanes: BTreeMap<KeyTag, Lane<T>>,
@@ -30,12 +33,26 @@ struct Lane<T> {
     bytes: usize,
     /// The time that it has had. A lane saves up none while it is empty.
     served: Duration,
+    has_just_sifted: bool,
+}
+
+impl<T> Lane<T> {
+    /// A search that sifts comes back after every batch, as urgent as before. So another walk goes
+    /// between two batches, or it would wait for all of them.
+    fn pop(&mut self) -> Option<Queued<T>> {
+        let first = self.walks.first_key_value()?;
+        let mut near = self.walks.iter().take(1 + MAX_OVERTAKEN);
+        let other = near.find(|(_, walk)| !(walk.sifts && self.has_just_sifted));
+        let place = *other.unwrap_or(first).0;
+        self.walks.remove(&place).inspect(|walk| self.has_just_sifted = walk.sifts)
+    }
 }
 
 pub(super) struct Queued<T> {
     pub event: T,
     /// Its size, if it came from another thread.
     pub bytes: usize,
+    pub sifts: bool,
 }
 
 impl<T> WalkQueue<T> {
@@ -59,7 +76,12 @@ impl<T> WalkQueue<T> {
 
     /// Adds a walk that should start by `due`, or drops it if there is no room for its bytes.
     pub fn push(&mut self, key: KeyTag, due: Moment, walk: Queued<T>) {
-        let empty = || Lane { walks: BTreeMap::new(), bytes: 0, served: Duration::ZERO };
+        let empty = || Lane {
+            walks: BTreeMap::new(),
+            bytes: 0,
+            served: self.level,
+            has_just_sifted: false,
+        };
         let lane = self.lanes.entry(key).or_insert_with(empty);
         if self.quota.admit_beside(walk.bytes, lane.bytes) {
             lane.served = lane.served.max(self.level);
@@ -74,7 +96,7 @@ impl<T> WalkQueue<T> {
         self.lanes.retain(|_, lane| !lane.walks.is_empty() || lane.served > self.level);
         let waiting = self.lanes.iter_mut().filter(|(_, lane)| !lane.walks.is_empty());
         let (&key, lane) = waiting.min_by_key(|(_, lane)| lane.served)?;
-        let (_, walk) = lane.walks.pop_first()?;
+        let walk = lane.pop()?;
         lane.bytes -= walk.bytes;
         self.quota.release(walk.bytes);
         (self.len, self.level) = (self.len - 1, lane.served);
@@ -125,7 +147,7 @@ mod tests {
 
     fn push(queue: &mut WalkQueue<u64>, key: KeyTag, due_ms: u64, bytes: usize) {
         let due = Moment::ZERO + Duration::from_millis(due_ms);
-        queue.push(key, due, Queued { event: due_ms, bytes });
+        queue.push(key, due, Queued { event: due_ms, bytes, sifts: false });
     }
 
     /// Serves so many walks, of which the flood's take ten times as long. Returns the other key's.
@@ -157,6 +179,23 @@ mod tests {
         assert!(!queue.has_room(FLOOD, 256) && queue.has_room(MODEST, 256));
         push(&mut queue, MODEST, 7, 16 << 10);
         assert_eq!(serve(&mut queue, 2), [7]);
+    }
+
+    #[test]
+    fn a_patient_search_waits_for_one_batch_of_a_search_that_sifts_but_not_in_an_overload() {
+        let batches_before_it = |sifting| {
+            let mut queue = queue();
+            let batch = || Queued { event: 0, bytes: 0, sifts: true };
+            (0..sifting).for_each(|_| queue.push(MODEST, Moment::ZERO, batch()));
+            push(&mut queue, MODEST, 400, 0);
+            let is_batch = |_: &u32| {
+                let served = serve(&mut queue, 1);
+                queue.push(MODEST, Moment::ZERO, batch());
+                served == [0]
+            };
+            (0..45).take_while(is_batch).count()
+        };
+        assert_eq!([1, 3, 4].map(batches_before_it), [1, 1, 45]);
     }
 
     #[test]

@@ -18,4 +18,6 @@ A range that was sent in format 3 does not say where it begins, so its donor can
 **Trying to break it.** Screening discards records, and the drill excuses any missing id once a survivor has lagged during a change of cells. So
 two stricter drills were run. In 120 seeds no survivor lagged, and nothing could be missing. In 120 one did, and every vector whose old and new homes
 both kept their majorities had to remain. In 120 more, clients wrote for up to 3 s after the loss. All passed, and the test fails with either half of the fix taken out.
-By reading, one gap is left, which no run reached: a leader that begins to relist while its server's layout still lacks the new partitions never screens.
+By reading, one gap was left, which no run reached: a leader that began to relist while its server was still fetching the new router would have known no new
+partitions to ask. It now waits until its layout has the metadata's generation. Only a unit test shows that
+(`no_records_are_read_to_be_given_out_until_the_metadatas_generation_is_loaded`).

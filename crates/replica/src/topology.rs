@@ -5,13 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_types::timing::LONGEST_ELECTION;
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use crate::Refusal;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
     pub partitions: BTreeMap<PartitionId, KnownPlacement>,
+    /// Each collection's generation in the metadata, whose layout this server may still be loading.
+    pub generations: BTreeMap<CollectionId, u32>,
     /// The servers that are up, including this one.
     pub up: BTreeSet<ServerId>,
     /// The servers that are up but shutting down, and are finishing the requests that they have
@@ -91,6 +93,10 @@ impl TopologyCache {
 
     pub fn is_busy(&self, partition: PartitionId, now: Moment) -> bool {
         self.busy_until.get(&partition).is_some_and(|&until| now < until)
+    }
+
+    pub fn generation(&self, collection: CollectionId) -> u32 {
+        self.topology.generations.get(&collection).copied().unwrap_or(0)
     }
 
     pub fn is_up(&self, server: ServerId) -> bool {

@@ -93,7 +93,10 @@ pub fn update_topology(cx: &mut MemberContext) {
     };
     let [disk_hung, disk_long_hung] = hung_disks(cx);
     let up = || cx.liveness.live_servers().into_iter();
+    let generations = (cx.metadata.collections.iter())
+        .filter_map(|(&id, collection)| Some((id, collection.layout.as_ref()?.version.generation)));
     cx.partitions.set_topology(Topology {
+        generations: generations.collect(),
         partitions: cx.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
         up: up().collect(),
         leaving: cx.liveness.leaving().collect(),

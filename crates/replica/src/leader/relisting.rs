@@ -109,6 +109,10 @@ impl Relisting {
 
     /// Starts whatever is missing, or asks for it again.
     pub fn ask(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        // An earlier layout may lack new partitions, which must screen the records first.
+        if state.layout.version.generation < cx.topology.generation(state.layout.collection) {
+            return;
+        }
         // Gets depend on these records, and none may be answered while a replica that has yet to
         // apply the seal can still be searched.
         let has_settled = state.index.settled() >= state.applied;
@@ -394,5 +398,29 @@ impl Holdings {
             next = page.next;
         }
         Ok(Self { records, listed, in_transit })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use trellis_store::NoGate;
+    use trellis_types::{Moment, ServerId};
+
+    use super::*;
+    use crate::Topology;
+
+    #[test]
+    fn no_records_are_read_to_be_given_out_until_the_metadatas_generation_is_loaded() {
+        let state = PartitionState::empty(PartitionId(1));
+        for (generation, is_reading) in [(0, true), (1, false)] {
+            let cx = &mut WriteContext::new(ServerId(1), 1, Arc::new(NoGate));
+            let generations = [(state.layout.collection, generation)].into();
+            cx.topology.set_topology(Topology { generations, ..Topology::default() }, Moment::ZERO);
+            let mut relisting = Relisting::new(cx);
+            relisting.ask(cx, &state);
+            assert_eq!(relisting.is_reading, is_reading);
+        }
     }
 }

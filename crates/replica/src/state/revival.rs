@@ -183,28 +183,30 @@ mod tests {
     const REVIVED: PartitionId = PartitionId(1);
     const HOME: PartitionId = PartitionId(2);
 
-    fn empty(partition: PartitionId) -> PartitionState {
-        let schema = Schema { dim: 1, metric: Metric::L2, datatype: Datatype::F32 };
-        let space = Arc::new(Space::new(schema));
-        let layout = Arc::new(WriteLayout {
-            collection: CollectionId(1),
-            router: Arc::new(Router::train(1, &space.point(&[1.0]), 1)),
-            space,
-            owners: vec![HOME],
-            partitions: vec![REVIVED, HOME],
-            first_partitions: 2,
-            version: LayoutVersion::default(),
-            former: None,
-        });
-        let graph = Graph::new(1, *Graph::DEGREES.start());
-        let index = Arc::new(SharedIndex::new(VectorIndex::new(schema, graph)));
-        let (directory, protocol, events) = Default::default();
-        PartitionState { partition, layout, index, directory, protocol, applied: 0, events }
+    impl PartitionState {
+        pub fn empty(partition: PartitionId) -> Self {
+            let schema = Schema { dim: 1, metric: Metric::L2, datatype: Datatype::F32 };
+            let space = Arc::new(Space::new(schema));
+            let layout = Arc::new(WriteLayout {
+                collection: CollectionId(1),
+                router: Arc::new(Router::train(1, &space.point(&[1.0]), 1)),
+                space,
+                owners: vec![HOME],
+                partitions: vec![REVIVED, HOME],
+                first_partitions: 2,
+                version: LayoutVersion::default(),
+                former: None,
+            });
+            let graph = Graph::new(1, *Graph::DEGREES.start());
+            let index = Arc::new(SharedIndex::new(VectorIndex::new(schema, graph)));
+            let (directory, protocol, events) = Default::default();
+            Self { partition, layout, index, directory, protocol, applied: 0, events }
+        }
     }
 
     #[test]
     fn a_log_that_has_every_message_is_behind_if_it_needs_a_forgotten_answer() {
-        let (mut revived, mut home) = (empty(REVIVED), empty(HOME));
+        let (mut revived, mut home) = (PartitionState::empty(REVIVED), PartitionState::empty(HOME));
         let (cell, vector) = (CellId(0), Default::default());
         let put = Put { id: 7, version: 1, cell, vector, replaces: None, is_provisional: false };
         let messages = [OutboxMessage::Put(put), OutboxMessage::Swept { epoch: 0 }];

@@ -32,10 +32,9 @@ acted on them, so it resumed.
 - After any other revival, searches on the partition's own servers do the same during one generation, and its records are read once more.
 - Format 4 has two more commands and three fields.
 
-**Attack.** By reading only. A walk that is cut short before its scans is partial, and cells that a server's layout lacks are passed over. One doubt
-is left: only a walk reads the mark. A search that begins to sift before it reaches a resumed partition skips that partition's retired cells, until
-its leader has reassigned them.
+**Attack.** By reading only. A walk that is cut short before its scans is partial, and cells that a server's layout lacks are passed over. At first only a walk
+read the mark, so a search that began to sift before it reached a resumed partition skipped its retired cells. A sifting now reads it too, and begins again
+(`a_sifting_looks_through_a_resumed_partition_that_it_reaches_later`, which fails without that).
 
 **Trying to break it.** All three tests fail with the marks and the look through the partition taken out. In 780 simulated revivals at random points of a change of
-cells, of which 399 ended read-only, a search found every stored vector under `l2`. Those searches came once the cluster was whole, so they say nothing
-of the doubt above.
+cells, of which 399 ended read-only, a search found every stored vector under `l2`. Those searches came once the cluster was whole.

@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use trellis_graph::SLAB_SLOTS;
 use trellis_routing::{NearCell, RoutingLayout, SPREAD_NEAR_CELLS, add};
+use trellis_store::VectorIndex;
 use trellis_types::format::Since;
 use trellis_types::{Address, CellId, CollectionId, Datatype, MAX_K, PartitionId, ServerId};
 use trellis_vector::Scoring;
@@ -267,6 +268,17 @@ impl Baton {
             self.long.select_nth_unstable_by(kept, |a, b| a.score.total_cmp(&b.score));
             self.long.truncate(kept);
         }
+    }
+
+    /// Notes the partitions that a replica knows to have misplaced vectors. Returns whether any is new.
+    pub fn note_misplaced(&mut self, index: &VectorIndex, layout: &RoutingLayout) -> bool {
+        let known = self.misplaced.len();
+        for (&partition, &since) in &index.misplaced {
+            if since <= self.generation && layout.is_written(partition) {
+                self.misplaced.entry(partition).or_default();
+            }
+        }
+        self.misplaced.len() > known
     }
 
     /// Works out the homes again, for the newest generation that this server has loaded.

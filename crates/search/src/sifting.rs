@@ -385,8 +385,11 @@ pub(crate) fn sift(
             continue;
         }
         has_progressed = true;
-        if index.generation > baton.generation {
+        let is_behind = index.generation > baton.generation;
+        if is_behind {
             baton.generation = layout.version.generation;
+        }
+        if baton.note_misplaced(&index, layout) || is_behind {
             let Sifting { listed, finest, .. } = sifting;
             sifting = Sifting { listed, finest, ..Sifting::new(baton, layout, point) };
             at = 0;

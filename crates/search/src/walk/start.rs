@@ -72,11 +72,7 @@ impl Walk<'_> {
         let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
         let scoring = self.local_graph.scoring();
         for index in replicas.partitions().filter_map(|partition| replicas.get(partition)) {
-            for (&partition, &since) in &index.misplaced {
-                if since <= self.baton.generation && layout.is_written(partition) {
-                    self.baton.misplaced.entry(partition).or_default();
-                }
-            }
+            self.baton.note_misplaced(index, layout);
         }
         for partition in replicas.partitions() {
             let Some(is_done @ false) = self.baton.misplaced.get_mut(&partition) else { continue };

@@ -24,9 +24,15 @@ vector. The likeliest cells, up to 160, must be scanned (`search/src/walk/doubts
 
 The weight of the long vectors in that estimate was chosen on such data.
 
-**Tests.** `features_of_unequal_scale_are_ranked_by_dot_product_and_cheaply_in_a_frame`,
+**One unlucky code.** With a common mean, one collection in thirty still scored 0.949. A single vector was missed in half of the searches. The walk had scored it,
+but its code erred by over three standard deviations, so it was not read. Other searches usually make up for that. Here all queries point the same way, so they have
+the same results and the code errs alike for all. Where arbitrary centroids score nearly as well as the best vertex, the reads now have the margins of a search for
+a tenth as many results (`search/src/walk/results.rs`). READS
+
+**Tests.** `one_unlucky_code_does_not_spoil_all_searches_among_vectors_with_a_common_mean`,
+`features_of_unequal_scale_are_ranked_by_dot_product_and_cheaply_in_a_frame`,
 `more_long_vectors_than_the_lists_hold_are_found` and `a_large_common_mean_does_not_end_a_search_by_dot_product_early`.
 
 **Cost.** Searches by dot product among vectors of unequal length scan more, as above, and hand off more often. Three older cases that
 already reached the target scan 1.1 to 4 times as many codes (`varied-norms-dot`, `weighted-ranking` and `social-graph`). Beyond 160 cells the search
-relies on edges as before. Nothing was measured above 400,000 rows.
+relies on edges as before. Nothing was measured above 500,000 rows.

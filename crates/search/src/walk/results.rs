@@ -3,8 +3,8 @@
 //! This runs under the same locks as the walk's last slice, so the results reflect one state of each
 //! replica however long their reads take.
 
-use trellis_types::Address;
-use trellis_vector::Space;
+use trellis_types::{Address, CellId};
+use trellis_vector::{Scoring, Space};
 
 use super::{Walk, WalkProgress};
 use crate::baton::{Purpose, RemoteCandidate, Scored};
@@ -31,6 +31,12 @@ const SIGMA_SPREAD: f32 = 2.0;
 const STUB: usize = 32;
 /// How many steps it takes to list a vertex and measure its distance, if its record is in memory.
 const STEPS_PER_LISTED: f32 = 0.5;
+/// Vectors have a large common mean if this many arbitrary centroids all score within this share of the
+/// best vertex's score.
+const ARBITRARY_CELLS: usize = 4;
+const COMMON_SHARE: f32 = 0.25;
+/// So many results then count as one trial.
+const RESULTS_PER_TRIAL: usize = 10;
 
 impl Walk<'_> {
     pub(super) fn finish(&mut self, assessment: &Assessment, shortlist_room: usize) {
@@ -38,7 +44,7 @@ impl Walk<'_> {
             Purpose::Hits => {
                 self.baton.effort.end_walk(assessment.missed, assessment.share);
                 self.progress.shortlist.allowance =
-                    self.baton.effort.for_reads(self.baton.k, assessment.share);
+                    self.baton.effort.for_reads(self.trials(), assessment.share);
                 self.baton.effort.distinct_results = self.distinct_results();
                 self.doubt_ties();
                 self.shortlist(&self.local_graph.layout().space, shortlist_room);
@@ -46,6 +52,23 @@ impl Walk<'_> {
             Purpose::Linking => self.gather_neighbours(self.local_graph.point()),
         }
         self.pack();
+    }
+
+    /// How many results the reads' margins are set for, which is usually `k`. Under the dot product,
+    /// queries that share a large mean with the vectors all have nearly the same results, and a code
+    /// errs alike for them all. Its miss is then not made up for by other searches.
+    fn trials(&self) -> usize {
+        let (router, point) =
+            (self.local_graph.layout().starting_router(), self.local_graph.point());
+        let best = self.progress.beam.score_at(1);
+        let is_as_good = |nth| {
+            let cell = CellId((nth * router.cell_count() / ARBITRARY_CELLS) as u32);
+            Scoring::Dot.score(point, router.centroid(cell)) - best < COMMON_SHARE * best.abs()
+        };
+        match self.local_graph.scoring() == Scoring::Dot && (0..ARBITRARY_CELLS).all(is_as_good) {
+            true => self.baton.k.div_ceil(RESULTS_PER_TRIAL),
+            false => self.baton.k,
+        }
     }
 
     /// Shortlists the vertices that could be among the results, given the errors of their codes.
@@ -60,12 +83,12 @@ impl Walk<'_> {
         let to_beat = self.score_to_beat(&contenders, &sigmas, space);
         // An id can have two vertices, so a few more than k are listed whatever their scores.
         let last_listed = self.last_listed_vertex(listed);
-        let (mut ties, mut wanted) = (0, Vec::new());
+        let (mut ties, mut wanted, margin) = (0, Vec::new(), shortlist_sigmas(self.trials()));
         for (rank, (&(vertex, score), sigma)) in contenders.iter().zip(sigmas).enumerate() {
             // Any number of exact duplicates may tie, and a few of them are as good as all.
             ties += usize::from(score == to_beat);
             let is_wanted = rank < listed && score <= last_listed
-                || score - shortlist_sigmas(self.baton.k) * sigma < to_beat
+                || score - margin * sigma < to_beat
                 || score == to_beat && ties <= listed;
             if is_wanted && !self.progress.duplicates.contains(&vertex) {
                 wanted.push((vertex, score, sigma));
@@ -114,7 +137,7 @@ impl Walk<'_> {
         let mut errors =
             Vec::from_iter(best.iter().map(|&(at, to)| self.local_graph.sigma(at, to)));
         let (sigma, sigmas) =
-            (errors.iter().copied().fold(0.0, f32::max), shortlist_sigmas(self.baton.k));
+            (errors.iter().copied().fold(0.0, f32::max), shortlist_sigmas(self.trials()));
         let kth = self.kth_with_hits(best.iter().map(|&(_, score)| score), space);
         let limit = kth + sigmas * sigma;
         // The score to beat is raised no further than this, even if the best have coarse codes.

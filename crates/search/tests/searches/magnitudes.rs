@@ -608,6 +608,19 @@ fn a_large_common_mean_does_not_end_a_search_by_dot_product_early() {
     }
 }
 
+/// Such queries have the same results, and a code errs in the same way for them all.
+#[test]
+fn one_unlucky_code_does_not_spoil_all_searches_among_vectors_with_a_common_mean() {
+    for seed in 0..100 {
+        let mean = Noise(seed + 1000).vector(24);
+        let shifted = |noise: &mut Noise| {
+            Vec::from_iter(noise.vector(24).iter().zip(&mean).map(|(x, mean)| x + 100.0 * mean))
+        };
+        let mut collection = Collection::old(&rows_of(1000, seed, shifted), Metric::Dot);
+        collection.assert_recall(&rows_of(10, 999, shifted), &format!("seed {seed}"));
+    }
+}
+
 #[test]
 fn a_shadow_search_shows_what_wrong_codes_hide() {
     let schema = Schema { dim: 16, metric: Metric::L2, datatype: Datatype::F32 };

@@ -130,4 +130,3 @@ one set, under its own ticket, which goes when it ends. With every hand-off made
   still aims too high for them. But `log-lines` misses in full replies, so the margins cannot simply be cut. That needs a new fit, which was not tried.
 - A zero query is partial because only a read can show that a vector is no shorter than the rest. Taking a few hundred ties as proof would hide
   a shorter one in a full reply (`known_issue_w3_a_query_that_is_equally_far_from_all_vectors_is_answered_in_full`).
-- While the cells of `clumps-later` change, `by-1000x0.15` can dip under the target in full replies. See [W6](bug-W6-later-groups.md).

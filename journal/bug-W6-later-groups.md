@@ -23,13 +23,17 @@ vertices at ten times (`graph/src/far_groups.rs`). A walk ends by scanning the c
 | 600,000 ordinary rows, then 60 groups of 150 | 0.950 | 0.994 |
 
 A list follows the writes by 100 ms, or longer if many slabs have such groups. It holds a partition's farthest 256, or 64 of 1,024 dimensions.
-Any others are left to edges (`known_issue_w6_a_partition_lists_all_of_its_far_groups`), as are all until an upgrade is finalized.
+Until an upgrade is finalized there are none.
 Lists are not saved, except under the dot product. So if all servers restart while a partition is lost, no search knows that it needs one of its far groups.
 
 **A group with a cell of its own** misleads the router too, and only a holder of that cell sees its samples. In `clumps-later`, searches beside one
 scored 0.91 at k = 10, once. So the lists also name the *tight cells*, with their radii, and the baton goes to a near one whose best vertices may be results.
-We searched four clusters at k = 100 for 40 s after loading, before and after. Their worst rounds of 500 were 0.49, 0.79, 0.92 and 1.0, and are now
-0.93, 0.94, 0.99 and 1.0. That is one run each of something that varies much. The dip that is left passes within that time. Its cause was not found, and no test shows it.
+A cell is tight beside the spacing of the centroids, or beside its partition's usual radius. The spacing alone is far too small where clusters have several cells.
+
+**A group that is moving.** Recall at k = 100 dipped for some seconds after loading `clumps-later`. One cluster of about ten showed it again: replies full of the
+group, with a recall of 0.56 and no hand-off, while vectors were being reassigned. In one process, a group that is half in its new cell on another server gives
+0.51, since no edge joins the halves and the router ranks neither. So while cells change, a walk compares eight of its results. If some are much nearer to each
+other than to the query, both of their homes are scanned. That is not done under the dot product. The dip is too rare on real servers for runs there to prove it gone.
 
 **What a review broke.** Each of these has a test that fails without its mend.
 
@@ -38,6 +42,7 @@ We searched four clusters at k = 100 for 40 s after loading, before and after. T
 | One huge vector hid the other groups in its list, whose codes were taken from their mean. Many raised the usual distance too. | Codes are taken from the median of the cells' centroids, and no sample counts for more than ten times the upper quartile. |
 | If the best group was in a lost partition, the partial reply could lack the next best. | That one is visited too. |
 | A server that restarted while a partition was lost never got its list. | It asks the others in turn. |
+| A survey looked at only 256 of a slab's lone vertices, which a few dozen small groups use up. | It goes on until it has 256 groups. |
 
 A replica's first pass now runs without pauses. The lists count towards the memory at which a server refuses upserts, though not in placing replicas. One
 takes at most 17 KB at 96 dimensions and 150 KB at 4,096, and 8 bytes for each tight cell. With 16,000 rows of the stand-in or of Gaussian data every list was empty. Gaussian data
@@ -53,3 +58,14 @@ it from 1.0 hand-offs and 3,400 codes to 4.7 and 41,000. It is partial while any
 The lists are a new field of format 4. A replica that takes writes looks at each slab's anchors and seven of its slots ten times a second. Every holder scores the listed codes, of which
 ordinary data has few or none. The first case in the table went from 1.7 hand-offs to 2.1, and `heavy-tails` from 1.7 to 1.8.
 Measured for [the later fixes together](../docs/benchmarks.md#the-later-fixes), not for this one alone: a search of the stand-in takes about 5% more CPU.
+
+## When a list is full
+Groups that are merely many were all found: with 20,000 lone vertices among 280,000 rows, the stopping rule sees the danger for itself. But 15,000 that were
+much farther filled the lists, and 31 searches of 100 missed a nearer group. So if a list is full, a search scans that partition's cells, nearest first, up to the size
+of a small collection in all. It does so only if the query is twice as far from every centroid as is usual, in squared distance, and is not beside its results.
+At most 2 of 100 now miss (`later_groups_that_their_partitions_have_no_room_to_list_are_found`), and ordinary searches do no more. Those that do take milliseconds, and
+are partial if such a partition is lost.
+
+Any other search still leaves the unlisted groups to edges (`known_issue_w6_a_partition_lists_all_of_its_far_groups`). Under the dot product, a query's distance
+from the centroids says nothing. Two other ways were weighed and not built. Unbounded lists are sent to every server at each change, and scored by every holder. A bound from the
+groups' distances alone rules out next to nothing in many dimensions, so ordinary searches would scan too.

@@ -28,7 +28,8 @@ const FARTHER: f32 = 1.5;
 const FARTHER_ALONE: f32 = 10.0;
 /// Two such vertices are one group if their squared distance is under this share of their own.
 const SAME_GROUP: f32 = 0.05;
-/// A cell is tight if its squared radius is under this share of the router's spacing. That radius
+/// A cell is tight if its squared radius is under this share of the router's spacing, or of the usual
+/// distance from a centroid. The second is far greater where a cluster has several cells. The radius
 /// is the median of a few vertices', on a slab with many more.
 const TIGHT: f32 = 0.25;
 const RADIUS_SAMPLES: usize = 7;
@@ -67,6 +68,11 @@ impl FarGroups {
     /// A cell's squared radius, if it is listed as tight.
     pub fn tight_radius(&self, cell: CellId) -> Option<f32> {
         Some(self.tight[self.tight.binary_search_by_key(&cell, |tight| tight.0).ok()?].1)
+    }
+
+    /// One of the partition's cells, if the list is full, so that nearer groups may have been left out.
+    pub fn cell_if_full(&self) -> Option<CellId> {
+        self.cells.first().copied().filter(|_| self.cells.len() >= most_listed(self.anchor.len()))
     }
 
     /// A hash that is zero for an empty list.
@@ -149,7 +155,7 @@ impl GroupSurvey {
             && let Some(id) = self.unseen.pop()
         {
             if let Some((slab, centroid)) = graph.slab(id).zip(centroid(router, id.cell)) {
-                let radius = radius_under(TIGHT * router.spacing(), slab, centroid);
+                let radius = radius_under(TIGHT * router.spacing().max(self.usual), slab, centroid);
                 self.tight.extend(radius.map(|radius| (id.cell, radius)));
                 let work = self.look_at(slab, centroid) + RADIUS_SAMPLES * slab.dim();
                 components = components.saturating_sub(work);
@@ -185,11 +191,14 @@ impl GroupSurvey {
         for ((anchor, offset), is_used) in slab.anchors().zip(offsets).zip(is_used) {
             self.found.extend((is_used && offset > far).then(|| (offset, cell, anchor.to_vec())));
         }
-        for point in alone.into_iter().take(most_listed(dim)).map(|index| slab.point(index)) {
+        for point in alone.into_iter().map(|index| slab.point(index)) {
             let (offset, others) = (squared_distance(&point, centroid), &self.found[first..]);
+            if others.len() >= most_listed(dim) {
+                break;
+            }
             work += (1 + others.len()) * dim;
             let is_apart = |other: &[f32]| squared_distance(&point, other) > SAME_GROUP * offset;
-            if offset > very_far && others.iter().all(|(.., other)| is_apart(other)) {
+            if offset > very_far && others.iter().rev().all(|(.., other)| is_apart(other)) {
                 self.found.push((offset, cell, point));
             }
         }

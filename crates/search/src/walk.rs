@@ -96,6 +96,8 @@ pub(crate) struct WalkProgress {
     /// Whether each of two checks in `doubts` has been made.
     has_weighed_codes: bool,
     has_weighed_lengths: bool,
+    /// The same for [`Walk::scan_for_unlisted_groups`].
+    has_weighed_groups: bool,
     /// The cells of the [far groups](groups) that may be results, each with the best score that it
     /// may have. They are listed when the walk would first end.
     far_groups: Option<Vec<(CellId, f32)>>,
@@ -249,6 +251,7 @@ impl<'a> Walk<'a> {
                 },
                 has_weighed_codes: false,
                 has_weighed_lengths: false,
+                has_weighed_groups: false,
                 far_groups: None,
                 shortlist: Shortlist::default(),
                 last_scanned_cell: None,
@@ -319,6 +322,7 @@ impl<'a> Walk<'a> {
             if !self.try_harder(&assessment)
                 && !self.scan_for_lengths(&collection.long)
                 && !self.scan_for_far_groups(&collection.long)
+                && !self.scan_for_unlisted_groups(&collection.long)
             {
                 return Ok(assessment);
             }

@@ -47,6 +47,21 @@ fn a_cell_that_is_tight_beside_the_spacing_of_centroids_is_listed_with_its_radiu
     assert_eq!([0, 1].map(|cell| listed.tight_radius(CellId(cell))), [None, Some(0.5)]);
 }
 
+/// In many dimensions, the cells of one cluster are far wider than their centroids are apart.
+#[test]
+fn a_cell_that_is_tight_beside_its_partitions_others_is_listed_however_close_their_centroids() {
+    let (mut rng, mut graph) = (StdRng::seed_from_u64(1), Graph::new(DIM, 8));
+    let centroids = [[0.0; DIM], [0.1; DIM], [-0.1; DIM], [0.5; DIM]].concat();
+    let router = Router::of_cells(DIM, centroids, |_| false);
+    for (cell, spread) in (0..).map(CellId).zip([0.8, 0.8, 0.8, 0.15]) {
+        let centroid = router.centroid(cell);
+        graph.open_cell(cell, centroid.to_vec());
+        (0..500).for_each(|_| _ = graph.insert(cell, &near(centroid, spread, &mut rng), 0));
+    }
+    let listed = FarGroups::of(&graph, &router);
+    assert_eq!([0, 3].map(|cell| listed.tight_radius(CellId(cell))), [None, Some(0.5)]);
+}
+
 /// A graph of one cell with 1,000 ordinary vertices, and groups of so many at these distances.
 fn with_groups(groups: &[(f32, usize)]) -> (FarGroups, Vec<Vec<f32>>) {
     let (mut rng, mut graph) = (StdRng::seed_from_u64(1), Graph::new(DIM, 8));
@@ -71,6 +86,13 @@ fn huge_vectors_hide_no_far_group() {
         let (groups, centres) = with_groups(&[(8.0, 5), (1e4, huge)]);
         assert!(is_listed(&groups, &centres[0]), "beside {huge}");
     }
+}
+
+#[test]
+fn the_many_vertices_of_small_groups_hide_no_later_one() {
+    let (groups, centres) = with_groups(&[(20.0, 7); 42]);
+    assert_eq!(groups.better_than(Scoring::L2, &centres[0], (f32::INFINITY, 0.0)).len(), 42);
+    assert_eq!(groups.cell_if_full(), None);
 }
 
 #[test]

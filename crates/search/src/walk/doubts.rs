@@ -287,7 +287,7 @@ impl Walk<'_> {
     }
 
     /// The samples of up to `count` of the nearest slabs, with their scores.
-    fn examined_samples(&self, count: usize) -> Vec<Samples> {
+    pub(super) fn examined_samples(&self, count: usize) -> Vec<Samples> {
         let samples = |&NearSlab { slab_number, samples, .. }: &NearSlab| {
             let slots = Some(self.local_graph.slots(slab_number)).filter(|&n| n >= FEWEST_SLOTS)?;
             Some((sampled(slots).map(|index| WalkVertex::new(slab_number, index)), samples?))

@@ -12,9 +12,10 @@ use std::sync::Arc;
 use trellis_graph::LongVectors;
 use trellis_routing::NearCell;
 use trellis_types::CellId;
-use trellis_vector::Scoring;
+use trellis_vector::{Scoring, squared_distance};
 
 use super::Walk;
+use crate::baton::MOST_NEAR_CELLS;
 use crate::budget::slots_per_step;
 use crate::local_graph::LockedReplicas;
 use crate::stopping::Evidence;
@@ -40,6 +41,14 @@ const TIGHT_SIGMAS: f32 = 4.0;
 /// A cell is tight for a search whose last result's score is this many times its squared radius.
 /// Other searches are among cells like it, which the router ranks well.
 const OUTSIDE: f32 = 4.0;
+/// While cells are changing, so many of the results are compared. Two are of one group if their squared
+/// distance is under this share of the last result's.
+const COMPARED: usize = 8;
+const SAME_GROUP: f32 = 0.4;
+/// A query is like a far group if its squared distance from every centroid is this many times that of
+/// the samples on so many of its nearest slabs.
+const FAR_QUERY: f32 = 2.0;
+const SLABS_MEASURED: usize = 4;
 
 impl Walk<'_> {
     /// Marks the cell of the best far group that may be among the results as one to scan. Returns
@@ -81,6 +90,83 @@ impl Walk<'_> {
         self.mark_for_scanning(cell);
         self.progress.may_stop.take_if(|_| !is_away);
         !is_away || is_lost
+    }
+
+    /// Marks the cells to scan for the groups that the lists may lack. Returns whether the walk has
+    /// more to do.
+    pub(super) fn scan_for_unlisted_groups(&mut self, lists: &[Arc<LongVectors>]) -> bool {
+        if self.local_graph.scoring() != Scoring::L2
+            || self.baton.effort.is_fixed
+            || std::mem::replace(&mut self.progress.has_weighed_groups, true)
+        {
+            return false;
+        }
+        for cell in [self.homes_of_moving_groups(), self.cells_beyond(lists)].concat() {
+            if !self.baton.near_cells.iter().any(|near| near.cell == cell && near.must_scan) {
+                self.mark_for_scanning(cell);
+            }
+        }
+        self.progress.may_stop.take_if(|_| !self.progress.to_scan.is_empty());
+        !self.progress.to_scan.is_empty()
+    }
+
+    /// The former and the new homes of the groups among the results. A group that is being reassigned
+    /// is partly in each, and the router ranks neither by it.
+    fn homes_of_moving_groups(&self) -> Vec<CellId> {
+        let layout = self.local_graph.layout();
+        let is_searched = self.baton.generation == layout.version.generation;
+        let Some(former) = layout.former.as_ref().filter(|_| is_searched) else {
+            return Vec::new();
+        };
+        let (beam, judged) = (&self.progress.beam, self.baton.judged());
+        let some = beam.live().iter().take(judged).step_by(judged.div_ceil(COMPARED));
+        let points = Vec::from_iter(some.filter_map(|found| {
+            let vertex = found.here()?;
+            Some(self.local_graph.local_slab(vertex).slab.point(vertex.index()))
+        }));
+        let reach = SAME_GROUP * beam.score_at(judged);
+        let grouped = points.iter().filter(|point| {
+            points.iter().filter(|other| squared_distance(point, other) < reach).count() > 1
+        });
+        let homes =
+            grouped.flat_map(|point| [former.router.home(point), layout.router.home(point)]);
+        let is_elsewhere = |&cell: &CellId| self.local_graph.partition_here(cell).is_none();
+        let is_sampled = |cell| {
+            self.baton.near_cells.iter().any(|near| near.cell == cell && near.live.is_some())
+        };
+        homes.filter(|cell| !(is_elsewhere(cell) && is_sampled(*cell))).collect()
+    }
+
+    /// The nearest cells of the partitions whose lists are full, as far as it is affordable to scan
+    /// them. There are none if the query lies in a cell or beside its results, as an ordinary one does.
+    fn cells_beyond(&self, lists: &[Arc<LongVectors>]) -> Vec<CellId> {
+        let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
+        let full = lists.iter().filter_map(|list| list.far_groups.cell_if_full());
+        let full = Vec::from_iter(full.filter_map(|cell| layout.partition_of(cell)));
+        if full.is_empty() || self.is_beside_results() {
+            return Vec::new();
+        }
+        let (mut offsets, mut slots) = (Vec::new(), 0);
+        let slabs = self.examined_samples(SLABS_MEASURED);
+        for (vertices, _) in &slabs {
+            let slab = self.local_graph.local_slab(vertices[0]).slab;
+            let centroid = layout.router.centroid(slab.id().cell);
+            offsets.extend(vertices.map(|at| squared_distance(&slab.point(at.index()), centroid)));
+            slots += slab.slots();
+        }
+        offsets.sort_by(f32::total_cmp);
+        let usual = offsets.get(offsets.len() / 2);
+        if usual.is_none_or(|usual| self.baton.home_score() <= FAR_QUERY * usual) {
+            return Vec::new();
+        }
+        let nearest = layout.starting_router().nearest_widely(Scoring::L2, point, MOST_NEAR_CELLS);
+        let is_full = |&cell: &_| layout.partition_of(cell).is_some_and(|id| full.contains(&id));
+        let affordable = affordable_slots(point.len()) as usize * slabs.len() / slots;
+        nearest.into_iter().map(|(cell, _)| cell).filter(is_full).take(affordable).collect()
+    }
+
+    fn is_beside_results(&self) -> bool {
+        self.progress.beam.score_at(1) < BESIDE * self.progress.samples.farthest
     }
 
     fn mark_for_scanning(&mut self, cell: CellId) {
@@ -134,7 +220,7 @@ impl Walk<'_> {
             k => 2 * self.distinct_results() <= k,
         };
         let is_beside = match self.local_graph.scoring() {
-            Scoring::L2 => self.progress.beam.score_at(1) < BESIDE * self.progress.samples.farthest,
+            Scoring::L2 => self.is_beside_results(),
             Scoring::Dot => evidence.shape.spread_of_results >= CLEAR_LEAD,
         };
         (are_copies || evidence.shape.outlier >= FAR_OUTSIDE)
@@ -147,8 +233,13 @@ impl Walk<'_> {
     fn is_collection_small(&self, replicas: &LockedReplicas) -> bool {
         let layout = self.local_graph.layout();
         let share = replicas.partitions().count() as f32 / layout.partitions_in_use().len() as f32;
-        let affordable = (MOST_STEPS * slots_per_step(layout.router.dim())).min(MOST_SLOTS) * share;
+        let affordable = affordable_slots(layout.router.dim()) * share;
         let slots = |id| replicas.get(id).expect("a leased replica").graph.counts().slots();
         replicas.partitions().map(slots).try_fold(affordable as usize, usize::checked_sub).is_some()
     }
+}
+
+/// How many slots a search may scan for the sake of groups.
+fn affordable_slots(dim: usize) -> f32 {
+    (MOST_STEPS * slots_per_step(dim)).min(MOST_SLOTS)
 }

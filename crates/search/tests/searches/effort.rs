@@ -103,7 +103,7 @@ pub fn noise(rows: std::ops::Range<u64>) -> Vec<f32> {
 }
 
 /// Each of `rows` with noise of about this length added.
-fn perturbed(rows: &[f32], length: f32, first_noise: u64) -> Vec<f32> {
+pub fn perturbed(rows: &[f32], length: f32, first_noise: u64) -> Vec<f32> {
     let noise = noise(first_noise..first_noise + (rows.len() / DIM) as u64);
     let scale = length / (DIM as f32 / 12.0).sqrt();
     rows.iter().zip(noise).map(|(x, noise)| x + scale * noise).collect()
@@ -251,6 +251,36 @@ fn later_groups_are_found_in_a_collection_that_is_too_large_to_scan() {
         }
         rig.views = healthy;
     }
+}
+
+#[test]
+fn later_groups_that_their_partitions_have_no_room_to_list_are_found() {
+    const FIRST: usize = 100;
+    let centres = noise(0..FIRST as u64 + 25);
+    let rows = Vec::from_iter(centres.chunks(DIM).take(FIRST).flat_map(|at| at.repeat(2800)));
+    let mut rig = rig_of(&build(&perturbed(&rows, 0.03, 1000)));
+    let later = perturbed(&centres[FIRST * DIM..].repeat(10), 0.03, 500_000);
+    let farther = perturbed(&vec![0.0; 15_000 * DIM], 10.0, 600_000);
+    for (id, row) in (1 << 20..).zip([later, farther].concat().chunks(DIM)) {
+        let vertex = insert(&rig, id, 1, row);
+        let holders = replicas(&rig, partition_of(&rig, vertex.cell));
+        holders.for_each(|shared| assert!(shared.write().graph.link(vertex, &[])));
+    }
+    tell_of_groups(&mut rig);
+    let faint = Vec::from_iter(centres[FIRST * DIM..].repeat(4).iter().map(|x| 0.5 * x));
+    let queries = perturbed(&faint, 1.5, 900_000);
+    let nearest = exact_neighbours(Metric::L2, DIM, &centres, &queries, 1);
+    for k in [1, 10] {
+        let found = queries.chunks(DIM).zip(&nearest).filter(|(query, nearest)| {
+            let answer = rig.search(request(query, k)).unwrap();
+            !answer.partial && answer.hits[0].distance < 1.02 * nearest[0].distance
+        });
+        let found = found.count();
+        assert!(found >= 98, "{found} of 100 at k = {k}");
+    }
+    // Searches among the first groups do no more for it.
+    let ordinary = perturbed(&centres[..FIRST * DIM], 0.03, 950_000);
+    assert!(mean(&answers(&mut rig, &ordinary, |request| request), work) < 10_000.0);
 }
 
 #[test]

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use trellis_graph::{Graph, Router};
 use trellis_import::Plan;
 use trellis_search::{Answer, EngineRequest, FormerLayout};
-use trellis_standin::DIM;
+use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::VectorIndex;
-use trellis_types::{CellId, LayoutVersion, PartitionId, Phase, ServerId};
+use trellis_types::{CellId, LayoutVersion, Metric, PartitionId, Phase, ServerId};
 use trellis_vector::{Space, squared_distance};
 
+use crate::effort::{noise, perturbed};
 use crate::rig::{COLLECTION, Rig, request};
 use crate::{
-    BUILT, QUERIES, ROWS, SCHEMA, home_partition, ids, queries, replicas, rig_between_generations,
-    rig_of,
+    BUILT, QUERIES, ROWS, SCHEMA, build, home_partition, ids, queries, replicas,
+    rig_between_generations, rig_of,
 };
 
 #[test]
@@ -87,6 +88,52 @@ fn a_sifting_names_a_new_home_that_is_out_of_reach() {
     assert_eq!(sift_between_generations(0, &[3]).missing_partitions, [PartitionId(3)]);
 }
 
+/// Half of a dense group has left an ordinary cell for a new one on another server. No edge leads from
+/// one half to the other, and no list names the new cell.
+#[test]
+fn both_halves_of_a_group_are_found_while_it_moves_to_a_cell_of_its_own() {
+    let clusters = Vec::from_iter(noise(0..20).iter().map(|x| 2.0 * x));
+    let mut rows = perturbed(&clusters.repeat(800), 2.8, 1000);
+    let (built, centre) = (build(&rows), rows[..DIM].to_vec());
+    let group = perturbed(&centre.repeat(1000), 0.8, 50_000);
+    let (space, former) = (Space::new(SCHEMA), built.plan.router.clone());
+    let (new_cell, partitions) = (CellId(former.cell_count() as u32), built.partitions.len());
+
+    let mut indexes = Vec::from_iter(built.partitions.iter().map(|p| p.index().unwrap()));
+    indexes.push(VectorIndex::new(SCHEMA, Graph::new(DIM, 8)));
+    indexes[partitions].graph.open_cell(new_cell, space.point(&centre));
+    let mut plan = Plan::clone(&built.plan);
+    plan.owners.push(partitions as u32);
+    plan.placement.push(vec![ServerId(9)]);
+    for (id, row) in (16_000..).zip(group.chunks(DIM)) {
+        let point = space.point(row);
+        let cell = if id % 2 == 0 { new_cell } else { former.home(&point) };
+        let index = &mut indexes[plan.owners[cell.0 as usize] as usize];
+        let place = index.records.append(id, 1, &space.store(row).unwrap());
+        index.graph.insert(cell, &point, place);
+    }
+    let old = (0..new_cell.0).flat_map(|cell| former.centroid(CellId(cell))).copied();
+    let router =
+        Arc::new(Router::of_cells(DIM, old.chain(space.point(&centre)).collect(), |_| false));
+    let mut rig = Rig::new(SCHEMA, &plan, &indexes);
+    for view in rig.views.values_mut() {
+        let layout = &mut view.collections.get_mut(&COLLECTION).unwrap().layout;
+        layout.former = Some(FormerLayout { router: former.clone(), partitions });
+        layout.router = router.clone();
+        layout.version = LayoutVersion { generation: 1, phase: Phase::Reassigning };
+    }
+
+    rows.extend(group);
+    let towards = clusters.iter().zip(&centre).map(|(from, to)| from + 0.3 * (to - from));
+    let beside = perturbed(&Vec::from_iter(towards).repeat(20), 1.0, 60_000);
+    let truths = exact_neighbours(Metric::L2, DIM, &rows, &beside, 100);
+    for (query, truth) in beside.chunks(DIM).zip(truths) {
+        let answer = rig.search(request(query, 100)).unwrap();
+        let found = truth.iter().filter(|near| ids(&answer).contains(&near.id)).count();
+        assert!(!answer.partial && found >= 95, "{found} were found");
+    }
+}
+
 /// A replica applies its log whether or not its server has loaded the router that the log is up to.
 #[test]
 fn a_search_passes_over_fresh_vertices_in_cells_that_its_server_has_not_heard_of() {
@@ -135,4 +182,24 @@ fn every_search_looks_through_a_partition_with_misplaced_vectors_or_is_partial()
     for &(_, vector) in &misplaced {
         assert_eq!(rig.search(request(vector, 1)).unwrap().missing_partitions, [revived]);
     }
+}
+
+/// Only the partition itself has the mark, and a shadow search sifts from its first holder on.
+#[test]
+fn a_sifting_looks_through_a_resumed_partition_that_it_reaches_later() {
+    let space = Space::new(SCHEMA);
+    let mut indexes = vec![VectorIndex::new(SCHEMA, Graph::new(DIM, 8)); 2];
+    for (cell, vector) in (0..3).zip(queries()) {
+        let index = &mut indexes[cell.min(1) as usize];
+        let place = index.records.append(cell.into(), 1, &space.store(vector).unwrap());
+        index.graph.insert(CellId(cell), &space.point(vector), place);
+    }
+    indexes[1].misplaced = [(PartitionId(2), 0)].into();
+    let centroids = [[0.0; DIM], [1.0; DIM], [1.0; DIM]].concat();
+    let router = Arc::new(Router::of_cells(DIM, centroids, |cell| cell.0 == 2));
+    let placement = vec![vec![ServerId(1)], vec![ServerId(2)]];
+    let mut rig = Rig::new(SCHEMA, &Plan { router, owners: vec![0, 1, 1], placement }, &indexes);
+    let shadow = EngineRequest { is_shadow: true, ..request(queries().nth(2).unwrap(), 1) };
+    let answer = rig.search_via(ServerId(1), shadow).unwrap();
+    assert_eq!((ids(&answer), answer.partial), (vec![2], false));
 }

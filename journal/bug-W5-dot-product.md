@@ -27,7 +27,11 @@ The weight of the long vectors in that estimate was chosen on such data.
 **One unlucky code.** With a common mean, one collection in thirty still scored 0.949. A single vector was missed in half of the searches. The walk had scored it,
 but its code erred by over three standard deviations, so it was not read. Other searches usually make up for that. Here all queries point the same way, so they have
 the same results and the code errs alike for all. Where arbitrary centroids score nearly as well as the best vertex, the reads now have the margins of a search for
-a tenth as many results (`search/src/walk/results.rs`). READS
+a tenth as many results (`search/src/walk/results.rs`). So has the choice of cells, for about 100,000 slots of 56 dimensions. That takes two to three times the reads
+(27 to 60, 58 to 138), and up to 2.6 times the scanning at 120,000 rows, but no more at 500,000. Two collections of five still missed one vector now and then, and scored 0.995 and 0.997.
+
+Eighteen other collections of 100,000 to 500,000 rows scored 0.993 or more before that change, at k = 1, 10 and 100. They had common means (also under cosine and in f16),
+features of unequal scale under each metric, or 0.5 to 20% of longer rows.
 
 **Tests.** `one_unlucky_code_does_not_spoil_all_searches_among_vectors_with_a_common_mean`,
 `features_of_unequal_scale_are_ranked_by_dot_product_and_cheaply_in_a_frame`,

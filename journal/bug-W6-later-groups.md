@@ -63,8 +63,8 @@ Measured for [the later fixes together](../docs/benchmarks.md#the-later-fixes), 
 Groups that are merely many were all found: with 20,000 lone vertices among 280,000 rows, the stopping rule sees the danger for itself. But 15,000 that were
 much farther filled the lists, and 31 searches of 100 missed a nearer group. So if a list is full, a search scans that partition's cells, nearest first, up to the size
 of a small collection in all. It does so only if the query is twice as far from every centroid as is usual, in squared distance, and is not beside its results.
-At most 2 of 100 now miss (`later_groups_that_their_partitions_have_no_room_to_list_are_found`), and ordinary searches do no more. Those that do take milliseconds, and
-are partial if such a partition is lost.
+At most 2 of 100 now miss (`later_groups_that_their_partitions_have_no_room_to_list_are_found`), and searches within the cells do no more. Those that scan take milliseconds, and
+are partial if such a partition is lost. Among 400,000 rows of log-normal length, the mean search went from 27,000 codes to 38,000. With heavy tails it did not change.
 
 Any other search still leaves the unlisted groups to edges (`known_issue_w6_a_partition_lists_all_of_its_far_groups`). Under the dot product, a query's distance
 from the centroids says nothing. Two other ways were weighed and not built. Unbounded lists are sent to every server at each change, and scored by every holder. A bound from the

@@ -12,6 +12,7 @@ use trellis_vector::{Scoring, blur_sigma, dot};
 use super::Walk;
 use super::start::sampled;
 use crate::baton::{MOST_NEAR_CELLS, Purpose};
+use crate::budget::slots_per_step;
 use crate::local_graph::{LocalSlab, WalkVertex};
 use crate::sifting::{Sifting, lost_in_rounding};
 use crate::stopping::{NearSlab, SAMPLES_PER_SLAB, depth_for};
@@ -50,6 +51,8 @@ const WIDER_TAILS: f32 = 1.1;
 const LONG_MISSED: f32 = 0.35;
 /// The most cells that are scanned for the sake of lengths.
 const MOST_CELLS_SCANNED: usize = 160;
+/// Where searches [miss alike](Walk::trials), they are stricter while those scans take under this many steps.
+const STRICT_STEPS: f32 = 400.0;
 
 impl Walk<'_> {
     /// Begins to [sift](crate::sifting) if the scores so far show that codes cannot rank the results.
@@ -329,9 +332,11 @@ impl Walk<'_> {
         cells.sort_by(|a, b| b.2.total_cmp(&a.2));
         let mut left: f32 = cells.iter().map(|&(_, _, results)| results).sum();
         let allowed = self.baton.effort.for_handoffs() * left.max(self.baton.k as f32);
+        let strict = allowed * self.trials() as f32 / self.baton.k as f32;
+        let cheap = STRICT_STEPS * slots_per_step(point.len()) / lengths.cell_size;
         let mut wanted = Vec::new();
         for (cell, score, results) in cells.into_iter().take(MOST_CELLS_SCANNED) {
-            if left > allowed {
+            if left > allowed || left > strict && wanted.len() < cheap as usize {
                 wanted.push((cell, score));
             }
             left -= results;

@@ -54,10 +54,10 @@ impl Walk<'_> {
         self.pack();
     }
 
-    /// How many results the reads' margins are set for, which is usually `k`. Under the dot product,
+    /// How many results the search's margins are set for, which is usually `k`. Under the dot product,
     /// queries that share a large mean with the vectors all have nearly the same results, and a code
     /// errs alike for them all. Its miss is then not made up for by other searches.
-    fn trials(&self) -> usize {
+    pub(super) fn trials(&self) -> usize {
         let (router, point) =
             (self.local_graph.layout().starting_router(), self.local_graph.point());
         let best = self.progress.beam.score_at(1);

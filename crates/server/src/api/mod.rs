@@ -49,7 +49,8 @@ pub use self::grpc::GrpcResult;
 use self::service::Service;
 use crate::Handle;
 use crate::connections::{
-    Connection, ConnectionPermit, Connections, HEAD_BYTES, Intake, MAX_CALLS, WINDOW_BYTES, Watched,
+    Connection, ConnectionPermit, Connections, HEAD_BYTES, Intake, MAX_CALLS, Turnstiles,
+    WINDOW_BYTES, Watched,
 };
 use crate::searcher::Searcher;
 use crate::transport::{self, Stream, Trust};
@@ -105,14 +106,23 @@ impl Api {
         Self { handle, routes: TowerToHyperService::new(routes), keys, key_tags, tags, hosts }
     }
 
-    /// Serves HTTP/1.1 or HTTP/2 until the client leaves or is too slow. `searcher` belongs to the
-    /// calling thread, so neither a search nor its reply has to change threads.
-    pub async fn serve_connection(self: Arc<Self>, client: ApiClient, searcher: Searcher) {
+    pub fn key_count(&self) -> usize {
+        self.tags.len()
+    }
+
+    /// Serves HTTP/1.1 or HTTP/2 until the client leaves or is too slow. `searcher` and `turnstiles`
+    /// belong to the calling thread, so neither a search nor its reply has to change threads.
+    pub async fn serve_connection(
+        self: Arc<Self>,
+        client: ApiClient,
+        searcher: Searcher,
+        turnstiles: Turnstiles,
+    ) {
         let ApiClient { stream, trust, permit } = client;
         let Ok(stream) = transport::adopt(stream) else { return };
         let (connection, connections) = (permit.connection.clone(), permit.connections.clone());
         let is_tls = matches!(stream, Either::Right(_));
-        let socket = Watched::new(stream, &permit);
+        let socket = Watched::new(stream, &permit, turnstiles);
         let (intake, socket) = (socket.intake.clone(), TokioIo::new(socket));
         let session = Arc::new(ApiSession {
             api: self,

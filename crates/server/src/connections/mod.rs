@@ -13,6 +13,7 @@ mod connection;
 mod framing;
 mod intake;
 mod strangers;
+mod turnstile;
 mod watched;
 
 use std::cmp::Reverse;
@@ -34,6 +35,7 @@ pub use self::framing::HEAD_BYTES;
 pub use self::intake::Intake;
 pub use self::strangers::Stage;
 use self::strangers::{Handshakes, Pace, Stranger, Strangers};
+pub use self::turnstile::Turnstiles;
 pub use self::watched::{MAX_CALLS, WINDOW_BYTES, Watched};
 use crate::clock::now;
 

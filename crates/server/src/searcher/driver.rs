@@ -28,6 +28,7 @@ use super::spans::{Mark, Part, Spans};
 use super::stalls::StallWatch;
 use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared};
 use crate::clock::{self, now};
+use crate::connections::Turnstiles;
 
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
@@ -50,6 +51,7 @@ pub(super) struct Driver {
     searcher: Searcher,
     reader: Reader<ReadTag>,
     disk_shares: DiskShares,
+    turnstiles: Turnstiles,
     /// One round of records, which are looked up together so that their cache misses overlap.
     wanted: Vec<(RecordReadId, RecordHandle)>,
     record_buffer: Vec<u8>,
@@ -78,6 +80,7 @@ impl Driver {
             thread,
             queue: WalkQueue::new(quota()),
             background_quota: quota(),
+            turnstiles: Turnstiles::new(shared.api.key_count()),
             stalls: StallWatch::new(shared.handle.slow_log.clone()),
             shared,
             searcher,
@@ -312,8 +315,9 @@ impl Driver {
             (SearcherEvent::Link(_, reply), None) => reply(None),
             (SearcherEvent::Message(..) | SearcherEvent::PeerLost(_), None) => {}
             (SearcherEvent::ApiConnection(client), _) => {
+                let (searcher, turnstiles) = (self.searcher.clone(), self.turnstiles.clone());
                 tokio::spawn(
-                    self.shared.api.clone().serve_connection(client, self.searcher.clone()),
+                    self.shared.api.clone().serve_connection(client, searcher, turnstiles),
                 );
             }
             (SearcherEvent::BatonConnection(stream, from), _) => {

@@ -58,6 +58,7 @@ pub(super) struct Driver {
     /// `None` until the server has joined a cluster.
     joined: Option<(Engine, Links, Spans)>,
     stalls: StallWatch,
+    turn_ended: Moment,
     /// The events that start a walk, each with its arrival time.
     queue: WalkQueue<(SearcherEvent, Mark)>,
     /// A separate queue for the walks of linking and of shadow searches. A bulk load sends as many
@@ -89,6 +90,7 @@ impl Driver {
             wanted: Vec::new(),
             record_buffer: Vec::new(),
             joined: None,
+            turn_ended: Moment::ZERO,
             background_queue: VecDeque::new(),
             answers: FxHashMap::default(),
             linkings: FxHashMap::default(),
@@ -182,7 +184,7 @@ impl Driver {
 
         let began = now();
         let mut time = began;
-        while time - began < TURN
+        while time - began < self.queue.turn(TURN, began - self.turn_ended)
             && let Some((key, (event, arrived))) = self.queue.pop()
         {
             self.handle(&view, event, Some(arrived));
@@ -211,6 +213,7 @@ impl Driver {
         }
         self.carry_out(&view);
         self.reader.submit();
+        self.turn_ended = time;
         let Some((engine, _, spans)) = &mut self.joined else { return Moment::NEVER };
         let waits = self.queue.heads().map(|(_, since)| time - since.at);
         engine.set_queue_wait(waits.max().unwrap_or_default());

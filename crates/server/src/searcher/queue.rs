@@ -14,6 +14,8 @@ use super::quota::QueueQuota;
 
 /// A walk is charged no more than this. If it took longer, the thread was kept from running.
 const LONGEST_WALK: Duration = Duration::from_millis(2);
+/// The longest that sockets wait so that a key's walks need not.
+const LONGEST_TURN: Duration = Duration::from_millis(4);
 /// A walk overtakes no more batons that sift than this. More are an overload, in which new searches
 /// have to wait so that some are shed.
 const MAX_OVERTAKEN: usize = 3;
@@ -107,6 +109,12 @@ impl<T> WalkQueue<T> {
         self.lanes.entry(key).and_modify(|lane| lane.served += took.min(LONGEST_WALK));
     }
 
+    /// How long the driver's turn may last, if the thread's sockets have just taken `away`. That may
+    /// have been for one key's flood. So while several keys wait, their walks get as long.
+    pub fn turn(&self, usual: Duration, away: Duration) -> Duration {
+        if self.heads().nth(1).is_some() { away.clamp(usual, LONGEST_TURN) } else { usual }
+    }
+
     /// The first walk of each lane.
     pub fn heads(&self) -> impl Iterator<Item = &T> {
         self.lanes.values().filter_map(|lane| Some(&lane.walks.first_key_value()?.1.event))
@@ -169,6 +177,15 @@ mod tests {
         (100..200).rev().for_each(|due_ms| push(&mut queue, MODEST, due_ms, 0));
         assert_eq!(serve(&mut queue, 10), Vec::from_iter(100..110));
         assert_eq!(serve(&mut queue, 44).len(), 40, "it saved up nothing while it was idle");
+    }
+
+    #[test]
+    fn a_turn_makes_up_for_the_time_of_the_sockets_only_while_several_keys_wait() {
+        let (mut queue, ms) = (queue(), Duration::from_millis);
+        (0..10).for_each(|_| push(&mut queue, FLOOD, 0, 0));
+        assert_eq!(queue.turn(ms(1), ms(3)), ms(1));
+        push(&mut queue, MODEST, 0, 0);
+        assert_eq!([0, 3, 30].map(|away| queue.turn(ms(1), ms(away))), [1, 3, 4].map(ms));
     }
 
     #[test]

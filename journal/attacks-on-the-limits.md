@@ -78,7 +78,7 @@ known issue S1, while calls on open connections took at most 0.12 s. Hellos in t
 [S8](bug-S8-false-overload.md)).
 
 After those were mended, in one run of all 65, no server died, and the peak was 202 MiB. Every call succeeded in 61. The other four were streams of searches with the read-only
-key. One was meant to overload the server. The other three did so because the host's load average was over 200, and had done no harm when it was about 25.
+key. One was meant to overload the server. The other three did so because the host's load average was over 200, and had done no harm when it was about 25. Threads have [since been shared out between keys](bug-S8-false-overload.md).
 
 ## The fixes of S6 to S8
 

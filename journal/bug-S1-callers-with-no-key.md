@@ -42,6 +42,9 @@ up, and queueing the rest. In floods of 5 s on loopback, a client with a key mad
 
 The server's queue is bounded, so it turned away clients that the kernel's had only delayed, even in a flood that had done no harm. The credit was taken out.
 
+A filter on the listener could drop only the flooding address's SYNs while the kernel's queue is long, so that nobody is refused. It was not built. If it acted early,
+clients at that address would wait a second or more in floods that now cost them 0.14 s. If it acted late, the others would still wait out most of the queue.
+
 **Keys at one address.** At the limit on connections, the server closed one from the address that had the most. So a read-only key could have the idle
 connections of another key at its address closed. It now takes one from the pair of address and key that has the most. That was not
 enough: a flood with an address for each connection never has the most, and closed a working client's instead. So a key with under half of an equal

@@ -85,6 +85,22 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "known issue S8")]
+    async fn known_issue_s8_reads_that_each_end_a_batch_of_searches_do_not_all_pass_at_once() {
+        use trellis_api::limits::MAX_BATCH;
+        let turnstiles = Turnstiles::new(2);
+        let passes = |_: &usize| {
+            let mut turnstile = turnstiles.of(0).unwrap();
+            poll_fn(|context| turnstile.poll_turn(context)).now_or_never().is_some()
+        };
+        let searches = MAX_BATCH * (0..READS_AT_ONCE).filter(passes).count();
+        assert!(
+            searches <= MAX_BATCH,
+            "known issue S8: another key waits while {searches} are parsed"
+        );
+    }
+
+    #[tokio::test]
     async fn connections_that_never_take_their_turns_hold_up_no_other() {
         let turnstiles = Turnstiles::new(2);
         let mut stalled = Vec::from_iter((0..100).filter_map(|_| turnstiles.of(0)));

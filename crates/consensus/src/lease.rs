@@ -22,7 +22,8 @@
 //! 5. It has also forgotten how much it had applied, so it assumes its whole log.
 //! 6. The membership changes one voter at a time or through a joint configuration, so that any two
 //!    majorities before and after a change share a voter, and only when the last change has settled.
-//! 7. A holder that stops may give its grants back, but only those of its own boot.
+//! 7. A holder may give its grants back, but only those of its own boot. It does so when it stops,
+//!    or when a grantor **recalls** them. It then asks that grantor as if it were a new boot.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +46,10 @@ pub(crate) struct Grant {
     pub asked: Stamp,
     pub floor: u64,
 }
+
+/// The floor of a grant that its grantor wants back. No holder reaches it, so a build that knows
+/// nothing of recalls just stops counting that grant.
+pub(crate) const RECALLED: u64 = u64::MAX;
 
 /// A voter's statement that, of its grants, only those to `holders` can have a floor below
 /// `applied`. Once true this stays true, so a report may safely be late, repeated or from another
@@ -159,6 +164,10 @@ impl Leases {
         if grant.asked.boot_id == boot_id && newest {
             self.held.insert(grantor, grant);
         }
+    }
+
+    pub fn drop_held_from(&mut self, grantor: MemberId) {
+        self.held.remove(&grantor);
     }
 
     /// Gives up the grants that this replica holds, which is always safe.

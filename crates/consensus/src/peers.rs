@@ -26,9 +26,11 @@ const SLACK_TICKS: u32 = SILENCE_TICKS - 2;
 /// How many outside witnesses a leader asks. One reply is enough, and asking two avoids waiting for
 /// one that has just failed.
 const OUTSIDE_WITNESSES: usize = 2;
-/// How many servers, this one included, must report that a peer keeps spiking before it counts as
-/// slow. A single report may be due to one bad link, or to the reporter itself.
-const REPORTS: usize = 2;
+/// How many of a peer's links must be reported to keep spiking before it counts as slow. A single one
+/// may be bad in itself, or because of its other end.
+const BAD_LINKS: usize = 2;
+/// A neighbour that has been silent for this many ticks has missed two heartbeats.
+const STALLING_TICKS: u32 = 3;
 /// A link has stalled once the peer has echoed the same heartbeat in this many further ticks. Both
 /// servers ran in each, so no pause of either can feign that.
 const STALE_ECHOES: u32 = 3;
@@ -82,6 +84,12 @@ impl Peer {
     fn is_up(&self) -> bool {
         self.live_heartbeat().is_some()
     }
+
+    /// Whether the peer's heartbeats have stopped for a moment, while those of others still come.
+    fn is_stalling(&self) -> bool {
+        let is_due = self.live_heartbeat().is_some_and(|last| last.period_ticks == 1);
+        is_due && self.silent_ticks >= STALLING_TICKS && !self.is_silence_excused
+    }
 }
 
 #[derive(Debug, Default)]
@@ -104,7 +112,7 @@ pub(crate) struct Peers {
     /// The peers that kept spiking at the last tick, unless most did, and those that have stalled
     /// and that another server reports. Heartbeats report them.
     spiking_peers: Vec<ServerId>,
-    /// The peers that at least `REPORTS` servers report to keep spiking.
+    /// The peers that are to blame for the links that keep spiking.
     known_spiking_peers: BTreeSet<ServerId>,
 }
 
@@ -215,40 +223,58 @@ impl Peers {
         let stands_out =
             |peer: &Peer| !self.is_unsteady && peer.latency.has_spiked_since(self.unsteady_at);
         let heartbeats = self.peers.iter().filter_map(|(&id, p)| Some((id, p.live_heartbeat()?)));
-        // For each server, those that report it.
-        let mut reports = BTreeMap::<ServerId, Vec<ServerId>>::new();
+        // Each report, as its author and the server that it names.
+        let mut reports = Vec::new();
         for (reporter, heartbeat) in heartbeats {
-            heartbeat.spiking_peers().for_each(|id| reports.entry(id).or_default().push(reporter));
+            reports.extend(heartbeat.spiking_peers().map(|id| (reporter, id)));
         }
         // One long stall is enough to second another server's report. Waiting for two spikes on a
         // second link too would often take so long that the peer's lease outlasted the grace period.
         // Servers in one zone may be behind one bad switch, so a report of either is reason enough.
-        let are_together = |one: &ServerId, other: &ServerId| {
-            let zone = self.zones.get(one);
-            one == other || zone.is_some() && self.zones.get(other) == zone
-        };
-        let is_suspect = |server: &ServerId| reports.keys().any(|id| are_together(id, server));
-        let is_named = |&(server, peer): &(&ServerId, &Peer)| {
+        let is_suspect = |server| reports.iter().any(|&(_, id)| self.are_together(id, server));
+        let is_named = |&(&server, peer): &(&ServerId, &Peer)| {
             let is_seconded = may_second && peer.latency.has_stalled(now) && is_suspect(server);
-            (peer.latency.keeps_spiking(now) || is_seconded) && stands_out(peer)
+            // A trip is timed only when it ends, but a stall that is under way need not be waited out.
+            let stalls_again = may_second
+                && !self.is_unsteady
+                && peer.is_stalling()
+                && (is_suspect(server) || peer.latency.has_spiked_since(now));
+            (peer.latency.keeps_spiking(now) || is_seconded) && stands_out(peer) || stalls_again
         };
         self.spiking_peers = self.peers.iter().filter(is_named).map(|(&id, _)| id).collect();
-        for &server in &self.spiking_peers {
-            reports.entry(server).or_default().push(self.me);
+        reports.extend(self.spiking_peers.iter().map(|&id| (self.me, id)));
+        self.known_spiking_peers = self.to_blame_for(&reports);
+    }
+
+    fn are_together(&self, one: ServerId, other: ServerId) -> bool {
+        let zone = self.zones.get(&one);
+        one == other || zone.is_some() && self.zones.get(&other) == zone
+    }
+
+    /// The peers that these reports show to keep spiking. A server that loses packets finds sound
+    /// ones to spike, so a report shows only that a link is bad. That counts against the end whose
+    /// zone has more bad links, or else which has more itself, or else which more servers report.
+    fn to_blame_for(&self, reports: &[(ServerId, ServerId)]) -> BTreeSet<ServerId> {
+        let mut links = BTreeMap::<ServerId, BTreeSet<ServerId>>::new();
+        for (one, other) in reports.iter().flat_map(|&(a, b)| [(a, b), (b, a)]) {
+            links.entry(one).or_default().insert(other);
         }
-        // The servers of a lossy zone report sound ones, until they have found that most of their
-        // peers spike. So a report does not count against a server that has fewer than its author.
-        let count = |server: &ServerId| reports.get(server).map_or(0, Vec::len);
-        let credible = |server: &ServerId| {
-            reports[server].iter().filter(|reporter| count(reporter) <= count(server)).count()
+        let weigh = |&server: &ServerId| {
+            let zone = links.iter().filter(|&(&id, _)| self.are_together(id, server));
+            let against = reports.iter().filter(|&&(_, named)| named == server).count();
+            (server, [zone.map(|(_, ends)| ends.len()).sum(), links[&server].len(), against])
         };
-        let others = reports.keys().copied().filter(|&server| server != self.me);
-        let agreed = Vec::from_iter(others.clone().filter(|server| credible(server) >= REPORTS));
-        // One report is enough against another server in such a server's zone.
+        let weights = BTreeMap::from_iter(links.keys().map(weigh));
+        let blame = |server: &ServerId| {
+            links[server].iter().filter(|other| weights[other] <= weights[server]).count()
+        };
+        let others = links.keys().copied().filter(|&server| server != self.me);
+        let agreed = Vec::from_iter(others.clone().filter(|server| blame(server) >= BAD_LINKS));
+        // One link is enough against another server in such a server's zone.
         let is_known = |server: &ServerId| {
-            credible(server) > 0 && agreed.iter().any(|id| are_together(id, server))
+            blame(server) > 0 && agreed.iter().any(|&id| self.are_together(id, *server))
         };
-        self.known_spiking_peers = others.filter(is_known).collect();
+        others.filter(is_known).collect()
     }
 
     /// Only links that have just spiked are named. The host watches them itself from then on, and

@@ -133,7 +133,7 @@ pub(crate) enum GroupMessage {
     /// Asks the addressee to apply the log up to this entry, and to report at once.
     Settle(Commit),
     Report(LeaseReport),
-    /// This boot of the sender will never answer again.
+    /// The sender will never again answer by a grant that it asked for under this boot id.
     Release(BootId),
     /// Asks the addressee to save the sender's [`Claim`] durably, and to reply `Witnessed` with
     /// this number. It is an index up to which the sender's log is synced, or before that index is

@@ -12,9 +12,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
-use crate::lease::Stamp;
+use crate::lease::{Grant, RECALLED, Stamp};
 use crate::membership::{GroupMember, MemberId};
 use crate::wire::{Commit, GroupHeartbeat, GroupMessage, MAX_COUNTER, SenderRole};
+use crate::witness::BootId;
 
 /// How long a new group waits for its preferred leader, whose server may be slower to create it.
 const INITIAL_LEADER_WAIT_TICKS: u32 = 30;
@@ -46,6 +47,10 @@ pub(super) struct Timers {
     last_vote: (u64, u64),
     pub heartbeat_due: bool,
     is_renewal_urgent: bool,
+    /// For how many ticks in a row each slow server has been slow.
+    slow_ticks: BTreeMap<ServerId, u32>,
+    /// How often this replica has given each grantor's grants back in this boot.
+    given_back: BTreeMap<MemberId, u64>,
     /// This replica's applied index at each of the leader's latest heartbeats, oldest first. A
     /// member that is behind the oldest is lagging. The list does not advance while there is no
     /// leader, so no member counts as lagging for want of entries that nobody is sending.
@@ -61,6 +66,10 @@ impl Group {
         if std::mem::replace(&mut self.slow, slow) != self.slow {
             tracing::info!(group = %self.id, servers = ?self.slow, "the servers that are too slow to wait for");
         }
+        let earlier = std::mem::take(&mut self.timers.slow_ticks);
+        let count =
+            |&server| (server, earlier.get(&server).map_or(1, |ticks| ticks.saturating_add(1)));
+        self.timers.slow_ticks = self.slow.iter().map(count).collect();
         if self.has_slow_leader() && !had_slow_leader {
             self.campaign_in(1);
         } else if self.has_slow_leader() {
@@ -126,6 +135,18 @@ impl Group {
         if self.has_slow_leader() {
             self.node.raft.leader_id = raft::INVALID_ID;
             self.timers.ignore_leader_ticks = IGNORE_LEADER_TICKS;
+        }
+    }
+
+    /// Rejects a pre-vote if this replica follows a leader. Raft would say nothing, and a candidate
+    /// that alone finds the leader slow would go on ignoring entries for which writes wait.
+    pub(super) fn stand_by_leader(&self, candidate: MemberId, effects: &mut Effects) {
+        let raft = &self.node.raft;
+        if raft.state == StateRole::Follower && raft.leader_id != raft::INVALID_ID {
+            let (msg_type, to) = (MessageType::MsgRequestPreVoteResponse, candidate.to_raft());
+            let rejection =
+                Message { msg_type, to, term: raft.term, reject: true, ..Message::new() };
+            self.send_raft(rejection, effects);
         }
     }
 
@@ -286,8 +307,8 @@ impl Group {
                 term: raft.term,
                 sender_role,
                 log_end: self.log_end(),
-                asked: asks.then_some(Stamp { boot_id: self.boot_id, at: now }),
-                grant: self.leases.grant_for(to),
+                asked: asks.then_some(Stamp { boot_id: self.alias_for(to), at: now }),
+                grant: self.grant_or_recall(to),
                 report: self.leases.report(&self.membership),
                 is_urgent,
             };
@@ -350,10 +371,13 @@ impl Group {
         {
             self.heartbeat_soon();
         }
-        if let Some(grant) = heartbeat.grant
-            && Some(grant.asked.at) > effects.clock_stopped_at
-        {
-            self.leases.handle_grant(from, grant, self.boot_id);
+        let alias = self.alias_for(from);
+        match heartbeat.grant.filter(|grant| grant.asked.boot_id == alias) {
+            Some(Grant { floor: RECALLED, .. }) => self.give_back(from, effects),
+            Some(grant) if Some(grant.asked.at) > effects.clock_stopped_at => {
+                self.leases.handle_grant(from, grant, alias)
+            }
+            _ => {}
         }
         self.leases.handle_report(from, heartbeat.report);
     }
@@ -361,7 +385,38 @@ impl Group {
     /// Gives up the lease for the rest of this boot, and tells the grantors.
     pub fn release_lease(&mut self, effects: &mut Effects) {
         self.publish_lease(Moment::ZERO, effects);
-        self.broadcast(GroupMessage::Release(self.boot_id), effects);
+        for to in self.others() {
+            self.send(to, GroupMessage::Release(self.alias_for(to)), effects);
+        }
+    }
+
+    /// The grant that `holder` has from this replica, recalled if the holder has stayed slow. One
+    /// that is slow only for a moment, as servers on a busy host are, keeps its lease.
+    fn grant_or_recall(&self, holder: MemberId) -> Option<Grant> {
+        let grant = self.leases.grant_for(holder)?;
+        let is_recalled = self.timers.slow_ticks.get(&holder.server) >= Some(&LAG_TICKS);
+        Some(if is_recalled { Grant { floor: RECALLED, ..grant } } else { grant })
+    }
+
+    /// Gives a recalled grant back. It stops counting before the grantor is told.
+    fn give_back(&mut self, grantor: MemberId, effects: &mut Effects) {
+        let alias = self.alias_for(grantor);
+        *self.timers.given_back.entry(grantor).or_default() += 1;
+        self.leases.drop_held_from(grantor);
+        let until = self.leases.lease_until(&self.membership).min(self.published_lease);
+        self.publish_lease(until, effects);
+        self.send(grantor, GroupMessage::Release(alias), effects);
+    }
+
+    /// The boot id under which this replica asks `grantor` for grants. It changes whenever they are
+    /// given back, so that no late grant counts, and no late release ends a later grant.
+    fn alias_for(&self, grantor: MemberId) -> BootId {
+        match self.timers.given_back.get(&grantor) {
+            Some(count) => {
+                BootId(xxh3_64_with_seed(&count.to_le_bytes(), self.boot_id.draw("alias")))
+            }
+            None => self.boot_id,
+        }
     }
 
     fn note_leader_heartbeat(&mut self) {

@@ -362,8 +362,10 @@ impl Group {
             MsgRequestPreVoteResponse if message.reject => self.hear_rejection(from),
             _ => {}
         }
-        if message.msg_type == MsgRequestVote {
-            self.hear_rival(from, &message);
+        match message.msg_type {
+            MsgRequestPreVote => self.stand_by_leader(from, effects),
+            MsgRequestVote => self.hear_rival(from, &message),
+            _ => {}
         }
         if !refused {
             self.step(message);

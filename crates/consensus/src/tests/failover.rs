@@ -250,6 +250,96 @@ fn a_leader_that_was_slow_already_when_it_was_elected_is_soon_voted_out() {
 }
 
 #[test]
+fn a_follower_that_alone_finds_the_leader_slow_holds_up_no_write_for_long() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2, 3]);
+    cluster.run_for(ms(1000));
+    // The others need both of these for a majority, but each takes itself to be steady.
+    for _ in 0..2 {
+        [0, 1].into_iter().for_each(|server| cluster.freeze(server, ms(600)));
+        cluster.run_for(ms(3000));
+    }
+    for _ in 0..100 {
+        let took = cluster.write();
+        // An entry that comes before the rejection is sent again at the next tick.
+        assert!(took < ms(120), "{took:?}");
+        cluster.run_for(ms(13));
+    }
+    assert!(cluster.leaders(GROUP) == [0] && cluster.answers(1));
+}
+
+#[test]
+fn two_servers_that_keep_pausing_together_do_not_shift_the_blame_to_the_other_two() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2, 3]);
+    let group = PartitionId(GROUP.0 + 1);
+    cluster.create(group, &[2, 3, 0]);
+    cluster.run_for(ms(1000));
+    for _ in 0..2 {
+        [0, 1].into_iter().for_each(|server| cluster.freeze(server, ms(600)));
+        cluster.run_for(ms(3000));
+    }
+    assert_eq!([0, 2, 3].map(|server| cluster.answers_for(server, group)), [false, true, true]);
+}
+
+#[test]
+fn a_leader_whose_syncs_turn_slow_holds_up_no_write_for_the_grace_period() {
+    let mut slowest = Duration::ZERO;
+    for (sync_ms, phase_ms) in (4..=10).flat_map(|n| [0, 30, 60, 90].map(|ms| (100 * n, ms))) {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.run_for(ms(1000 + phase_ms));
+        cluster.servers[0].sync_time = ms(sync_ms);
+        let took = (0..10).map(|_| cluster.write()).max().unwrap();
+        slowest = slowest.max(took);
+    }
+    assert!(slowest < GRACE - ms(400), "{slowest:?}");
+}
+
+/// Makes server 2 slow until it has given its grants back, and returns all packets up to then.
+fn recall_grants(cluster: &mut Cluster) -> Vec<(usize, usize, Vec<u8>)> {
+    cluster.run_for(ms(1000));
+    cluster.wiretap = Some(Vec::new());
+    cluster.run_for(ms(100));
+    cluster.servers[2].link_delay = ms(25);
+    let began = cluster.now;
+    cluster.wait_until("it answers no more", |c| !c.answers(2));
+    cluster.run_for(ms(30));
+    assert!(cluster.now - began < LEASE, "{:?}", cluster.now - began);
+    cluster.wiretap.take().unwrap()
+}
+
+#[test]
+fn a_late_grant_does_not_restore_a_lease_that_was_given_back() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let packets = recall_grants(&mut cluster);
+    assert!(cluster.write() < ms(20));
+    for (from, _, bytes) in packets.into_iter().filter(|&(_, to, _)| to == 2) {
+        cluster.servers[2].link_delay = ms(0);
+        cluster.cuts.clear();
+        cluster.transmit(from, 2, bytes);
+        cluster.isolate(2);
+        cluster.run_for(DELAY);
+        assert!(!cluster.answers(2));
+    }
+}
+
+#[test]
+fn a_late_release_does_not_end_a_later_grant() {
+    // Runs are alike, so each can be given a different part of the first one's packets.
+    let mut packets = recall_grants(&mut Cluster::with_group(3, &[0, 1, 2]));
+    packets.retain(|&(from, ..)| from == 2);
+    for late in packets.windows(2) {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        recall_grants(&mut cluster);
+        cluster.servers[2].link_delay = ms(0);
+        cluster.run_for(ms(3050));
+        late.iter().for_each(|(from, to, bytes)| cluster.transmit(*from, *to, bytes.clone()));
+        cluster.isolate(2);
+        assert!(cluster.answers(2));
+        cluster.write();
+        assert!(!cluster.answers(2));
+    }
+}
+
+#[test]
 fn a_slow_server_that_the_majority_needs_is_waited_for() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.servers[0].link_delay = ms(100);

@@ -179,6 +179,16 @@ impl TopologyCache {
         live().filter(|server| !hung.contains(server)).count() < self.majority(partition)
     }
 
+    /// Whether `partition` has its majority only if a hung disk resumes. A new write is then held
+    /// back, so that it can still be refused if none does.
+    pub fn awaits_hung_disk(&self, partition: PartitionId) -> bool {
+        let hung = &self.topology.disk_hung;
+        let sound = || self.live_replicas(partition).filter(|server| !hung.contains(server));
+        !hung.is_empty()
+            && sound().count() < self.majority(partition)
+            && self.has_majority(partition)
+    }
+
     /// Whether every replica of `partition` has the memory for another vector.
     pub fn has_memory(&self, partition: PartitionId) -> Result<(), Refusal> {
         self.has_memory_to_move(None, partition)

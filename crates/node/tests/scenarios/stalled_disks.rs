@@ -98,8 +98,7 @@ fn with_two_disks_hung_writes_are_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue A1")]
-fn known_issue_a1_with_two_disks_hung_no_write_after_the_grace_period_ends_unknown() {
+fn with_two_disks_hung_no_write_after_the_grace_period_ends_unknown() {
     let mut cluster = Cluster::of(&SERVERS);
     let collection = cluster.create();
     (cluster.hung_disk, cluster.hung_log) = (Some("b"), Some("c"));
@@ -107,7 +106,7 @@ fn known_issue_a1_with_two_disks_hung_no_write_after_the_grace_period_ends_unkno
     cluster.give("a", Input::Request(RequestId(u64::MAX), write));
     cluster.run_for(GRACE.as_secs());
     let outcome = cluster.write("a", collection, upsert(1));
-    assert!(matches!(outcome, WriteOutcome::Refused(_)), "known issue A1: {outcome:?}");
+    assert!(matches!(outcome, WriteOutcome::Refused(_)), "{outcome:?}");
 }
 
 #[test]

@@ -5,10 +5,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use trellis_types::timing::TICK;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Gateway;
 use super::item::Class;
+use crate::Refusal;
 use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ItemRequest, ItemTicket, ReplicaMessage};
 use crate::window::Charge;
@@ -91,7 +93,7 @@ impl DirectoryQueue {
     }
 }
 
-/// The upserts that wait for one partition's linking to catch up.
+/// The writes that wait for one partition's linking to catch up, or for its disks to resume.
 #[derive(Default)]
 pub(super) struct Congestion {
     until: Moment,
@@ -147,9 +149,9 @@ impl Gateway {
         let Some(item) = self.items.get_mut(&number) else { return };
         let (partition, home) = (item.directory_owner, item.home_partition());
         if !item.is_read() {
-            let mut needed = home.into_iter().chain([partition]);
+            let needed = || home.into_iter().chain([partition]);
             let writable =
-                needed.try_for_each(|partition| cx.topology.accepts(partition, home.is_none()));
+                needed().try_for_each(|partition| cx.topology.accepts(partition, home.is_none()));
             let from = item.reassigned_from();
             let has_memory = home.map_or(Ok(()), |to| match item.is_reassignment() {
                 true => cx.topology.has_memory_to_move(from, to),
@@ -160,6 +162,13 @@ impl Gateway {
             }
             if cx.now >= item.take_by {
                 return self.refuse_late(cx, number);
+            }
+            if let Some(hung) = needed().find(|&needed| cx.topology.awaits_hung_disk(needed)) {
+                item.setback = Some(Refusal::NoMajority(hung));
+                let for_a_tick = Congestion { until: cx.now + TICK, held: Vec::new() };
+                let congestion = self.congestion.entry(hung).or_insert(for_a_tick);
+                cx.wake_at(congestion.until);
+                return congestion.held.push(number);
             }
         }
         // Reassignments are not held back here, since the directory's leader throttles them.

@@ -57,6 +57,8 @@ struct IdQueue {
     /// proposed, and is reported to the writes that were coalesced into it, if any, when it
     /// finishes.
     coalesced_to: Option<PartitionId>,
+    /// The partition that stores the id, if the first request waits for its disks to resume.
+    hung: Option<PartitionId>,
 }
 
 impl IdQueue {
@@ -163,6 +165,9 @@ impl DirectoryOwner {
 
     pub fn handle_looked_up(&mut self, turn: &mut LeaderTurn, found: Vec<LookedUp>) {
         for (id, dir_entry) in found {
+            if dir_entry.as_ref().is_ok_and(|&old| self.pause_for_hung_disk(turn, id, old)) {
+                continue;
+            }
             let request = self.take_first(id);
             self.ready.push(id);
             match dir_entry {
@@ -279,6 +284,9 @@ impl DirectoryOwner {
             queue.coalesce();
             match state.directory.lookup(id) {
                 DirectoryLookup::Known(dir_entry) => {
+                    if self.pause_for_hung_disk(turn, id, dir_entry) {
+                        return None;
+                    }
                     let request = self.take_first(id);
                     self.decide(turn, request, dir_entry);
                 }
@@ -288,6 +296,23 @@ impl DirectoryOwner {
                 }
             }
         }
+    }
+
+    /// Leaves a write in its queue until the next expiry, if the partition of the `old` vector waits
+    /// for a hung disk. A gateway does that for the partitions that it knows to be needed.
+    fn pause_for_hung_disk(
+        &mut self,
+        turn: &LeaderTurn,
+        id: u64,
+        old: Option<DirectoryEntry>,
+    ) -> bool {
+        let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
+        let is_write = !matches!(queue.waiting[0].request.action, Action::Locate);
+        let holder =
+            old.and_then(|old| turn.state.layout.owners.get(old.address.cell.0 as usize).copied());
+        queue.hung = holder.filter(|&of| is_write && turn.cx.topology.awaits_hung_disk(of));
+        queue.step = QueueStep::Free;
+        queue.hung.is_some()
     }
 
     fn take_first(&mut self, id: u64) -> ItemRequest {
@@ -410,11 +435,13 @@ impl DirectoryOwner {
             let ahead = state.protocol.intents.get(&id).into_iter();
             let mut needed = ahead.flat_map(|intent| intent.needs());
             let obstacle = needed.find_map(|partition| cx.topology.accepts(partition, true).err());
+            let hung = queue.hung.take().inspect(|_| self.ready.push(id));
+            let if_late = hung.map_or(Refusal::Overloaded, Refusal::NoMajority);
             queue.waiting.retain(|waiting| {
                 // A coalesced write begins when the surviving write does. From then on it cannot
                 // be refused as late, and it is stalled if the surviving write is.
                 let has_begun = waiting.is_coalesced && queue.coalesced_to.is_some();
-                let late = (waiting.deadline < cx.now && !has_begun).then_some(Refusal::Overloaded);
+                let late = (waiting.deadline < cx.now && !has_begun).then_some(if_late);
                 let Some(why) = obstacle.or(late) else { return true };
                 self.waiting_requests -= 1;
                 self.ready.push(id);

@@ -42,6 +42,8 @@ pub struct Cluster {
     pub crashed: BTreeMap<ServerId, Server>,
     pub loss: f64,
     pub disk_full: BTreeSet<ServerId>,
+    /// These are only said to have hung.
+    pub disk_hung: BTreeSet<ServerId>,
     /// A linking search answers with what it saw up to this long ago.
     pub search_time: Duration,
     pub searches_fail: bool,
@@ -99,6 +101,7 @@ impl Cluster {
             crashed: BTreeMap::new(),
             loss: 0.0,
             disk_full: BTreeSet::new(),
+            disk_hung: BTreeSet::new(),
             search_time: STEP,
             searches_fail: false,
             search_cost: None,
@@ -275,7 +278,7 @@ impl Cluster {
         for id in self.servers.keys().copied().collect::<Vec<_>>() {
             let server = self.servers.get_mut(&id).unwrap();
             if server.groups.next_tick() <= self.now {
-                server.update_topology(&self.placement, &self.disk_full);
+                server.update_topology(&self.placement, &self.disk_full, &self.disk_hung);
             }
             server.turn(self.now).into_iter().for_each(|item| self.carry_out(id, item));
         }

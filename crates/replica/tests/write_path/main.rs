@@ -345,6 +345,32 @@ fn a_partition_that_an_id_has_left_is_not_needed_for_its_next_write() {
 }
 
 #[test]
+fn an_overwrite_does_not_begin_while_its_old_vector_is_behind_hung_disks() {
+    let refused = WriteOutcome::Refused(Refusal::NoMajority(PartitionId(2)));
+    for (resumes, expected) in [(true, WriteOutcome::Saved), (false, refused)] {
+        let mut cluster = Cluster::new(14);
+        let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(3)).unwrap();
+        let [in_2, in_4] = [2, 4].map(|partition| {
+            loop {
+                let vector = cluster.vector();
+                if cluster.owner(&vector) == PartitionId(partition) {
+                    break vec![Write::Upsert { id, vector }];
+                }
+            }
+        });
+        save(&mut cluster, in_2);
+        cluster.disk_hung.extend([1, 2].map(ServerId));
+        cluster.run_for(Duration::from_millis(200));
+        let write = cluster.begin_write_within(ServerId(0), in_4, Duration::from_secs(3));
+        cluster.run_for(Duration::from_secs(1));
+        assert!(!cluster.is_answered(write));
+        cluster.disk_hung.retain(|_| !resumes);
+        let Ok(WritePathReply::Written(written)) = cluster.wait(write) else { panic!("failed") };
+        assert_eq!(written[0].outcome, expected);
+    }
+}
+
+#[test]
 fn a_leader_with_a_full_disk_refuses_writes() {
     let mut cluster = Cluster::new(9);
     cluster.disk_full.insert(ServerId(0));

@@ -99,6 +99,7 @@ impl Server {
         &mut self,
         placement: &BTreeMap<PartitionId, Vec<ServerId>>,
         disk_full: &BTreeSet<ServerId>,
+        disk_hung: &BTreeSet<ServerId>,
     ) {
         let servers = placement.values().flatten().copied();
         let is_up = |&server: &ServerId| {
@@ -120,6 +121,7 @@ impl Server {
             up,
             leaving: BTreeSet::new(),
             disk_full: disk_full.clone(),
+            disk_hung: disk_hung.clone(),
             ..Topology::default()
         });
     }

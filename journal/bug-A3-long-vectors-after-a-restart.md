@@ -21,12 +21,21 @@ its old list for good. It now adds the lists of the others.
 
 By reading, a list cannot bring back a deleted id, since it holds only addresses, which the partition's own replicas check.
 
-**What cannot be done.** If a partition's majority fails at the same moment as all the others and does not return, every search stays partial.
-The others cannot tell that from a majority that outlived them and saved a long vector. A list that was saved earlier, or the surviving
-replica's, would then give wrong full replies.
+**What is left, and why.** In each case a second run leaves the live servers with the same disks and the same messages, although the partition has saved a long vector
+that none of them knows. They must reply alike in both, and a full reply would be wrong in the second. Each case has a `known_issue_a3_` test.
 
-**What is left.** A server that was down at the loss last saw the partition serving, so if it returns only in a restart of all, every
-search is partial. Both cases have a `known_issue_a3_` test. The wrong replies that remain are W15's.
+| Every search is partial | The run that looks the same |
+|---|---|
+| All fail at once, and a partition's majority does not return. | The majority outlives the others, and saves the vector. The surviving replica lacks it too. |
+| All restart while a partition is lost, and a server that was up at the loss does not return. | The majority returns while only that server is up, and saves the vector. Then all three die. |
+| All restart while a partition is lost, and a server that was down at the loss returns. | That server was cut off together with the majority, which saved the vector before all three died. |
+| Most servers fail within ten seconds. | They are only cut off from the rest, and go on saving. |
+
+Promise 8 wants the vector saved in each, since its partition has a majority, and promise 6 wants it found. So the partial reply is the only one that is right in both runs.
+[W15](bug-W15-stale-long-vectors.md) has the runs in which the choice goes the other way, because they look like an ordinary loss.
+
+Only the third pair could be told apart, if every server synced each list before a long vector was acknowledged. That would make such a write wait for every server's disk,
+and would still be wrong if that one server had died a moment before the write. It was not built.
 
 **Tests.** `node/tests/scenarios/lost_lists.rs`, and `searches_far_from_a_lost_partition_stay_full_after_a_restart_of_all`.
 

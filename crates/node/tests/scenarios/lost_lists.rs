@@ -590,3 +590,24 @@ fn known_issue_a3_a_list_outlasts_a_restart_of_all_with_a_server_that_was_down_a
     cluster.run_for(5);
     assert!(longest(&cluster, "d", collection).is_some(), "known issue A3");
 }
+
+#[test]
+#[should_panic(expected = "known issue A3")]
+fn known_issue_a3_a_list_outlasts_a_restart_of_all_without_a_server_that_was_up_at_the_loss() {
+    let (mut cluster, collection) = cluster_with(&["d", "e", "f", "g"]);
+    lose_majority(&mut cluster);
+    cluster.run_for(3);
+    cluster.kill("g");
+    restart(&mut cluster, &["a", "d", "e", "f"]);
+    assert!(longest(&cluster, "d", collection).is_some(), "known issue A3");
+}
+
+#[test]
+#[should_panic(expected = "known issue A3")]
+fn known_issue_a3_a_list_outlasts_a_failure_of_most_servers() {
+    let (mut cluster, collection) = cluster();
+    cluster.kill("a");
+    lose_majority(&mut cluster);
+    cluster.run_for(LONG_DEAD_S);
+    assert!(longest(&cluster, "d", collection).is_some(), "known issue A3");
+}

@@ -75,29 +75,54 @@ that is only avoided is the last resort for a broken one. Of about 17,500 writte
 The last resort was the first such server, even if that one could not hear the sender and another could. One that hears it is now preferred
 (`the_last_resort_is_a_server_that_hears_this_one_if_there_is_any`). By reading, no loop is possible, since a relay always sends directly.
 
+A model of the routes alone then tried 4,681 random histories of cuts, in one direction or both, among three to five servers, with that preference and without. The counts
+were alike. Wherever one link stayed broken, messages got through within 1.5 s. With two or three broken at once, after others had healed, one history in six took over 2 s.
+In one, with three broken, two servers never reached each other. Each kept to a relay that the other could not hear, and so could not be told of that. Only one broken link is promised.
+
+**A follower that alone found its leader slow.** After such a break, writes still stalled or failed for seconds in 14 of 100 seeds. Both ends of the link were marked for their silence,
+but a server does not count itself as marked. So one end found the other slow, stood for election every three ticks, and ignored its leader's entries for two of them. It kept its lease,
+so writes waited. It was meant to stop at the first rejection, but Raft ignores a pre-vote while it has a leader. A follower now rejects it, so a write waits a tick at most, and not 1.5 s
+(`a_follower_that_alone_finds_the_leader_slow_holds_up_no_write_for_long`, `a_link_that_breaks_just_after_others_have_healed_fails_no_write`).
+
+**The first two seconds of packet loss.** Real servers took 2.13 and 2.14 s to resume. Traces in the simulator showed three causes.
+
+| Where the time went | Fix |
+|---|---|
+| The lossy servers reported sound ones, which were done without in their turn. A group then had no steady majority, and renewed the lossy server's lease. | A report shows only that a link is bad, whichever end makes it. It counts against the end whose zone has more bad links, or else which has more itself, or else which more servers report (`consensus/src/peers.rs`). |
+| A stall of the messages *from* a server was counted only when it ended, up to 1.4 s later. | A neighbour that has missed two heartbeats is reported for as long as it is silent, if it has just spiked or another server reports it. |
+| The lease then lasted for 1.1 s more. | A grantor [recalls](read-leases.md#recalling-a-grant) its grant once the holder has been slow for 0.4 s. |
+
+These are the times until writes resumed, as the audit counts them, in 60 seeds of each fault:
+
+| | Lossy zone: median | Seeds over 2 s | Lossy server: median | Seeds over 2 s |
+|---|---|---|---|---|
+| Before | 1.99 s, counting failed writes until they ended | 27 | 1.90 s | 20 |
+| Without the recall | 1.81 s | 8 | 1.75 s | 8 |
+| With it | 1.74 s | 2 | 1.57 s | 3 |
+| The same, in 60 other seeds | 1.65 s | 2 | 1.52 s | 4 |
+
+The test is `writes_usually_resume_well_within_the_grace_period_when_packets_begin_to_be_lost`. A recall after 0.1 s gave 1.52 s for the zone, but it and one after 0.3 s
+cost leases in `stalls_of_a_busy_host_cost_no_lease_and_no_election`. To look for false alarms, five servers were each paused at random for up to 0.45 s, in 18 runs of 20 s.
+With a pause every 2 s, 96 leaders were deposed before and 109 after, and 723 and 739 requests failed. With one every 8 s it was 168 and 163, and 175 and 159. Those runs had the earliest recall.
+
 **Two hung disks.** With all of a partition's servers up, writes ended unknown for as long as two of its disks hung. Now a disk that has hung for 5 s, which is a
 write's time-out, does not count towards the majority (`with_two_disks_hung_writes_are_refused`). Disks that share a host stall together for a moment, and
-until then a write can still be saved by waiting (`a_write_waits_for_two_disks_that_stall_together_for_a_few_seconds`).
+until then a write can still be saved by waiting (`a_write_waits_for_two_disks_that_stall_together_for_a_few_seconds`). From the first second on, it waits before it has begun,
+so that it can still be refused (`with_two_disks_hung_no_write_after_the_grace_period_ends_unknown`, `an_overwrite_does_not_begin_while_its_old_vector_is_behind_hung_disks`).
 
 **Late replies.** Earlier audits saw unharmed servers reply up to 79 ms late, on hosts that were 40% busy or more. On a quiet host none of 24,000 searches was
 late under the first three faults, and the slowest took 4 ms. A server keeps a twelfth of the deadline for its reply, which is 4 ms by default. So a search that runs out
 of time is late if its thread then waits longer than that for a core. That is the likely cause, and nothing was changed.
 
 **What is left.**
-- Loss is found statistically, and a lease then lasts a second more. So a few requests fail or stall just after the grace period:
-  `known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period`. In 100 seeds, the last stalled write ended after 1.9 s at the median,
-  and after 2 s in 31. Two took over 3 s; in the one that we traced, two requests from the first second ended unknown at their deadlines. Sooner suspicion would misfire on a
-  busy host. Having the server give its lease back would change the rules that keep answers fresh, and was not tried.
+- In about one simulated run in twenty, a few writes still end after the grace period when packets begin to be lost, at 2.0 to 3.1 s:
+  `known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period`. In those that we traced, loss was found late by chance, or a write was on its way to or from the old
+  leader when TCP stalled for over a second. It cannot be sent to the new leader, since it might then take effect twice. If the connection is closed instead, it ends unknown at its deadline.
 - While most servers keep stalling, one that becomes slow holds up writes for longer than the grace period:
   `known_issue_a1_a_server_that_becomes_slow_while_all_keep_stalling_holds_up_writes_too_long`. Excluding it after 0.8 s instead of 2.5 s passes that test, but makes 20
   elections in `servers_that_are_slow_in_turn_soon_stop_deposing_each_other`, which allows none. With 1.5 s the writes are still held up.
 - Writes that a leader holds as it becomes very slow still wait for a trip to it and back:
   `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`.
-- Writes that are sent in the first 5 s of two hung disks still end unknown, although the grace period is 2 s:
-  `known_issue_a1_with_two_disks_hung_no_write_after_the_grace_period_ends_unknown`. The 5 s count from when the logs first have something to sync.
-- When a link breaks just after others have healed, a few writes still fail in one seed of 48, or in 2 of 12 with another order of servers. In the one that we
-  traced, the relays were right, and both ends of the link were being done without. The cause was not found:
-  `known_issue_a1_a_link_that_breaks_just_after_others_have_healed_fails_no_write`.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
 
 **Attack on the refusal.** Five servers took small batches and batches of 2,000 while the syncs of two, three or all were held for 3 to 12 s. None of 9,549
@@ -108,4 +133,4 @@ over 5 s. A batch of 2,000 has 9 s, and can fare worse than before: in one pair 
 that was frozen or cut off for about a second takes no searches for 4 s after, or 12 s if it happens again, unless a group needs it.
 On a busy host several servers can now be excluded at once, where before that needed 2.5 s of slowness. A lossy link's traffic takes
 one more trip, for up to 18 s after it has healed. A write with a longer time-out than 5 s no longer waits out a longer stall of two disks.
-None of these was measured.
+None of these was measured. Writes that wait for hung disks are refused after three quarters of their time-out, where they might have been saved in the last quarter.

@@ -69,7 +69,7 @@ These are in virtual time, with 1 ms for a message and 2 ms for a sync.
 - **With a voter down, behind or without a lease,** each entry takes one more round trip and one more sync on two servers: 12 ms where it took 8.
   So does a new leader's first entry. On real servers and a busy host, a write then took about 4 ms longer.
 - Slow disks feel that sync. If the leader's syncs begin to take 0.6 s, the slowest write takes 2.2 s, where it took 1.2 s. At 0.7 s it takes 2.1 s,
-  as it did. If all three disks take 0.25 s or more, about a sixth fewer writes are saved.
+  as it did. Both have since been [shortened](read-leases.md#recalling-a-grant). If all three disks take 0.25 s or more, about a sixth fewer writes are saved.
 - When a voter fails, the entry that is under way is committed up to 0.1 s later. Writes resume as soon as before, since they wait for its lease.
 - The metadata, like a partition, now waits for a leader with a stalled disk to be replaced.
 - A group of two voters holds back entries for a round trip and a sync at each change of membership.

@@ -50,6 +50,14 @@ took 1.12 to 1.24 s, but writes took 9.4 s to resume after a restart of all: eve
 last checkpoint, and the control threads spent three quarters of their time waiting for a core. A run that also shared its
 cores with the audit had slow writes for up to 20 s, and says nothing about failover. None lost a write.
 
+## Recalling a grant
+A slow server is not dead, so its lease need not be waited out. Once a holder has been slow for 0.4 s, the grantor sends its grant with a floor that cannot be reached.
+The holder drops that grant, publishes its shorter lease, and only then sends the release that a stopping server sends. From then on it asks that grantor under another boot id.
+So to the grantor it has stopped and restarted, which the model covers. No format changes: an older holder just stops counting the grant, and is waited for as before.
+
+It saves up to 0.7 s, and nothing if the holder cannot be reached. `a_late_grant_does_not_restore_a_lease_that_was_given_back` and
+`a_late_release_does_not_end_a_later_grant` fail if the boot id stays the same. The cost is that a server which is slow for between 0.4 and 1 s now loses its lease for a moment.
+
 ## Against a quorum barrier
 The barrier was built in 97e91af, behind `TRELLIS_BARRIER`, and removed in eb937e0. A write was acknowledged once any two
 replicas had applied it. Before a walk, the search thread asked one other replica of each partition that the baton had come for how

@@ -163,7 +163,7 @@ used a model in which a fast retransmission took no time. Quiet links then stall
 - At first a server also acted on its own word alone. In one simulated run jitter made it call a sound server slow, and a write ran out of time.
 - Sending searches elsewhere as soon as a server was marked, a second before its lease lapses, made things worse: 174 failures against 109,
   in 80 seeds. Probably that server is the one that can tell a search that an id's old vector still stands.
-- To have the server give its lease back would save that second. It would also change the rules of leases, so it was not tried.
+- Having the server [give its lease back](read-leases.md#recalling-a-grant) saves part of that second. It came later, with [A1](bug-A1-partial-faults.md).
 
 On 4-core VMs, each figure is of `scripts/bad-network --rounds 5`, about 54,000 searches and 13,500 writes after the grace.
 "Before" is a release build, and "after" a build with the `dev` profile.

@@ -38,8 +38,8 @@ In one process, at k = 10, on cases of `tests/hard/magnitudes.py`. "No frame" wa
 
 **Tests.** `search/tests/searches/magnitudes.rs`, `trellis/tests/processes/magnitudes.rs`, and `only_a_vector_whose_distances_would_underflow_is_too_short`.
 
-**Cost.** Format 4: the frame in the router, in a partition's log and state and in its sample, the baton's place in a sifting, and a hit's precise distance, which travels only if f32 cannot
-order the hits. An older Rust client is sent no router that has a frame, and starts its searches anywhere. Until an upgrade is finalized a sifting travels as a list of
+**Cost.** Format 4: the frame in the router, in a partition's log and state and in its sample, the baton's place in a sifting, and a hit's
+precise distance. An older Rust client is sent no router that has a frame, and starts its searches anywhere. Until an upgrade is finalized a sifting travels as a list of
 partitions, which an older build ignores, so its answers are as wrong as before. Every walk makes two more checks, whose time
 was not measured.
 
@@ -139,9 +139,7 @@ a tie now also reads *witnesses*: up to eight different vectors that tie, from t
 small components, the search sifts as before. Equal vectors give no witness.
 
 - A witness has another fingerprint, or the same point and another digest. Digests are compared only if undoing the rotation shows a component that
-  is zero or erased, so dense duplicates and zero vectors skip that. A slab now gets digests from some 64 equal points, however small it is.
-- Of those with no digest, eight are read. Up to 512 are if the point has only one component left, or at most eight and its record is in RAM.
-  Reading them all was tried first: rows that are half zeros, with 50 copies each, then took 120 to 190 reads instead of 10 to 35.
+  is zero or erased, so dense duplicates and zero vectors skip that. A slab gets digests from 32 equal points, and those with none are read.
 
 The attack mixed 0 to 6,000 blank rows with 12 to 2,000 others, with one large axis or ten, at seven scales from 1e-9 to 1e16 and in f16, under each
 metric, with and without a frame, for six kinds of query. Of 3,024 such cases, nearly 490 had full replies with a recall under 0.93 in f64. Besides blank rows:
@@ -151,16 +149,15 @@ metric, with and without a frame, for six kinds of query. Of 3,024 such cases, n
 - **Up to 128 equal points** were read whole only if the query showed the large coordinate. They now are if their digests differ, or as above.
 - **Scoring apart** left rounding out, so in a frame a query that is large on the other axes had a recall of 0.2 to 0.9.
 
-Of some 1,400 cases that were run again, two still fail (see below). Zero vectors among tiny ones were right before and after. So were 8 to 3,000 copies of
+Of some 1,400 cases that were run again, two still failed (see below). Zero vectors among tiny ones were right before and after. So were 8 to 3,000 copies of
 dense, half-zero, two-hot, byte and uneven rows, none of them partial, but for one set of nearly equal queries that had 0.90 both times. Copies that
 differ only in their last bit still count as tied: hits among them can be a rounding error from the best.
 
 **Tests.** `blank_rows_hide_...`, `any_number_of_blank_rows_...`, `vectors_that_tie_are_ranked_though_...`, `a_query_that_dwarfs_...` and, for the
 cost, `sparse_duplicates_...`.
 
-**Cost.** No format changes. A search that ends in a tie undoes one rotation, and among sparse duplicates compares up to 32,768 digests. That time was
-not measured. Cached one-hot or two-hot rows in groups too small for digests are read whole: about 130 records instead of 20. Under `dot`, copies
-of two-hot or very uneven rows take up to 2.5 times the reads from disk. More replicas with duplicates keep digests, and read those slabs when they load.
+**Cost.** No format changes. A search that ends in a tie undoes one rotation, and among sparse duplicates compares their digests. That time was
+not measured. Under `dot`, copies of two-hot or very uneven rows take up to 2.5 times the reads from disk. More replicas with duplicates keep digests, and read those slabs when they load.
 
 **An attack with ordinary data.** Real servers with and without witnesses took 16 kinds of 20,000 rows: exact and near duplicates, sparse, binary,
 small integers, probabilities, zero rows and one dimension. That was under each metric, and in f16 under `dot`. Recall was 1.0 and reads were much the
@@ -174,6 +171,38 @@ same. Nothing panicked at k = 1 or 1,000, or after the tied rows were deleted. B
 
 So these turn partial at about half the size. On a very busy host, 3 of 80 searches of the first kind were, and none before.
 
+## Ties across servers, and rows with and without a large coordinate
+
+**Twelve rows among 6,000 blank ones had a recall of 0.72**, under `dot` in a frame. They had cells of their own. A tie was seen only if four
+more vertices followed the last result, so the first holder did not examine them. The next had only blank rows, and left those unread, since
+rounding had scored them a little worse. Three other ways to miss witnesses had been found by reading, and all were real.
+
+- A tie now counts the hits so far, and the fine codes on both sides of the last result. A holder reads one tied vertex for each tied hit.
+- Cells whose centroids tie are scanned, if they score no worse than the last result. That finds witnesses in other cells.
+- Equal points with a zero or erased component are all read if they have no digests, and all digests are compared.
+
+We then compared some 1,850 random collections of up to 12,000 rows with an exact search in f64. They mixed each metric, f16, up to ten large axes of
+seven kinds, small components down to 1e-17, and up to 99.7% of placeholders. They had a frame, none, or rows unlike those that the frame or the
+cells were made from. Each had eight kinds of query at k = 1, 10 and 100. These full replies were wrong:
+
+| What went wrong | Recall | Fix |
+|---|---|---|
+| Under `dot`, some rows had a time that the query gave no weight. Rounding gave them a poor score, and none was read | 0.3 | The router keeps its 32 longest cells. Blurred ones are scanned, and a shortlist allows for their rounding. If they are large, the search sifts |
+| Under `dot`, long rows that came later filled their partition, so they were its usual ones and on no list | 0.45 | A group is far once it is far beyond the router's spacing |
+| Placeholders had two cells with one centroid, and only the empty one was scanned | 0 | Their home is scanned |
+| Rounding had made many centroids alike, and their cells were taken for wide ones | 0.13 | As for cells that tie |
+| The coarse first codes of upserted equal points scored well by luck, and hid the tie | 0.58 | They count with their error |
+| Under `cosine`, vectors that tie differed on ten large axes | 0.33 | Their erased components are examined |
+| Under f16, a sifting ended at a hit that was as near as the query's own vector only in f32 | lacked it | It compares in f64 |
+| Scores near 1e-42 made the query's own vector look far | lacked it | That check includes the blur |
+| Two hits of different servers were equal in f32 | out of order | Hits always travel with their precise distances |
+
+**Tests.** In `search/tests/searches/magnitudes.rs`, from `a_few_rows_are_found_...` to `cosines_are_ranked_among_...`.
+
+**Cost.** No format changes. More batons are encoded in format 4. Sparse duplicates in groups of under 32 are read whole. Replicas with larger groups
+keep digests, and read those slabs when they load. A search whose last result is one of very many sparse duplicates compares all their digests, and is
+partial beyond a million. Every walk ends with a few more checks. None of these times was measured.
+
 ## What is left
 
 A search among vectors that share a large value still takes time in proportion to their number. Going by CPU times, it is partial
@@ -182,9 +211,9 @@ lack a saved vector among millions of equal points. Exporting and importing give
 
 - Scoring apart does not help under `dot`, whose frame rotates every axis, or with numbers so small that f32 has values between them and their
   neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
-- Under `dot` in a frame, 12 rows among 6,000 blank ones with ten large axes had a recall of 0.72 in full replies, for a query as long as they are
-  (`known_issue_w2_a_few_rows_...`). We have not found why.
-- By reading, witnesses can be missed in three more ways. All may be in other cells that the walk has not scored. Equal points may have no digests, and
-  either over eight large axes, or several and records on disk. And beyond 32,768 equal points only a sample of those that the walk has not kept is
-  compared, since a million would take much of the deadline near any common placeholder. Three rows were still found among 140,000.
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.
+- Vectors that differ only in the last bits of a large component still count as tied, so hits among them can be 1e-7 of their distance from the best.
+- Under `dot`, a frame shrinks all scores. With components of 1e-17 beside 1e5 they underflow, and recall at k = 100 was 0.8 in full replies
+  (`known_issue_w2_tiny_...`).
+- Four random collections with many unlinked upserts had a recall of 0.73 to 0.84 over three or six queries of one kind. In one, the coarse codes of
+  eleven long rows filled the beam under `dot`. Two attempts at a test of that kept the target, and the other three were not examined.

@@ -26,6 +26,9 @@ const FARTHER: f32 = 1.5;
 /// The same for a vertex with too few like it to have an anchor. The tails of ordinary data must
 /// not fill the list, and edges do find those.
 const FARTHER_ALONE: f32 = 10.0;
+/// A group is far even if it has most of its partition's vertices, once its squared distance is this
+/// many times both the router's spacing and its own squared radius.
+const FAR_BEYOND: f32 = 30.0;
 /// Two such vertices are one group if their squared distance is under this share of their own.
 const SAME_GROUP: f32 = 0.05;
 /// A cell is tight if its squared radius is under this share of the router's spacing, or of the usual
@@ -263,7 +266,8 @@ fn usual_offset(graph: &Graph, router: &Router) -> f32 {
             if let Some(centroid) = centroid(router, slab.id().cell)
                 && slab.state(next).is_live()
             {
-                offsets.push(squared_distance(&slab.point(next), centroid));
+                let most = FAR_BEYOND * router.spacing().max(squared_offset(slab.code(next)));
+                offsets.push(squared_distance(&slab.point(next), centroid).min(most));
             }
             next += step;
         }

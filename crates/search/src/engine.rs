@@ -398,7 +398,7 @@ impl Engine {
         if baton.finest.is_some() {
             sifting::begin_if_dwarfed(&mut baton, &collection.in_frame().layout, view.format);
         }
-        baton.result_set.lighten(view.format, baton.sifting.is_some());
+        baton.result_set.lighten(view.format);
         let is_here = |partition| collection.local.contains_key(&partition);
         if baton.sifting.is_some() {
             sifting::narrow(&mut baton, &collection.in_frame().layout, is_here);

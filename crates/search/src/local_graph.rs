@@ -16,7 +16,7 @@ use trellis_graph::{SLAB_SLOTS, Slab, SlabId, SlotState};
 use trellis_routing::RoutingLayout;
 use trellis_store::{Located, SharedIndex, VectorIndex};
 use trellis_types::{Address, CellId, Moment, PartitionId};
-use trellis_vector::{Scorer, Scoring, prefetch};
+use trellis_vector::{Scorer, Scoring, dot, prefetch};
 
 use crate::numbering::SlabNumbering;
 use crate::view::CollectionView;
@@ -365,6 +365,14 @@ impl<'a> LocalGraph<'a> {
     /// About how far rounding has moved the query's point.
     pub fn blur(&self) -> f64 {
         self.blur
+    }
+
+    /// The longest anchor of any slab that the walk has met, with that slab.
+    pub fn longest_anchor(&self) -> Option<(&'a Slab, &'a [f32])> {
+        let slabs = self.local_slabs.iter().flatten().map(|local| local.slab);
+        let anchors =
+            slabs.flat_map(|slab| slab.anchors().map(move |at| (dot(at, at), (slab, at))));
+        anchors.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, longest)| longest)
     }
 
     pub fn scoring(&self) -> Scoring {

@@ -104,20 +104,16 @@ impl ResultSet {
         Some(self.neighbours.unpack(point)).filter(|found| !(self.partial && found.is_empty()))
     }
 
-    /// Drops the precise distances before the hits travel, unless the cluster's `format` has room
-    /// for them, and f32 cannot order the hits or those that a search which `is_sifting` may add.
-    /// Drops anything else that the format has no room for.
-    pub fn lighten(&mut self, format: FormatVersion, is_sifting: bool) {
-        self.pointers_go_back_ms.take_if(|_| format < FormatVersion::SAFEGUARDS);
-        let has_ties =
-            self.hits.windows(2).any(|pair| pair[0].hit.distance == pair[1].hit.distance);
-        let is_tiny = self.hits.iter().any(|found| found.hit.distance.is_subnormal());
+    /// Drops what the cluster's `format` has no room for, before the hits travel.
+    pub fn lighten(&mut self, format: FormatVersion) {
+        if format >= FormatVersion::SAFEGUARDS {
+            return;
+        }
+        self.pointers_go_back_ms = None;
         // Without its precise distance, a hit this near cannot be compared with later ones.
         let is_lost = |found: &VersionedHit| found.precise != 0.0 && found.precise.abs() < 1e-41;
-        self.partial |= format < FormatVersion::SAFEGUARDS && self.hits.iter().any(is_lost);
-        if format < FormatVersion::SAFEGUARDS || !has_ties && !is_tiny && !is_sifting {
-            self.hits.iter_mut().for_each(|found| found.precise = 0.0);
-        }
+        self.partial |= self.hits.iter().any(is_lost);
+        self.hits.iter_mut().for_each(|found| found.precise = 0.0);
     }
 
     pub fn add_ranked(&mut self, k: usize) {

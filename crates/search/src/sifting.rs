@@ -204,8 +204,11 @@ pub(crate) fn begin_if_dwarfed(baton: &mut Baton, layout: &RoutingLayout, format
     let (finest, kth) =
         (baton.finest.take(), baton.result_set.hits.iter().take(baton.k).next_back());
     let Some((finest, kth)) = finest.zip(kth) else { return };
-    // Under the dot product, a fine score is such a product already.
-    let dwarfed = if layout.space.scoring() == Scoring::Dot { DWARFED } else { DWARFED_VECTOR };
+    // Under the dot product, a fine score is such a product already. And a search that sifts anyway loses
+    // little by telling more ties apart.
+    let is_wary = layout.space.scoring() == Scoring::Dot
+        || baton.sifting.is_some() && format >= FormatVersion::SAFEGUARDS;
+    let dwarfed = if is_wary { DWARFED } else { DWARFED_VECTOR };
     if layout.space.to_score(kth.hit.distance).abs() <= dwarfed * finest {
         return;
     }
@@ -239,7 +242,7 @@ pub(crate) fn narrow(
             baton.result_set.partial |= is_tied && kth.precise == 0.0;
             kth.greatest_distance() <= least
         }
-        [kth, ..] => kth.hit.distance <= narrowed(least),
+        [kth, ..] => kth.hit.distance <= narrowed(least) && kth.precise <= least,
     };
     let radius = kth.map_or(f32::INFINITY, |kth| space.to_score(kth).abs().sqrt());
     let radius = 2.0 * radius + 4.0 * space.blur(&point) as f32;

@@ -320,9 +320,11 @@ impl<'a> Walk<'a> {
                 self.record(recorder, &assessment);
             }
             if !self.try_harder(&assessment)
+                && !self.scan_tied_cells()
                 && !self.scan_for_lengths(&collection.long)
                 && !self.scan_for_far_groups(&collection.long)
                 && !self.scan_for_unlisted_groups(&collection.long)
+                && !self.scan_blurred_cells()
             {
                 return Ok(assessment);
             }

@@ -229,6 +229,12 @@ impl Space {
             let pairs = vector.iter().zip(self.components(other)).filter(|&(&a, b)| a != b);
             usual = usual.min(usual_size(pairs.map(|(a, b)| a.abs().max(b.abs()))));
         }
+        // Under cosine, vectors that tie may differ on their large axes too.
+        let erased = vector.iter().copied().filter(|x| f64::from(x.abs()) < ROUNDING * usual);
+        if self.schema.metric == Metric::Cosine && erased.clone().filter(|&x| x != 0.0).count() > 1
+        {
+            usual = usual_size(erased);
+        }
         let querys = || usual_size(query.iter().copied());
         let on_one_axis = match self.schema.metric {
             Metric::L2 => usual * usual,

@@ -31,6 +31,7 @@ pub struct Router {
     group_centroids: ColumnTable,
     empty_groups: usize,
     spacing: f32,
+    long_cells: Vec<CellId>,
 }
 
 impl Format for Router {
@@ -83,8 +84,10 @@ impl Router {
         }
         let group_centroids = ColumnTable::new(*dim, of_groups);
         let empty_groups = groups.iter().filter(|group| group.cells.is_empty()).count();
-        let mut router = Self { group_centroids, centroids, groups, empty_groups, spacing: 0.0 };
-        router.spacing = router.measure_spacing();
+        let (spacing, long_cells) = (0.0, Vec::new());
+        let mut router =
+            Self { group_centroids, centroids, groups, empty_groups, spacing, long_cells };
+        (router.spacing, router.long_cells) = (router.measure_spacing(), router.find_long_cells());
         router
     }
 
@@ -112,6 +115,20 @@ impl Router {
         let mut gaps: Vec<f32> = sample.filter_map(gap).collect();
         gaps.sort_by(f32::total_cmp);
         gaps.get(gaps.len() / 2).copied().unwrap_or(0.0)
+    }
+
+    fn find_long_cells(&self) -> Vec<CellId> {
+        const LONG_CELLS: usize = 32;
+        let cells = self.groups.iter().flat_map(|group| &group.cells);
+        let score = |&cell| (Scoring::Dot.score(self.centroid(cell), self.centroid(cell)), cell);
+        let mut longest = Vec::from_iter(cells.map(score));
+        longest.sort_by(|a, b| a.0.total_cmp(&b.0));
+        longest.into_iter().take(LONG_CELLS).map(|(_, cell)| cell).collect()
+    }
+
+    /// The few cells with the longest centroids, longest first.
+    pub fn long_cells(&self) -> &[CellId] {
+        &self.long_cells
     }
 
     /// The median squared distance from a centroid to the nearest other one, or zero if there is

@@ -4,12 +4,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use trellis_graph::LongVectors;
+use trellis_graph::{LongVectors, Slab};
 use trellis_routing::NearCell;
-use trellis_store::Located;
+use trellis_types::CellId;
 use trellis_vector::{Scoring, blur_sigma, dot};
 
 use super::Walk;
+use super::results::COARSE_SIGMAS;
 use super::start::sampled;
 use crate::baton::{MOST_NEAR_CELLS, Purpose};
 use crate::budget::slots_per_step;
@@ -20,20 +21,32 @@ use crate::stopping::{NearSlab, SAMPLES_PER_SLAB, depth_for};
 /// Points are blurred if rounding changes scores by this share of the gap between the last result
 /// and the last of the best vertices.
 const BLURRED: f32 = 0.2;
+/// Under the dot product, a score is blurred if rounding hides this share of the last result's, and
+/// the two differ by no more than so many times what it hides.
+const LEAST_HIDDEN: f32 = 0.01;
+const HIDDEN_REACH: f32 = 8.0;
+/// A vector has a large coordinate if its squared length is this many times the router's spacing.
+const FAR_LONGER: f32 = 1e8;
+/// With more blurred cells than this, the router may not list them all.
+const MOST_BLURRED_CELLS: usize = 24;
 /// Scores are dwarfed if this many vertices after the last result are within the usual rounding of
 /// its score, which is this share of the most that rounding can hide.
 const TIED: usize = 4;
 const USUAL_ROUNDING: f32 = 1.0 / 32.0;
+/// So many different centroids seldom tie by chance, if that means within this share of the most that
+/// rounding can hide.
+const TIED_CELLS: usize = 3;
+const TIED_CENTROIDS: f32 = 1.0 / 8.0;
 /// So many equal points that tie are all read. More of them make the search sift.
 const FEW_EQUALS: usize = 128;
-/// So many different vectors of a larger tie are read, and as many whose digests are not known.
+/// So many different vectors of a larger tie are read.
 const WITNESSES: usize = 8;
-/// A point is blank if all of its components but one are erased, or all but this many if its record is
-/// in RAM. Far more of its vectors are then read, if their digests are not known.
-const BLANK_AXES: usize = 8;
-const MOST_UNKNOWN: usize = 512;
-/// The most digests that a walk compares, and the most codes that it scores, to find such vectors.
-const MOST_GLANCES: usize = 1 << 15;
+/// The most digests that a walk compares to find such vectors, and the most that it reads for lack of
+/// digests. If that is not enough, the reply is partial.
+const MOST_GLANCES: usize = 1 << 20;
+const MOST_UNKNOWN: usize = 1024;
+/// The most codes that it scores to find them.
+const MOST_UNLIKE: usize = 1 << 15;
 /// Codes are swamped if their error is this share of the deviation of the scores on a slab. It is
 /// usually a tenth.
 const SWAMPED: f32 = 0.45;
@@ -64,6 +77,7 @@ impl Walk<'_> {
         let has_doubts = self.baton.is_shadow
             || self.progress.has_more_duplicates
             || self.are_points_blurred()
+            || self.are_products_blurred()
             || self.are_scores_dwarfed(self.progress.fine_score)
             || !self.baton.effort.is_fixed
                 && !std::mem::replace(&mut self.progress.has_weighed_codes, true)
@@ -96,6 +110,64 @@ impl Walk<'_> {
         is_within_reach(kth) && blur_sigma(blur, kth, dim) >= BLURRED * (last - kth)
     }
 
+    /// Under the dot product, whether the best vertices owe their scores to rounding. They then have a
+    /// large coordinate that the query gives no weight, and may keep better ones out of the beam.
+    fn are_products_blurred(&self) -> bool {
+        let (layout, beam) = (self.local_graph.layout(), &self.progress.beam);
+        let kth = beam.live().get(self.distinct_results() - 1);
+        let kth = kth.filter(|_| self.local_graph.scoring() == Scoring::Dot);
+        kth.and_then(|kth| Some((kth.here()?, kth.score))).is_some_and(|(vertex, score)| {
+            let point = self.local_graph.local_slab(vertex).slab.point(vertex.index());
+            let spacing = layout.router.spacing();
+            spacing > 0.0
+                && dot(&point, &point) > FAR_LONGER * spacing
+                && self.is_lost(&point, score, 0.0)
+        })
+    }
+
+    /// Under the dot product, whether rounding hides how a point's `score` compares with `other`.
+    fn is_lost(&self, point: &[f32], score: f32, other: f32) -> bool {
+        let hidden = self.local_graph.layout().space.hidden_score(self.local_graph.point(), point);
+        hidden as f32 > LEAST_HIDDEN * other.abs()
+            && (score - other).abs() <= HIDDEN_REACH * hidden as f32
+    }
+
+    /// Under the dot product, rounding gives an arbitrary score to vectors with a large coordinate that
+    /// the query gives no weight, and to their cells. This marks such cells as ones to scan, or begins
+    /// to sift if they hold too many to shortlist. Returns whether the walk has more to do.
+    pub(super) fn scan_blurred_cells(&mut self) -> bool {
+        let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
+        let kth = self.progress.beam.score_at(self.distinct_results());
+        // Sparse vectors often score zero, and nothing is hidden then.
+        if self.local_graph.scoring() != Scoring::Dot || self.baton.effort.is_fixed || kth == 0.0 {
+            return false;
+        }
+        let router = layout.starting_router();
+        let is_blurred = |at: &[f32]| self.is_lost(at, Scoring::Dot.score(point, at), kth);
+        let long = router.long_cells().iter().copied();
+        let cells = Vec::from_iter(long.filter(|&cell| is_blurred(router.centroid(cell))));
+        let is_large = |(slab, anchor): (&Slab, &[f32])| {
+            self.local_graph.slabs(slab.id().cell).len() > 1 && is_blurred(anchor)
+        };
+        if cells.len() > MOST_BLURRED_CELLS
+            || self.local_graph.longest_anchor().is_some_and(is_large)
+        {
+            self.baton.sifting = Some(Sifting::new(self.baton, layout, point));
+            return false;
+        }
+        self.scan_cells(cells)
+    }
+
+    /// Marks cells to be scanned, unless they have been. Returns whether the walk has more to do.
+    fn scan_cells(&mut self, cells: Vec<CellId>) -> bool {
+        for cell in cells {
+            if !self.baton.near_cells.iter().any(|near| near.cell == cell && near.must_scan) {
+                self.mark_for_scanning(cell);
+            }
+        }
+        !self.progress.to_scan.is_empty()
+    }
+
     /// Whether a large coordinate adds so much to the best scores that their rounding is as large
     /// as their differences. `fine` is the size of a score without it.
     fn are_scores_dwarfed(&mut self, fine: f32) -> bool {
@@ -115,6 +187,61 @@ impl Walk<'_> {
         let (&first, &last) = scores.get(rank - 1).zip(scores.get(rank + TIED - 1))?;
         let lost = lost(first)?;
         (last - first <= USUAL_ROUNDING * lost).then_some(first - lost..=first + lost)
+    }
+
+    /// The scores that tie with the last result's, and how many hits and fine codes have them. A coarse
+    /// code ties with nothing, since its error has it read. It may also have scored well by luck.
+    fn last_tie(&mut self) -> Option<(RangeInclusive<f32>, usize)> {
+        let Self { baton, local_graph, progress, .. } = self;
+        let (scoring, blur) = (local_graph.scoring(), local_graph.blur());
+        let lost = |score| lost_in_rounding(score, 0.0, scoring, blur);
+        let space = &local_graph.layout().space;
+        let hits = baton.result_set.hits.iter();
+        let mut scores = Vec::from_iter(hits.map(|at| (space.to_score(at.hit.distance), true)));
+        let best = progress.beam.live().iter().filter_map(|at| Some((at.here()?, at.score)));
+        for (vertex, score) in best.chain(progress.copies.all.iter().copied()) {
+            let sigma = local_graph.sigma(vertex, score);
+            let is_fine = lost(score).is_some_and(|lost| sigma <= lost);
+            scores.push((if is_fine { score } else { score + COARSE_SIGMAS * sigma }, is_fine));
+        }
+        scores.get(baton.k - 1)?;
+        let kth = scores.select_nth_unstable_by(baton.k - 1, |a, b| a.0.total_cmp(&b.0)).1.0;
+        let tie = kth - lost(kth)?..=kth + lost(kth)?;
+        let tied = scores.iter().filter(|(score, is_fine)| *is_fine && tie.contains(score)).count();
+        Some((tie, tied))
+    }
+
+    /// Marks cells to be scanned if their centroids cannot be told apart, and score no worse than the
+    /// last result. They come from vectors that rounding has made alike, or from equal ones, which
+    /// all have one home. Returns whether the walk has more to do.
+    pub(super) fn scan_tied_cells(&mut self) -> bool {
+        if self.baton.purpose == Purpose::Linking || self.baton.effort.is_fixed {
+            return false;
+        }
+        let (scoring, point) = (self.local_graph.scoring(), self.local_graph.point());
+        let (router, blur) = (self.local_graph.layout().starting_router(), self.local_graph.blur());
+        // Under the dot product, a near cell may be listed with another's score.
+        let known = self.baton.near_cells.iter().map(|near| near.cell);
+        let known = known.filter(|cell| (cell.0 as usize) < router.cell_count());
+        let mut cells =
+            Vec::from_iter(known.map(|cell| (scoring.score(point, router.centroid(cell)), cell)));
+        cells.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let are_tied = |a: &(f32, CellId), b: &(f32, CellId)| {
+            lost_in_rounding(a.0, 0.0, scoring, blur)
+                .is_some_and(|lost| b.0 - a.0 <= TIED_CENTROIDS * lost)
+        };
+        let runs = Vec::from_iter(cells.chunk_by(are_tied).filter(|run| run.len() > 1));
+        let Some((tie, _)) = runs.first().and_then(|_| self.last_tie()) else { return false };
+        let mut wanted = Vec::new();
+        for run in runs.into_iter().filter(|run| run[0].0 <= *tie.end()) {
+            let first = router.centroid(run[0].1);
+            if run.iter().all(|&(_, cell)| router.centroid(cell) == first) {
+                wanted.extend((run[0].0 < *tie.start()).then(|| router.home(first)));
+            } else if run.len() >= TIED_CELLS {
+                wanted.extend(run.iter().map(|&(_, cell)| cell));
+            }
+        }
+        self.scan_cells(wanted)
     }
 
     /// The vertices here that the walk has scored within `tie`.
@@ -151,31 +278,31 @@ impl Walk<'_> {
         if self.are_scores_dwarfed(0.0) {
             self.baton.finest = Some(f32::INFINITY);
         }
-        let Some(tie) = self.dwarfed_tie(self.baton.k, 0.0) else { return };
+        let Some((tie, count @ 2..)) = self.last_tie() else { return };
         let Some(first) = self.tied(tie.clone()).next() else { return };
-        let slab = self.local_graph.local_slab(first).slab;
-        let point = slab.point(first.index());
-        let erased = self.local_graph.layout().space.erased_components(&point);
-        let most_axes = if self.is_in_ram(first) { BLANK_AXES } else { 1 };
-        let is_blank = point.len() - erased <= most_axes.min(erased);
+        let point = self.local_graph.local_slab(first).slab.point(first.index());
+        let may_hide = self.local_graph.layout().space.erased_components(&point) > 0;
         let is_dwarfed = self.dwarfed_tie(self.baton.k, self.progress.fine_score).is_some();
         let mut to_read = match self.few_equal_points(tie.clone()) {
-            Some(equals) if is_dwarfed || erased > 0 && self.may_differ(&equals, is_blank) => {
-                equals
+            Some(equals) if is_dwarfed || may_hide && self.may_differ(&equals) => equals,
+            Some(_) => Vec::new(),
+            None => {
+                if count > TIED {
+                    self.baton.finest = Some(f32::INFINITY);
+                }
+                self.witnesses(tie.clone(), first, may_hide)
             }
-            Some(_) => return,
-            None => self.witnesses(tie, first, erased > 0, is_blank),
         };
+        // Earlier holders' hits may be worse than equal vectors here, though they score better.
+        let space = &self.local_graph.layout().space;
+        let hits = self.baton.result_set.hits.iter().take(self.baton.k);
+        let rivals = hits.filter(|found| tie.contains(&space.to_score(found.hit.distance)));
+        let live = self.tied(tie.clone()).filter(|&at| self.local_graph.state(at).is_live());
+        to_read.extend(live.take(rivals.count()));
+        to_read.sort_by_key(|vertex| vertex.0);
+        to_read.dedup();
         to_read.retain(|vertex| !self.progress.duplicates.contains(vertex));
         self.shortlist_duplicates(to_read);
-    }
-
-    fn is_in_ram(&self, vertex: WalkVertex) -> bool {
-        self.local_graph.state(vertex).is_live()
-            && match self.local_graph.record(vertex).1 {
-                Located::Memory(_) => true,
-                Located::Disk(record) => record.is_cached(),
-            }
     }
 
     fn digest(&self, vertex: WalkVertex) -> Option<u16> {
@@ -183,44 +310,49 @@ impl Walk<'_> {
         index.records.digest_at(slab.place(vertex.index()))
     }
 
-    /// Whether the digests of equal points differ. Unknown ones count only if the point `is_blank`.
-    fn may_differ(&self, equals: &[WalkVertex], is_blank: bool) -> bool {
-        let known = Vec::from_iter(equals.iter().filter_map(|&equal| self.digest(equal)));
-        is_blank && known.len() < equals.len() || known.windows(2).any(|pair| pair[0] != pair[1])
+    /// Whether the digests of equal points differ, or are not all known.
+    fn may_differ(&self, equals: &[WalkVertex]) -> bool {
+        let mut digests = equals.iter().map(|&equal| self.digest(equal));
+        digests.next().is_some_and(|first| first.is_none() || digests.any(|other| other != first))
     }
 
     /// Equal vectors may fill the shortlist, and show nothing unusual when they are read. This finds a
-    /// few different vectors that tie with them, in the cell of `first`. Those with its point are looked
-    /// at only if that `may_hide` their differences.
+    /// few different vectors that tie with them, among those that the walk has scored and in the cell of
+    /// `first`. Those with its point are looked at only if that `may_hide` their differences.
     fn witnesses(
         &mut self,
         tie: RangeInclusive<f32>,
         first: WalkVertex,
         may_hide: bool,
-        is_blank: bool,
     ) -> Vec<WalkVertex> {
         let home = self.local_graph.local_slab(first).slab;
         let (slabs, point) =
             (self.local_graph.slabs(home.id().cell), home.fingerprint(first.index()));
-        let stride = slabs.iter().map(|slab| slab.slots()).sum::<usize>().div_ceil(MOST_GLANCES);
         let mut others = Vec::from_iter(self.tied(tie.clone()));
-        let (mut unlike, mut unknown, mut last_digest) = (Vec::new(), Vec::new(), None);
+        let (mut unlike, mut unknown, mut digests) = (Vec::new(), Vec::new(), Vec::new());
+        let mut glances = 0;
         for slab in slabs {
             let number = self.local_graph.number_of(slab);
-            let found = slab.without_fingerprint(point).take(MOST_GLANCES - unlike.len());
+            let found = slab.without_fingerprint(point).take(MOST_UNLIKE - unlike.len());
             unlike.extend(found.map(|index| (WalkVertex::new(number, index), 0.0)));
-            let glanced = (0..slab.slots()).step_by(stride).take_while(|_| may_hide);
-            for index in
-                glanced.filter(|&at| slab.fingerprint(at) == point && slab.state(at).is_live())
-            {
-                let vertex = WalkVertex::new(number, index);
-                match self.digest(vertex) {
-                    None => unknown.push(vertex),
-                    digest if std::mem::replace(&mut last_digest, digest) == digest => {}
-                    _ => others.push(vertex),
+            if !may_hide || digests.len() >= WITNESSES || glances > MOST_GLANCES {
+                continue;
+            }
+            let records = &self.local_graph.local_slab(first).index.records;
+            for index in slab.with_fingerprint(point) {
+                glances += 1;
+                match records.digest_at(slab.place(index)) {
+                    None => unknown.push(WalkVertex::new(number, index)),
+                    Some(digest) if digests.len() >= WITNESSES || digests.contains(&digest) => {}
+                    Some(digest) => {
+                        digests.push(digest);
+                        others.push(WalkVertex::new(number, index));
+                    }
                 }
             }
         }
+        let is_unsure = glances > MOST_GLANCES || unknown.len() > MOST_UNKNOWN;
+        self.baton.result_set.partial |= is_unsure && digests.len() < WITNESSES;
         self.local_graph.score_each(&unlike, &mut self.scores);
         let scored = unlike.iter().zip(&self.scores);
         others.extend(scored.filter(|(_, score)| tie.contains(score)).map(|(other, _)| other.0));
@@ -234,11 +366,8 @@ impl Walk<'_> {
             is_new
         };
         let live = others.into_iter().filter(|&vertex| self.local_graph.state(vertex).is_live());
-        let mut found = Vec::from_iter(live.filter(is_of_new_kind).take(WITNESSES));
-        unknown.retain(|vertex| !found.contains(vertex));
-        let most = if is_blank { MOST_UNKNOWN } else { WITNESSES };
-        found.extend(unknown.iter().step_by(unknown.len().div_ceil(most).max(1)));
-        found
+        let found = live.filter(is_of_new_kind).take(WITNESSES);
+        found.chain(unknown.into_iter().take(MOST_UNKNOWN)).collect()
     }
 
     /// The scores of the beam and of the copies, in order.

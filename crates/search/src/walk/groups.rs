@@ -169,7 +169,7 @@ impl Walk<'_> {
         self.progress.beam.score_at(1) < BESIDE * self.progress.samples.farthest
     }
 
-    fn mark_for_scanning(&mut self, cell: CellId) {
+    pub(super) fn mark_for_scanning(&mut self, cell: CellId) {
         let (near_cells, local_graph) = (&mut self.baton.near_cells, &self.local_graph);
         let at = near_cells.iter().position(|near| near.cell == cell).unwrap_or_else(|| {
             let centroid = local_graph.layout().router.centroid(cell);

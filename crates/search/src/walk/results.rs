@@ -23,7 +23,7 @@ const COPIES_FOR_LINKING: usize = 12;
 /// direction.
 const COARSE: f32 = 1.5;
 /// In [`Walk::score_to_beat`], a coarse code's score is raised by this many times its excess error.
-const COARSE_SIGMAS: f32 = 5.0;
+pub(super) const COARSE_SIGMAS: f32 = 5.0;
 /// No code near the query is taken to err more than this many times as much as the coarsest of the
 /// best.
 const SIGMA_SPREAD: f32 = 2.0;
@@ -154,6 +154,12 @@ impl Walk<'_> {
         errors.sort_by(f32::total_cmp);
         let ordinary = kth + sigmas * errors.get(errors.len() / 2).unwrap_or(&0.0);
         let hopeless = hopeless.min(ordinary.max(self.progress.beam.pool_cut()));
+        // Under the dot product, rounding changes a far longer vector's score by more than any of that.
+        let is_dot = self.local_graph.scoring() == Scoring::Dot;
+        let longest = is_dot.then(|| self.local_graph.longest_anchor()).flatten();
+        let hidden = |(_, anchor)| space.hidden_score(self.local_graph.point(), anchor) as f32;
+        let rounding = longest.map(hidden).filter(|&rounding| rounding > sigma);
+        let hopeless = rounding.map_or(hopeless, |hidden| hopeless.max(raised + sigmas * hidden));
         // Each vertex is judged by its own error. One long vector among the best can have an error
         // so large that `limit` rules out nothing.
         let surely_listed = self.last_listed_vertex(count).min(limit);
@@ -166,7 +172,7 @@ impl Walk<'_> {
         let rest = found.split_off(listed);
         found.extend(rest.into_iter().filter(&mut may_be_result));
         let WalkProgress { beam, copies, .. } = &self.progress;
-        let pool = (beam.bound() < limit || has_clumps).then(|| beam.pool());
+        let pool = (beam.bound() < limit || has_clumps || rounding.is_some()).then(|| beam.pool());
         let others = copies.all.iter().copied().chain(pool.into_iter().flatten());
         let others = Vec::from_iter(others.filter(may_be_result));
         found.extend(others.into_iter().filter(|&(at, _)| self.local_graph.state(at).is_live()));

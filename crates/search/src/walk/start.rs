@@ -119,6 +119,7 @@ impl Walk<'_> {
     fn find_duplicates(&mut self, home: CellId, point: &[f32], duplicates: &mut Vec<WalkVertex>) {
         let own = self.baton.own_point(self.local_graph.layout(), point);
         let (wanted, rounding) = (fingerprint(&own), squared_distance(&own, point));
+        let blur = self.local_graph.blur();
         for slab in self.local_graph.slabs(home) {
             for index in slab.with_fingerprint(wanted) {
                 let vertex = WalkVertex::new(self.local_graph.number_of(slab), index);
@@ -127,7 +128,8 @@ impl Walk<'_> {
                 // One vertex in 65,536 shares the fingerprint by chance. Its code usually shows
                 // that it is far away, which saves reading it. The query's own code would score
                 // zero but for its error, so the slack is a generous bound on that error.
-                let slack = 0.1 * scorer.anchor_score() + 8.0 * scorer.sigma(code, score);
+                let slack =
+                    0.1 * scorer.anchor_score() + 8.0 * scorer.blurred_sigma(code, score, blur);
                 if score <= slack + 2.0 * rounding && Some(vertex) != self.ignored {
                     duplicates.push(vertex);
                 }

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_graph::{Graph, Longest, Router};
-use trellis_import::{BuildOptions, Plan, build_in_process};
-use trellis_search::{Answer, EngineRequest, LinkingRequest, recall};
+use trellis_graph::{FarGroups, Graph, Longest, Router};
+use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
+use trellis_search::{Answer, EngineRequest, LinkingRequest, ServingReplicas, recall};
 use trellis_store::{BlockCache, Located, Reader, VectorIndex};
 use trellis_types::format::{FormatVersion, newest_encoded_by};
 use trellis_types::{Address, CellId, Datatype, Metric, Moment, Schema, ServerId};
 use trellis_vector::{Space, squared_distance};
 
-use crate::ids;
 use crate::rig::{COLLECTION, Rig, request};
+use crate::{ids, insert, replicas};
 
 const QUERIES: usize = 40;
 
@@ -40,6 +40,19 @@ fn rows_of(count: usize, seed: u64, mut row: impl FnMut(&mut Noise) -> Vec<f32>)
     (0..count).map(|_| row(&mut noise)).collect()
 }
 
+/// Rows of 16 small components in 50 clusters, each followed by what `rest` gives.
+fn clustered(
+    count: usize,
+    seed: u64,
+    mut rest: impl FnMut(&mut Noise) -> Vec<f32>,
+) -> Vec<Vec<f32>> {
+    let centres = rows_of(50, 7, |noise| noise.vector(16));
+    rows_of(count, seed, |noise| {
+        let (centre, offset) = (&centres[noise.below(50)], noise.vector(16));
+        (0..16).map(|at| centre[at] + 0.3 * offset[at]).chain(rest(noise)).collect()
+    })
+}
+
 struct Collection {
     rig: Rig,
     space: Space,
@@ -51,9 +64,13 @@ impl Collection {
     /// the collection has no frame, like one that was filled by upserts.
     fn new(rows: &[Vec<f32>], metric: Metric, datatype: Datatype, format: FormatVersion) -> Self {
         let schema = Schema { dim: rows[0].len(), metric, datatype };
-        let options = BuildOptions { format, ..BuildOptions::new(schema, 8) };
+        Self::built(rows, &BuildOptions { format, ..BuildOptions::new(schema, 8) })
+    }
+
+    fn built(rows: &[Vec<f32>], options: &BuildOptions) -> Self {
+        let (schema, metric) = (options.schema, options.schema.metric);
         let ids = Vec::from_iter(0..rows.len() as u64);
-        let built = build_in_process(&options, &ids, &rows.concat()).unwrap();
+        let built = build_in_process(options, &ids, &rows.concat()).unwrap();
         let indexes = Vec::from_iter(built.partitions.iter().map(|p| p.index().unwrap()));
         let mut rig = Rig::new(schema, &built.plan, &indexes);
         let list = |index: &VectorIndex| Arc::new(Longest::of(&index.graph).list(&index.graph));
@@ -81,6 +98,31 @@ impl Collection {
         let (router, placement) = (Arc::new(Router::single(17)), vec![vec![ServerId(1)]]);
         let rig = Rig::new(schema, &Plan { router, owners: vec![0], placement }, &[index]);
         Self { rig, space, stored }
+    }
+
+    /// One cell whose records are on disk.
+    fn in_one_cell(rows: &[Vec<f32>], metric: Metric) -> Self {
+        let schema = Schema { dim: rows[0].len(), metric, datatype: Datatype::F32 };
+        let (format, shape) = (FormatVersion::OLDEST, Some(Shape { cells: 1, partitions: 1 }));
+        Self::built(rows, &BuildOptions { format, shape, ..BuildOptions::new(schema, 1) })
+    }
+
+    /// Upserts rows into the cells that there are, with no edges, and lists the far groups.
+    fn add(&mut self, rows: &[Vec<f32>]) {
+        for row in rows {
+            insert(&self.rig, self.stored.len() as u64, 1, row);
+            self.stored.push(self.space.store(row).unwrap());
+        }
+        let list = |partition: &ServingReplicas| {
+            let graph = &replicas(&self.rig, partition.id).next().unwrap().read().graph;
+            let mut list = Longest::of(graph).list(graph);
+            list.far_groups = FarGroups::of(graph, &self.rig.layout.router);
+            Arc::new(list)
+        };
+        let long = Vec::from_iter(self.rig.layout.partitions.iter().map(list));
+        for view in self.rig.views.values_mut() {
+            view.collections.get_mut(&COLLECTION).unwrap().long = long.clone();
+        }
     }
 
     /// Puts every record in a cache that all the engines share.
@@ -124,6 +166,19 @@ impl Collection {
         let recall = found as f64 / (10 * queries.len()) as f64;
         assert!(recall >= 0.95, "{what}: the recall is {recall}");
         reads / queries.len()
+    }
+
+    /// Requires full replies with the very distances of an exact search, so that equal vectors which
+    /// tie for the last place cannot stand in for nearer ones.
+    fn assert_exact(&mut self, queries: &[Vec<f32>], what: &str) {
+        for (query, k) in queries.iter().flat_map(|query| [(query, 1), (query, 10)]) {
+            let answer = self.rig.search(patient(query, k)).unwrap();
+            let distance = |stored: &Vec<u8>| self.space.precise_distance(query, stored);
+            let mut all = Vec::from_iter(self.stored.iter().map(distance));
+            let hits = Vec::from_iter(ids(&answer).iter().map(|&id| all[id as usize]));
+            all.sort_by(f64::total_cmp);
+            assert_eq!((answer.partial, &hits[..]), (false, &all[..k]), "{what}");
+        }
     }
 
     fn assert_found(&mut self, rows: &[Vec<f32>], what: &str) {
@@ -281,22 +336,187 @@ fn vectors_that_tie_are_ranked_though_most_of_their_components_are_large() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W2")]
-fn known_issue_w2_a_few_rows_are_found_among_blank_ones_in_a_frame_for_the_dot_product() {
-    let row = |small: Vec<f32>| [small, vec![1.8e12; 10]].concat();
-    let mut rows = vec![row(vec![0.0; 6]); 6000];
-    rows.extend(rows_of(12, 1, |noise| row(noise.vector(6))));
-    let queries = rows_of(6, 2, |noise| row(noise.vector(6).iter().map(|x| x * 1.8e12).collect()));
-    Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST)
-        .assert_recall(&queries, "known issue W2");
+fn a_few_rows_are_found_among_blank_ones_that_have_another_cell_in_a_frame() {
+    for metric in [Metric::Dot, Metric::L2, Metric::Cosine] {
+        for (others, large) in [(12, 10), (3, 10), (12, 1), (40, 2)] {
+            let row = |small: Vec<f32>| [small, vec![1.8e12; large]].concat();
+            let mut rows = vec![row(vec![0.0; 6]); 6000];
+            rows.extend(rows_of(others, 1, |noise| row(noise.vector(6))));
+            let long =
+                |noise: &mut Noise| row(noise.vector(6).iter().map(|x| x * 1.8e12).collect());
+            Collection::new(&rows, metric, Datatype::F32, FormatVersion::NEWEST)
+                .assert_exact(&rows_of(6, 2, long), &format!("{others}, {large}, {metric:?}"));
+        }
+    }
+}
+
+#[test]
+fn a_few_rows_are_found_among_equal_points_that_have_no_digests() {
+    for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
+        for (blanks, large) in [(20, 2), (100, 2), (100, 10), (200, 10)] {
+            let row = |small: Vec<f32>| [small, vec![1.8e12; large]].concat();
+            // The blank rows are a small share of their slab.
+            let mut rows = rows_of(3800, 1, |noise| noise.vector(17));
+            rows.extend(vec![row(vec![0.0; 17 - large]); blanks]);
+            rows.splice(3801..3801, rows_of(3, 2, |noise| row(noise.vector(17 - large))));
+            let long = |noise: &mut Noise| {
+                row(noise.vector(17 - large).iter().map(|x| x * 1.8e12).collect())
+            };
+            Collection::in_one_cell(&rows, metric)
+                .assert_exact(&rows_of(6, 3, long), &format!("{blanks}, {large}, {metric:?}"));
+        }
+    }
 }
 
 #[test]
 fn a_few_upserted_rows_are_found_among_very_many_blank_ones() {
-    let mut rows = vec![[vec![0.0; 16], vec![1.8e12]].concat(); 70_000];
-    // Three rows that are nearer to the query.
-    rows[30_002..].iter_mut().step_by(3).take(3).for_each(|row| row[0] = 1.0);
-    Collection::inserted(&rows, Metric::L2).assert_recall(&[vec![1.8e12; 17]], "upserts");
+    for first in [9_001, 20_000, 30_002, 50_000, 69_001] {
+        let mut rows = vec![[vec![0.0; 16], vec![1.8e12]].concat(); 70_000];
+        // Three rows that are nearer to the query.
+        rows[first..].iter_mut().step_by(3).take(3).for_each(|row| row[0] = 1.0);
+        Collection::inserted(&rows, Metric::L2)
+            .assert_exact(&[vec![1.8e12; 17]], &format!("{first}"));
+    }
+}
+
+#[test]
+fn the_coarse_first_codes_of_upserted_equal_points_hide_no_tie() {
+    let mut collection = Collection::old(&rows_of(200, 1, |noise| noise.vector(17)), Metric::Dot);
+    collection.add(&rows_of(100, 2, |noise| noise.tagged(&TIMES[..1])));
+    let long = |noise: &mut Noise| {
+        Vec::from_iter(noise.vector(16).iter().map(|x| x * TIMES[0]).chain([TIMES[0]]))
+    };
+    collection.assert_exact(&rows_of(QUERIES, 3, long), "coarse codes");
+}
+
+#[test]
+fn rows_with_a_time_that_has_no_weight_are_found_among_rows_without_one() {
+    let queries = rows_of(QUERIES, 3, |noise| noise.tagged(&[0.0]));
+    for timed in [30, 600, 6000] {
+        let rows = rows_of(2000, 1, |noise| noise.tagged(&[0.0]));
+        let mut later = rows_of(timed, 2, |noise| noise.tagged(&TIMES[..1]));
+        // Some of them are among the results of most queries.
+        later.iter_mut().for_each(|row| row[..16].iter_mut().for_each(|x| *x *= 2.0));
+        Collection::old(&[&rows[..], &later].concat(), Metric::Dot)
+            .assert_recall(&queries, &format!("{timed} imported"));
+        let mut collection = Collection::old(&rows, Metric::Dot);
+        collection.add(&later);
+        collection.assert_recall(&queries, &format!("{timed} upserted"));
+    }
+}
+
+#[test]
+fn long_rows_are_found_though_they_came_later_and_fill_their_partition() {
+    let long = |noise: &mut Noise| Vec::from_iter((0..2).map(|_| 1000.0 + noise.below(100) as f32));
+    for seed in 1..4 {
+        let first = clustered(4000, seed, |noise| noise.vector(2));
+        let mut collection = Collection::old(&first, Metric::Dot);
+        collection.add(&clustered(2000, 9, long));
+        collection.assert_recall(&clustered(QUERIES, 8, |_| vec![1.0; 2]), &format!("{seed}"));
+    }
+}
+
+#[test]
+fn vectors_that_have_several_cells_with_one_centroid_are_found() {
+    let small = |noise: &mut Noise| Vec::from_iter(noise.vector(16).iter().map(|x| x * 1e-3));
+    let row = |noise: &mut Noise| if noise.below(10) == 0 { small(noise) } else { vec![1e3; 16] };
+    for seed in 1..4 {
+        let mut collection = Collection::old(&rows_of(6000, seed, row), Metric::Dot);
+        for mut query in rows_of(10, 9, small) {
+            // The placeholders are the best by far, though nearly at right angles to the query.
+            query[0] += 1e-5 - query.iter().sum::<f32>();
+            let answer = collection.rig.search(patient(&query, 100)).unwrap();
+            assert!(answer.hits[99].distance < -0.009, "{seed}");
+        }
+    }
+}
+
+#[test]
+fn cells_whose_centroids_differ_only_by_rounding_are_not_taken_for_wide_ones() {
+    let row = |noise: &mut Noise| {
+        let tenant = 3e7 * noise.below(50) as f32;
+        Vec::from_iter(noise.vector(64).iter().map(|x| x * 1e-9).chain([tenant; 2]))
+    };
+    let mut collection = Collection::old(&rows_of(6000, 1, row), Metric::Cosine);
+    for query in rows_of(10, 2, |noise| [noise.vector(64), vec![1.0; 2]].concat()) {
+        let answer = collection.rig.search(patient(&query, 100)).unwrap();
+        let clump = collection.space.distance(&query, &collection.stored[0]);
+        assert!(!answer.partial && answer.hits[99].distance <= 1.001 * clump, "{answer:?}");
+    }
+}
+
+#[test]
+fn hits_of_different_servers_that_are_equal_in_f32_are_in_their_true_order() {
+    let mut collection = Collection::old(&rows_of(6000, 1, |noise| noise.vector(16)), Metric::L2);
+    for query in rows_of(300, 2, |noise| noise.vector(16).iter().map(|x| x * 30.0).collect()) {
+        let hits = ids(&collection.rig.search(patient(&query, 100)).unwrap());
+        let stored = hits.iter().map(|&id| &collection.stored[id as usize]);
+        assert!(stored.map(|stored| collection.space.precise_distance(&query, stored)).is_sorted());
+    }
+}
+
+#[test]
+fn a_saved_vector_is_found_though_f16_has_rounded_most_of_its_components() {
+    let small = |noise: &mut Noise| Vec::from_iter(noise.vector(6).iter().map(|x| x * 1e-4));
+    let first = rows_of(1500, 1, |noise| [small(noise), vec![0.0; 10]].concat());
+    let rows = rows_of(400, 2, |noise| [small(noise), vec![2228.6; 10]].concat());
+    let mut collection = Collection::new(&first, Metric::L2, Datatype::F16, FormatVersion::NEWEST);
+    collection.add(&rows);
+    collection.assert_exact(&rows[..QUERIES], "f16");
+}
+
+#[test]
+fn a_saved_vector_is_found_though_the_scores_of_its_neighbours_underflow() {
+    let centres = rows_of(50, 1, |noise| noise.vector(64));
+    let row = |noise: &mut Noise| {
+        let (centre, offset) = (&centres[noise.below(50)], noise.vector(64));
+        Vec::from_iter((0..64).map(|at| (centre[at] + 0.3 * offset[at]) * 1e-9).chain([1.8e12]))
+    };
+    for seed in 1..3 {
+        let rows = rows_of(300, seed, row);
+        let Collection { mut rig, .. } =
+            Collection::new(&rows, Metric::Cosine, Datatype::F32, FormatVersion::NEWEST);
+        for (id, row) in (0..).zip(&rows) {
+            assert_eq!(ids(&rig.search(patient(row, 10)).unwrap())[0], id, "{seed}");
+        }
+    }
+}
+
+#[test]
+fn cosines_are_ranked_among_multiples_of_ten_large_coordinates() {
+    let row = |noise: &mut Noise| {
+        let size = if noise.below(3) == 0 { 0.0 } else { 1e-3 };
+        let large = [3e7 * (1 + noise.below(50)) as f32; 10];
+        Vec::from_iter(noise.vector(6).iter().map(|x| x * size).chain(large))
+    };
+    let long = |noise: &mut Noise| {
+        Vec::from_iter(noise.vector(6).iter().map(|x| x * 1e9).chain([1e9; 10]))
+    };
+    Collection::old(&rows_of(6000, 1, row), Metric::Cosine)
+        .assert_recall(&rows_of(5, 2, long), "multiples");
+}
+
+#[test]
+#[should_panic(expected = "known issue W2")]
+fn known_issue_w2_tiny_components_beside_large_ones_are_ranked_by_dot_product_in_a_frame() {
+    let row = |noise: &mut Noise, size: f32, weight: f32| {
+        let (hot, large) = (noise.below(6), weight * (1e5 + noise.below(4) as f32 / 128.0));
+        let small = noise.vector(6).into_iter().enumerate();
+        let sparse = small.map(|(at, x)| if at == hot || noise.below(5) == 0 { x } else { 0.0 });
+        Vec::from_iter(sparse.map(|x| x * size).chain([large; 3]))
+    };
+    for size in [1e-17, 3e-18, 1e-18, 1e-19] {
+        let rows = rows_of(2500, 1, |noise| row(noise, size, 1.0));
+        let mut collection =
+            Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST);
+        for query in rows_of(QUERIES, 2, |noise| row(noise, size, 0.0)) {
+            let answer = collection.rig.search(patient(&query, 100)).unwrap();
+            let distance = |stored: &&Vec<u8>| collection.space.distance(&query, stored);
+            let nearer =
+                collection.stored.iter().filter(|at| distance(at) < answer.hits[99].distance);
+            assert!(answer.partial || nearer.count() < 130, "known issue W2");
+        }
+    }
 }
 
 #[test]

@@ -13,11 +13,10 @@ use super::{Records, TAIL, split};
 
 /// Stands for a row whose digest is not known.
 const UNKNOWN: u16 = 0;
-/// A slab has many equal points if this many of its samples have one fingerprint.
-const EQUAL_SAMPLES: usize = 4;
-/// The most samples of a slab, and the fewest slots for each. So it takes some 64 equal points.
-const SAMPLES: usize = 64;
-const SLOTS_PER_SAMPLE: usize = 16;
+/// A slab has many equal points if this many fall in one bucket by their fingerprints. A search can
+/// read fewer. The buckets are so many that chance fills none.
+const MANY_EQUALS: u8 = 32;
+const BUCKETS: usize = 1024;
 
 /// A stored vector that is looked for.
 pub struct Sought {
@@ -36,13 +35,12 @@ pub(super) fn digest(vector: &[u8]) -> u16 {
 }
 
 fn has_equal_points(slab: &Slab) -> bool {
-    let (mut samples, count) = ([0; SAMPLES], SAMPLES.min(slab.slots() / SLOTS_PER_SAMPLE));
-    let samples = &mut samples[..count];
-    for (nth, sample) in samples.iter_mut().enumerate() {
-        *sample = slab.fingerprint(nth * slab.slots() / count);
-    }
-    samples.sort_unstable();
-    samples.windows(EQUAL_SAMPLES).any(|run| run.first() == run.last())
+    let mut counts = [0u8; BUCKETS];
+    (0..slab.slots()).any(|index| {
+        let count = &mut counts[usize::from(slab.fingerprint(index)) % BUCKETS];
+        *count += 1;
+        *count == MANY_EQUALS
+    })
 }
 
 impl Records {

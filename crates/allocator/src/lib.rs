@@ -122,14 +122,15 @@ pub fn tune() {
     }
 }
 
-/// Has glibc keep as little free memory as it can, at some cost in speed. Call this after [`tune`],
-/// and before starting threads.
-pub fn be_frugal() {
+/// Has glibc keep little free memory, in no more than this many `arenas`. Threads that share an arena
+/// wait for each other. Call this after [`tune`], and before starting threads.
+pub fn be_frugal(arenas: u16) {
     // SAFETY: `mallopt` takes no pointer, and locks what it changes.
     #[cfg(target_env = "gnu")]
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_ARENA_MAX, arenas.into());
         libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 512 << 10);
     }
 }
 

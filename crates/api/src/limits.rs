@@ -88,6 +88,32 @@ pub fn fields(mut message: &[u8]) -> Result<()> {
     Err(Error::invalid(format!("a list has too many items; send at most {MAX_BATCH} in one call")))
 }
 
+/// The most memory that the vectors of a protobuf upsert take once they are decoded. Each grows by
+/// doubling.
+pub fn decoded_vector_bytes(mut upsert: &[u8]) -> usize {
+    use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+    /// The key of a point's id, and the least that comes before its floats.
+    const ID_KEY: u8 = 8;
+    const VECTOR_PREFIX_BYTES: usize = 2;
+    let mut bytes = 0;
+    while let Ok((tag, kind)) = decode_key(&mut upsert) {
+        let before = upsert;
+        if skip_field(kind, tag, &mut upsert, DecodeContext::default()).is_err() {
+            break;
+        }
+        let mut point = &before[..before.len() - upsert.len()];
+        if kind == WireType::LengthDelimited && decode_varint(&mut point).is_ok() {
+            if let [ID_KEY, id @ ..] = point {
+                point = id;
+                _ = decode_varint(&mut point);
+            }
+            let floats = point.len().saturating_sub(VECTOR_PREFIX_BYTES) / size_of::<f32>();
+            bytes += floats.next_power_of_two() * size_of::<f32>();
+        }
+    }
+    bytes
+}
+
 /// Deserializes a list, and gives up as soon as it is longer than a batch may be.
 pub(crate) fn batch_of_points<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<Point>, D::Error> {
     struct Batch;
@@ -101,11 +127,12 @@ pub(crate) fn batch_of_points<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<
 
         fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<Point>, A::Error> {
             let mut points = Vec::new();
-            while let Some(point) = items.next_element()? {
+            while let Some(mut point) = items.next_element::<Point>()? {
                 if points.len() == MAX_BATCH {
                     let message = format!("too many items; send at most {MAX_BATCH} in one call");
                     return Err(de::Error::custom(message));
                 }
+                point.vector.shrink_to_fit();
                 points.push(point);
             }
             Ok(points)
@@ -113,4 +140,23 @@ pub(crate) fn batch_of_points<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<
     }
 
     list.deserialize_seq(Batch)
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+    use crate::proto::UpsertRequest;
+
+    #[test]
+    fn the_memory_of_an_upserts_vectors_is_known_before_they_are_decoded() {
+        for dim in [5, 96, 1024, 1025, 4096] {
+            let points = [0, 300, u64::MAX].map(|id| Point { id, vector: vec![1.0; dim] }).into();
+            let sent = UpsertRequest { collection: String::new(), points }.encode_to_vec();
+            let decoded = UpsertRequest::decode(&sent[..]).unwrap().points;
+            let floats: usize = decoded.iter().map(|point| point.vector.capacity()).sum();
+            assert_eq!(decoded_vector_bytes(&sent), floats * size_of::<f32>(), "at {dim}");
+        }
+    }
 }

@@ -110,7 +110,7 @@ fn start(
         ..config.resolve(listener.local_addr()?, build)?
     };
     let server = node_config.server.clone();
-    memory::tune_for(server.memory_bytes);
+    memory::tune_for(server.memory_bytes, server.threads);
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
     // Open the node on a short-lived thread. The log entries that it reads are freed later, as they
     // are applied, and mimalloc returns freed memory to the thread that allocated it. If that

@@ -4,7 +4,7 @@
 //! structures. Such a sum would miss the allocator's waste, threads' stacks and clients' buffers.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -22,6 +22,9 @@ const RELEASE_EVERY: Duration = Duration::from_secs(5);
 const RELEASE_URGENTLY_EVERY: Duration = Duration::from_millis(100);
 /// Below this budget, what the allocator keeps for speed would be too large a share.
 const FRUGAL_BELOW_BYTES: u64 = 384 << 20;
+/// Such a budget still gives each search thread an arena of its own, but only one more for each of
+/// these that it has beyond [`LEAST_KEPT_BYTES`], since a busy arena holds some MiB that are free.
+const BYTES_PER_ARENA: u64 = 12 << 20;
 /// The least budget that has room for the replicas of a full server beside the rest of the process.
 const LEAST_KEPT_BYTES: u64 = 128 << 20;
 /// The slack that is left unused below the budget: the budget divided by this, within the two
@@ -43,6 +46,16 @@ pub struct Memory {
     pub cache: Arc<BlockCache>,
     /// What imports have borrowed, and what requests in flight have been charged.
     lent_bytes: AtomicU64,
+    /// The part of that which is in [`Claim`]s.
+    claimed_bytes: AtomicU64,
+    /// Whether a claim has failed since free pages were last released.
+    is_wanted: AtomicBool,
+}
+
+/// Memory that the process was seen to have to spare, and that a large request is about to allocate.
+pub struct Claim {
+    memory: Arc<Memory>,
+    bytes: u64,
 }
 
 /// Memory that is kept from the block cache for as long as this lives.
@@ -56,13 +69,22 @@ impl Memory {
         let slack_bytes = (budget_bytes / SLACK_DIVISOR).clamp(MIN_SLACK_BYTES, MAX_SLACK_BYTES);
         let target_bytes = budget_bytes - slack_bytes;
         let cache = Arc::new(BlockCache::new(target_bytes as usize));
-        Self { target_bytes, slack_bytes, cache, lent_bytes: AtomicU64::new(0) }
+        let (lent_bytes, claimed_bytes, is_wanted) = Default::default();
+        Self { target_bytes, slack_bytes, cache, lent_bytes, claimed_bytes, is_wanted }
     }
 
     /// What the process would have left if the cache were emptied.
     pub fn unused_bytes(&self) -> u64 {
-        let others = resident_bytes().saturating_sub(self.cache.used_bytes() as u64);
-        self.target_bytes.saturating_sub(others)
+        self.target_bytes.saturating_sub(self.uncached_bytes())
+    }
+
+    fn uncached_bytes(&self) -> u64 {
+        resident_bytes().saturating_sub(self.cache.used_bytes() as u64)
+    }
+
+    /// The size beyond which memory is urgently short.
+    fn ceiling_bytes(&self) -> u64 {
+        self.target_bytes + self.slack_bytes / 2
     }
 
     /// What the cache holds or could grow to.
@@ -94,6 +116,20 @@ impl Memory {
         MemoryLoan { memory: self.clone(), bytes }
     }
 
+    /// Takes `bytes` from the cache, or returns how few there are to spare.
+    pub fn claim(self: &Arc<Self>, bytes: u64) -> Result<Claim, u64> {
+        let room_bytes = self.ceiling_bytes().saturating_sub(self.uncached_bytes());
+        let fitting = |claimed| Some(claimed + bytes).filter(|&all| all <= room_bytes);
+        let taken = self.claimed_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, fitting);
+        if let Err(claimed_bytes) = taken {
+            self.is_wanted.store(true, Ordering::Relaxed);
+            return Err(room_bytes.saturating_sub(claimed_bytes));
+        }
+        self.add_lent(bytes);
+        self.fit_cache();
+        Ok(Claim { memory: self.clone(), bytes })
+    }
+
     /// The memory thread's loop. It resizes, ages and preloads the block cache, and returns free
     /// memory to the kernel.
     pub fn keep_budget(&self) {
@@ -104,16 +140,24 @@ impl Memory {
             let hole_bytes = self.target_bytes / HOLES_DIVISOR;
             release_holes(hole_bytes.min(HOLES_PER_SPARE_BYTE * spare_bytes) as usize);
             let is_short = self.cache.tend() || spare_bytes == 0;
-            let is_urgent =
-                spare_bytes == 0 && resident_bytes() > self.target_bytes + self.slack_bytes / 2;
+            let is_urgent = self.is_wanted.load(Ordering::Relaxed)
+                || spare_bytes == 0 && resident_bytes() > self.ceiling_bytes();
             let period = if is_urgent { RELEASE_URGENTLY_EVERY } else { RELEASE_EVERY };
-            if is_short && released.elapsed() >= period {
+            if (is_short || is_urgent) && released.elapsed() >= period {
+                self.is_wanted.store(false, Ordering::Relaxed);
                 release_free_pages();
                 released = Instant::now();
             }
             while began.elapsed() < PRELOAD_FOR && self.cache.preload() {}
             std::thread::sleep(MEASURE_EVERY.saturating_sub(began.elapsed()));
         }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.memory.claimed_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.memory.remove_lent(self.bytes);
     }
 }
 
@@ -125,14 +169,19 @@ impl Drop for MemoryLoan {
 }
 
 /// Suits the allocator to a budget. Call this before starting threads.
-pub fn tune_for(budget_bytes: u64) {
+pub fn tune_for(budget_bytes: u64, search_threads: u32) {
     if budget_bytes < FRUGAL_BELOW_BYTES {
-        trellis_allocator::be_frugal();
+        trellis_allocator::be_frugal(frugal_arenas(budget_bytes, search_threads));
     }
     if budget_bytes < LEAST_KEPT_BYTES {
         let mib = LEAST_KEPT_BYTES >> 20;
         tracing::warn!("with less than {mib} MiB, a server that fills up will exceed --memory");
     }
+}
+
+fn frugal_arenas(budget_bytes: u64, search_threads: u32) -> u16 {
+    let affordable = 1 + budget_bytes.saturating_sub(LEAST_KEPT_BYTES) / BYTES_PER_ARENA;
+    affordable.min(search_threads.into()) as u16
 }
 
 /// Half of the machine's memory, or of the cgroup's limit if that is lower.
@@ -150,4 +199,15 @@ pub fn resident_bytes() -> u64 {
 
 fn number_in(path: &str, word: usize) -> Option<u64> {
     std::fs::read_to_string(path).ok()?.split_whitespace().nth(word)?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_threads_share_an_arena_only_if_there_is_no_memory_for_more() {
+        let arenas = |mib: u64, threads| frugal_arenas(mib << 20, threads);
+        assert_eq!([arenas(256, 10), arenas(256, 2), arenas(128, 10)], [10, 2, 1]);
+    }
 }

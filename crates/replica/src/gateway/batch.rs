@@ -45,9 +45,14 @@ impl RequestBatch {
                 };
                 WritePathReply::Written(self.ids.into_iter().map(written).collect())
             }
-            Results::Found(found) => {
-                let found = self.ids.iter().filter_map(|id| found.get(id).cloned());
-                WritePathReply::Found(found.collect())
+            Results::Found(mut found) => {
+                // A vector is copied only if its id comes again, since all of them can take 32 MiB.
+                let last: FxHashMap<_, usize> = self.ids.iter().zip(0..).collect();
+                let take = |(at, id)| match last[&id] == at {
+                    true => found.remove(id),
+                    false => found.get(id).cloned(),
+                };
+                WritePathReply::Found(self.ids.iter().enumerate().filter_map(take).collect())
             }
             Results::Listed(page) => WritePathReply::Listed(page),
             Results::Failed(error) => return Err(error),

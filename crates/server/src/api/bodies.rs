@@ -97,6 +97,7 @@ async fn read_whole(
                 drop(transfer);
                 reserved = whole;
                 charge.resize_waiting(EXPANSION * reserved, patience).await?;
+                call.claim_within(reserved, patience).await?;
                 bytes.reserve_exact(reserved - bytes.len());
                 transfer = begin_transfer(reserved);
             }
@@ -109,7 +110,12 @@ async fn read_whole(
         if grpc_length(&bytes).is_some_and(|length| length < bytes.len()) {
             return Err(Error::invalid("this call takes one message"));
         }
-        limits::fields(bytes.get(GRPC_PREFIX_BYTES..).unwrap_or_default())?;
+        let message = bytes.get(GRPC_PREFIX_BYTES..).unwrap_or_default();
+        limits::fields(message)?;
+        // The decoder's copy replaces the body, and the vectors are then made from that.
+        let is_upsert = head.uri.path().ends_with("/Upsert");
+        let vector_bytes = if is_upsert { limits::decoded_vector_bytes(message) } else { 0 };
+        call.claim(vector_bytes.max(bytes.len())).await?;
     }
     charge.resize(charge.bytes().min(EXPANSION * bytes.len()))?;
     call.keep(charge);

@@ -6,12 +6,14 @@ use std::time::Duration;
 use axum::http::{Method, Request};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BYTES};
-use trellis_api::{Error, Result};
+use trellis_api::{Error, ErrorCode, Result};
 use trellis_cluster::Metadata;
 
 use super::access;
 use crate::connections::{CallGuard, Charge, Connection, Side, WorkGuard};
+use crate::memory::Claim;
 use crate::searcher::Searcher;
 use crate::transport::Trust;
 
@@ -28,6 +30,9 @@ const STATUS_BYTES_PER_SERVER: usize = 4 << 10;
 const HEADER_BYTES: usize = 128;
 /// How long a call whose request has arrived waits for the memory for its reply.
 const REPLY_PATIENCE: Duration = Duration::from_secs(3);
+/// Even the smallest pool has this much for large requests, so a call may allocate it with no claim.
+pub const UNCLAIMED_BYTES: usize = 6 << 20;
+const CLAIM_PAUSE: Duration = Duration::from_millis(50);
 
 /// Limits how many large messages are parsed or serialized at once. That work is moved to other
 /// threads so that it does not hold up a search thread, and too many of those would starve the
@@ -107,6 +112,7 @@ struct CallState {
     base: Charge,
     /// The charges for the request's body at first, and later for the work on it and for its reply.
     data: Mutex<Vec<Charge>>,
+    claim: Mutex<Option<Claim>>,
     _work: Option<WorkGuard>,
     _call: CallGuard,
 }
@@ -119,7 +125,8 @@ impl Call {
         base.resize_or_close(CALL_BYTES)?;
         let _work = (terms.shape != CallShape::SearchStream).then(|| connection.begin_work());
         let _call = connection.begin_call();
-        Ok(Self(Arc::new(CallState { searcher, base, data: Mutex::default(), _work, _call })))
+        let (data, claim) = Default::default();
+        Ok(Self(Arc::new(CallState { searcher, base, data, claim, _work, _call })))
     }
 
     /// Charges the rest of the route's base memory, and the headers if they are large. The body is
@@ -180,6 +187,7 @@ impl Call {
     /// Releases all of the call's charges but the largest, which it returns. The reply reuses that
     /// charge, so that no other call can take the memory that was reserved for the reply.
     pub fn take_charge(&self) -> Charge {
+        self.0.claim.lock().take();
         let largest = self.0.data.lock().drain(..).max_by_key(Charge::bytes);
         largest.unwrap_or_else(|| self.new_charge())
     }
@@ -201,6 +209,30 @@ impl Call {
         let mut charge = self.take_charge();
         charge.resize_waiting(bytes, REPLY_PATIENCE).await?;
         self.keep(charge);
+        Ok(())
+    }
+
+    /// Waits briefly until the process can grow by `bytes`, which the call is about to allocate. A
+    /// charge does not show that, since the largest are counted as less than they take. The claim
+    /// lasts until the next, or until the call's charge is replaced.
+    pub async fn claim(&self, bytes: usize) -> Result<()> {
+        self.claim_within(bytes, REPLY_PATIENCE).await
+    }
+
+    pub async fn claim_within(&self, bytes: usize, patience: Duration) -> Result<()> {
+        self.0.claim.lock().take();
+        if bytes <= UNCLAIMED_BYTES {
+            return Ok(());
+        }
+        let give_up_at = Instant::now() + patience;
+        let claim = loop {
+            match self.0.base.memory().claim(bytes as u64) {
+                Ok(claim) => break claim,
+                Err(_) if Instant::now() < give_up_at => sleep(CLAIM_PAUSE).await,
+                Err(spare_bytes) => return Err(no_room(bytes, spare_bytes)),
+            }
+        };
+        *self.0.claim.lock() = Some(claim);
         Ok(())
     }
 
@@ -230,4 +262,13 @@ impl Call {
         });
         done.await.map_err(Error::internal)
     }
+}
+
+fn no_room(bytes: usize, spare_bytes: u64) -> Error {
+    let (mib, spare_mib) = (bytes.div_ceil(1 << 20), spare_bytes >> 20);
+    let message = format!(
+        "this request needs {mib} MiB more of memory, and the server has {spare_mib} to spare; \
+         send smaller batches, try again, or raise --memory"
+    );
+    Error::new(ErrorCode::Overloaded, message)
 }

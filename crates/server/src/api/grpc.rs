@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::response::Response as HttpResponse;
 use tonic::codegen::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 use trellis_api::proto::trellis_server::{Trellis, TrellisServer};
@@ -9,6 +10,7 @@ use trellis_api::proto::*;
 use trellis_api::{Error, Result, limits};
 
 use super::call::Call;
+use super::pieces::{self, MAX_WHOLE_FLOATS};
 use super::service::Service;
 use super::stream::Answers;
 
@@ -18,6 +20,15 @@ pub struct Grpc(Arc<Service>);
 
 pub fn server(service: Arc<Service>) -> TrellisServer<Grpc> {
     TrellisServer::new(Grpc(service)).max_decoding_message_size(limits::MAX_BODY_BYTES)
+}
+
+/// Gives the response to a large get its real body. Tonic would encode that whole, so the handler
+/// passes it round tonic, as an extension.
+pub fn finish(mut response: HttpResponse, call: &Call) -> HttpResponse {
+    if let Some(large) = response.extensions_mut().remove::<GetReply>() {
+        *response.body_mut() = pieces::encode(large, call);
+    }
+    response
 }
 
 fn reply<T>(result: Result<impl Into<T>>) -> GrpcResult<T> {
@@ -69,7 +80,13 @@ impl Trellis for Grpc {
 
     async fn get(&self, request: Request<IdsRequest>) -> GrpcResult<GetReply> {
         let (call, IdsRequest { collection, ids }) = open(request);
-        reply(self.0.get(&call, &collection, ids).await)
+        let found = self.0.get(&call, &collection, ids).await?;
+        if pieces::floats(&found) <= MAX_WHOLE_FLOATS {
+            return Ok(Response::new(found));
+        }
+        let mut response = Response::new(GetReply::default());
+        response.extensions_mut().insert(found);
+        Ok(response)
     }
 
     async fn list_ids(&self, request: Request<ListIdsRequest>) -> GrpcResult<IdPage> {

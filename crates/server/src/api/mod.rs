@@ -9,6 +9,7 @@ mod grpc;
 mod http;
 mod latencies;
 mod metrics;
+mod pieces;
 mod reports;
 mod search;
 mod service;
@@ -255,7 +256,7 @@ impl ApiSession {
         access::check_cluster(&head.headers, &self.api.handle)?;
         head.extensions.insert(call.clone());
         let Ok(response) = call.scope(self.api.routes.call(Request::from_parts(head, body))).await;
-        Ok(response)
+        Ok(grpc::finish(response, call))
     }
 }
 

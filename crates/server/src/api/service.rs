@@ -18,7 +18,7 @@ use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, Schema};
 use trellis_vector::Space;
 
-use super::call::Call;
+use super::call::{Call, UNCLAIMED_BYTES};
 use super::metrics::Metrics;
 use super::usage::UsageClients;
 use crate::Handle;
@@ -27,6 +27,8 @@ use crate::Handle;
 const BYTES_PER_ID: usize = 512;
 /// A float that a get returns takes four bytes, and up to sixteen more as JSON.
 const BYTES_PER_FLOAT: usize = 20;
+/// What a large upsert takes beyond its vectors, as they pass through the log and are linked.
+const WRITE_PATH_BYTES: usize = 12 << 20;
 const LOST_A_PARTITION: &str = "has lost a partition for good, so it cannot be listed whole; for \
                                 the rest, export with --allow-partial, or set `allow_partial`";
 
@@ -54,6 +56,9 @@ impl Service {
             })
         };
         let id = self.resolve_for(name, points.len(), are_storable).await?;
+        let copy_bytes = |point: &Point| BYTES_PER_ID + size_of_val(&point.vector[..]);
+        let bytes = points.iter().map(copy_bytes).sum();
+        call.claim(if bytes > UNCLAIMED_BYTES { bytes + WRITE_PATH_BYTES } else { bytes }).await?;
         let writes = points.into_iter().map(|Point { id, vector }| Write::Upsert { id, vector });
         self.write(call, name, id, writes.collect()).await
     }
@@ -79,7 +84,10 @@ impl Service {
             Ok(())
         };
         let id = self.resolve_for(name, ids.len(), reply_fits).await?;
-        call.reserve(ids.len() * (BYTES_PER_ID + dim.into_inner() * BYTES_PER_FLOAT)).await?;
+        let (id_bytes, floats) = (ids.len() * BYTES_PER_ID, ids.len() * dim.into_inner());
+        call.reserve(id_bytes + floats * BYTES_PER_FLOAT).await?;
+        // A reply that is large enough for this to matter is sent in pieces.
+        call.claim(id_bytes + floats * size_of::<f32>()).await?;
         let handle = self.handle.clone();
         let found =
             call.detach(async move { handle.operate(id, Operation::Get(ids)).await }).await?;

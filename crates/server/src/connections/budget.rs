@@ -129,7 +129,8 @@ impl Budget {
     }
 
     /// The cap on one charge. A larger request is counted as this size, so that even a server with
-    /// little memory can serve the largest requests that the API allows, one at a time.
+    /// little memory can serve the largest requests that the API allows, one at a time. Those also
+    /// have to [claim](Memory::claim) what they really take.
     fn largest_charge(&self, side: Side) -> usize {
         self.pools[side as usize].limit_bytes.load(Relaxed) / 2
     }
@@ -157,6 +158,10 @@ impl Charge {
     /// An empty charge on the same connection and pool.
     pub fn sibling(&self) -> Self {
         Self::new(self.connection.clone(), self.side)
+    }
+
+    pub fn memory(&self) -> &Arc<Memory> {
+        &self.connection.budget.memory
     }
 
     pub fn bytes(&self) -> usize {

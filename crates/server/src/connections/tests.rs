@@ -360,12 +360,3 @@ fn a_key_that_fills_a_pool_leaves_other_keys_a_reserve_which_has_an_end() {
     let others: Vec<_> = (2..100).flat_map(fill).collect();
     assert!(others.len() <= hoard.len() / 8, "{} MiB more were granted", others.len());
 }
-
-#[test]
-#[should_panic(expected = "known issue S6")]
-fn known_issue_s6_the_largest_get_is_admitted_only_if_there_is_room_for_it() {
-    let connections = Connections::new(1, false, Budget::new(Arc::new(Memory::new(64 << 20))));
-    let vectors_and_their_copy = 2 * trellis_api::limits::MAX_BODY_BYTES;
-    let charged = charge(&connect(&connections, 1), Side::Reads, vectors_and_their_copy);
-    assert!(charged.is_none(), "known issue S6: it is counted as half of the pool");
-}

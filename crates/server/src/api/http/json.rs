@@ -8,7 +8,7 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use memchr::memchr2;
+use memchr::{memchr_iter, memchr2};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use trellis_api::{Error, ErrorBody, Result};
@@ -107,6 +107,8 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for JsonBody<
         if bytes.len() <= MAX_INLINE_BYTES {
             return Ok(Self(parse(&bytes)?));
         }
+        let numbers = memchr_iter(b',', &bytes).count();
+        call.claim(numbers * size_of::<f32>()).await?;
         Ok(Self(call.offload(move || check_strings(&bytes).and_then(|()| parse(&bytes))).await??))
     }
 }

@@ -2,7 +2,6 @@
 
 mod json;
 mod page;
-mod pieces;
 
 use std::sync::Arc;
 
@@ -26,16 +25,12 @@ use utoipa_axum::routes;
 
 use self::json::{Deletion, Failed, Failures, JsonBody, Name, Since};
 use super::call::Call;
+use super::pieces::{self, MAX_INLINE_FLOATS, MAX_WHOLE_FLOATS};
 use super::service::Service;
 
 type ServiceState = State<Arc<Service>>;
 type HttpResult<T> = Result<Json<T>, Failed>;
 
-/// A reply with more floats is serialized on another thread, because it would hold up this thread's
-/// searches for over a millisecond.
-const MAX_INLINE_FLOATS: usize = 16 << 10;
-/// A reply with more floats is serialized a piece at a time.
-const MAX_WHOLE_FLOATS: usize = 256 << 10;
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(OpenApi)]
@@ -167,9 +162,9 @@ async fn get_points(
     JsonBody(request): JsonBody<IdsRequest>,
 ) -> Result<Response, Failed> {
     let reply = service.get(&call, &name.collection, request.ids).await?;
-    let floats: usize = reply.points.iter().map(|point| point.vector.len()).sum();
+    let floats = pieces::floats(&reply);
     if floats > MAX_WHOLE_FLOATS {
-        return Ok(pieces::print(reply, floats, call));
+        return Ok(pieces::print(reply, call));
     }
     let print = move || Json(reply).into_response();
     Ok(if floats <= MAX_INLINE_FLOATS { print() } else { call.offload(print).await? })

@@ -137,6 +137,51 @@ fn the_largest_get_stays_within_the_budget_though_its_json_is_four_times_as_larg
     assert!(all == proto::GetReply { points: vec![one.points[0].clone(); 2048], partial: None });
 }
 
+async fn grpc_client(target: &Target) -> TrellisClient<tonic::transport::Channel> {
+    let client = TrellisClient::connect(format!("http://{}", target.address)).await.unwrap();
+    client.max_decoding_message_size(usize::MAX)
+}
+
+/// The server has room for the 32 MiB of vectors, but not for a copy of them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_largest_get_holds_its_vectors_only_once() {
+    let target = Target::start(&["--memory=84MiB"]);
+    target.large_get();
+    let get = async |ids: &[u64]| {
+        let request = proto::IdsRequest { collection: "wide".into(), ids: ids.to_vec() };
+        grpc_client(&target).await.get(request).await.map(tonic::Response::into_inner)
+    };
+    let ids = [&[7], &[1; 2047][..]].concat();
+    let all = target.grpc_answer(async || get(&ids).await).await.unwrap();
+    assert!(target.peak_mib() <= 84, "the server took {} MiB", target.peak_mib());
+    let one = get(&[1]).await.unwrap().points.remove(0);
+    assert!(all == proto::GetReply { points: vec![one; 2047], partial: None });
+}
+
+/// An idle server of this size has under 30 MiB to spare, as a larger one has when it is full.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them() {
+    let target = Target::start(&["--memory=64MiB"]);
+    let smaller_get = post("wide/get", &target.large_get());
+    let ids = proto::IdsRequest { collection: "wide".into(), ids: vec![1; 2048] };
+    let zeros = format!(r#"{{"points": [{{"id": 1, "vector": [{}]}}]}}"#, zeros());
+    for request in
+        [post("wide/get", &json!({"ids": ids.ids}).to_string()), post("c/upsert", &zeros)]
+    {
+        assert_eq!(target.answer_to(&request), 429);
+    }
+    let points = Vec::from_iter((0..2000).map(|id| proto::Point { id, vector: vec![1.0; 4096] }));
+    let points = proto::UpsertRequest { collection: "wide".into(), points };
+    let get = async || grpc_client(&target).await.get(ids.clone()).await.map(drop);
+    let upsert = async || grpc_client(&target).await.upsert(points.clone()).await.map(drop);
+    for refusal in [target.grpc_answer(get).await, target.grpc_answer(upsert).await] {
+        let Error { code, message, .. } = refusal.unwrap_err();
+        assert!(code == ErrorCode::Overloaded && message.contains("smaller batches"), "{message}");
+    }
+    assert!(target.peak_mib() <= 64, "the server took {} MiB", target.peak_mib());
+    eventually("a smaller get is served", || status_of(&target.send(&smaller_get)) == 200);
+}
+
 #[test]
 fn a_server_with_little_memory_takes_an_import_one_batch_at_a_time() {
     let target = Target::start(&["--memory=128MiB"]);

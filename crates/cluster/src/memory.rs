@@ -18,14 +18,19 @@ const HEADROOM_DIVISOR: u64 = 10;
 const MAX_HEADROOM_BYTES: u64 = 256 << 20;
 /// What the rest of the process takes under heavy writes, with the program's own pages.
 const WORKING_BYTES: u64 = 88 << 20;
-/// A server that is too small to spare [`WORKING_BYTES`] keeps back seven eighths of what it has beyond
-/// this, so that the smallest can still store something.
+/// A server that is too small to spare [`WORKING_BYTES`] keeps back only what it has beyond this, so
+/// that the smallest can still store something.
 const SMALLEST_STORE_BYTES: u64 = 58 << 20;
 /// Replicas are placed within this share of a server's memory.
 const PLACED_SHARE: f64 = 0.87;
 /// Placing also leaves this much for upserts, or else the share of the memory.
 const GROWTH_BYTES: u64 = 6 << 20;
 const GROWTH_SHARE: f64 = 0.15;
+/// Slabs and messages grow with the vectors, so the work takes this much more for each dimension
+/// beyond [`SHORT_DIM`], but no more than such vectors' replicas divided by [`LONG_WORK_DIVISOR`].
+const LONG_WORK_BYTES_PER_DIM: u64 = 9 << 10;
+const SHORT_DIM: usize = 512;
+const LONG_WORK_DIVISOR: u64 = 3;
 /// What a replica takes apart from its vectors, mostly for its Raft group.
 pub const REPLICA_BYTES: u64 = 24 << 10;
 /// A server is given a first share only if it could hold this many times as much. Otherwise one
@@ -37,9 +42,16 @@ const SAME_SIZE_SHARE: f64 = 0.98;
 
 /// What a server's replicas may take before it refuses upserts.
 pub fn full_at_bytes(memory_bytes: u64) -> u64 {
-    let working_bytes =
-        WORKING_BYTES.min(memory_bytes.saturating_sub(SMALLEST_STORE_BYTES) / 8 * 7);
+    let working_bytes = WORKING_BYTES.min(memory_bytes.saturating_sub(SMALLEST_STORE_BYTES));
     memory_bytes - (memory_bytes / HEADROOM_DIVISOR).clamp(working_bytes, MAX_HEADROOM_BYTES)
+}
+
+/// What writing to replicas of these dimensions and sizes takes beyond the usual. It counts towards
+/// [`full_at_bytes`].
+pub fn long_work_bytes(replicas: impl Iterator<Item = (usize, u64)>) -> u64 {
+    let long = replicas.filter(|&(dim, _)| dim > SHORT_DIM);
+    let (dim, bytes) = long.fold((SHORT_DIM, 0), |all, one| (all.0.max(one.0), all.1 + one.1));
+    ((dim - SHORT_DIM) as u64 * LONG_WORK_BYTES_PER_DIM).min(bytes / LONG_WORK_DIVISOR)
 }
 
 /// What a server's replicas may take before it refuses even overwrites, which take memory only until

@@ -176,8 +176,12 @@ impl Saver {
     /// journal is counted because a short entry, such as a sweep, can change much of the graph. A
     /// checkpoint would free less RAM than this. It is zero while a checkpoint is under way.
     pub fn unsaved_bytes(&self, state: &PartitionState) -> u64 {
-        let entry_bytes = state.protocol.totals.entry_bytes - self.saved.entry_bytes;
+        let entry_bytes = self.unsaved_entry_bytes(state);
         if self.is_idle() { entry_bytes + state.index.read().journal_bytes() as u64 } else { 0 }
+    }
+
+    pub fn unsaved_entry_bytes(&self, state: &PartitionState) -> u64 {
+        state.protocol.totals.entry_bytes - self.saved.entry_bytes
     }
 
     pub fn capture(

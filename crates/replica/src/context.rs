@@ -53,8 +53,11 @@ pub(crate) struct WriteContext {
     pub outbox_windows: ServerWindows,
     /// How many vertices this server's leaders have to link.
     pub linking_backlog: usize,
-    /// The memory that the results of their linking searches may take.
-    pub linking_bytes: usize,
+    /// The memory that the results of their linking searches may take, and again the vectors that
+    /// they have read to reassign.
+    pub work_bytes: usize,
+    /// Whether upserts and reassignments must wait for this server's checkpoints.
+    pub is_behind_with_saving: bool,
     /// The reassignments that this server's leaders have prepared, which the gateway sends at the
     /// next poll.
     pub reassign_batches: Vec<ReassignBatch>,
@@ -80,7 +83,8 @@ impl WriteContext {
             loopback: VecDeque::new(),
             outbox_windows: ServerWindows::default(),
             linking_backlog: 0,
-            linking_bytes: usize::MAX,
+            work_bytes: usize::MAX,
+            is_behind_with_saving: false,
             reassign_batches: Vec::new(),
             reassign_interval: Duration::ZERO,
             next_reassignment: Moment::ZERO,

@@ -1,13 +1,14 @@
 //! Checks that every live vertex points to its own record, whatever checkpoints do meanwhile.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::{Arc, Weak};
 
 use proptest::prelude::*;
-use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Graph, Neighbour, build_cell};
+use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Graph, Neighbour, Slab, build_cell};
 use trellis_store::{
-    BlobId, Blobs, CheckpointOptions, Error, Faults, IndexCapture, Located, Manifest, MemoryDisk,
-    SegmentWriter, SharedIndex, Sought, VectorIndex,
+    BlobId, Blobs, CheckpointOptions, Disk, Error, Faults, File, IndexCapture, Located, Manifest,
+    MemoryDisk, Result, SegmentWriter, SharedIndex, Sought, VectorIndex,
 };
 use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, Schema};
 
@@ -251,6 +252,66 @@ fn a_handle_outlives_the_merge_that_removes_its_segment() {
     replica.checkpoint();
     assert!(replica.blobs.open(handle.blob()).is_err());
     assert_eq!(handle.read().unwrap().id, id);
+}
+
+/// A disk that fails the test if a file is begun while a clone of the graph shares a slab.
+struct SlabWatch(MemoryDisk, Weak<Slab>);
+
+impl Disk for SlabWatch {
+    fn create_temporary(&self) -> Result<(String, Arc<dyn File>)> {
+        assert_eq!(self.1.strong_count(), 1, "a write to the slab would now copy it");
+        self.0.create_temporary()
+    }
+
+    fn open(&self, name: &str) -> Result<Arc<dyn File>> {
+        self.0.open(name)
+    }
+
+    fn list(&self) -> Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> Result<()> {
+        self.0.remove(name)
+    }
+
+    fn link_from(&self, directory: &Path, name: &str) -> Result<()> {
+        self.0.link_from(directory, name)
+    }
+
+    fn sync_names(&self) -> Result<()> {
+        self.0.sync_names()
+    }
+
+    fn free_bytes(&self) -> Result<u64> {
+        self.0.free_bytes()
+    }
+
+    fn identity(&self, name: &str) -> Result<u64> {
+        self.0.identity(name)
+    }
+}
+
+#[test]
+fn a_merge_clones_only_a_graph_of_many_vertices_and_lets_go_of_it_before_it_writes() {
+    for (vertices, holders) in [(500, 1), (40_000, 2)] {
+        let mut replica = Replica::new(4);
+        replica.insert(50);
+        replica.checkpoint();
+        replica.insert(vertices);
+        replica.delete(|id| id < 20, false);
+        let (&address, _) = replica.model.first_key_value().unwrap();
+        let slab = Arc::downgrade(&replica.shared.read().graph.slabs(address.cell)[0]);
+        let capture = replica.shared.capture(CheckpointOptions::default());
+        assert_eq!(slab.strong_count(), holders);
+        let disk = Arc::new(SlabWatch(replica.disk.clone(), slab));
+        let checkpoint = capture.write(&Blobs::new(disk, PartitionId(1))).unwrap();
+        assert_eq!(checkpoint.manifest.segments.len(), 1, "the segments are merged");
+    }
 }
 
 #[test]

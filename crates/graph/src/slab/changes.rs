@@ -53,8 +53,10 @@ impl SlabChanges {
     pub const PLACE_BYTES: usize = size_of::<u16>() + size_of::<u32>();
 
     pub fn image(&mut self, slab: &Slab) {
-        let bytes = slab.to_bytes();
-        self.begin(IMAGE, 0).put(&(bytes.len() as u32)).put(bytes.as_slice());
+        let start = self.begin(IMAGE, 0).put(&0u32).0.len();
+        slab.append_to(&mut self.0);
+        let length = (self.0.len() - start) as u32;
+        self.0[start - size_of::<u32>()..start].copy_from_slice(length.as_bytes());
     }
 
     pub fn set_place(&mut self, index: usize, place: u32) {

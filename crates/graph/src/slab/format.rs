@@ -30,6 +30,13 @@ struct SlabHeader {
 
 impl Slab {
     pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.append_to(&mut bytes);
+        bytes
+    }
+
+    /// As [`Self::to_bytes`], with no copy in between, since a slab can take 8 MiB.
+    pub(super) fn append_to(&self, bytes: &mut Vec<u8>) {
         let header = SlabHeader {
             cell: self.id.cell.0,
             number: self.id.number,
@@ -39,15 +46,12 @@ impl Slab {
             slots: self.slots() as u16,
             dictionary_entries: self.dictionary.len() as u16,
         };
-        [
-            header.as_bytes(),
-            self.anchors.as_bytes(),
-            self.dictionary_words().as_bytes(),
-            &self.rows_of(0..self.slots()),
-            self.fingerprints.as_bytes(),
-            &self.all_lists(),
-        ]
-        .concat()
+        bytes.extend_from_slice(header.as_bytes());
+        bytes.extend_from_slice(self.anchors.as_bytes());
+        bytes.extend_from_slice(self.dictionary_words().as_bytes());
+        (0..self.slots()).for_each(|index| bytes.extend_from_slice(self.row(index)));
+        bytes.extend_from_slice(self.fingerprints.as_bytes());
+        bytes.extend_from_slice(&self.all_lists());
     }
 
     /// The inverse of [`Slab::to_bytes`]. It validates the bytes, so that no input can make a

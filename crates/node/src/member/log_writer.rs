@@ -11,6 +11,7 @@ use trellis_store::{Error, Log, PAGE_BYTES};
 use trellis_types::Moment;
 
 use super::MemberContext;
+use super::replicas::Replicas;
 use crate::Lane;
 use crate::job::JobResult;
 
@@ -99,8 +100,10 @@ impl LogWriter {
     }
 
     /// Reads back the entries of any replica that cannot take a checkpoint, and keeps the log long.
-    pub fn read_back_if_wanted(&mut self, cx: &mut MemberContext) {
-        let groups = cx.groups.wanted_from_disk();
+    /// That takes as much memory as two logs, so it is not done for one that only waits for its turn.
+    pub fn read_back_if_wanted(&mut self, cx: &mut MemberContext, replicas: &Replicas) {
+        let mut groups = cx.groups.wanted_from_disk();
+        groups.retain(|&id| !replicas.takes_checkpoints(id));
         if groups.is_empty() || cx.now < self.read_back_at {
             return;
         }

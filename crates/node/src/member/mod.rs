@@ -317,7 +317,7 @@ impl Member {
         self.resource_monitor.inspect_disk(cx, &self.replicas, &self.gossip);
         let usage = self.usage.take_own(cx, &self.replicas);
         self.resource_monitor.inspect_memory(cx, &usage, self.long_vectors.memory_bytes());
-        self.log.read_back_if_wanted(cx);
+        self.log.read_back_if_wanted(cx, &self.replicas);
         self.scrub.read_on(cx, &self.replicas);
         leadership::return_leaderships(cx);
         self.addresses.seek_silent_peers(cx);

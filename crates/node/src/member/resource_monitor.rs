@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
-use trellis_cluster::memory::{REPLICA_BYTES, all_collections_bytes, full_at_bytes};
+use trellis_cluster::memory::{
+    REPLICA_BYTES, all_collections_bytes, full_at_bytes, long_work_bytes,
+};
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::read_replicas::Usage;
 use trellis_store::{Blobs, Log};
@@ -108,13 +110,19 @@ impl ResourceMonitor {
 
     /// Checks whether the replicas fit in memory. The block cache shrinks as they grow. Once they
     /// need nearly the whole budget, only refusing new vectors keeps the server within it.
-    pub fn inspect_memory(&mut self, cx: &MemberContext, usage: &Usage, list_bytes: u64) {
+    pub fn inspect_memory(&mut self, cx: &mut MemberContext, usage: &Usage, list_bytes: u64) {
         let fixed_bytes = REPLICA_BYTES * usage.replicas.len() as u64
             + all_collections_bytes(&cx.metadata)
             + list_bytes;
-        let replica_bytes =
-            usage.memory_bytes() + fixed_bytes.saturating_sub(FIXED_BYTES_IN_HEADROOM);
-        self.is_short_of_memory = replica_bytes > full_at_bytes(cx.config.server.memory_bytes);
+        let shapes = usage.replicas.iter().filter_map(|(&id, replica)| {
+            Some((cx.partitions.index(id)?.read().graph.dim(), replica.memory_bytes))
+        });
+        let replica_bytes = usage.memory_bytes()
+            + long_work_bytes(shapes)
+            + fixed_bytes.saturating_sub(FIXED_BYTES_IN_HEADROOM);
+        let most_bytes = full_at_bytes(cx.config.server.memory_bytes);
+        self.is_short_of_memory = replica_bytes > most_bytes;
+        cx.partitions.set_spare_memory(most_bytes.saturating_sub(replica_bytes));
     }
 
     /// Sets room aside for the log, and looks for blobs that belong to no replica.

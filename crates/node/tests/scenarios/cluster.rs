@@ -38,6 +38,8 @@ pub struct Cluster {
     pub hung_disk: Option<&'static str>,
     /// A server whose log syncs never finish from now on, while its other jobs do.
     pub hung_log: Option<&'static str>,
+    /// A server whose checkpoints, and other jobs in the background, do not end.
+    pub hung_background: Option<&'static str>,
     /// The jobs that have hung, each with its server.
     pub hung_jobs: Vec<(String, Job)>,
     /// How many log syncs the servers have finished.
@@ -124,7 +126,7 @@ impl Cluster {
     }
 
     pub fn resume_disks(&mut self) {
-        (self.hung_disk, self.hung_log) = (None, None);
+        (self.hung_disk, self.hung_log, self.hung_background) = (None, None, None);
         for (address, job) in std::mem::take(&mut self.hung_jobs) {
             self.give(&address, Input::Done(job.run()));
         }
@@ -168,7 +170,10 @@ impl Cluster {
                     Output::Job(job) => {
                         let is_sync = job.lane() == Lane::Log;
                         let hangs = |server: Option<&str>| server == Some(&address);
-                        if hangs(self.hung_disk) || is_sync && hangs(self.hung_log) {
+                        if hangs(self.hung_disk)
+                            || is_sync && hangs(self.hung_log)
+                            || job.lane() == Lane::Slow && hangs(self.hung_background)
+                        {
                             self.hung_jobs.push((address.clone(), job));
                         } else {
                             self.syncs += u64::from(is_sync);

@@ -8,7 +8,8 @@ use trellis_cluster::{MetadataCommand, Settings};
 use trellis_node::{
     Config, Growth, Node, Operation, Reply, Request, Write, WriteOutcome, WritePathReply,
 };
-use trellis_types::{CollectionId, Schema, ServerId};
+use trellis_replica::ReplicaFigures;
+use trellis_types::{CollectionId, PartitionId, Schema, ServerId};
 
 use crate::cluster::{Cluster, config, settings};
 
@@ -36,8 +37,9 @@ fn write(cluster: &mut Cluster, to: CollectionId, writes: impl Iterator<Item = W
 }
 
 fn insert(cluster: &mut Cluster, to: CollectionId, ids: Range<u64>) -> usize {
+    let dim = cluster.dim.unwrap_or(settings().schema.dim);
     let upsert = |id| {
-        let vector = trellis_golden::floats(id as u32).take(settings().schema.dim).collect();
+        let vector = trellis_golden::floats(id as u32).take(dim).collect();
         Write::Upsert { id, vector }
     };
     write(cluster, to, ids.map(upsert))
@@ -84,6 +86,81 @@ fn a_change_of_cells_ends_even_though_memory_is_full() {
         let layout = cluster.metadata("a").collections[&collection].layout.as_ref().unwrap();
         layout.version.generation > 0 && layout.version.is_stable()
     });
+}
+
+/// Each vector takes 4 KiB until it is saved, so 8,000 would be half of the memory.
+#[test]
+fn upserts_wait_for_a_slow_checkpoint_and_the_log_is_not_read_back_meanwhile() {
+    let mut cluster = Cluster { dim: Some(1024), ..Cluster::default() };
+    start(
+        &mut cluster,
+        "a",
+        Config { tail_bytes: 1 << 10, log_bytes: MIB, ..sized("a", 64 * MIB) },
+    );
+    let collection = cluster.create();
+    cluster.hung_background = Some("a");
+    let tried = fill(&mut cluster, collection);
+    assert!((2000..8000).contains(&tried), "{tried} upserts were taken");
+    assert_eq!(cluster.hung_jobs.len(), 1, "only the checkpoint waits");
+    cluster.resume_disks();
+    assert_eq!(insert(&mut cluster, collection, tried..tried + 200), 200);
+}
+
+/// The server may hold 9 MiB, and each vector takes 2.1 KiB once it is saved.
+#[test]
+fn a_server_keeps_back_more_memory_for_the_work_on_long_vectors() {
+    let mut cluster = Cluster { dim: Some(4096), ..Cluster::default() };
+    start(&mut cluster, "a", sized("a", 10 * MIB));
+    let collection = cluster.create();
+    let mut tried = 0;
+    while insert(&mut cluster, collection, tried..tried + 128) == 128 {
+        tried += 128;
+        cluster.run_for(2);
+    }
+    assert!((2500..3600).contains(&tried), "{tried} vectors were taken");
+}
+
+fn partitions(cluster: &mut Cluster) -> Vec<(PartitionId, ReplicaFigures)> {
+    let Reply::Status(status) = cluster.ask("a", Request::Status) else { panic!("no status") };
+    status.partitions.iter().map(|partition| (partition.id, partition.figures)).collect()
+}
+
+/// A leader's share of a small server's memory holds 85 of these vectors.
+#[test]
+fn a_small_server_reads_only_part_of_a_slab_to_reassign_and_misses_no_vector() {
+    let mut cluster = Cluster { dim: Some(1024), ..Cluster::default() };
+    start(&mut cluster, "a", sized("a", 64 * MIB));
+    let collection = cluster.create();
+    assert_eq!(insert(&mut cluster, collection, 0..1000), 1000);
+    let disk = cluster.kill("a");
+    let growth = Some(Growth { min_writes: 500, magnification: 100, ..Growth::default() });
+    cluster.start("a", Config { growth, ..sized("a", 64 * MIB) }, disk);
+    cluster.until_ready("a");
+    let has_changed = |cluster: &Cluster| {
+        let layout = cluster.metadata("a").collections[&collection].layout.as_ref().unwrap();
+        layout.version.generation > 0 && layout.version.is_stable()
+    };
+    let mut reassigned = 0;
+    for _ in 0..200 {
+        cluster.hung_background = Some("a");
+        cluster.run_for(1);
+        let all = partitions(&mut cluster).iter().map(|(_, figures)| figures.reassignments).sum();
+        assert!(all - reassigned <= 85, "{} were read at once", all - reassigned);
+        reassigned = all;
+        cluster.resume_disks();
+        if has_changed(&cluster) {
+            break;
+        }
+    }
+    assert!(has_changed(&cluster) && reassigned > 500, "{reassigned} were reassigned");
+
+    let get = Operation::Get((0..1000).collect());
+    let found = cluster.ask("a", Request::Operate(collection, get, Duration::from_secs(5)));
+    let Reply::Operated(WritePathReply::Found(found)) = found else { panic!("{found:?}") };
+    for (id, figures) in partitions(&mut cluster) {
+        let at_home = found.iter().filter(|vector| vector.partition == id);
+        assert_eq!(at_home.count() as u64, figures.live, "in partition {id}");
+    }
 }
 
 /// Servers of these sizes, and `collections` collections of 2,000 vectors, which take about 300 KB each.

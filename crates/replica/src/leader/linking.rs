@@ -1,5 +1,5 @@
 //! Finding edges for vertices that are fresh or under-linked, and slowing writers when that falls
-//! behind.
+//! behind, or the server's checkpoints do.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use trellis_graph::{LINKING_CANDIDATES, SlotState as Slot, prune};
 use trellis_search::{LinkCandidate, LinkingRequest};
 use trellis_types::{Address, Moment, PartitionId};
 
-use super::LeaderTurn;
+use super::{LEADERS, LeaderTurn};
 use crate::Output;
 use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ReplicaMessage};
@@ -19,9 +19,8 @@ use crate::state::{ObservedNeighbour, PartitionCommand, PartitionState};
 const MAX_SEARCHES: usize = 192;
 const MIN_SEARCHES: usize = 4;
 /// A search returns about this many candidates, each with a whole point. So a server with little
-/// memory runs fewer searches for long vectors, even if it leads this many partitions.
+/// memory runs fewer searches for long vectors.
 const CANDIDATES: usize = 64;
-const LEADERS: usize = 12;
 /// A search that takes this long, which is half the time that it is allowed, has been queueing.
 /// While cells are changing, the searches of all servers may start on the same three.
 const SLOW_SEARCH: Duration = Duration::from_millis(500);
@@ -151,7 +150,7 @@ impl Linking {
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
         let search_bytes = CANDIDATES * size_of::<f32>() * state.layout.space.schema().dim;
-        let most = (cx.linking_bytes / search_bytes).min(MAX_SEARCHES);
+        let most = (cx.work_bytes / search_bytes).min(MAX_SEARCHES);
         let least = (most / LEADERS).clamp(1, MIN_SEARCHES);
         let share = most * self.backlog() / cx.linking_backlog.max(1);
         while self.searches.len() < share.max(least).min(self.window.size as usize)
@@ -188,7 +187,8 @@ impl Linking {
         let is_at = |backlog, limit: usize| {
             self.fresh.len() >= if self.reported >= backlog { limit / 2 } else { limit }
         };
-        let backlog = if is_at(BacklogLevel::Congested, CONGESTED_FRESH) {
+        let backlog = if cx.is_behind_with_saving || is_at(BacklogLevel::Congested, CONGESTED_FRESH)
+        {
             BacklogLevel::Congested
         } else if is_at(BacklogLevel::Busy, BUSY_FRESH) && !state.layout_version().is_stable() {
             BacklogLevel::Busy

@@ -59,6 +59,9 @@ use crate::state::{
 };
 use crate::{IdPage, Output, Refusal, RequestId};
 
+/// The memory for a server's background work is shared out as if it led this many partitions.
+const LEADERS: usize = 12;
+
 pub(crate) struct Leader {
     /// Distinguishes this leader's jobs from those of an earlier leader on the same server.
     pub epoch: u64,

@@ -9,15 +9,16 @@
 //! So it goes through its slabs once more when the layout is stable.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_graph::{Slab, SlabId};
+use trellis_graph::{SLAB_SLOTS, Slab, SlabId};
 use trellis_store::{Located, OwnedRecord, Record, RecordHandle, Result, VectorIndex};
 use trellis_types::{Address, CellId, LayoutVersion, Moment, Phase};
 
-use super::{LeaderEvent, LeaderTurn, Proposals};
+use super::{LEADERS, LeaderEvent, LeaderTurn, Proposals};
 use crate::context::WriteContext;
 use crate::job::Lane;
 use crate::state::{Advance, DirectoryEntry, PartitionCommand, PartitionState};
@@ -53,16 +54,22 @@ pub(super) struct Reassigner {
     /// The latest layout version that has been applied, and a log index at or after the entry that
     /// began it.
     reached: (LayoutVersion, u64),
-    /// The slabs before this one have nothing to reassign.
-    cursor: SlabId,
+    /// The slots before this one have nothing to reassign but what is being sent.
+    cursor: Address,
     step: ReassignStep,
     paused_until: Moment,
 }
 
 enum ReassignStep {
     ToInspect,
-    Inspecting,
-    Sending { rest: VecDeque<Misplaced>, awaited: BTreeMap<RequestId, Vec<Misplaced>> },
+    /// The slots from the cursor up to `end` are being read.
+    Inspecting {
+        end: Address,
+    },
+    Sending {
+        rest: VecDeque<Misplaced>,
+        awaited: BTreeMap<RequestId, Vec<Misplaced>>,
+    },
     Done,
 }
 
@@ -71,7 +78,7 @@ impl Reassigner {
         Self {
             proposed: state.layout_version(),
             reached: (state.layout_version(), state.applied),
-            cursor: SlabId { cell: CellId(0), number: 0 },
+            cursor: Address { cell: CellId(0), slot: 0 },
             step: ReassignStep::ToInspect,
             paused_until: Moment::ZERO,
         }
@@ -112,8 +119,10 @@ impl Reassigner {
     }
 
     pub fn handle_inspected(&mut self, turn: &mut LeaderTurn, found: Result<Vec<Misplaced>>) {
+        let ReassignStep::Inspecting { end } = self.step else { return };
         match found {
             Ok(rest) => {
+                self.cursor = end;
                 self.step = ReassignStep::Sending { rest: rest.into(), awaited: BTreeMap::new() }
             }
             Err(error) => {
@@ -141,7 +150,8 @@ impl Reassigner {
         // Start afresh at a new layout version. An earlier leader's report may have ended the old
         // version while this reassigner was still at work, but only if nothing was left to
         // reassign.
-        if state.layout_version() > self.reached.0 && !matches!(self.step, ReassignStep::Inspecting)
+        if state.layout_version() > self.reached.0
+            && !matches!(self.step, ReassignStep::Inspecting { .. })
         {
             *self = Self { proposed: self.proposed, ..Self::new(state) };
         }
@@ -151,10 +161,9 @@ impl Reassigner {
         }
         match &mut self.step {
             ReassignStep::ToInspect if cx.due(self.paused_until) && cx.may_reassign() => {
-                self.inspect_next_slab(turn);
+                self.inspect_next_slots(turn);
             }
             ReassignStep::Sending { rest, awaited } if rest.is_empty() && awaited.is_empty() => {
-                self.cursor.number += 1;
                 self.step = ReassignStep::ToInspect;
                 cx.resume_soon();
             }
@@ -181,14 +190,16 @@ impl Reassigner {
         }
     }
 
-    /// Starts a job that finds the misplaced vectors of the next slab. New cells are skipped, since
-    /// only writes under the new router have reached them.
-    fn inspect_next_slab(&mut self, turn: &mut LeaderTurn) {
+    /// Starts a job that finds the misplaced vectors of the next slab, or of as much of it as there
+    /// is the memory for. New cells are skipped, since only writes under the new router have reached
+    /// them.
+    fn inspect_next_slots(&mut self, turn: &mut LeaderTurn) {
         let state = turn.state;
         let index = state.index.read();
         let first_new_cell = state.layout.first_new_cell();
+        let (cursor_slab, cursor_index) = SlabId::of(self.cursor);
         let mut slabs = index.graph.all_slabs();
-        let next = slabs.find(|slab| slab.id() >= self.cursor && slab.counts().live() > 0);
+        let next = slabs.find(|slab| slab.id() >= cursor_slab && slab.counts().live() > 0);
         let Some(slab) = next.filter(|slab| slab.id().cell < first_new_cell) else {
             self.step = ReassignStep::Done;
             if self.reached.0.is_stable() {
@@ -196,10 +207,17 @@ impl Reassigner {
             }
             return;
         };
-        self.cursor = slab.id();
-        self.step = ReassignStep::Inspecting;
-        turn.cx.spend_reassignments(slab.counts().live() / INSPECTIONS_PER_REASSIGNMENT);
-        let inspection = Inspection::of(&index, slab, state.layout.clone());
+        let first = if slab.id() == cursor_slab { cursor_index } else { 0 };
+        let vector_bytes = state.layout.space.schema().vector_bytes();
+        let most = (turn.cx.work_bytes / LEADERS / vector_bytes).max(1);
+        let mut live = (first..slab.slots()).filter(|&index| slab.state(index).is_live());
+        let end = live.nth(most).unwrap_or(SLAB_SLOTS);
+        let slot = slab.id().address(0).slot + end as u32;
+        self.step = ReassignStep::Inspecting { end: Address { cell: slab.id().cell, slot } };
+        let slots = first..end.min(slab.slots());
+        let inspection = Inspection::of(&index, slab, slots, state.layout.clone());
+        let records = inspection.in_memory.len() + inspection.on_disk.len();
+        turn.cx.spend_reassignments(records / INSPECTIONS_PER_REASSIGNMENT);
         turn.spawn(Lane::Slow, move || LeaderEvent::Inspected(inspection.run()));
     }
 }
@@ -210,8 +228,8 @@ fn has_reassignments(state: &PartitionState, version: LayoutVersion) -> bool {
         || version.is_stable() && since.is_some_and(|since| since <= version.generation)
 }
 
-/// The live records of one slab, whose homes are to be found. This needs the full vectors, since
-/// codes are too coarse to tell which centroid is nearest.
+/// The live records in some slots of one slab, whose homes are to be found. This needs the full
+/// vectors, since codes are too coarse to tell which centroid is nearest.
 struct Inspection {
     layout: Arc<WriteLayout>,
     in_memory: Vec<(Address, OwnedRecord)>,
@@ -219,9 +237,9 @@ struct Inspection {
 }
 
 impl Inspection {
-    fn of(index: &VectorIndex, slab: &Slab, layout: Arc<WriteLayout>) -> Self {
+    fn of(index: &VectorIndex, slab: &Slab, slots: Range<usize>, layout: Arc<WriteLayout>) -> Self {
         let (mut in_memory, mut on_disk) = (Vec::new(), Vec::new());
-        for address in (0..slab.slots()).map(|slot| slab.id().address(slot)) {
+        for address in slots.map(|slot| slab.id().address(slot)) {
             match index.locate(address) {
                 Some(Located::Memory(record)) => in_memory.push((address, record.into_owned())),
                 Some(Located::Disk(handle)) => on_disk.push((address, handle)),

@@ -29,6 +29,9 @@ use crate::{
 /// The lowest rate that [`Partitions::pace_reassignments`] can set, so that a generation ends
 /// however busy the server is.
 const MIN_REASSIGNMENTS_PER_S: u32 = 20;
+/// A server still counts as saving for this long after a checkpoint, since the next begins only at
+/// a tick.
+const SAVING_GAP: Duration = Duration::from_millis(300);
 
 /// A state machine with no I/O of its own. Give it a turn's events, and then [`poll`](Self::poll).
 pub struct Partitions {
@@ -37,6 +40,9 @@ pub struct Partitions {
     replicas: BTreeMap<PartitionId, Replica>,
     gateway: Gateway,
     checks: Vec<Check>,
+    /// How far the replicas may still grow.
+    spare_bytes: u64,
+    saving_until: Moment,
 }
 
 /// The server's collections, replicas, checkpoints and view of the cluster.
@@ -53,6 +59,8 @@ impl Partitions {
             replicas: BTreeMap::new(),
             gateway: Gateway::default(),
             checks: Vec::new(),
+            spare_bytes: u64::MAX,
+            saving_until: Moment::ZERO,
         }
     }
 
@@ -61,10 +69,15 @@ impl Partitions {
         self.cx.format = format;
     }
 
-    /// Limits the linking searches under way to what a server with this much memory can hold.
+    /// Limits linking and reassigning to what a server with this much memory can hold.
     pub fn with_memory(mut self, memory_bytes: u64) -> Self {
-        self.cx.linking_bytes = (memory_bytes / 32).max(4 << 20) as usize;
+        self.cx.work_bytes = (memory_bytes / 32).max(4 << 20) as usize;
         self
+    }
+
+    /// Says how far the replicas are from filling the server's memory.
+    pub fn set_spare_memory(&mut self, bytes: u64) {
+        self.spare_bytes = bytes;
     }
 
     /// Limits how fast this server's leaders, together, reassign vectors to new homes.
@@ -320,6 +333,7 @@ impl Partitions {
         }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         self.cx.linking_backlog = leaders.map(|leader| leader.linking_backlog()).sum();
+        self.watch_saving();
         for replica in self.replicas.values_mut() {
             replica.poll(&mut self.cx, groups);
         }
@@ -330,6 +344,19 @@ impl Partitions {
     /// When to poll again if nothing happens first.
     pub fn next_timeout(&self) -> Moment {
         self.cx.wake()
+    }
+
+    /// New vectors stay in memory until a checkpoint has saved them, so writers must not outrun the
+    /// checkpoints by more than there is room for. They wait only while checkpoints are being taken,
+    /// or one that keeps failing would stop them for good.
+    fn watch_saving(&mut self) {
+        if self.replicas.values().any(|replica| !replica.saver.is_idle()) {
+            self.saving_until = self.cx.now + SAVING_GAP;
+        }
+        let unsaved = self.replicas.values().map(|r| r.saver.unsaved_entry_bytes(&r.state));
+        let most_bytes = (self.spare_bytes / 2).max((self.cx.work_bytes as u64).saturating_mul(2));
+        self.cx.is_behind_with_saving =
+            self.cx.now < self.saving_until && unsaved.sum::<u64>() > most_bytes;
     }
 
     /// Passes an event to a partition's leader. Returns `false` if that is not on this server.

@@ -26,6 +26,9 @@ use crate::{BlobId, Blobs, Error, Records, Result, SharedIndex, VectorIndex};
 /// How many records' places one call of [`SharedIndex::install`] rewrites. It bounds how long the
 /// index is locked.
 const MOVES_PER_HOLD: usize = 4096;
+/// A merge of up to this many live vertices lists them at its capture, which takes under a
+/// millisecond, and so needs no clone of the graph.
+const MAX_LISTED: usize = 1 << 15;
 /// How many bad segments a checkpoint may keep. There are only so many numbers for segments.
 const MAX_SPARED: usize = 16;
 /// All layers are folded into one when the upper ones together reach this share of the lowest's
@@ -81,6 +84,8 @@ pub struct IndexCapture {
 enum Vertices {
     /// The address and place of each live vertex that is new, in address order.
     New(Vec<(Address, u32)>),
+    /// The same of every live vertex.
+    Live(Vec<(Address, u32)>),
     /// A clone of the whole graph. Each slab that changes while the clone exists has to be copied,
     /// so the clone is dropped as soon as possible.
     All(Graph),
@@ -133,11 +138,14 @@ impl VectorIndex {
     fn capture(&self, mut options: CheckpointOptions) -> IndexCapture {
         options.afresh |= self.saved.layers.is_empty();
         let new = self.new_vertices();
-        let is_merge_due =
-            Merge::is_due(&self.records, new.len(), self.graph.counts().live(), options.patience);
-        let vertices = match options.afresh || is_merge_due {
-            true => Vertices::All(self.graph.clone()),
-            false => Vertices::New(new),
+        let live = self.graph.counts().live();
+        let is_merge_due = Merge::is_due(&self.records, new.len(), live, options.patience);
+        let vertices = match (options.afresh, is_merge_due) {
+            (false, false) => Vertices::New(new),
+            (false, true) if live <= MAX_LISTED => {
+                Vertices::Live(live_vertices(&self.graph).collect())
+            }
+            _ => Vertices::All(self.graph.clone()),
         };
         let (saved, records) = (self.saved.clone(), self.records.to_checkpoint(&self.graph));
         IndexCapture {
@@ -168,8 +176,19 @@ impl IndexCapture {
         let Self { options, outline, graph_bytes, saved, records, vertices } = self;
         let (merge, image) = match vertices {
             Vertices::New(new) => (Merge::plan_flush(&records, new).write(blobs, &records)?, None),
+            Vertices::Live(all) => {
+                let live = || all.iter().copied();
+                let plan = Merge::plan(&records, live, options.patience, &[], blobs.room_bytes());
+                (plan.write(blobs, &records)?, None)
+            }
+            Vertices::All(graph) if options.afresh => {
+                (merge_afresh(blobs, &records, &graph, options.patience)?, Some(graph))
+            }
             Vertices::All(graph) => {
-                (write_merge(blobs, &records, &graph, options)?, options.afresh.then_some(graph))
+                let live = || live_vertices(&graph);
+                let plan = Merge::plan(&records, live, options.patience, &[], blobs.room_bytes());
+                drop(graph);
+                (plan.write(blobs, &records)?, None)
             }
         };
         let layers = match image {
@@ -185,20 +204,13 @@ impl IndexCapture {
 
 /// Merges the segments that are due. A checkpoint that is taken afresh is of a replica that knows of
 /// its damage. It leaves a segment that it cannot read as it is, or the log could never be cut.
-fn write_merge(
-    blobs: &Blobs,
-    records: &Records,
-    graph: &Graph,
-    options: CheckpointOptions,
-) -> Result<Merge> {
+fn merge_afresh(blobs: &Blobs, records: &Records, graph: &Graph, patience: f64) -> Result<Merge> {
     let mut spared = Vec::new();
     loop {
         let live = || live_vertices(graph);
-        let plan = Merge::plan(records, live, options.patience, &spared, blobs.room_bytes());
+        let plan = Merge::plan(records, live, patience, &spared, blobs.room_bytes());
         match plan.write(blobs, records) {
-            Err(Error::BadBlob { blob, .. }) if options.afresh && spared.len() < MAX_SPARED => {
-                spared.push(blob)
-            }
+            Err(Error::BadBlob { blob, .. }) if spared.len() < MAX_SPARED => spared.push(blob),
             merge => return merge,
         }
     }

@@ -13,7 +13,10 @@ fn cluster(servers: usize, memory_mib: u64) -> Cluster {
 }
 
 fn peak_mib(cluster: &Cluster) -> u64 {
-    let pid = cluster.servers()[0].pid;
+    peak_mib_of(cluster.servers()[0].pid)
+}
+
+fn peak_mib_of(pid: u32) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
@@ -83,26 +86,29 @@ fn a_server_that_is_over_its_mark_takes_overwrites_and_deletes_but_no_new_ids() 
     eventually("the deleted id is refused", || upsert(1).contains("no memory"));
 }
 
+/// The replicas take over 80 MiB, as an older build let them on a server of 128.
 #[test]
 #[should_panic(expected = "known issue H13")]
-fn known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory() {
-    let cluster = cluster(1, 128);
-    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 600_000] }, &[]);
+fn known_issue_h13_overwrites_of_long_vectors_keep_an_overfilled_server_within_its_memory() {
+    let mut cluster = cluster(1, 512);
+    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 900_000] }, &[]);
     let http = cluster.http(0);
     http.create("more", json!({"dim": 4096})).ok();
-    let is_refused = |batch: u64| {
+    let upsert = |batch: u64| {
         let point = |id: u64| json!({"id": id, "vector": vec![id % 9; 4096]});
         let points = Vec::from_iter((50 * batch..50 * (batch + 1)).map(point));
-        http.post("more", "upsert", json!({"points": points})).text.contains("no memory")
+        http.post("more", "upsert", json!({"points": points}));
     };
-    assert!((0..200).any(is_refused), "the server took {} MiB", peak_mib(&cluster));
-    // The peak comes with a checkpoint, which overwrites bring about if none has come yet.
-    for round in (0..100).take_while(|_| peak_mib(&cluster) <= 128) {
+    (0..40).for_each(upsert);
+    cluster.kill(0).unwrap();
+    let smaller = Manual::start(&cluster, 0, &["--memory", "128MiB"]);
+    // The peak comes with a checkpoint, which overwrites bring about.
+    for round in (0..100).take_while(|_| peak_mib_of(smaller.pid()) <= 128) {
         std::thread::scope(|scope| {
-            (0..8).for_each(|at| drop(scope.spawn(move || is_refused(round % 5 * 8 + at))));
+            (0..8).for_each(|at| drop(scope.spawn(move || upsert(round % 5 * 8 + at))));
         });
     }
-    let peak_mib = peak_mib(&cluster);
+    let peak_mib = peak_mib_of(smaller.pid());
     assert!(peak_mib <= 128, "known issue H13: the server took {peak_mib} MiB");
 }
 

@@ -65,6 +65,10 @@ impl Manual {
         manual
     }
 
+    pub fn pid(&self) -> u32 {
+        self.0.id()
+    }
+
     fn launch(cluster: &Cluster, server: usize, flags: &[&str]) -> Self {
         let server = &cluster.servers()[server];
         let mut command =

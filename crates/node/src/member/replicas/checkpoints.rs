@@ -33,6 +33,7 @@ pub struct Checkpoints {
     merge_at: Option<Moment>,
     /// Whether another member of the group is waiting to be sent the next checkpoint.
     is_awaited: bool,
+    /// It is zero unless the last checkpoint failed.
     retry_at: Moment,
     has_garbage: bool,
     /// What peers had pinned when garbage was last collected.
@@ -152,6 +153,15 @@ impl Replicas {
         })
     }
 
+    /// Whether nothing is known that would keep a replica from taking its next checkpoint.
+    pub fn takes_checkpoints(&self, id: PartitionId) -> bool {
+        self.all.get(&id).is_some_and(|replica| {
+            replica.is_current()
+                && !replica.damage.is_known()
+                && replica.checkpoints.retry_at == Moment::ZERO
+        })
+    }
+
     pub fn collect_garbage(&mut self, cx: &mut MemberContext, transfers: &Transfers) {
         let has_garbage = |LocalReplica { id, checkpoints, .. }: &LocalReplica| {
             checkpoints.has_garbage || !checkpoints.spared.is_subset(&transfers.pinned(*id))
@@ -189,6 +199,7 @@ impl Replicas {
         match checkpoint {
             Ok(checkpoint) => {
                 tracing::debug!(partition = %id, took = ?(cx.now - started), "checkpointed");
+                checkpoints.retry_at = Moment::ZERO;
                 checkpoints.merge_at = checkpoint.is_cramped().then(|| cx.now + RETRY_AFTER);
                 let manifest = Bytes::from(checkpoint.manifest().encode());
                 checkpoints.kept.push((mark.index, manifest.clone()));

@@ -135,7 +135,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-H12-drain-panic.md](bug-H12-drain-panic.md): the metadata's leader could panic as a drain ended.
 - [bug-H12-io-errors.md](bug-H12-io-errors.md): a read error stopped a server instead of starting a repair.
 - [bug-H12-start-after-drain.md](bug-H12-start-after-drain.md): `cluster start` failed after a drain.
-- [bug-H13-small-servers-exceed-memory.md](bug-H13-small-servers-exceed-memory.md): upserts took a nearly full server past `--memory` (open for the smallest).
+- [bug-H13-small-servers-exceed-memory.md](bug-H13-small-servers-exceed-memory.md): upserts took a nearly full server past `--memory` (open for the smallest, and the longest vectors).
 - [bug-H14-last-byte.md](bug-H14-last-byte.md): disks filled themselves to the last byte, and then took no deletes.
 - [bug-H15-forgotten-answer.md](bug-H15-forgotten-answer.md): a revived partition resumed, and then halted.
 - [bug-H16-log-ahead-of-the-metadata.md](bug-H16-log-ahead-of-the-metadata.md): revived partitions waited for ever when a log was ahead of the metadata.
@@ -145,7 +145,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-S3-round-the-budget.md](bug-S3-round-the-budget.md): ways round the memory budget.
 - [bug-S4-certificates.md](bug-S4-certificates.md): certificates that were trusted too far, or expired unannounced.
 - [bug-S5-limits-as-stated.md](bug-S5-limits-as-stated.md): limits that did not hold as stated.
-- [bug-S6-largest-get.md](bug-S6-largest-get.md): one get killed a small server.
+- [bug-S6-largest-get.md](bug-S6-largest-get.md): the largest requests took a small server past its memory.
 - [bug-S7-one-key-holds-the-budget.md](bug-S7-one-key-holds-the-budget.md): a read-only key held both request budgets.
 - [bug-S8-false-overload.md](bug-S8-false-overload.md): one key's searches had other keys' calls refused.
 - [bug-S9-sifting-holds-the-thread.md](bug-S9-sifting-holds-the-thread.md): a search that sifts kept other clients waiting.

@@ -10,7 +10,8 @@ full disk refuses writes. A start gathered every record in memory before it look
 **Fix.**
 - Entries that are a whole log old, and that no checkpoint can cover, are written again (`consensus/src/group/relog.rs`). So are
   entries that are two logs old for any reason, such as damage that stops checkpoints. Recovery has always let later entries
-  replace earlier ones, so older builds read such a log. Entries that are no longer in memory are read back from the disk.
+  replace earlier ones, so older builds read such a log. Entries that are no longer in memory are read back from the disk,
+  unless their replica only waits for its checkpoint.
 - A start holds one file at a time, and hands each record on (`Log::open_with`).
 - While its disk is short of room, a server asks for checkpoints of all but the newest sixteenth of a log, cuts the log as soon
   as that helps, and removes all spare files but one.

@@ -1,4 +1,4 @@
-# H13: upserts took a nearly full server past `--memory` (open for the smallest)
+# H13: upserts took a nearly full server past `--memory` (open for the smallest, and the longest vectors)
 
 **How it showed.** Three servers of 128 MiB held 132,000 vectors of 1,024 dimensions. 40,000 upserts were saved, and took them to 170 MiB.
 
@@ -14,28 +14,52 @@
 No one part is large: a profile of the heap found 21 MiB in use at its peak, of which linking's candidates were the most, at 6. Those grow
 with the vectors, though: at 4,096 dimensions each of up to 192 searches returns 1 MiB.
 
-**Fix.** Replicas leave 88 MiB (`full_at_bytes`), and are placed 6 MiB short of that, so that a rebuild stops no upserts
-([H4](bug-H4-placement-ignores-memory.md)). Below 384 MiB, glibc gets one arena and maps its larger buffers. Near the budget, free pages
-are released every 100 ms. Linking runs only as many searches as fit in a 32nd of the memory.
+A full server of 128 MiB whose cells were changing still stayed at up to 142 MiB for minutes with 64 dimensions, and took 307 with 4,096. That had
+five causes.
 
-| `--memory` | Upserts stop at, before | Now |
-|---|---|---|
-| 64 MiB | 58 | 58 |
-| 128 | 115 | 67 |
-| 256 | 230 | 168 |
-| 512 | 461 | 424 |
-| 880 and more | the same | |
+- Writers outran the checkpoints, and every unsaved vector stays in memory. Overwrites and reassignments did so even in a full server.
+- The log then grew to twice its size, and was read back as if a replica were [stuck](bug-H1-pinned-log.md). That took 55 MiB.
+- Each leader read a whole slab's vectors to reassign them: up to 64 MiB at 4,096 dimensions.
+- Since H1's fix, a merge kept its clone of the graph while it wrote, so every slab that changed meanwhile was copied. And a checkpoint that
+  folded layers held a slab three times over.
+- With all that bounded, the rest of a busy process is still 60 to 64 MiB, and a server of 128 kept back only 61. Tombstones were under 1 MiB.
 
-Three servers of 128 MiB that were filled with such vectors until they refused peaked at 120 MiB. Their cells did not change meanwhile.
+**Fix.**
+- Replicas leave 88 MiB, or all beyond their first 58 (`full_at_bytes`). They are placed 6 MiB short of that, so that a rebuild stops no upserts
+  ([H4](bug-H4-placement-ignores-memory.md)). Vectors of over 512 dimensions stop upserts earlier, by up to 31 MiB (`long_work_bytes`).
+- While checkpoints are being taken, upserts and reassignments wait if the unsaved entries take over half of the room that is left, and over a 16th of
+  the memory (`watch_saving`). They wait for nothing else, so [H3](bug-H3-full-memory.md)'s deadlock cannot return.
+- The log is not read back for a replica that only waits for its checkpoint.
+- Linking's searches, and the vectors that are read to be reassigned, each take about a 32nd of the memory.
+- A merge lists up to 32,768 vertices in place of a clone, and otherwise drops the clone before it writes. A fold holds a slab twice.
+- Below 384 MiB, glibc maps its larger buffers, and has an arena for each search thread, but only one more for each 12 MiB beyond 128. Near the
+  budget, free pages are released every 100 ms.
+
+| `--memory` | Upserts stop at, before | Now | With 4,096 dimensions |
+|---|---|---|---|
+| 64 MiB | 58 | 58 | 43 |
+| 128 | 115 | 58 | 43 |
+| 256 | 230 | 168 | 137 |
+| 512 | 461 | 424 | 393 |
+| 880 and more | | the same | 31 less |
+
+Servers were given an import, and then vectors from another region until they refused, and overwrites after that, while their cells changed. Each
+run lasted about four minutes, on a very busy host.
+
+| Servers | Dimensions | Peak at 1055a453 | Peak now |
+|---|---|---|---|
+| Three, and now four, of 128 MiB | 64 | 131 | 118 |
+| One of 128 | 1,024 | 140, before it was full | 127, without `long_work_bytes` |
+| One of 128 | 4,096 | 307 | 154, and mostly 113 to 133 |
+| One of 256, with ten threads | 4,096 | not run | 240 |
 
 **Why it is still open.** An idle server of 64 MiB has 30 for replicas, and a busy one next to none. Keeping that budget would leave it unable to
 store anything, so servers below 128 MiB keep back less, and warn when they start. Marks that kept three quarters for replicas were tried:
 128 MiB then peaked at 189, and 256 at 290.
 
-A full server of 128 MiB that took vectors of 4,096 dimensions still peaked at 135 to 151 MiB. A slab of those is up to 8 MiB, and a checkpoint
-that folds layers holds one three times over. That was found last, and no fix was tried.
-
-With 1,024 dimensions, one run of the same load peaked at 134.
+With 4,096 dimensions a slab is up to 8 MiB. It is copied whole whenever it grows or is packed, a fold holds it twice, and these can coincide. Smaller
+slabs would be a change of format. No test shows those peaks, since they depend on timing. One that filled a server of 128 MiB to its mark, and then
+overwrote such vectors, used to fail reliably. It now takes minutes to reach 130, so it starts from an overfilled server instead.
 
 **What a review found.** The lower marks brought [H3](bug-H3-full-memory.md) back: a server that e9ff9b4 had filled to 70% was over its
 mark, and so refused every upsert for good, even at a constant count. Up to the old mark (`exhausted_at_bytes`), a full server now takes an
@@ -56,10 +80,24 @@ it refused, and peaked at 113 MiB. It saved all of 66,500 overwrites and peaked 
 clusters, it peaked at 129 and fell back to 121. Each load lasted only 40 s, on a busy host. The test fails if no server takes overwrites.
 
 **Tests.** `a_server_that_is_over_its_mark_takes_overwrites_and_deletes_but_no_new_ids`,
-`known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory` for the peak at 4,096 dimensions,
-`a_small_server_keeps_back_the_memory_that_its_work_needs`, which checks the mark and not a peak, and
-`known_issue_h13_upserts_keep_a_small_server_within_its_memory` for 64 MiB. The limit on linking has no test.
+`upserts_wait_for_a_slow_checkpoint_and_the_log_is_not_read_back_meanwhile`, `a_small_server_reads_only_part_of_a_slab_to_reassign_and_misses_no_vector`,
+`a_merge_clones_only_a_graph_of_many_vertices_and_lets_go_of_it_before_it_writes`,
+`known_issue_h13_upserts_keep_a_small_server_within_its_memory` for 64 MiB, and
+`known_issue_h13_overwrites_of_long_vectors_keep_an_overfilled_server_within_its_memory` for one that an older build filled. `a_small_server_keeps_back_the_memory_that_its_work_needs`,
+`a_server_keeps_back_more_memory_for_the_work_on_long_vectors` and `search_threads_share_an_arena_only_if_there_is_no_memory_for_more` check
+the settings, and not a peak. The limit on linking and the fold's copies have no test.
 
-**Cost.** The capacity in the table. A server that is over the new mark refuses new ids after the upgrade. Linking may be
-slower with less than 1.5 MiB of memory for each dimension, which was not measured.
-Measured for [the later fixes together](../docs/benchmarks.md#the-later-fixes), not for this one alone: **servers of 256 MiB answer 46% fewer searches flat out**, probably because of the one arena.
+**Cost.** The capacity in the table, for imports too. A server that is over the new mark refuses new ids after the upgrade, and so may one that an import or a
+rebuild has filled with long vectors. A nearly full server takes upserts only as fast as it saves them. Linking and reassigning may be slower on a small
+server. Neither was measured.
+
+The first fix gave all threads one arena below 384 MiB, and [servers of 256 MiB answered 46% fewer searches](../docs/benchmarks.md#the-later-fixes). The same
+three servers, of ten threads each, were run flat out three times with each setting. The host held back CPU in the first run of each.
+
+| Arenas | Searches a second | CPU a search, µs | Peak, MiB |
+|---|---|---|---|
+| One | 21,738, 28,516, 30,615 | 625, 615, 611 | 144 |
+| One for each search thread, as now | 30,236, 47,481, 48,072 | 436, 375, 368 | 145 |
+| glibc set as on a large server | 31,996, 49,795, 53,553 | 396, 342, 326 | 155 |
+
+So about a tenth is still lost at 256 MiB. A server of 128 MiB keeps its one arena, since four took about 10 MiB more under writes of long vectors.

@@ -22,7 +22,9 @@ It then loses any good edge that it has made to a reused slot meanwhile, and lin
 `slots_level_off_while_a_partition_is_lost_and_no_edge_dangles_after_it_returns`, and
 `a_packed_slab_takes_memory_only_for_its_vertices_and_scores_them_as_before`. The graph's property test also packs.
 One script that first showed the bug imported 63 MiB into servers of 64 MiB, which [H8](bug-H8-imports-and-creates-ignore-memory.md)'s fix
-refuses, and rightly: that server would take about 95 MiB. It passed before that fix, and a copy that restarts the servers with less memory after the import passes since.
+refuses. The estimate is not too pessimistic. Each of the three servers holds all 112,000 rows, and an idle one takes 22 to 26 MiB beside them. With
+e9ff9b4, which admits the import, they peaked at 108 to 267 MiB and came to rest at 104 to 109, of which 85 to 90 were not the program's pages. The script
+passed before that fix, and a copy that restarts the servers with less memory after the import passes since.
 
 **Cost.** Format 4: two commands, a field of a partition's state, and a kind of entry in the graph's journal. Nothing is packed or excused
 before the upgrade is finalized. Reading a row costs a branch, and in a packed slab one more lookup. Scanning a packed slab first copies

@@ -22,11 +22,13 @@ lost, so that its logs and its metadata had caught up unevenly. None was left wa
 the other disks were lost. The partitions waited for ever, as above. With only that mended, gets of vectors in the new cells still failed, and full replies missed those vectors.
 
 **Fix.** The generation's router is gone, so the collection cannot go on, but it can be exported.
-- A revived partition does not resume while its own log or another has a later generation than the layout. After 10 s of that it is sealed (`custodian.rs`).
+- A revived partition does not resume while its own log or another has a later generation than the layout. It is sealed once a revived metadata, which has a leader, has lacked that generation for 40 rounds of questions, or 10 s (`custodian.rs`).
 - A get whose vector is in a cell that the layout lacks asks every partition, from its second attempt on (`gateway/item.rs`).
 - Such a partition reports its vectors as misplaced, and no search counts it as looked through. So searches are partial, and name it.
 
 **Test.** `a_collection_can_be_read_in_full_if_a_log_has_a_generation_that_the_metadata_has_lost` failed without each of the three. Of 400 seeds, 36 lost a generation, and all passed.
 
-**Cost.** No format changes. Such a get takes half a second more. Every search of the collection is partial until it has been exported and imported. A revived partition whose leader
-cannot get the layout for 10 s seals its collection, although the metadata may only have been out of reach.
+**Cost.** No format changes. Such a get takes half a second more. Every search of the collection is partial until it has been exported and imported.
+
+**Trying to break it.** At first any 10 s without the layout sealed the collection. So a sound one could be sealed by a pause, by a router that was slow to arrive, or by a
+metadata that was only out of reach. The test is `only_a_generation_that_a_revived_metadata_keeps_lacking_seals_a_partition`.

@@ -14,6 +14,9 @@ pub struct Topology {
     pub partitions: BTreeMap<PartitionId, KnownPlacement>,
     /// Each collection's generation in the metadata, whose layout this server may still be loading.
     pub generations: BTreeMap<CollectionId, u32>,
+    /// The metadata has been revived and has a leader, and no peer is known to have a newer copy. So a
+    /// generation that it lacks is lost, and not on its way.
+    pub may_have_lost_generations: bool,
     /// The servers that are up, including this one.
     pub up: BTreeSet<ServerId>,
     /// The servers that are up but shutting down, and are finishing the requests that they have
@@ -97,6 +100,10 @@ impl TopologyCache {
 
     pub fn generation(&self, collection: CollectionId) -> u32 {
         self.topology.generations.get(&collection).copied().unwrap_or(0)
+    }
+
+    pub fn seems_to_have_lost(&self, collection: CollectionId, generation: u32) -> bool {
+        self.topology.may_have_lost_generations && generation > self.generation(collection)
     }
 
     pub fn is_up(&self, server: ServerId) -> bool {

@@ -266,7 +266,7 @@ impl Member {
         let is_news = std::mem::replace(&mut self.seen_versions, versions) != versions;
         if std::mem::take(&mut cx.is_stale) || is_news {
             self.published.update_view(cx, &self.long_vectors);
-            publish::update_topology(cx);
+            publish::update_topology(cx, &self.gossip);
         } else {
             self.published.update_loads(cx);
         }
@@ -329,7 +329,7 @@ impl Member {
         self.upgrade.finalize_when_due(cx, &mut self.changes);
         self.usage.report(cx, &mut self.changes, usage);
         // A group's voters can change without any change in the heartbeats.
-        publish::update_topology(cx);
+        publish::update_topology(cx, &self.gossip);
     }
 
     /// Starts to act on a version of the metadata.

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_replica::Topology;
 use trellis_search::{CollectionView, RoutingLayout, ServingReplicas, View};
@@ -12,6 +13,7 @@ use trellis_types::{Metric, PartitionId, ServerId};
 
 use super::MemberContext;
 use super::collections::Open;
+use super::gossip::Gossip;
 use super::long_vectors::LongVectorLists;
 use super::sizes::takes_overwrites;
 use crate::{ApiView, Output};
@@ -81,7 +83,7 @@ impl Published {
     }
 }
 
-pub fn update_topology(cx: &mut MemberContext) {
+pub fn update_topology(cx: &mut MemberContext, gossip: &Gossip) {
     let voters = |id| {
         // A replica with no lease may still be catching up, so its list of voters may be stale.
         let status = cx.groups.status(id).filter(|_| cx.groups.holds_lease(cx.me, id))?;
@@ -97,6 +99,9 @@ pub fn update_topology(cx: &mut MemberContext) {
         .filter_map(|(&id, collection)| Some((id, collection.layout.as_ref()?.version.generation)));
     cx.partitions.set_topology(Topology {
         generations: generations.collect(),
+        may_have_lost_generations: cx.metadata.revivals() > 0
+            && cx.has_leader(METADATA_GROUP)
+            && gossip.is_current(cx),
         partitions: cx.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
         up: up().collect(),
         leaving: cx.liveness.leaving().collect(),

@@ -26,9 +26,9 @@ use crate::state::{PartitionCommand, PartitionState, Position, Seal};
 /// How often a question to another partition is repeated until it is answered.
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
-/// How long the layout may take to reach a generation that some log has. After that the metadata is
-/// taken to have lost it in a revival of its own.
-const AWAIT_GENERATION: Duration = Duration::from_secs(10);
+/// For how many rounds of questions a revived metadata must lack a generation that some log has, to be
+/// taken to have lost it. A pause of this server counts as one.
+const AWAIT_GENERATION_ROUNDS: u32 = 40;
 
 /// A message between the leaders of two partitions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,8 +66,10 @@ pub(crate) struct Custodian {
     revivals: u32,
     /// The partitions that have acted on nothing that this one lacks.
     agreed: BTreeSet<PartitionId>,
-    /// The latest generation that any log is known to have, and since when.
-    latest_generation: (u32, Moment),
+    /// The latest generation that any log is known to have.
+    latest_generation: u32,
+    /// For how many rounds in a row the metadata has seemed to have lost it.
+    lacking_rounds: u32,
     /// Whether it has been proposed to resume or to seal.
     has_decided: bool,
     is_sealing: bool,
@@ -86,7 +88,8 @@ impl Custodian {
             proposals: Proposals::default(),
             revivals,
             agreed: BTreeSet::new(),
-            latest_generation: (0, cx.now),
+            latest_generation: 0,
+            lacking_rounds: 0,
             has_decided: false,
             is_sealing: false,
             ask_at: Moment::ZERO,
@@ -119,7 +122,7 @@ impl Custodian {
             RevivalMessage::Compared { position, .. }
                 if position.layout_version.generation > state.layout.version.generation =>
             {
-                self.hear_of_generation(position.layout_version.generation, cx.now)
+                self.hear_of_generation(position.layout_version.generation)
             }
             RevivalMessage::Compared { revivals, .. } if revivals != self.revivals => {}
             RevivalMessage::Compared { position, .. }
@@ -192,10 +195,13 @@ impl Custodian {
         let (partition, revivals) = (state.partition, self.revivals);
         let is_awaited = |other: &_| *other != partition && !self.agreed.contains(other);
         let awaited: Vec<_> = state.layout.partitions.iter().copied().filter(is_awaited).collect();
-        self.hear_of_generation(state.layout_version().generation, cx.now);
-        let (generation, since) = self.latest_generation;
+        self.hear_of_generation(state.layout_version().generation);
+        let generation = self.latest_generation;
         let lacks_generation = generation > state.layout.version.generation;
-        let is_generation_lost = lacks_generation && cx.now - since >= AWAIT_GENERATION;
+        let seems_lost =
+            lacks_generation && cx.topology.seems_to_have_lost(state.layout.collection, generation);
+        self.lacking_rounds = if seems_lost { self.lacking_rounds + u32::from(may_ask) } else { 0 };
+        let is_generation_lost = self.lacking_rounds >= AWAIT_GENERATION_ROUNDS;
         if self.is_lost() || state.is_behind_layout() || is_generation_lost {
             self.seal(state);
         } else if awaited.is_empty() && !lacks_generation {
@@ -217,9 +223,9 @@ impl Custodian {
         }
     }
 
-    fn hear_of_generation(&mut self, generation: u32, now: Moment) {
-        if generation > self.latest_generation.0 {
-            self.latest_generation = (generation, now);
+    fn hear_of_generation(&mut self, generation: u32) {
+        if generation > self.latest_generation {
+            (self.latest_generation, self.lacking_rounds) = (generation, 0);
         }
     }
 
@@ -235,5 +241,46 @@ impl Custodian {
 
     fn is_lost(&self) -> bool {
         self.revivals == Refounded::FROM_NOTHING
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use trellis_store::NoGate;
+    use trellis_types::ServerId;
+
+    use super::*;
+    use crate::Topology;
+
+    /// Whether a partition is sealed after another has reported a generation that its layout lacks.
+    fn is_sealed_after(rounds: u32, each: Duration, is_revived: bool, in_metadata: u32) -> bool {
+        let (state, other) = (PartitionState::empty(PartitionId(1)), PartitionId(2));
+        let cx = &mut WriteContext::new(ServerId(1), 1, Arc::new(NoGate));
+        let topology = Topology {
+            generations: [(state.layout.collection, in_metadata)].into(),
+            may_have_lost_generations: is_revived,
+            ..Topology::default()
+        };
+        cx.topology.set_topology(topology, Moment::ZERO);
+        let mut custodian = Custodian::new(cx, 1);
+        let mut position = state.position_with(other);
+        position.layout_version.generation = 1;
+        let compared = RevivalMessage::Compared { revivals: 1, position };
+        custodian.handle_message(cx, &state, other, compared);
+        for _ in 0..rounds {
+            cx.now = cx.now + each;
+            custodian.compare(cx, &state, true);
+        }
+        custodian.is_sealing
+    }
+
+    #[test]
+    fn only_a_generation_that_a_revived_metadata_keeps_lacking_seals_a_partition() {
+        assert!(is_sealed_after(100, ASK_EVERY, true, 0));
+        assert!(!is_sealed_after(100, ASK_EVERY, false, 0), "the metadata is out of reach");
+        assert!(!is_sealed_after(100, ASK_EVERY, true, 1), "the router is slow to arrive");
+        assert!(!is_sealed_after(1, Duration::from_secs(60), true, 0), "the server was paused");
     }
 }

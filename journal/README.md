@@ -102,6 +102,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-L14-no-survivor.md](bug-L14-no-survivor.md): a group with no surviving replica could not be revived.
 - [bug-L15-matching-counts.md](bug-L15-matching-counts.md): a revived partition took another history for its own.
 - [bug-L16-unsettled-entry.md](bug-L16-unsettled-entry.md): a rollback could undo a write that a search had seen, if it was never acknowledged.
+- [bug-L17-abandoned-changes.md](bug-L17-abandoned-changes.md): changes that were never committed outbid the newest copy of the metadata at a revival.
 - [bug-W1-unsettled-outbox.md](bug-W1-unsettled-outbox.md): outbox messages left before their entry had settled.
 - [bug-W2-large-coordinates.md](bug-W2-large-coordinates.md): a large coordinate, or only tiny ones, hid saved vectors.
 - [bug-W3-deadline.md](bug-W3-deadline.md): hard searches missed the default deadline (open).

@@ -82,7 +82,7 @@ The tests are in `node/tests/scenarios/lone_disks.rs`. A client cannot stop such
 
 **If it admits new servers** before the others return, it is no longer lone, and gives out ids that they have used. They used to adopt its metadata if that had
 the higher version, with whatever it had created and dropped, and their own cluster never came back. Between two revivals no id is given out twice. So a server now refuses a version in which a counter of ids has gone back,
-or an id has another meaning, and ignores its sender until that restarts (`Metadata::cannot_lead_to`). The test is `a_lone_disk_that_has_admitted_new_servers_deletes_no_collection_…`.
+or an id has another meaning, and ignores its sender until that restarts or the metadata is revived (`Metadata::cannot_lead_to`). The test is `a_lone_disk_that_has_admitted_new_servers_deletes_no_collection_…`.
 
 Each version that a server fetches is compared with the last, which was not timed. Two things are left.
 - If the fork has admitted as many servers, and has used and dropped every later id, or given it the same name, its metadata passes.

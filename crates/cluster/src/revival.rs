@@ -31,6 +31,18 @@ pub struct Resumption {
     pub has_heard_all: bool,
 }
 
+impl Resumption {
+    /// A survivor's log may end in commands that were never committed, and that the revival has `applied`
+    /// all the same. If those contradict the newest `copy`, it is given a version that outbids them.
+    pub fn new(revivals: u32, applied: &Metadata, copy: &Metadata, has_heard_all: bool) -> Self {
+        let mut newest = copy.clone();
+        if copy.cannot_lead_to(applied) {
+            newest.version = copy.version.max(applied.version + 1);
+        }
+        Self { revivals, newest: Arc::new(newest), has_heard_all }
+    }
+}
+
 impl Metadata {
     /// Whether this version is from after the group's revival with this number.
     pub fn follows_revival(&self, revivals: u32) -> bool {
@@ -39,7 +51,11 @@ impl Metadata {
 
     /// How many revivals this version is from after.
     pub fn revivals(&self) -> u32 {
-        (self.version >> CHANGE_BITS) as u32
+        Self::revivals_before(self.version)
+    }
+
+    pub fn revivals_before(version: u64) -> u32 {
+        (version >> CHANGE_BITS) as u32
     }
 
     /// Whether a `later` version is known not to descend from this one. Between two revivals, no id is

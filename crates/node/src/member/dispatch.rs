@@ -92,7 +92,8 @@ impl Member {
             return self.strangers.handle_messages(&mut self.cx, header);
         }
         let from = header.from;
-        if self.gossip.shuns(header, self.cx.now)
+        // The survivors of a revival need each other to settle on one history.
+        if !self.metadata_voter.is_resuming(&self.cx) && self.gossip.shuns(header, self.cx.now)
             || !self.addresses.screen(&mut self.cx, header)
             || self.stop_if_outdated(header.format)
         {
@@ -306,7 +307,10 @@ impl Member {
     }
 
     pub(super) fn offer_applied_metadata(&mut self) {
-        if let Some(metadata) = self.metadata_voter.metadata() {
+        if let Some(metadata) = self.metadata_voter.metadata()
+            && !self.metadata_voter.is_resuming(&self.cx)
+            && !self.gossip.is_of_another_history(&metadata)
+        {
             self.offer_metadata(metadata);
         }
     }

@@ -4,7 +4,8 @@
 //! knows all that it acted on, and can serve with no help from the metadata's group.
 //!
 //! A [lone disk](super::lone_disk) that admits new servers begins another history. To adopt its metadata
-//! would delete the collections that it lacks, so a server that offers such a version is *shunned*.
+//! would delete the collections that it lacks, so a server that offers such a version is *shunned*. That ends
+//! when either side hears of a revival, which settles on one history.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -91,7 +92,8 @@ impl Gossip {
 
     /// Whether to ignore an envelope.
     pub fn shuns(&mut self, header: &Header, now: Moment) -> bool {
-        let is_shunned = self.shunned.get(&header.from) == Some(&header.boot_id);
+        let is_shunned = self.shunned.get(&header.from) == Some(&header.boot_id)
+            && Metadata::revivals_before(header.metadata_version) == self.newest.revivals();
         if is_shunned && now >= self.complain_at {
             self.complain_at = now + COMPLAIN_EVERY;
             tracing::error!(
@@ -106,6 +108,9 @@ impl Gossip {
     /// Saves a version that [is news](Self::is_news).
     pub fn accept(&mut self, cx: &mut MemberContext, metadata: Arc<Metadata>) {
         self.ask_at = cx.now + pause_after_copy(metadata.servers.len());
+        if metadata.revivals() > self.newest.revivals() {
+            self.shunned.clear();
+        }
         self.newest = metadata;
         self.save(cx);
     }

@@ -143,9 +143,13 @@ impl MetadataVoter {
                      given up; see \"When a lost disk turns up\" in docs/operations.md"
                 );
             }
-        } else if revivals > 0 && (has_heard_all || is_overdue) {
-            let resumption = Resumption { revivals, newest: cx.metadata.clone(), has_heard_all };
-            changes.propose_unasked(cx, MetadataCommand::Resume(resumption));
+        } else if revivals > 0 {
+            // A leader with a lease has applied all of the log that it took over.
+            let applied = self.metadata().filter(|_| cx.groups.holds_lease(cx.me, METADATA_GROUP));
+            if let Some(applied) = applied.filter(|_| has_heard_all || is_overdue) {
+                let resumption = Resumption::new(revivals, &applied, &cx.metadata, has_heard_all);
+                changes.propose_unasked(cx, MetadataCommand::Resume(resumption));
+            }
         } else if is_overdue {
             self.behind_since = None;
             tracing::error!(
@@ -153,6 +157,12 @@ impl MetadataVoter {
                  change, because the cluster's format is too old to bring them back"
             );
         }
+    }
+
+    /// Whether the group has been revived, and has yet to settle which version it goes on from.
+    pub fn is_resuming(&self, cx: &MemberContext) -> bool {
+        let applied = self.registry.as_ref().map(Registry::metadata);
+        applied.is_some_and(|applied| !applied.follows_revival(cx.groups.revivals(METADATA_GROUP)))
     }
 
     fn is_behind(&self, cx: &MemberContext) -> bool {

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use trellis_cluster::Settings;
-use trellis_node::{Config, Failure, Refusal, Reply, Request, WriteOutcome};
+use trellis_cluster::{METADATA_GROUP, MetadataCommand, Settings};
+use trellis_node::{Config, Failure, Input, Refusal, Reply, Request, RequestId, WriteOutcome};
 use trellis_store::{Disk, MemoryDisk};
-use trellis_types::CollectionId;
 use trellis_types::format::FormatVersion;
+use trellis_types::{CollectionId, ServerId};
 
 use crate::cluster::{Cluster, config, settings, upsert};
 
@@ -99,6 +99,73 @@ fn a_newer_copy_that_turns_up_after_a_revival_undoes_nothing_and_shares_no_id() 
     cluster.run_for(5);
     for address in ["a", "d", "f"] {
         assert_eq!(names(&cluster, address), ["new"]);
+    }
+}
+
+/// The leader `a` is cut off, and its log ends in changes that are never committed. `b` is down. The other voters
+/// create `later`, which only `f` hears of, and lose their disks. Returns the disk of `b` too.
+fn depose_and_lose(abandoned: Vec<Request>, later: &[&str]) -> (Cluster, Arc<MemoryDisk>) {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    cluster.run_for(5);
+    let laggard = cluster.kill("b");
+    cluster.run_for(2);
+    let leader = cluster.hosts["a"].node.inspect().unwrap().0.leader(METADATA_GROUP);
+    assert_eq!(leader, cluster.metadata("a").server_at("a"));
+    cluster.cuts = ["c", "d", "e", "f"].iter().flat_map(|&to| [("a", to), (to, "a")]).collect();
+    for (id, request) in (1 << 32..).zip(abandoned) {
+        cluster.give("a", Input::Request(RequestId(id), request));
+    }
+    cluster.run_for(15);
+    later.iter().for_each(|name| _ = create(&mut cluster, "f", name));
+    cluster.run_for(2);
+    ["c", "d", "e"].iter().for_each(|address| drop(cluster.kill(address)));
+    cluster.cuts.clear();
+    (cluster, laggard)
+}
+
+/// Returns the collections on which all agree, once one more has been created.
+fn agreed_names(cluster: &mut Cluster) -> Vec<String> {
+    cluster.run_for(20);
+    create(cluster, "f", "new");
+    cluster.run_for(2);
+    for address in ["a", "b", "c", "f"] {
+        assert_eq!(names(cluster, address), names(cluster, "f"));
+        let warnings = cluster.warnings(address);
+        assert!(!warnings.iter().any(|warning| warning.contains("is down")), "{warnings:?}");
+    }
+    names(cluster, "f")
+}
+
+#[test]
+fn changes_that_were_never_committed_do_not_outbid_a_copy_at_a_revival() {
+    for (changes, b_survives) in [(1, false), (5, false), (1, true), (5, true)] {
+        let change = |_| Request::Change(MetadataCommand::HoldFormat(false));
+        let (mut cluster, laggard) = depose_and_lose((0..changes).map(change).collect(), &["kept"]);
+        start_reviving(&mut cluster, "b", "f", if b_survives { laggard } else { Arc::default() });
+        ["c", "d", "e"].iter().for_each(|at| start_reviving(&mut cluster, at, "f", Arc::default()));
+        restart_reviving(&mut cluster, "a");
+        assert_eq!(agreed_names(&mut cluster), ["kept", "new"]);
+    }
+}
+
+#[test]
+fn a_server_whose_copy_contradicts_a_revived_log_is_not_ignored_whenever_it_returns() {
+    for (seconds, b_survives) in (0..8).flat_map(|seconds| [(seconds, false), (seconds, true)]) {
+        let abandoned = Request::Create(Settings { name: "abandoned".into(), ..settings() });
+        let (mut cluster, laggard) = depose_and_lose(vec![abandoned], &["one", "two", "three"]);
+        let late = cluster.kill("f");
+        let mut disks = empty_disks(5);
+        disks[0] = cluster.kill("a");
+        if b_survives {
+            disks[1] = laggard;
+        }
+        for (at, disk) in ["a", "b", "c", "d", "e"].into_iter().zip(disks) {
+            let without_witnesses = [ServerId(5)].into();
+            cluster.start(at, Config { revive: true, without_witnesses, ..config(at) }, disk);
+        }
+        cluster.run_for(seconds);
+        cluster.start("f", config("f"), late);
+        agreed_names(&mut cluster);
     }
 }
 

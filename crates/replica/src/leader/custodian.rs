@@ -270,7 +270,7 @@ mod tests {
         let compared = RevivalMessage::Compared { revivals: 1, position };
         custodian.handle_message(cx, &state, other, compared);
         for _ in 0..rounds {
-            cx.now = cx.now + each;
+            cx.now += each;
             custodian.compare(cx, &state, true);
         }
         custodian.is_sealing

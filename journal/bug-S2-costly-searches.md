@@ -23,6 +23,6 @@ The room for long shortlists belongs to the thread, and is not charged to a requ
 `crates/search/tests/searches/deadlines.rs`, and `a_block_that_two_want_is_read_as_soon_as_the_more_urgent_wants_it`.
 
 ## Cost
-A zero query against over 100,000 unit vectors is partial at any usual deadline, though any ten of them are a right answer. A search that
+A zero query against over 100,000 vectors of [nearly equal lengths](bug-W3-deadline.md#the-zero-query) is partial at any usual deadline. A search that
 reads over 256 records, as many do at k = 100, waits longer on a busy disk. A long visit sends one small message for each slice. That is an
 existing message, which an older build ignores, so no format has changed. The effect on throughput was not measured.

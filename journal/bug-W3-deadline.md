@@ -18,9 +18,9 @@ the true misses. So margins now go as work grows (`budget.rs`). The model was no
 | 400 to 2,000 in the whole search | The margin shrinks to a factor of 2.5, and a sixth of the yield becomes a floor. A search for one result comes to be judged as one for ten. A walk that has the results to itself gets more of the allowance. |
 | 1,500 to 5,000 in one walk | A low yield may overrule the model by up to four times. |
 | 30% of the deadline gone | Work counts twice. |
-| 45% gone | A costly walk may use the whole allowance. |
+| 45% gone | A costly walk may use the whole allowance, unless it is for under ten results. |
 
-A walk that could stop scans the rest of its server only if that takes under 1,000 steps, and any walk only if there is time.
+A walk that could stop scans the rest of its server only if that takes under 1,000 steps, and any walk only if there is time. More on that is [below](#where-the-work-went).
 
 **A walk whose time was up was dropped.** A costly search now keeps up to a fifth of its deadline to read and reply, ends its walk then, and
 is partial unless the rule was satisfied. Slices count long codes and copies at their cost, so that they stay short.
@@ -114,19 +114,72 @@ hand-off, which is new in format 4. A first holder that is too late still gives 
 one set, under its own ticket, which goes when it ends. With every hand-off made to send its hits, 150 seeds of the simulator gave 550 such replies, and passed.
 `an_earlier_holders_hits_are_the_searchs_own_and_are_sent_only_in_format_4` checks the distances among other searches, and that no older server is sent the message.
 
-**Still open**, by the last row of the first table in this section, which came before these changes:
+## Where the work went
+Five kinds still took 8 to 15 ms of CPU, and up to 50, for a recall of 0.99 or more. A fixed beam reaches 0.96 on three of them in 2 or 3 ms, on
+`word-sums-with-copies` in 8, and on `attention-keys` not even with a width of 1,024. Reads and hand-offs were a small part. Scans were most of it.
 
-| Case, kind | k | Recall | Partial, and errors, in 500 |
-|---|---|---|---|
-| `music-shingles`, speech | 10 | 0.923 | 70, 35 |
-| ... | 1 | 0.948 | 40, 24 |
-| `attention-keys`, earlier | 10 | 0.983 | 46, 3 |
-| `word-sums-with-copies` | 10 | 0.956 | 21, 9 |
-| `mixed-spreads`, wide | 10 | 0.985 | 18, 5 |
-| `edited-sentences`, two topics | 10 | 0.995 | 2, 2 |
-| `log-lines`, keywords | 1 | 0.946 | 3, 1 |
+- **Each holder scanned all of its server**, although an earlier one had scanned other replicas of the same partitions. So a search of 500,000 rows scanned 800,000
+  codes. The baton now lists the partitions that have been scanned, in a form that older builds ignore.
+- **A walk earned that scan by first walking for as long.** It now scans as soon as the rest of its walk is expected to take longer (`work_to_come`). For the same
+  reason, a walk that has almost reached its target no longer begins a scan of over 1,000 steps.
+- **It expanded its whole beam after each cell of that scan.** It now expands only the best vertices, once, for the sake of the gain rule.
+- **Shadow searches ran between its slices.** Background work now gives way to a suspended walk, as it does to a queued one.
+- **It counted as one search in its thread's backlog**, so others queued behind it while replicas were idle. It now counts by its work.
 
-- Such searches take 15 to 40 ms of CPU on a busy host, and four were sent at once to servers of one thread. Given time, most score 0.998, so the rule
-  still aims too high for them. But `log-lines` misses in full replies, so the margins cannot simply be cut. That needs a new fit, which was not tried.
-- A zero query is partial because only a read can show that a vector is no shorter than the rest. Taking a few hundred ties as proof would hide
-  a shorter one in a full reply (`known_issue_w3_a_query_that_is_equally_far_from_all_vectors_is_answered_in_full`).
+In one process, on five servers, at k = 10:
+
+| Kind | Steps and codes before | Recall | After | Recall |
+|---|---|---|---|---|
+| `music-shingles`, speech | 1,280 and 283,000 | 0.998 | 390 and 202,000 | 0.998 |
+| `attention-keys`, earlier | 2,740 and 801,000 | 0.999 | 940 and 518,000 | 0.998 |
+| `word-sums-with-copies`, ordinary | 1,570 and 389,000 | 0.993 | 1,360 and 230,000 | 0.992 |
+| `mixed-spreads`, wide | 1,060 and 264,000 | 0.999 | 490 and 195,000 | 0.998 |
+| `edited-sentences`, two-topics | 700 and 167,000 | 1.000 | 460 and 123,000 | 1.000 |
+| `log-lines`, keywords | 820 and 146,000 | 0.999 | 190 and 125,000 | 0.999 |
+
+We compared 444 rows of 37 cases with 300 queries each, among them all of the set `unseen`. The worst recall went from 0.977 to 0.977, and the mean from
+0.9984 to 0.9983. Mean steps fell from 339 to 227, and codes from 93,000 to 66,000. The stand-in was not run.
+
+**`log-lines` at k = 1** scored 0.946 because its searches were late, and so gave up their margins. Its groups are islands, of which a walk's yield says nothing.
+Such a walk now scans before it is late, and a search for under ten results never takes the whole allowance. On real servers it scored 0.999.
+
+**What did not work.** Prefetching whole rows, scanning packed slabs in place, and keeping hopeless codes out of the pool changed no time that we could measure.
+Lower thresholds for thrift did not make `music-shingles` cheaper, since the model's mean is itself too high there, and they took `word-sums-with-copies` to 0.958.
+Sending a new search elsewhere when it met other long walks gained nothing clear. The model was not fitted again.
+
+Tests: `a_holder_does_not_scan_what_an_earlier_one_has`, `a_walk_that_is_far_from_its_target_scans_its_server_early`,
+`a_late_search_for_one_result_gets_no_more_of_the_allowance` and `a_costly_walk_keeps_other_work_away_from_its_thread`. The last checks what the engine tells
+its host. That the host then holds background work back has no test.
+
+## The zero query
+Only a read can show that a vector is no shorter than the rest, and taking a few hundred ties as proof would hide a shorter one in a full reply. So a replica whose
+`f32` vectors are all equally long keeps the least length, in RAM (`store/src/records/lengths.rs`). A search that sifts skips the replica if that length
+leaves no room for a better hit. In `unit-rows` a zero query now reads 36 records, where it read 130,000.
+
+The cost is that such a replica reads its vectors when it is loaded, if they take up to 32 MiB. Any other of that size under `l2` reads 256 KiB. No format has changed. Tests:
+`a_query_that_is_equally_far_from_all_vectors_is_answered_in_full` and `a_slightly_shorter_vector_among_unit_vectors_is_found`. The tests that need a costly
+search now use lengths that differ by up to 0.016%.
+
+## What is left
+On five real servers of one thread, with four searches at once and five such clusters on the host. These are partial replies and errors among 1,500 searches, in each of
+several runs. The first of each under *Before* began with a cold cache, and no other did. They are from before the last changes to the choice of a scan, which made
+a walk slower to begin a long one. `attention-keys` takes more steps for that.
+
+| Case, kind | Before | With the new scans | And background work giving way | And the backlog | Least recall in the last |
+|---|---|---|---|---|---|
+| `music-shingles`, speech | 151, 111 | 16, 16, 6 | 10, 4, 1 | 6, 2 | 0.999 |
+| `attention-keys` | 112, 44 | 6, 3, 1 | 1, 1, 0 | 0, 0 | 0.999 |
+| `word-sums-with-copies` | 84, 12 | 7, 14, 6 | 7, 1, 6 | 8, 3 | 0.988 |
+| `mixed-spreads`, wide | 74, 4 | 1, 6, 0 | 0, 5, 1 | 2, 5, 1, 1 | 0.999 |
+| `edited-sentences` | 23, 0 | 0, 0, 0 | 0, 0, 0 | | |
+| `log-lines`, keywords | | | | 1, 0, 0, 0 | 0.992 |
+
+The last column of counts is from another sitting, with two weights for the backlog, of which ours lies between. Its earlier runs are left out. They had up to 2% cut short
+with a warm cache, and every variant improved as the sitting went on. So the backlog's gain is not proven. With two
+searches at once, 1 of 7,500 was partial.
+
+- The costliest kinds still scan a whole collection of a few hundred thousand rows, and four of them can queue at one thread. Stopping sooner needs a new fit.
+- **A cold cache is far worse.** Of the first 200 searches after an import, 16% to 44% were cut short, as they were before these changes. That ended when the caches
+  had been preloaded. All 25 servers shared one disk, so the preloading probably held up the searches' reads. We did not test that.
+- A zero query is still partial if the lengths differ by over a millionth but too little for codes to tell, if a replica is too large to measure, or with over 1,024 cells
+  (`known_issue_w3_a_query_that_is_almost_equally_far_from_all_vectors_is_answered_in_full`). A length for each record would take a new format.

@@ -85,6 +85,7 @@ under 0.95, the worst 0.70. There were three remedies:
 
 - **Scan the rest.** Once a walk has taken as long as it would take to scan all that is left on its server, it scans that. This is the ski-rental rule: it at most
   doubles the time, and leaves nothing to estimate. By itself it took the audit's case from 0.85 to 0.93. It does nothing for a large collection.
+  It now [looks ahead](bug-W3-deadline.md#where-the-work-went).
 - **Fit again.** Five rounds left 6 kinds under 0.95. One of them did not move at all, however much its misses were made to count.
 - **Believe the model about hand-offs.** In those searches it said that all results were elsewhere, but it could raise the formula's gains only a thousandfold, and
   they were 10⁻¹⁰. With no such limit the baton tries the near cells in turn. That mended the worst kinds, and cost queries between the stand-in's clusters

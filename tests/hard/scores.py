@@ -95,8 +95,7 @@ class Score:
     def deadline_misses(self):
         """As `misses`, for the targets that only an idle host can meet."""
         cut_short = [outcome.is_partial or outcome.trace is None for outcome in self.outcomes]
-        # No code can rank unit rows for a zero query, so its replies are rightly partial.
-        if self.k == USUAL_K and self.kind != "zero":
+        if self.k == USUAL_K:
             return ["partial or errors"] if np.mean(cut_short) > MAX_CUT_SHORT_SHARE else []
         return ["errors"] if any(outcome.trace is None for outcome in self.outcomes) else []
 

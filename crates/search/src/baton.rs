@@ -31,6 +31,8 @@ const SECOND_HOME_SHARE: f32 = 1e-3;
 pub(crate) const MOST_NEAR_CELLS: usize = 1024;
 /// The deadline of a linking search.
 const LINKING_TIME: Duration = Duration::from_secs(1);
+/// Stands for every server in [`Baton::fruitless`]. No server has this id, so older builds ignore it.
+const ANY_SERVER: ServerId = ServerId(u32::MAX - 1);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Baton {
@@ -102,7 +104,7 @@ pub(crate) struct Baton {
     /// Servers that have lost a baton of this search, or given one up.
     pub ruled_out: Vec<ServerId>,
     /// Servers on which a visit made no progress, each with a partition for which the baton was
-    /// sent there.
+    /// sent there. The partitions that [have been scanned](Self::has_scanned) are listed here too.
     pub fruitless: Vec<(ServerId, PartitionId)>,
     /// Servers to use only when no other will do.
     pub avoid: Vec<ServerId>,
@@ -421,6 +423,18 @@ impl Baton {
         self.has_all_near_cells = false;
         self.rank_cells(layout);
         true
+    }
+
+    /// Whether a holder has scanned all of a partition, so that no other need scan its own replica.
+    /// A second try wants vertices that the first has dropped.
+    pub fn has_scanned(&self, partition: PartitionId) -> bool {
+        !self.is_second_try && self.fruitless.contains(&(ANY_SERVER, partition))
+    }
+
+    pub fn mark_scanned(&mut self, partition: PartitionId) {
+        if !self.fruitless.contains(&(ANY_SERVER, partition)) {
+            self.fruitless.push((ANY_SERVER, partition));
+        }
     }
 
     pub fn avoid_server(&mut self, server: ServerId) {

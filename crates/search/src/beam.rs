@@ -248,16 +248,18 @@ impl Beam {
         self.sightings.get(&vertex).copied().unwrap_or(0)
     }
 
-    /// Takes the best vertex within the width that has yet to be expanded, with its score.
-    pub fn take_next(&mut self) -> Option<(WalkVertex, f32)> {
+    /// Takes the best vertex that has yet to be expanded, with its score, if it is within both the
+    /// width and the first `most`.
+    pub fn take_next(&mut self, most: usize) -> Option<(WalkVertex, f32)> {
+        let width = self.width.min(most);
         while self.live.get(self.cursor).is_some_and(|candidate| candidate.expanded) {
             self.cursor += 1;
         }
-        let to_beat = self.score_at(self.width.min(self.cursor + 1));
+        let to_beat = self.score_at(width.min(self.cursor + 1));
         if self.tombstones.peek().is_some_and(|best| best.0.score() < to_beat) {
             return self.tombstones.pop().map(|best| (WalkVertex(best.0.number()), best.0.score()));
         }
-        let next = self.live.get_mut(self.cursor).filter(|_| self.cursor < self.width)?;
+        let next = self.live.get_mut(self.cursor).filter(|_| self.cursor < width)?;
         next.expanded = true;
         Some((next.here()?, next.score))
     }
@@ -273,7 +275,7 @@ mod tests {
     }
 
     fn expand_all(beam: &mut Beam) -> Vec<f32> {
-        std::iter::from_fn(|| Some(beam.take_next()?.1)).collect()
+        std::iter::from_fn(|| Some(beam.take_next(MAX_BEAM)?.1)).collect()
     }
 
     #[test]

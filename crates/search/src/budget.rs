@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use crate::baton::Baton;
+use crate::effort::FEWEST_JUDGED;
 
 /// [`Thrift::of_search`] rises from 0 to 1 between these amounts of work. An ordinary search does
 /// a quarter of the first.
@@ -29,8 +30,22 @@ const REPLY_SHARE: f32 = 0.35;
 const VISIT_SHARE: f32 = 0.7;
 /// A search is *costly* once it keeps this much time for its reply. Timers are no finer.
 const COSTLY_REPLY_RESERVE: Duration = Duration::from_millis(1);
+/// In its thread's backlog, a costly search counts as one more for each so many steps.
+const STEPS_PER_BACKLOG: f32 = 50.0;
 /// How many steps a read counts for.
 const STEPS_PER_READ: f32 = 4.0;
+
+/// A walk's work is expected to grow by the excess of its misses raised to this power, and by at
+/// most this many times itself. One that has done less than `YOUNG` often ends soon, whatever its
+/// estimate, so it is expected to double its work at most.
+const EXCESS_POWER: f32 = 0.7;
+const MOST_TIMES_MORE: f32 = 4.0;
+const YOUNG: f32 = 200.0;
+/// The estimate alone foretells no more steps than these, or than the search has taken, since by then
+/// thrift has lowered it. Beyond that it takes a yield, which foretells this many times its share
+/// of the work so far.
+const FORESEEN_STEPS: f32 = 1500.0;
+const WORK_PER_YIELD: f32 = 9.0;
 
 /// How far a search has given up each of its margins, from 0 to 1.
 #[derive(Clone, Copy, Default)]
@@ -42,6 +57,7 @@ pub(crate) struct Thrift {
     /// against the model's word.
     pub of_walk: f32,
     /// A costly search that is late lets its walk use the whole allowance, and not just a part.
+    /// One for only a few results does not, since its misses are whole replies.
     pub lateness: f32,
 }
 
@@ -51,11 +67,26 @@ pub(crate) fn slots_per_step(dim: usize) -> f32 {
     40.0 + 20_000.0 / (dim + 32) as f32
 }
 
+/// About how many more steps a walk will take, if its search has `walked` so many and it expects
+/// `excess` times the misses that it is allowed.
+pub(crate) fn work_to_come(walked: f32, excess: f32, recent_yield: f32) -> f32 {
+    let most_times = if walked < YOUNG { 1.0 } else { MOST_TIMES_MORE };
+    let by_estimate = walked * (excess.powf(EXCESS_POWER) - 1.0).min(most_times);
+    let by_yield = walked * (WORK_PER_YIELD * recent_yield).max(1.0);
+    by_estimate.min(by_yield.max(FORESEEN_STEPS))
+}
+
 impl Baton {
     /// The work of all of the search's walks so far.
     pub fn walked(&self) -> f32 {
         let trace = &self.result_set.trace;
         trace.steps as f32 + trace.scanned as f32 / slots_per_step(self.query.len())
+    }
+
+    /// How many more ordinary searches this one counts as, in the backlog of a thread on which its walk
+    /// is suspended. It is likely to go on for as long as it has taken.
+    pub fn extra_backlog(&self) -> u32 {
+        ((self.walked() - SEARCH_STEPS.0) / STEPS_PER_BACKLOG) as u32
     }
 
     /// How long so many steps take on a slow machine. That is about twice the usual time.
@@ -76,7 +107,8 @@ impl Baton {
             ((work / least).max(1.0).ln() / (most / least).ln()).min(1.0)
         };
         let of_search = rise(self.walked(), SEARCH_STEPS);
-        let lateness = if has_used(LATE_AFTER) { of_search } else { 0.0 };
+        let lateness =
+            if has_used(LATE_AFTER) && self.k >= FEWEST_JUDGED { of_search } else { 0.0 };
         Thrift { of_search, of_walk: rise(work, WALK_STEPS), lateness }
     }
 
@@ -125,5 +157,25 @@ impl Baton {
     /// The part of the reserve that is kept back from reading too.
     pub fn reply_reserve(&self) -> Duration {
         self.reserve().mul_f32(REPLY_SHARE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::effort::Effort;
+    use crate::request::EngineRequest;
+
+    #[test]
+    fn a_late_search_for_one_result_gets_no_more_of_the_allowance() {
+        let deadline = Duration::from_millis(50);
+        let lateness = |k| {
+            let request = EngineRequest::new(Default::default(), vec![0.0], k, deadline);
+            let effort = Effort::for_hits(&request, 0.95);
+            let mut baton = Baton { k, effort, lifetime: deadline * 9 / 8, ..Baton::default() };
+            baton.result_set.trace.steps = 2000;
+            baton.thrift(2000.0, deadline / 4).lateness
+        };
+        assert_eq!([lateness(1), lateness(10)], [0.0, 1.0]);
     }
 }

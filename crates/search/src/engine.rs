@@ -248,6 +248,11 @@ impl Engine {
         self.suspended.len() + self.resting.waiting.len() + self.sifting_here.len() > 0
     }
 
+    /// Whether a client waits for the next slice. Background work should then give way.
+    pub fn is_walking_for_client(&self) -> bool {
+        self.suspended.next_for_client().is_some()
+    }
+
     /// Runs one more slice of the most urgent suspended walk. `guard` is the host's guard against
     /// changes to the replicas, and `now` must have been read after it was taken. The guard is
     /// dropped before the walk's results are ranked, because that takes long if there are many.
@@ -317,9 +322,11 @@ impl Engine {
         self.queue_len = walks;
     }
 
-    /// How many searches are waiting for this thread, or for its disk.
+    /// How many searches are waiting for this thread, or for its disk. A costly one counts as many,
+    /// so that others choose another replica.
     pub fn backlog(&self) -> u32 {
-        (self.queue_len + self.suspended.len() + self.rerankings.len()) as u32
+        let costly = self.suspended.next_for_client().map_or(0, Baton::extra_backlog);
+        (self.queue_len + self.suspended.len() + self.rerankings.len()) as u32 + costly
     }
 
     /// How long a new search would wait for the thread and then for the disk.

@@ -373,6 +373,8 @@ pub(crate) fn sift(
         room,
         scanned: 0,
     };
+    // A vector is at least as far from the query as it is longer.
+    let query_length = baton.query.iter().map(|&x| f64::from(x).powi(2)).sum::<f64>().sqrt();
     let (mut at, mut has_progressed, width) = (0, false, point.len().max(64));
     while let Some(&CellToSift { cell, next_slot, is_for_own, .. }) = sifting.ready(layout).get(at)
         && !batch.is_full()
@@ -404,7 +406,10 @@ pub(crate) fn sift(
         let (number, first) = (next_slot as usize / SLAB_SLOTS, next_slot as usize % SLAB_SLOTS);
         let slabs = index.graph.slabs(cell);
         let is_large = || slabs.iter().map(|slab| slab.slots()).sum::<usize>() * width > LARGE_HOME;
-        let Some(slab) = slabs.get(number).filter(|_| !is_for_own || is_large()) else {
+        let gap = (index.records.least_length() - query_length).max(0.0);
+        let is_in_reach = gap == 0.0 || gap * gap <= f64::from(batch.to_beat);
+        let is_wanted = is_in_reach && (!is_for_own || is_large());
+        let Some(slab) = slabs.get(number).filter(|_| is_wanted) else {
             sifting.cells.remove(at);
             continue;
         };

@@ -124,6 +124,13 @@ impl Suspended {
         turn * (2 + others.count() as u32)
     }
 
+    /// The baton of the walk that would have the next slice, as it is now, if a client waits for it.
+    pub fn next_for_client(&self) -> Option<&Baton> {
+        let (_, walk) = self.walks.peek()?;
+        let baton = walk.saved.as_ref().map_or(&walk.original, |saved| &saved.baton);
+        baton.is_for_client().then_some(baton)
+    }
+
     /// Whether the next slice would be of a shadow search.
     pub fn is_shadow_next(&self) -> bool {
         self.walks.peek().is_some_and(|(_, walk)| walk.original.is_shadow)

@@ -24,7 +24,7 @@ use trellis_vector::{Scoring, prefetch};
 
 use crate::baton::{Baton, Purpose};
 use crate::beam::{Beam, Candidate, Entrant};
-use crate::budget::slots_per_step;
+use crate::budget::{slots_per_step, work_to_come};
 use crate::copies::Copies;
 use crate::effort::MAX_BEAM;
 use crate::local_graph::{LocalGraph, LocalSlab, LockedReplicas, Scratch, WalkVertex};
@@ -50,8 +50,10 @@ const GROWTH: (f32, f32) = (0.12, 1.0);
 /// A thrifty search grows by up to this share less, so as not to go far past its target.
 const THRIFTY_GROWTH: f32 = 0.7;
 /// A walk that could stop still scans all that is left on its server only if that takes no longer
-/// than this many steps.
+/// than this many steps, nor than the search has taken so far.
 const CHEAP_REST: f32 = 1000.0;
+/// A scan that fills the pool is no quicker than this, however short its codes are.
+const LONG_SCAN_SLOTS_PER_STEP: f32 = 170.0;
 /// The least and the most by which the beam's width is multiplied at once.
 const WIDENING: (f32, f32) = (1.2, 2.0);
 /// A walk spends at most this many times as long on scans of its own choice as on steps.
@@ -104,9 +106,8 @@ pub(crate) struct WalkProgress {
     shortlist: Shortlist,
     /// The last cell that [`Walk::scan_next_cell`] has scanned.
     last_scanned_cell: Option<(PartitionId, CellId)>,
-    /// Set to this server's partitions once the walk has decided to scan all of them. It does when
-    /// that would take no longer than the search has taken so far, which at most doubles its time and
-    /// leaves nothing to guess.
+    /// Set to this server's partitions once the walk has decided to scan all of them. That leaves
+    /// nothing to guess.
     scans_all: Option<Vec<PartitionId>>,
     /// This holder's steps, the slots that it has scanned, and those of them that it chose to scan
     /// instead of widening its beam.
@@ -296,6 +297,10 @@ impl<'a> Walk<'a> {
                 self.scan(slab_number);
                 self.check_slice()?;
             }
+            // Most of what one cell adds to the beam, the next cells push out again.
+            if self.progress.scans_all.is_some() && self.scan_next_cell(replicas) {
+                continue;
+            }
             self.expand_beam()?;
             if self.doubt_codes() {
                 return Ok(self.assess());
@@ -311,7 +316,8 @@ impl<'a> Walk<'a> {
             if self.scan_for_groups(&assessment.evidence, replicas) {
                 continue;
             }
-            if self.progress.scans_all.is_none() && self.should_scan_the_rest(replicas) {
+            if self.progress.scans_all.is_none() && self.should_scan_the_rest(&assessment, replicas)
+            {
                 self.progress.scans_all = Some(replicas.partitions().collect());
                 self.progress.last_scanned_cell = None;
                 continue;
@@ -377,22 +383,23 @@ impl<'a> Walk<'a> {
         assessment.missed / allowed
     }
 
-    /// Whether scanning all slots on this server that the walk has not scanned would take no longer
-    /// than the search has taken so far, here and on earlier holders, and would leave half of its
-    /// time. In a large collection the first replica alone is too large, so the others are not
-    /// locked.
-    fn should_scan_the_rest(&self, replicas: &LockedReplicas) -> bool {
+    /// Whether to scan all slots on this server that no walk has scanned. That must leave half of the
+    /// search's time, and either be cheap or take no longer than the rest of the walk would. In a
+    /// large collection the first replica alone is too large, so the others are not locked.
+    fn should_scan_the_rest(&self, assessment: &Assessment, replicas: &LockedReplicas) -> bool {
         if self.baton.effort.is_fixed {
             return false;
         }
         let in_time = self.time_left.div_duration_f32(self.baton.time_for(2.0));
-        let is_bonus = self.progress.may_stop == Some(true) && !self.baton.is_shadow;
-        let wanted = if is_bonus { CHEAP_REST } else { f32::INFINITY };
-        let steps = self.baton.walked().min(in_time).min(wanted);
-        let affordable = (steps * slots_per_step(self.local_graph.point().len())) as usize;
+        let (walked, recent_yield) = (self.baton.walked(), assessment.evidence.effort.recent_yield);
+        let to_come = work_to_come(walked, self.excess(assessment), recent_yield);
+        let per_step = slots_per_step(self.local_graph.point().len());
+        let to_come = to_come * (LONG_SCAN_SLOTS_PER_STEP / per_step).min(1.0);
+        let affordable = (walked.min(CHEAP_REST).max(to_come).min(in_time) * per_step) as usize;
         let slots = |id| replicas.get(id).expect("a leased replica").graph.counts().slots();
         let budget = affordable + self.progress.scanned;
-        replicas.partitions().map(slots).try_fold(budget, usize::checked_sub).is_some()
+        let open = replicas.partitions().filter(|&id| !self.baton.has_scanned(id));
+        open.map(slots).try_fold(budget, usize::checked_sub).is_some()
     }
 
     /// Chooses the walk's work until its next assessment. It asks the router for more cells, or
@@ -492,8 +499,13 @@ impl<'a> Walk<'a> {
     /// Expands candidates, best first, until none within the beam's width is left unexpanded.
     fn expand_beam(&mut self) -> Result<(), OutOfSlice> {
         let mut stride = Vec::with_capacity(STRIDE);
+        // After a scan of the whole server, edges only show the gain rule where else to look.
+        let most = match self.progress.scans_all {
+            Some(_) => stopping::depth_for(self.baton.judged()),
+            None => MAX_BEAM,
+        };
         loop {
-            stride.extend(std::iter::from_fn(|| self.progress.beam.take_next()).take(STRIDE));
+            stride.extend(std::iter::from_fn(|| self.progress.beam.take_next(most)).take(STRIDE));
             if stride.is_empty() {
                 return Ok(());
             }
@@ -653,6 +665,9 @@ impl<'a> Walk<'a> {
         }
         let last = self.progress.last_scanned_cell;
         for partition in replicas.partitions().filter(|&p| last.is_none_or(|last| p >= last.0)) {
+            if self.baton.has_scanned(partition) {
+                continue;
+            }
             self.mark_searched(partition);
             let cells = replicas.get(partition).expect("a leased replica").graph.cells();
             let rest = cells.into_iter().filter(|&cell| last < Some((partition, cell)));
@@ -662,6 +677,9 @@ impl<'a> Walk<'a> {
                     self.list_for_scanning(cell);
                     return true;
                 }
+            }
+            if self.progress.scans_all.is_some() {
+                self.baton.mark_scanned(partition);
             }
         }
         false

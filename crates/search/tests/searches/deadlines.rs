@@ -12,20 +12,24 @@ use trellis_types::{Address, CellId, Metric, Moment, Schema, ServerId};
 
 use crate::effort::{noise, work};
 use crate::rig::{COLLECTION, Rig, request};
-use crate::{BUILT, QUERIES, SCHEMA, ids, queries, rig_of};
+use crate::{BUILT, QUERIES, SCHEMA, ids, insert, queries, rig_of};
 
 const SERVER: ServerId = ServerId(1);
 const DEADLINE: Duration = Duration::from_millis(50);
 
-/// Unit vectors on three servers, each of which holds all. No code can rank them for a zero query.
-static UNIT: LazyLock<BuiltCollection> = LazyLock::new(|| {
+/// Vectors of nearly unit length on three servers, each of which holds all. No code can rank them
+/// for a zero query.
+static UNIT: LazyLock<BuiltCollection> =
+    LazyLock::new(|| build_for(3, SCHEMA, &unit_rows(|row| 1.0 + 1e-8 * row as f32)));
+
+fn unit_rows(length_of: impl Fn(usize) -> f32) -> Vec<f32> {
     let mut rows = noise(0..16_000);
-    for row in rows.chunks_mut(DIM) {
-        let length = row.iter().map(|x| x * x).sum::<f32>().sqrt();
+    for (at, row) in rows.chunks_mut(DIM).enumerate() {
+        let length = row.iter().map(|x| x * x).sum::<f32>().sqrt() / length_of(at);
         row.iter_mut().for_each(|x| *x /= length);
     }
-    build_for(3, SCHEMA, &rows)
-});
+    rows
+}
 
 fn build_for(servers: u32, schema: Schema, rows: &[f32]) -> BuiltCollection {
     let ids = Vec::from_iter(0..(rows.len() / schema.dim) as u64);
@@ -152,6 +156,18 @@ fn a_thread_that_was_slow_a_while_ago_cuts_no_walk_short() {
 }
 
 #[test]
+fn a_costly_walk_keeps_other_work_away_from_its_thread() {
+    let mut rig = lone_server(SCHEMA, &noise(0..16_000));
+    let wide = EngineRequest { beam: Some(10_000), ..request(&noise(20_000..20_001), 10) };
+    let ticket = rig.begin(SERVER, wide);
+    assert_eq!(rig.engine(SERVER).backlog(), 1);
+    (0..4).for_each(|_| rig.resume_walk(SERVER));
+    assert!(rig.engine(SERVER).backlog() > 10 && rig.engine(SERVER).is_walking_for_client());
+    rig.finish(SERVER, ticket).unwrap();
+    assert!(rig.engine(SERVER).backlog() == 0 && !rig.engine(SERVER).is_walking_for_client());
+}
+
+#[test]
 fn reads_stop_at_the_deadline() {
     let mut rig = rig_of(&UNIT);
     rig.read_time = Duration::from_micros(20);
@@ -162,8 +178,36 @@ fn reads_stop_at_the_deadline() {
 }
 
 #[test]
+fn a_query_that_is_equally_far_from_all_vectors_is_answered_in_full() {
+    let rows = unit_rows(|_| 1.0);
+    let mut rig = rig_of(&build_for(8, SCHEMA, &rows));
+    rig.read_time = Duration::from_micros(20);
+    let nearest = exact_neighbours(Metric::L2, DIM, &rows, &[0.0; DIM], 1)[0][0].distance;
+    for k in [1, 10, 100] {
+        let answer = rig.search(EngineRequest { k, ..zero(DEADLINE) }).unwrap();
+        assert!(!answer.partial && answer.hits[k - 1].distance <= nearest * (1.0 + 1e-6));
+    }
+}
+
+#[test]
+fn a_slightly_shorter_vector_among_unit_vectors_is_found() {
+    for length in [1.0 - 2e-6, 0.999] {
+        let rows = unit_rows(|row| if row % 4000 == 7 { length } else { 1.0 });
+        let mut rig = rig_of(&build_for(8, SCHEMA, &rows));
+        (0..4).for_each(|nth| {
+            let row = rows[nth * DIM..][..DIM].iter().map(|x| -x * length);
+            insert(&rig, 20_000 + nth as u64, 1, &Vec::from_iter(row));
+        });
+        let answer = rig.search(zero(Duration::from_secs(600))).unwrap();
+        let mut shorter = ids(&answer)[..8].to_vec();
+        shorter.sort_unstable();
+        assert_eq!(shorter, [7, 4007, 8007, 12_007, 20_000, 20_001, 20_002, 20_003]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue W3")]
-fn known_issue_w3_a_query_that_is_equally_far_from_all_vectors_is_answered_in_full() {
+fn known_issue_w3_a_query_that_is_almost_equally_far_from_all_vectors_is_answered_in_full() {
     let mut rig = rig_of(&UNIT);
     rig.read_time = Duration::from_micros(20);
     assert!(!rig.search_via(SERVER, zero(DEADLINE)).unwrap().partial, "known issue W3");
@@ -312,4 +356,32 @@ fn queries_outside_every_cluster_stop_near_their_target_whatever_their_k() {
         assert!(codes < 150_000, "{codes} codes for {k}");
         assert!(100 * found >= 95 * k * truths.len(), "{found} found for {k}");
     }
+}
+
+/// The mean steps and codes of searches among noise, in which edges are a poor guide.
+fn work_among_noise(servers: u32, rows: u64) -> (u32, u32) {
+    let (rows, queries) = (noise(0..rows), noise(500_000..500_020));
+    let mut rig = rig_of(&build_for(servers, SCHEMA, &rows));
+    let truths = exact_neighbours(Metric::L2, DIM, &rows, &queries, 10);
+    let (mut found, mut steps, mut scanned) = (0, 0, 0);
+    for (query, truth) in queries.chunks(DIM).zip(&truths) {
+        let answer = rig.search(request(query, 10)).unwrap();
+        assert!(!answer.partial);
+        found += truth.iter().filter(|near| ids(&answer).contains(&near.id)).count();
+        (steps, scanned) = (steps + answer.trace.steps, scanned + answer.trace.scanned);
+    }
+    assert!(found >= 194, "{found} of 200 found");
+    (steps / 20, scanned / 20)
+}
+
+#[test]
+fn a_holder_does_not_scan_what_an_earlier_one_has() {
+    let (_, scanned) = work_among_noise(5, 40_000);
+    assert!(scanned < 44_000, "{scanned} codes");
+}
+
+#[test]
+fn a_walk_that_is_far_from_its_target_scans_its_server_early() {
+    let (steps, _) = work_among_noise(1, 100_000);
+    assert!(steps < 300, "{steps} steps");
 }

@@ -197,8 +197,10 @@ impl Driver {
             self.resume_walk(&view);
             time = now();
         }
+        let is_walking =
+            self.joined.as_ref().is_some_and(|(engine, ..)| engine.is_walking_for_client());
         while let Some((event, arrived)) = self.background_queue.pop_front_if(|(_, arrived)| {
-            self.queue.is_empty() || time - arrived.at > BACKGROUND_WAIT
+            self.queue.is_empty() && !is_walking || time - arrived.at > BACKGROUND_WAIT
         }) {
             self.background_quota.release(event.message_bytes());
             self.handle(&view, event, Some(arrived));

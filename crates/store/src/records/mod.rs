@@ -7,6 +7,7 @@
 
 mod digests;
 mod in_ram;
+mod lengths;
 mod merge;
 mod salvage;
 mod segment;
@@ -18,6 +19,7 @@ use trellis_types::Schema;
 
 pub use self::digests::Sought;
 pub use self::in_ram::RecordsInRam;
+use self::lengths::EqualLengths;
 pub(crate) use self::merge::{MAX_GARBAGE_SHARE, Merge, MovedRecord};
 pub use self::salvage::LostRecord;
 pub(crate) use self::segment::Segment;
@@ -106,22 +108,26 @@ pub struct Records {
     abandoned: Vec<BlobId>,
     /// Whether a segment that is written from these records gets [digests].
     writes_digests: bool,
+    lengths: Option<EqualLengths>,
 }
 
 impl Records {
     pub fn new(schema: Schema) -> Self {
         let tail = RecordTail::new(HEADER_BYTES + schema.vector_bytes());
-        Self { schema, segments: Vec::new(), tail, abandoned: Vec::new(), writes_digests: false }
+        let (segments, abandoned, lengths) = (Vec::new(), Vec::new(), EqualLengths::new(&schema));
+        Self { schema, segments, tail, abandoned, writes_digests: false, lengths }
     }
 
     pub(crate) fn open(blobs: &Blobs, schema: Schema, entries: &[SegmentEntry]) -> Result<Self> {
         let segments = entries.iter().map(|entry| Segment::open(blobs, &schema, entry));
-        Ok(Self { segments: segments.collect::<Result<_>>()?, ..Self::new(schema) })
+        let records = Self { segments: segments.collect::<Result<_>>()?, ..Self::new(schema) };
+        Ok(Self { lengths: records.measure_segments(), ..records })
     }
 
     /// Adds a record and returns its place.
     pub fn append(&mut self, id: u64, version: u64, vector: &[u8]) -> u32 {
         assert_eq!(vector.len(), self.schema.vector_bytes());
+        self.lengths = self.lengths.and_then(|lengths| lengths.with(vector));
         place(TAIL, self.tail.push(Record { id, version, vector }))
     }
 

@@ -247,13 +247,16 @@ pub(crate) fn remove_drained(
         })
     };
     // A placement says only where replicas should be. A server is removed only when every group is
-    // observed to have its voters, and to do without that server.
+    // observed to have its voters, and to do without that server. A voter that is down is not
+    // waited for, if its group is known to have the voters of its placement.
     let is_done = |&&server: &&ServerId| {
         !metadata.needs(server)
             && (health.down_for(server).is_some() || health.is_empty(server))
             && metadata.groups().all(|group| {
                 let concerned = metadata.voters(group).iter().copied().chain([server]);
-                is_at_rest(metadata, health, group, concerned)
+                let is_known = health.has_reached_placement(group);
+                let is_awaited = |&s: &ServerId| !is_known || health.down_for(s).is_none();
+                is_at_rest(metadata, health, group, concerned.filter(is_awaited))
             })
     };
     let removal =

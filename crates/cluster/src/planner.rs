@@ -35,6 +35,9 @@ pub trait ClusterHealth {
     fn serves(&self, server: ServerId, group: PartitionId) -> bool;
     /// Whether the server's replica has caught up, and the group has finished making it a voter.
     fn votes(&self, server: ServerId, group: PartitionId) -> bool;
+    /// Whether the group has been seen with exactly the voters of its placement, since that last
+    /// changed. Some of them may be down by now.
+    fn has_reached_placement(&self, group: PartitionId) -> bool;
     fn has_leader(&self, group: PartitionId) -> bool;
 }
 
@@ -77,8 +80,10 @@ pub fn plan(
     let repairs = repairs(metadata, health, rebuild_after);
     if repairs.is_empty() {
         commands.extend(moves::begin(metadata, health));
-        let drained = moves::remove_drained(metadata, health);
-        commands.extend(drained.or_else(|| voters::spread(metadata, health)));
+        let step = moves::remove_drained(metadata, health)
+            .or_else(|| voters::drop_dead(metadata, health, rebuild_after))
+            .or_else(|| voters::spread(metadata, health, rebuild_after));
+        commands.extend(step);
     }
     commands.extend(repairs);
     commands
@@ -103,7 +108,8 @@ fn repairs(
     let repair = |group| {
         let from = metadata.placement(group).to_vec();
         let is_partition = group != METADATA_GROUP;
-        let wanted = if is_partition { REPLICAS } else { voters::wanted(metadata) };
+        let wanted =
+            if is_partition { REPLICAS } else { voters::wanted(metadata, health, rebuild_after) };
         let is_gone = |&server: &ServerId| moves::is_gone(metadata, health, server, rebuild_after);
         let gone = from.iter().copied().find(is_gone).filter(|_| from.len() >= wanted);
         let mut to: Vec<_> = from.iter().copied().filter(|&server| Some(server) != gone).collect();

@@ -69,6 +69,10 @@ impl ClusterHealth for Cluster {
         self.serves(server, group) && self.metadata().voters(group).contains(&server)
     }
 
+    fn has_reached_placement(&self, _: PartitionId) -> bool {
+        false
+    }
+
     fn has_leader(&self, group: PartitionId) -> bool {
         let placement = self.metadata().voters(group);
         2 * placement.iter().filter(|server| !self.down.contains_key(server)).count()
@@ -314,6 +318,8 @@ fn a_server_is_given_one_replica_at_a_time() {
     let [first] = cluster.plan().try_into().unwrap();
     cluster.apply(first).unwrap();
     cluster.catching_up.insert(ServerId(3));
+    let (from, to) = (ids(&[0, 1, 2, 3]), ids(&[1, 2, 3]));
+    cluster.apply(MetadataCommand::Place { group: METADATA_GROUP, from, to }).unwrap();
     assert_eq!(cluster.plan(), []);
     cluster.catching_up.clear();
     assert_eq!(cluster.plan().len(), 1);
@@ -324,6 +330,8 @@ fn a_partition_without_a_majority_keeps_waiting_for_its_own_servers() {
     let mut cluster = Cluster::in_zones("aaaaa");
     cluster.create("photos");
     cluster.down.extend([(ServerId(0), REBUILD_AFTER), (ServerId(1), REBUILD_AFTER)]);
+    let (from, to) = (ids(&[0, 1, 2, 3, 4]), ids(&[2, 3, 4]));
+    cluster.apply(MetadataCommand::Place { group: METADATA_GROUP, from, to }).unwrap();
     assert_eq!(cluster.plan(), []);
 }
 

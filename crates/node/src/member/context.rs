@@ -16,6 +16,7 @@ use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use super::collections::Open;
 use super::disk_watch::DiskWatch;
+use super::known_voters::KnownVoters;
 use super::liveness::LivenessTable;
 use super::messenger::Messenger;
 use super::sizes::PartitionSizes;
@@ -38,6 +39,7 @@ pub struct MemberContext {
     /// taken to.
     pub collections: BTreeMap<CollectionId, Open>,
     pub liveness: LivenessTable,
+    pub known_voters: KnownVoters,
     /// The addresses that a restarted server has yet to hear from. See `lone_disk`.
     pub awaited_addresses: BTreeSet<Endpoint>,
     /// Whether the disk has a log that was set aside.
@@ -74,6 +76,7 @@ impl MemberContext {
             partitions: Partitions::new(me, seed, config.gate.clone())
                 .with_memory(config.server.memory_bytes),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
+            known_voters: KnownVoters::default(),
             awaited_addresses: BTreeSet::new(),
             has_old_log: false,
             sizes: PartitionSizes::default(),
@@ -201,6 +204,10 @@ impl ClusterHealth for MemberContext {
     fn votes(&self, server: ServerId, group: PartitionId) -> bool {
         let has_vote = |condition: &Condition| !condition.non_voting.contains(&group);
         self.serves(server, group) && self.liveness.condition(server).is_some_and(has_vote)
+    }
+
+    fn has_reached_placement(&self, group: PartitionId) -> bool {
+        self.known_voters.are(group, self.metadata.voters(group))
     }
 
     fn has_leader(&self, group: PartitionId) -> bool {

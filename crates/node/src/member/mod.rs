@@ -29,6 +29,7 @@ mod drops;
 mod gossip;
 pub mod growth;
 mod heat;
+mod known_voters;
 mod leadership;
 mod list_receipts;
 mod liveness;
@@ -324,6 +325,7 @@ impl Member {
         lone_disk::seek_own_names(cx);
         self.lone_disk.complain_if_waiting(cx);
         self.changes.describe_self(cx);
+        known_voters::observe(cx);
         self.balancer.plan(cx, &mut self.changes);
         self.refounding.poll(cx, &self.replicas);
         self.upgrade.finalize_when_due(cx, &mut self.changes);
@@ -350,6 +352,7 @@ impl Member {
         cx.metadata = metadata.clone();
         cx.is_stale = true;
         metadata.groups().for_each(|group| cx.follow_placement(group));
+        known_voters::forget_changed(cx);
         self.witnesses.require(cx);
         if metadata.has_removed(cx.me) {
             self.departure.begin(cx);

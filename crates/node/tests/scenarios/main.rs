@@ -4,6 +4,7 @@ mod checkpoints;
 mod cluster;
 mod copies;
 mod damaged_logs;
+mod dead_servers;
 mod far_groups;
 mod freshness;
 mod golden;

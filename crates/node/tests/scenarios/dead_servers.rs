@@ -1,0 +1,132 @@
+//! A server that stays dead holds up neither the metadata nor another server's drain.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_cluster::{MetadataCommand, Settings};
+use trellis_node::{Config, Reply, Request, WriteOutcome};
+use trellis_types::ServerId;
+
+use crate::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
+
+const ADDRESSES: [&str; 5] = ["a", "b", "c", "d", "e"];
+
+fn impatient(address: &str) -> Config {
+    Config { rebuild_after: Duration::from_secs(3), ..config(address) }
+}
+
+/// The address begins with the name of the zone.
+fn zoned(address: &str) -> Config {
+    let mut config = Config { join: vec!["a".into(), "b".into()], ..config(address) };
+    config.server.zone = Some(address[..1].into());
+    config
+}
+
+impl Cluster {
+    fn add(&mut self, addresses: &[&str], config: fn(&str) -> Config) {
+        for address in addresses {
+            self.start(address, config(address), Arc::default());
+            self.until_ready(address);
+        }
+    }
+
+    fn create_named(&mut self, name: &str) {
+        let reply = self.ask("b", Request::Create(Settings { name: name.into(), ..settings() }));
+        assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
+    }
+
+    fn begin_drain(&mut self, address: &str) -> ServerId {
+        let server = self.metadata("b").server_at(address).unwrap();
+        let reply = self.ask("b", Request::Change(MetadataCommand::Drain(server)));
+        assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
+        server
+    }
+
+    fn drain(&mut self, address: &str) {
+        let server = self.begin_drain(address);
+        self.until("it is removed", |cluster| cluster.metadata("b").has_removed(server));
+    }
+}
+
+#[test]
+fn the_metadata_survives_a_lost_disk_after_servers_have_died_one_by_one() {
+    for count in [4, 5] {
+        let mut cluster = Cluster::default();
+        cluster.add(&ADDRESSES[..count], impatient);
+        let collection = cluster.create();
+        assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+        let mut dead = Vec::new();
+        for &address in &ADDRESSES[3..count] {
+            dead.push((address, cluster.kill(address)));
+            cluster.run_for(LONG_DEAD_S);
+        }
+        cluster.kill("c");
+
+        cluster.add(&["c"], impatient);
+        cluster.create_named("later");
+
+        for (address, disk) in dead {
+            cluster.start(address, impatient(address), disk);
+        }
+        ADDRESSES[..count].iter().for_each(|address| cluster.until_ready(address));
+        cluster.run_for(10);
+        assert_eq!(cluster.metadata("a").voters.len(), count);
+        assert_eq!(cluster.warnings("a"), [""; 0]);
+        cluster.kill("a");
+        cluster.run_for(2);
+        cluster.create_named("last");
+        assert_eq!(cluster.stored("d", collection), [1]);
+    }
+}
+
+#[test]
+fn a_live_server_is_drained_beside_one_that_is_long_dead() {
+    let mut cluster = Cluster::default();
+    cluster.add(&ADDRESSES, impatient);
+    cluster.create();
+    cluster.kill("e");
+    cluster.run_for(LONG_DEAD_S);
+    cluster.drain("d");
+}
+
+#[test]
+fn a_dead_server_is_drained_while_another_of_its_zone_is_dead() {
+    // The second pair includes the metadata's leader.
+    for (dead, new) in [(["c", "c2"], ["c3", "c4"]), (["a", "a2"], ["a3", "a4"])] {
+        let mut cluster = Cluster::default();
+        cluster.start("a", Config { join: Vec::new(), ..zoned("a") }, Arc::default());
+        cluster.add(&["b", "c", "a2", "c2", "b2"], zoned);
+        ["one", "two", "three", "four"].iter().for_each(|name| cluster.create_named(name));
+        cluster.run_for(5);
+        dead.iter().for_each(|address| drop(cluster.kill(address)));
+        cluster.run_for(3);
+        cluster.add(&new, zoned);
+        dead.iter().for_each(|address| cluster.drain(address));
+    }
+}
+
+#[test]
+fn a_dead_server_is_not_removed_while_the_one_that_was_to_take_its_vote_is_down() {
+    let mut cluster = Cluster::of(&ADDRESSES[..3]);
+    cluster.create();
+    cluster.add(&["d"], config);
+    cluster.run_for(5);
+    let (&partition, placed) = cluster.metadata("b").partitions.first_key_value().unwrap();
+    assert!(!placed.placement.contains(&ServerId(3)));
+    cluster.add(&["e", "f"], config);
+    cluster.kill("c");
+    cluster.run_for(3);
+    let drained = cluster.begin_drain("c");
+    cluster.until("its replica has another place", |cluster| {
+        !cluster.metadata("a").placement(partition).contains(&drained)
+    });
+    let metadata = cluster.metadata("a");
+    let heir = metadata.placement(partition).iter().max().unwrap();
+    let heir = metadata.servers[heir].endpoint.to_string();
+    let disk = cluster.kill(&heir);
+    cluster.run_for(30);
+    assert!(!cluster.metadata("b").has_removed(drained));
+
+    cluster.start(&heir, config(&heir), disk);
+    cluster.until("it is removed", |cluster| cluster.metadata("b").has_removed(drained));
+}

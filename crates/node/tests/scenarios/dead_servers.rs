@@ -23,6 +23,17 @@ fn zoned(address: &str) -> Config {
 }
 
 impl Cluster {
+    fn in_three_zones_without(dead: [&str; 2]) -> Self {
+        let mut cluster = Self::default();
+        cluster.start("a", Config { join: Vec::new(), ..zoned("a") }, Arc::default());
+        cluster.add(&["b", "c", "a2", "c2", "b2"], zoned);
+        ["one", "two", "three", "four"].iter().for_each(|name| cluster.create_named(name));
+        cluster.run_for(5);
+        dead.iter().for_each(|address| drop(cluster.kill(address)));
+        cluster.run_for(LONG_DEAD_S);
+        cluster
+    }
+
     fn add(&mut self, addresses: &[&str], config: fn(&str) -> Config) {
         for address in addresses {
             self.start(address, config(address), Arc::default());
@@ -93,16 +104,26 @@ fn a_live_server_is_drained_beside_one_that_is_long_dead() {
 fn a_dead_server_is_drained_while_another_of_its_zone_is_dead() {
     // The second pair includes the metadata's leader.
     for (dead, new) in [(["c", "c2"], ["c3", "c4"]), (["a", "a2"], ["a3", "a4"])] {
-        let mut cluster = Cluster::default();
-        cluster.start("a", Config { join: Vec::new(), ..zoned("a") }, Arc::default());
-        cluster.add(&["b", "c", "a2", "c2", "b2"], zoned);
-        ["one", "two", "three", "four"].iter().for_each(|name| cluster.create_named(name));
-        cluster.run_for(5);
-        dead.iter().for_each(|address| drop(cluster.kill(address)));
-        cluster.run_for(3);
+        let mut cluster = Cluster::in_three_zones_without(dead);
         cluster.add(&new, zoned);
         dead.iter().for_each(|address| cluster.drain(address));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue H18")]
+fn a_dead_server_is_drained_beside_another_after_the_rest_have_restarted() {
+    let mut cluster = Cluster::in_three_zones_without(["c", "c2"]);
+    for address in ["a", "b", "a2", "b2"] {
+        let disk = cluster.kill(address);
+        cluster.start(address, zoned(address), disk);
+        cluster.run_for(5);
+    }
+    cluster.add(&["c3", "c4"], zoned);
+    let drained = cluster.begin_drain("c");
+    cluster.run_for(30);
+    assert_eq!(cluster.metadata("b").replicas_on(drained), 0);
+    assert!(cluster.metadata("b").has_removed(drained), "known issue H18");
 }
 
 #[test]

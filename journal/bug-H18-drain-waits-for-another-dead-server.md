@@ -1,0 +1,21 @@
+# H18: the drain of a dead server waited for another dead one
+
+**How it showed.** A zone's two servers died, and two new ones were added. `trellis drain` of the first printed "0 replicas left", and then waited until the
+second was drained too, or had been rebuilt after `rebuild_after_s`. No data was lost.
+
+**Cause.** A server was removed only when every voter of every group said that it had its vote. A dead one says nothing.
+
+**Why it cannot simply be overlooked.** It may have died while it was taking over the drained server's replica. The drained server is then still a
+voter of that group, and its disk may yet be needed.
+
+**Fix** (`node/src/member/known_voters.rs`, `cluster/src/moves.rs`). Each server remembers which groups it has seen with the voters of their placements, until it
+learns that a placement has changed. Such a group has no other voter, so the removal needs only its leader, and the word of the voters that are up.
+
+**Tests.** `a_dead_server_is_drained_while_another_of_its_zone_is_dead`, also with the metadata's leader among the dead.
+`a_dead_server_is_not_removed_while_the_one_that_was_to_take_its_vote_is_down` fails if every dead voter is overlooked.
+
+**What is left.** The metadata's leader cannot have seen that, if it started after the other server died, or a partition moved to that server in its last
+second. The removal then waits as before. To end that, each partition's leader would have to report its voters, which takes a new format.
+`a_dead_server_is_drained_beside_another_after_the_rest_have_restarted` is the expected failure.
+
+**Cost.** Each server keeps a list of voters for each partition, and looks through them once a second. No format changes.

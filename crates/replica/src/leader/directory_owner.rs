@@ -76,6 +76,13 @@ impl IdQueue {
         self.waiting.make_contiguous()[..=last].rotate_right(1);
     }
 
+    /// Puts the write that [`Self::coalesce`] brought to the front behind the others again.
+    fn undo_coalescing(&mut self) {
+        let last = self.waiting.iter().rposition(|waiting| waiting.is_coalesced).unwrap_or(0);
+        self.waiting.make_contiguous()[..=last].rotate_left(1);
+        self.waiting.iter_mut().for_each(|waiting| waiting.is_coalesced = false);
+    }
+
     fn take_coalesced(&mut self) -> Vec<ItemTicket> {
         let coalesced = self.waiting.iter().filter(|waiting| waiting.is_coalesced);
         let tickets = coalesced.map(|waiting| waiting.request.ticket).collect();
@@ -312,6 +319,9 @@ impl DirectoryOwner {
             old.and_then(|old| turn.state.layout.owners.get(old.address.cell.0 as usize).copied());
         queue.hung = holder.filter(|&of| is_write && turn.cx.topology.awaits_hung_disk(of));
         queue.step = QueueStep::Free;
+        if queue.hung.is_some() {
+            queue.undo_coalescing();
+        }
         queue.hung.is_some()
     }
 

@@ -18,6 +18,7 @@ use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use crate::cluster::Cluster;
+use crate::hot_ids::vector_in;
 
 fn upserts(cluster: &mut Cluster, ids: impl IntoIterator<Item = u64>) -> Vec<Write> {
     ids.into_iter().map(|id| Write::Upsert { id, vector: cluster.vector() }).collect()
@@ -351,12 +352,7 @@ fn an_overwrite_does_not_begin_while_its_old_vector_is_behind_hung_disks() {
         let mut cluster = Cluster::new(14);
         let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(3)).unwrap();
         let [in_2, in_4] = [2, 4].map(|partition| {
-            loop {
-                let vector = cluster.vector();
-                if cluster.owner(&vector) == PartitionId(partition) {
-                    break vec![Write::Upsert { id, vector }];
-                }
-            }
+            vec![Write::Upsert { id, vector: vector_in(&mut cluster, partition) }]
         });
         save(&mut cluster, in_2);
         cluster.disk_hung.extend([1, 2].map(ServerId));
@@ -367,6 +363,26 @@ fn an_overwrite_does_not_begin_while_its_old_vector_is_behind_hung_disks() {
         cluster.disk_hung.retain(|_| !resumes);
         let Ok(WritePathReply::Written(written)) = cluster.wait(write) else { panic!("failed") };
         assert_eq!(written[0].outcome, expected);
+    }
+}
+
+#[test]
+fn the_last_of_the_overwrites_that_wait_for_hung_disks_is_the_one_that_is_made() {
+    for ticks in 1..=4 {
+        let mut cluster = Cluster::new(14);
+        let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(3)).unwrap();
+        let [old, first, last] = [2, 4, 4].map(|partition| vector_in(&mut cluster, partition));
+        save(&mut cluster, vec![Write::Upsert { id, vector: old }]);
+        cluster.disk_hung.extend([1, 2].map(ServerId));
+        cluster.run_for(Duration::from_millis(200));
+        let writes = [first, last.clone()].map(|vector| {
+            let write = cluster.begin_write(ServerId(0), vec![Write::Upsert { id, vector }]);
+            cluster.run_for(ticks * Duration::from_millis(100));
+            write
+        });
+        cluster.disk_hung.clear();
+        writes.into_iter().for_each(|write| drop(cluster.wait(write).unwrap()));
+        assert_eq!(cluster.get(vec![id])[0].vector, last);
     }
 }
 

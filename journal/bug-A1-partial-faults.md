@@ -129,6 +129,20 @@ of time is late if its thread then waits longer than that for a core. That is th
 refused writes took effect, and no saved insert was lost. In the run that recorded reasons, no write was refused for want of a majority unless the stall lasted
 over 5 s. A batch of 2,000 has 9 s, and can fare worse than before: in one pair of runs with two disks stalled for 7 s, 935 of its items were refused, where before 108 ended unknown.
 
+**Attack on the recall.** No stale answer was found. `recalled_grants_allow_no_stale_answer_amid_late_packets_and_restarts` makes servers slow in turn amid
+other faults, and repeats their old packets. It fails at its first seed if a holder keeps a recalled grant, or its boot id. It passed 500 seeds, and as many with a recall after one tick,
+and with every other server treating recalls as older builds do. By reading, those builds only compare a floor with what they have applied, and a boot id with another.
+
+Two things were found:
+- Overwrites of one id that waited for hung disks changed places at every tick, so the first could be made in place of the last. They were concurrent, so no answer was wrong.
+  They now keep their order (`the_last_of_the_overwrites_that_wait_for_hung_disks_is_the_one_that_is_made`).
+- A busy cluster has more false alarms, above all with zones. Three to nine servers each paused at random for up to 0.3 or 0.45 s, in 120 runs of a minute. Elections rose from 840 to 1,055,
+  and at worst, with nine servers in three zones, from 269 to 382. There a replica had no lease for 11% of the time, instead of 8%. No group was ever without one,
+  and writes stalled for over 0.7 s 5 times, instead of 13.
+
+Of 600 new simulator seeds one failed. In 9860152, at 4843b1e, a write missed its deadline of 0.4 s, over a second after the recall had let writes resume. Twice in a row a batch of an outbox went unacked, and was sent again
+after 0.16 and 0.19 s. The timing suggests that each had overtaken the one before, and was dropped for the gap. The simulated network allows that at any time, but TCP only when a route changes. Nothing was changed.
+
 **Cost.** A heartbeat has a new field, in format 4. Until that is finalized, only one server of a lossy zone is reported. A server
 that was frozen or cut off for about a second takes no searches for 4 s after, or 12 s if it happens again, unless a group needs it.
 On a busy host several servers can now be excluded at once, where before that needed 2.5 s of slowness. A lossy link's traffic takes

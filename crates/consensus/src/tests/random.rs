@@ -12,6 +12,7 @@ use trellis_types::{PartitionId, ServerId};
 
 use super::cluster::{Cluster, SYNC, ms};
 use super::host::Disk;
+use crate::wire::{GroupMessage, Packet};
 use crate::{GroupId, Urgency};
 
 const SERVERS: usize = 5;
@@ -571,4 +572,50 @@ fn groups_go_on_committing_when_a_disk_stops_amid_swaps_beside_nearly_full_ones(
             trial.cluster.try_write(group, ms(10_000)).expect("the group takes writes");
         }
     }
+}
+
+/// Servers turn slow and recover, so that grants are recalled and given anew. Then one is sent copies
+/// of earlier packets, or has its own repeated, and is cut off with whatever lease that left it.
+#[test]
+fn recalled_grants_allow_no_stale_answer_amid_late_packets_and_restarts() {
+    let has_release = |bytes: &[u8]| {
+        let Packet { envelopes, .. } = postcard::from_bytes(bytes).unwrap();
+        envelopes.iter().any(|envelope| matches!(envelope.message, GroupMessage::Release(_)))
+    };
+    let mut releases = 0;
+    for seed in seeds().step_by(2) {
+        println!("seed {seed}");
+        let mut trial = Trial::new(seed);
+        for _ in 0..12 {
+            trial.has_read_replicas = trial.cluster.rng.random();
+            trial.recover();
+            let victim = trial.cluster.rng.random_range(0..SERVERS);
+            trial.cluster.wiretap = Some(Vec::new());
+            for phase in 0..trial.cluster.rng.random_range(1..6) {
+                let delay = if phase % 2 == 0 { trial.cluster.rng.random_range(20..80) } else { 0 };
+                trial.cluster.servers[victim].link_delay = ms(delay);
+                if trial.cluster.rng.random_bool(0.2) {
+                    trial.inject_fault();
+                }
+                let steps = trial.cluster.rng.random_range(10..70);
+                trial.load(steps);
+            }
+            let cluster = &mut trial.cluster;
+            cluster.servers[victim].link_delay = ms(0);
+            let mut late = cluster.wiretap.take().unwrap();
+            releases += late.iter().filter(|(.., bytes)| has_release(bytes)).count();
+            let is_outward: bool = cluster.rng.random();
+            late.retain(|&(from, to, _)| victim == if is_outward { from } else { to });
+            late.retain(|(.., bytes)| has_release(bytes) || cluster.rng.random_bool(0.1));
+            if cluster.rng.random() {
+                late.shuffle(&mut cluster.rng);
+            }
+            late.into_iter().for_each(|(from, to, bytes)| cluster.transmit(from, to, bytes));
+            cluster.isolate(victim);
+            trial.load(70);
+        }
+        trial.recover();
+    }
+    println!("{releases} releases");
+    assert!(releases > 0, "the trial did too little");
 }

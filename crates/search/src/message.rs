@@ -9,6 +9,7 @@ use trellis_types::format::Format;
 use crate::baton::Baton;
 use crate::request::SearchError;
 use crate::result_set::ResultSet;
+use crate::shares::NUMBER_MASK;
 use crate::shedding::affordable_wait;
 
 /// One search thread of one server.
@@ -24,9 +25,10 @@ pub struct ThreadId {
 )]
 pub struct SearchTicket(pub(crate) u64);
 
+/// This leaves out the tag, which comes from a secret, since any key may read the slow log.
 impl std::fmt::Display for SearchTicket {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(f, "{:016x}", self.0)
+        write!(f, "{:016x}", self.0 & NUMBER_MASK)
     }
 }
 

@@ -13,6 +13,7 @@ use crate::message::SearchTicket;
 
 /// The rest of a ticket still has to differ from that of any baton from before a restart.
 const TAG_SHIFT: u32 = 48;
+pub(crate) const NUMBER_MASK: u64 = (1 << TAG_SHIFT) - 1;
 
 /// Stands for one API key on every server. The default stands for all work that has no key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,7 +45,7 @@ impl KeyTags {
         if self.0.is_empty() {
             return SearchTicket(number);
         }
-        SearchTicket(u64::from(self.known(key).0) << TAG_SHIFT | number & ((1 << TAG_SHIFT) - 1))
+        SearchTicket(u64::from(self.known(key).0) << TAG_SHIFT | number & NUMBER_MASK)
     }
 }
 
@@ -115,6 +116,14 @@ mod tests {
         let tagged = two.ticket(u64::MAX, KeyTag(7));
         assert_eq!([two.of(tagged), one.of(tagged)], [KeyTag(7), KeyTag::default()]);
         assert_eq!(two.of(SearchTicket(u64::MAX)), KeyTag::default());
+    }
+
+    #[test]
+    fn a_printed_ticket_tells_nothing_of_its_key() {
+        let keys = KeyTags::new([9, 7].map(KeyTag));
+        let printed = |number, key| keys.ticket(number, KeyTag(key)).to_string();
+        assert_eq!(printed(1, 7), printed(1, 9));
+        assert_ne!(printed(1, 7), printed(2, 7));
     }
 
     #[test]

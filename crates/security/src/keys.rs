@@ -74,7 +74,7 @@ impl Keys {
     }
 
     /// A tag for each key, in the order of their numbers. A key has the same on every server, whatever
-    /// else its file holds. A tag is never zero, and is no secret.
+    /// else its file holds. A tag is never zero. No client may see one, since guesses could be checked against it.
     pub fn tags(&self) -> impl Iterator<Item = u16> {
         let hashes = self.0.iter().map(|(_, key)| digest(&SHA256, key.as_bytes()));
         hashes.map(|hash| u16::from_be_bytes([hash.as_ref()[0], hash.as_ref()[1]]).max(1))

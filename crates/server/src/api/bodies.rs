@@ -159,6 +159,8 @@ fn messages(body: Body, call: &Call, terms: Terms) -> Body {
 
 impl Messages {
     async fn next(&mut self) -> Result<Option<Bytes>> {
+        // One window of HTTP/2 can hold 200,000 empty messages, so yield now and then.
+        tokio::task::coop::consume_budget().await;
         let mut transfer = None;
         loop {
             if let Some(length) = grpc_length(&self.pending) {

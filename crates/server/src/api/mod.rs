@@ -31,7 +31,7 @@ use futures::future::{BoxFuture, ready};
 use hyper::body::Incoming;
 use hyper::service::{Service as _, service_fn};
 use hyper::{Request, Response, Version};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
@@ -123,7 +123,8 @@ impl Api {
         let Ok(stream) = transport::adopt(stream) else { return };
         let (connection, connections) = (permit.connection.clone(), permit.connections.clone());
         let is_tls = matches!(stream, Either::Right(_));
-        let socket = Watched::new(stream, &permit, turnstiles);
+        let (socket, turnstile) =
+            (Watched::new(stream, &permit), turnstiles.of(connection.clone()));
         let (intake, socket) = (socket.intake.clone(), TokioIo::new(socket));
         let session = Arc::new(ApiSession {
             api: self,
@@ -137,7 +138,7 @@ impl Api {
             intake,
         });
         let service = service_fn(|request| session.clone().serve(request));
-        let mut builder = auto::Builder::new(TokioExecutor::new());
+        let mut builder = auto::Builder::new(turnstile.clone());
         // Without vectored writes a reply would be copied to a buffer that nothing is charged for.
         builder.http1().header_read_timeout(None).max_buf_size(HEAD_BYTES).writev(true);
         builder
@@ -158,7 +159,8 @@ impl Api {
             }
             poll_fn(|context| session.after_turn(served.as_mut().poll(context))).await
         };
-        if let Some(Err(error)) = permit.connection.unless_closed(serve).await {
+        if let Some(Err(error)) = permit.connection.unless_closed(turnstile.run(pin!(serve))).await
+        {
             tracing::debug!(%error, "an API connection failed");
         }
     }

@@ -1,113 +1,150 @@
-//! Makes the connections of one API key take turns at being read.
+//! Makes the tasks that serve one API key take turns at their thread.
 //!
-//! A thread serves its ready sockets in order. A key with hundreds of busy connections would have all
-//! of them read, and their requests parsed, before another key's one. So only a few of a key's reads
-//! are let through until the thread has run whatever else was ready.
+//! A thread runs its ready tasks in order. A key with hundreds of busy connections or streams would
+//! have all of their requests read, parsed and answered before another key's one. So a key's tasks
+//! run one after another, and when they have had a turn they wait until the thread has looked at its
+//! sockets and run whatever else was ready.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::ready;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use tokio::sync::{Semaphore, oneshot};
+use hyper::rt::Executor;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
-const READS_AT_ONCE: usize = 32;
+use super::Connection;
+
+const TURN: Duration = Duration::from_millis(1);
+/// One poll is charged no more than this, since the thread may have been kept from running.
+const LONGEST_POLL: Duration = Duration::from_millis(4);
+
+/// How much of its turn a key has had. Its tasks queue for the lock.
+type Spent = Arc<Mutex<Duration>>;
 
 /// One thread's turnstiles, by the numbers of the keys. There are none if there is only one key.
 #[derive(Clone)]
-pub struct Turnstiles(Arc<[Arc<Semaphore>]>);
+pub struct Turnstiles(Arc<[Spent]>);
 
-/// One connection's place at its key's turnstile.
+/// Runs one connection's tasks in the turns of its key, from when it has shown one.
+#[derive(Clone)]
 pub struct Turnstile {
-    reads: Arc<Semaphore>,
-    turn: Option<oneshot::Receiver<()>>,
+    keys: Turnstiles,
+    connection: Arc<Connection>,
 }
 
 impl Turnstiles {
     pub fn new(keys: usize) -> Self {
         let count = if keys > 1 { keys } else { 0 };
-        Self((0..count).map(|_| Arc::new(Semaphore::new(READS_AT_ONCE))).collect())
+        Self((0..count).map(|_| Spent::default()).collect())
     }
 
-    pub(super) fn of(&self, key: usize) -> Option<Turnstile> {
-        Some(Turnstile { reads: self.0.get(key)?.clone(), turn: None })
+    pub fn of(self, connection: Arc<Connection>) -> Turnstile {
+        Turnstile { keys: self, connection }
     }
 }
 
 impl Turnstile {
-    /// Waits until the connection may be read once. A permit is held by a task of its own, which is
-    /// behind all that are ready. So a connection that stops reading keeps no other waiting.
-    pub(super) fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
-        if self.turn.is_none()
-            && let Ok(permit) = self.reads.clone().try_acquire_owned()
-        {
-            tokio::spawn(async move { drop(permit) });
-            return Poll::Ready(());
+    /// Runs `task`. The caller must poll this whenever it is woken, or drop it, since the key's other
+    /// tasks may be waiting behind it.
+    pub async fn run<F: Future + Unpin>(&self, mut task: F) -> F::Output {
+        let mut place = pin!(None);
+        poll_fn(|context| {
+            let Some(spent) = self.connection.key().and_then(|key| self.keys.0.get(key)) else {
+                return task.poll_unpin(context);
+            };
+            if place.is_none() {
+                place.set(Some(spent.clone().lock_owned()));
+            }
+            let spent = ready!(place.as_mut().as_pin_mut().expect("it was set").poll(context));
+            place.set(None);
+            let began = Instant::now();
+            let polled = task.poll_unpin(context);
+            charge(spent, began.elapsed());
+            polled
+        })
+        .await
+    }
+}
+
+/// HTTP/2 starts a task for each stream.
+impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Turnstile {
+    fn execute(&self, task: F) {
+        if self.keys.0.is_empty() {
+            return drop(tokio::spawn(task));
         }
-        let turn = self.turn.get_or_insert_with(|| {
-            let (reads, (mut give, turn)) = (self.reads.clone(), oneshot::channel());
-            tokio::spawn(async move {
-                let permit = tokio::select! {
-                    permit = reads.acquire_owned() => permit,
-                    () = give.closed() => return,
-                };
-                give.send(()).ok();
-                tokio::spawn(async move { drop(permit) });
-            });
-            turn
+        let (turnstile, task) = (self.clone(), Box::pin(task));
+        tokio::spawn(async move { turnstile.run(task).await });
+    }
+}
+
+/// Lets the key's next task go on, after the thread's other work has had a round for each whole turn.
+fn charge(mut spent: OwnedMutexGuard<Duration>, took: Duration) {
+    *spent += took.min(LONGEST_POLL);
+    if *spent >= TURN {
+        tokio::spawn(async move {
+            while let Some(rest) = spent.checked_sub(TURN) {
+                *spent = rest;
+                tokio::task::yield_now().await;
+            }
         });
-        ready!(turn.poll_unpin(context)).ok();
-        self.turn = None;
-        Poll::Ready(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::future::poll_fn;
+    use std::future::pending;
     use std::sync::atomic::AtomicUsize;
     use std::sync::atomic::Ordering::Relaxed;
 
+    use futures::future::try_join_all;
+    use tokio::task::JoinHandle;
+
     use super::*;
+    use crate::connections::Budget;
+    use crate::memory::Memory;
+
+    fn spawn<T: Send + 'static>(
+        turnstiles: &Turnstiles,
+        key: usize,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        let budget = Arc::new(Budget::new(Arc::new(Memory::new(1 << 30))));
+        let connection = Connection::new(0, ([10, 0, 0, 1], 1).into(), budget);
+        connection.key.set(key).unwrap();
+        let turnstile = turnstiles.clone().of(Arc::new(connection));
+        tokio::spawn(async move { turnstile.run(Box::pin(task)).await })
+    }
 
     #[tokio::test]
-    async fn a_connection_waits_for_only_a_few_reads_of_another_key_that_has_a_thousand() {
-        let (turnstiles, reads) = (Turnstiles::new(2), Arc::new(AtomicUsize::new(0)));
-        let read = |key| {
-            let (mut turnstile, reads) = (turnstiles.of(key).unwrap(), reads.clone());
-            tokio::spawn(async move {
-                poll_fn(|context| turnstile.poll_turn(context)).await;
-                reads.fetch_add(1, Relaxed)
+    async fn a_task_waits_for_only_one_of_another_keys_many_costly_ones() {
+        let (turnstiles, done) = (Turnstiles::new(2), Arc::new(AtomicUsize::new(0)));
+        let parse = |key| {
+            let done = done.clone();
+            spawn(&turnstiles, key, async move {
+                std::thread::sleep(TURN);
+                done.fetch_add(1, Relaxed)
             })
         };
-        let flood = Vec::from_iter((0..1000).map(|_| read(0)));
-        assert_eq!(read(1).await.unwrap(), READS_AT_ONCE);
-        futures::future::try_join_all(flood).await.unwrap();
+        let flood = Vec::from_iter((0..100).map(|_| parse(0)));
+        assert_eq!(parse(1).await.unwrap(), 1);
+        assert!(try_join_all(flood).await.unwrap().is_sorted());
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known issue S8")]
-    async fn known_issue_s8_reads_that_each_end_a_batch_of_searches_do_not_all_pass_at_once() {
-        use trellis_api::limits::MAX_BATCH;
+    async fn tasks_that_stall_or_are_dropped_hold_up_no_other_of_their_key() {
         let turnstiles = Turnstiles::new(2);
-        let passes = |_: &usize| {
-            let mut turnstile = turnstiles.of(0).unwrap();
-            poll_fn(|context| turnstile.poll_turn(context)).now_or_never().is_some()
+        let stall = |_| {
+            spawn(&turnstiles, 0, async {
+                std::thread::sleep(TURN);
+                pending::<()>().await
+            })
         };
-        let searches = MAX_BATCH * (0..READS_AT_ONCE).filter(passes).count();
-        assert!(
-            searches <= MAX_BATCH,
-            "known issue S8: another key waits while {searches} are parsed"
-        );
-    }
-
-    #[tokio::test]
-    async fn connections_that_never_take_their_turns_hold_up_no_other() {
-        let turnstiles = Turnstiles::new(2);
-        let mut stalled = Vec::from_iter((0..100).filter_map(|_| turnstiles.of(0)));
-        for turnstile in &mut stalled {
-            poll_fn(|context| turnstile.poll_turn(context)).now_or_never();
-        }
-        let mut last = turnstiles.of(0).unwrap();
-        poll_fn(|context| last.poll_turn(context)).await;
+        let stalled = Vec::from_iter((0..20).map(stall));
+        tokio::task::yield_now().await;
+        stalled.iter().step_by(2).for_each(JoinHandle::abort);
+        spawn(&turnstiles, 0, async {}).await.unwrap();
     }
 }

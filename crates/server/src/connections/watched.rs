@@ -10,12 +10,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use socket2::SockRef;
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
-use tokio_util::either::Either;
 
 use super::framing::Framing;
-use super::turnstile::{Turnstile, Turnstiles};
 use super::{Charge, Connection, ConnectionPermit, Connections, Intake, Side};
 use crate::transport::{Stream, socket_of};
 
@@ -48,13 +46,10 @@ pub struct Watched {
     blocked: Option<usize>,
     is_flushing: bool,
     stranger: Option<Rations>,
-    turnstile: Option<Turnstile>,
 }
 
 /// What a stranger has been given so far.
 struct Rations {
-    /// It gets one of these when it shows a key.
-    turnstiles: Turnstiles,
     connections: Arc<Connections>,
     reads: usize,
     bytes: usize,
@@ -63,11 +58,11 @@ struct Rations {
 }
 
 impl Watched {
-    pub fn new(mut socket: Stream, permit: &ConnectionPermit, turnstiles: Turnstiles) -> Self {
+    pub fn new(mut socket: Stream, permit: &ConnectionPermit) -> Self {
         let (connection, connections) = (permit.connection.clone(), permit.connections.clone());
         let stranger = connection.is_stranger().then(|| {
             limit_unsent(&mut socket, STRANGER_UNSENT_BYTES);
-            Rations { turnstiles, connections, reads: 0, bytes: 0, wait: None, has_turn: false }
+            Rations { connections, reads: 0, bytes: 0, wait: None, has_turn: false }
         });
         Self {
             buffered: Charge::new(connection.clone(), Side::Reads),
@@ -78,15 +73,14 @@ impl Watched {
             socket,
             connection,
             stranger,
-            turnstile: None,
         }
     }
 
     /// Waits until the socket may be read, and returns for how many bytes.
     fn poll_ration(&mut self, context: &mut Context) -> Poll<usize> {
-        if let Some(rations) = self.stranger.take_if(|_| !self.connection.is_stranger()) {
+        if self.stranger.is_some() && !self.connection.is_stranger() {
             limit_unsent(&mut self.socket, 0);
-            self.turnstile = self.connection.key().and_then(|key| rations.turnstiles.of(key));
+            self.stranger = None;
         }
         let Some(rations) = &mut self.stranger else { return Poll::Ready(usize::MAX) };
         if rations.reads > WELCOME_READS || rations.bytes > WELCOME_BYTES {
@@ -106,15 +100,6 @@ impl Watched {
             rations.wait = (!wait.is_zero()).then(|| Box::pin(sleep(wait)));
             rations.has_turn = true;
         }
-    }
-
-    /// Waits for something to read, and then for a turn among the connections of this key.
-    fn poll_turn(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        if let (Some(turnstile), Either::Right(tls)) = (&mut self.turnstile, &mut self.socket) {
-            ready!(Pin::new(tls).poll_fill_buf(context))?;
-            ready!(turnstile.poll_turn(context));
-        }
-        Poll::Ready(Ok(()))
     }
 
     fn note_read(&mut self, bytes: &[u8]) -> trellis_api::Result<()> {
@@ -168,7 +153,6 @@ impl AsyncRead for Watched {
             return Poll::Pending;
         }
         let most = ready!(self.poll_ration(context)).min(self.framing.room_for_head());
-        ready!(self.poll_turn(context))?;
         let before = buffer.filled().len();
         if most < buffer.remaining() {
             let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most));

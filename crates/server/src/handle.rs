@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep};
 use trellis_api::{Error, ErrorCode, Result, limits};
 use trellis_cluster::memory::Room;
@@ -20,11 +20,11 @@ use trellis_types::{CollectionId, ServerId};
 use crate::api::Call;
 use crate::inbox::{Caller, ControlInbox, InboxEvent};
 use crate::memory::Memory;
+use crate::permits::Permits;
 use crate::searcher::{RecallMonitors, Searchers};
 use crate::slow_log::SlowLogger;
 use crate::transport::Transport;
 
-const MAX_REQUESTS: usize = 8192;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a committed metadata change is given to reach every live server. After that it is
 /// reported as successful anyway.
@@ -45,9 +45,7 @@ pub struct Handle {
     /// Set after construction, because the search threads need a handle to start, but before any
     /// connection is accepted.
     searchers: OnceLock<Searchers>,
-    /// Reads have separate permits, so that a flood of reads cannot get a write refused.
-    read_permits: Arc<Semaphore>,
-    permits: Arc<Semaphore>,
+    permits: Permits,
     api_view: watch::Sender<Option<Arc<ApiView>>>,
 }
 
@@ -71,8 +69,7 @@ impl Handle {
     ) -> Self {
         Self {
             memory: Arc::new(Memory::new(server.memory_bytes)),
-            read_permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
-            permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
+            permits: Permits::default(),
             view: ArcSwap::default(),
             recall_monitors: RecallMonitors::default(),
             slow_log: Arc::default(),
@@ -291,17 +288,13 @@ impl Handle {
     }
 
     async fn request(&self, request: Request) -> Result<Reply> {
-        let permits = match request {
-            Request::Operate(_, Operation::Get(_) | Operation::List(_), _)
-            | Request::Lookup { .. }
-            | Request::Status => &self.read_permits,
-            _ => &self.permits,
-        };
-        let Ok(permit) = permits.clone().try_acquire_owned() else {
+        let call = Call::current();
+        let key = call.as_ref().map(|call| call.searcher().key()).unwrap_or_default();
+        let Some(permit) = self.permits.take(&request, key) else {
             return Err(from_node(NodeError::Overloaded));
         };
         let (reply, answer) = oneshot::channel();
-        let caller = Caller { reply, _permit: permit, _call: Call::current() };
+        let caller = Caller { reply, _permit: permit, _call: call };
         self.inbox.push(InboxEvent::Request(request, caller));
         match answer.await {
             Ok(Reply::Failed(error)) => Err(from_node(error)),

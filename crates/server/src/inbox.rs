@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use trellis_node::{Input, Reply, Request};
 
 use crate::api::Call;
 use crate::connections::ConnectionPermit;
 use crate::peers::Socket;
+use crate::permits::Permit;
 
 pub const WAKE_TOKEN: Token = Token(0);
 
@@ -30,7 +31,7 @@ pub enum InboxEvent {
 pub struct Caller {
     pub reply: oneshot::Sender<Reply>,
     /// Held until the reply, even if the caller has stopped waiting for it.
-    pub _permit: OwnedSemaphorePermit,
+    pub _permit: Permit,
     /// Likewise keeps the request's memory charged.
     pub _call: Option<Call>,
 }

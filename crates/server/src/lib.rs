@@ -24,6 +24,7 @@ mod jobs;
 mod listener;
 mod memory;
 mod peers;
+mod permits;
 #[allow(unsafe_code)]
 mod priority;
 mod refusals;

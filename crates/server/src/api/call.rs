@@ -255,12 +255,7 @@ impl Call {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T> {
-        let call = self.clone();
-        let done = tokio::spawn(async move {
-            let _call = call;
-            work.await
-        });
-        done.await.map_err(Error::internal)
+        tokio::spawn(self.scope(work)).await.map_err(Error::internal)
     }
 }
 

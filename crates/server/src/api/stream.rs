@@ -27,6 +27,8 @@ const MAX_UNANSWERED: usize = 8192;
 const MAX_BATCH_ANSWERS: usize = 192;
 /// The memory charged for every search in a batch, even a refused one, besides its vector.
 const REFUSAL_BYTES: usize = 512;
+/// The memory charged for a batch while its collection is looked up: for a task, and for the request.
+const LOOKUP_BYTES: usize = 8 << 10;
 const MAX_TIME_LEFT: Duration = Duration::from_millis(*limits::DEADLINE_MS.end() as u64);
 
 pub struct Answers {
@@ -81,7 +83,7 @@ impl Answers {
                 Some(batch) => {
                     limits::batch("searches", batch.searches.len())?;
                     self.unanswered += batch.searches.len();
-                    self.starter_for(&batch)?.start_batch(batch);
+                    self.starter_for(&batch)?.start_batch(&self.call, batch);
                 }
                 None => self.searches = None,
             }
@@ -108,7 +110,8 @@ impl Stream for Answers {
 }
 
 impl Starter {
-    fn start_batch(self: Arc<Self>, SearchBatch { collection, mut searches }: SearchBatch) {
+    fn start_batch(self: Arc<Self>, call: &Call, batch: SearchBatch) {
+        let SearchBatch { collection, mut searches } = batch;
         let began = Instant::now();
         if let Some(target) = self.service.known_target(&collection) {
             searches.retain(|search| self.start(&target, search, began).is_err());
@@ -116,15 +119,22 @@ impl Starter {
         // The searches that remain could not be accepted on the local metadata, so they need a
         // lookup. It runs in its own task, so as not to hold up the stream's other searches.
         let Some(patience) = searches.iter().map(time_left).min() else { return };
-        tokio::spawn(async move {
+        let mut charge = self.charge.sibling();
+        if let Err(error) = charge.resize(LOOKUP_BYTES + collection.len()) {
+            return searches.iter().for_each(|search| self.refuse(search.tag, error.clone()));
+        }
+        // A decoded vector keeps its whole message alive, with any padding.
+        searches.iter_mut().for_each(|search| search.vector = search.vector.to_vec().into());
+        tokio::spawn(call.scope(async move {
             let target = self.service.look_up_target(&collection, patience).await;
+            drop(charge);
             for search in searches {
                 let target = target.as_ref().map_err(Error::clone);
                 if let Err(error) = target.and_then(|target| self.start(target, &search, began)) {
                     self.refuse(search.tag, error);
                 }
             }
-        });
+        }));
     }
 
     /// Starts one search, or queues its refusal. On an error nothing has been queued, and the

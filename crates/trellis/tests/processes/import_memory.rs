@@ -12,7 +12,7 @@ fn cluster(servers: usize, memory_mib: u64) -> Cluster {
     Cluster::up_as(ClusterOptions { memory, ..ClusterOptions::new(BINARY, servers) })
 }
 
-fn peak_mib(cluster: &Cluster) -> u64 {
+pub fn peak_mib(cluster: &Cluster) -> u64 {
     peak_mib_of(cluster.servers()[0].pid)
 }
 

@@ -2,6 +2,7 @@
 //! server that they attack, and the means to speak to it without a well-behaved library.
 
 mod browsers;
+mod lookups;
 mod memory;
 mod shedding;
 mod signals;

@@ -152,6 +152,8 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-S7-one-key-holds-the-budget.md](bug-S7-one-key-holds-the-budget.md): a read-only key held both request budgets.
 - [bug-S8-false-overload.md](bug-S8-false-overload.md): one key's searches had other keys' calls refused.
 - [bug-S9-sifting-holds-the-thread.md](bug-S9-sifting-holds-the-thread.md): a search that sifts kept other clients waiting.
+- [bug-S10-uncharged-lookups.md](bug-S10-uncharged-lookups.md): streamed searches held memory that nothing was charged for.
+- [bug-S11-one-key-takes-every-permit.md](bug-S11-one-key-takes-every-permit.md): one key's gets had another's refused.
 - [bug-A1-partial-faults.md](bug-A1-partial-faults.md): partial faults were worse than dead servers.
 - [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.
 - [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search was partial after a restart of all with one partition lost

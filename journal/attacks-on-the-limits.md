@@ -90,3 +90,39 @@ key. One was meant to overload the server. The other three did so because the ho
   searches that it sent 16 at once beside them. No reply was cut short.
 - Two tests of memory failed when their own clients were starved or paused, because the server closes an uploader that is slow while memory is short.
   Their uploads are now sent again until they are answered, but only if the server has logged that reason.
+
+## A fourth time
+
+Somebody who wrote none of the fixes so far attacked 7dbe97f4, which shares threads out between keys. The cluster, its limit and the client with a read-write key were those
+of the third time. That client's searches allowed 2 s. It also searched at the default deadline, which is counted apart. The host's load average was 90 to 200, so times are rough.
+
+| Protocol | New floods, of 3 to 6 s |
+|---|---|
+| HTTP/1.1 | JSON that is just small enough to be parsed in line; pipelined metrics; searches for 1,000 results on 300 connections |
+| HTTP/2 | Bodies whose last bytes all come in one record; metrics, statuses and the OpenAPI document; gets that are printed in line; thousands of small gets |
+| gRPC | Batches of 100 and 1,000; empty searches and batches; tiny and padded batches for an unknown collection; batches that end together; zero queries; packed ids; unary searches |
+
+**With a read-only key, 7dbe97f4 did not serve the client throughout.** No server died, but one came within 4 MiB of its limit. Two of the client's searches were refused in the flood
+of statuses, and on servers of 2 GiB two of its gets ([S11](bug-S11-one-key-takes-every-permit.md)). Batches for an unknown collection held uncharged memory
+([S10](bug-S10-uncharged-lookups.md)). The code also showed that the slow log gave away 16 bits of a hash of each key ([S8](bug-S8-false-overload.md)).
+
+Whoever found those mended them, so **nobody else has attacked those mends**. The rest is of df060136 with them. These are the client's slowest calls on lasting connections, with
+both builds flooded at the same time. With no flood they took 0.09 s.
+
+| Flood | Before | After |
+|---|---|---|
+| Batches of 100 on 180 streams | 0.68 s | 0.39 s |
+| Empty searches | 0.60 s | 0.28 s |
+| Tiny batches for an unknown collection | 2.22 s | 0.21 s |
+| Those, with padded ones | 3.48 s | 0.25 s |
+| Metrics | 0.98 s | 0.16 s |
+| Statuses | 0.90 s | 0.34 s |
+| Small gets | 1.46 s | 0.20 s |
+| The same, for the client's own gets and larger calls | 2.76 s | 2.02 s |
+
+- **With no key,** in all the earlier floods and the new ones, no server died and no call failed. Hellos from the client's own address still delayed new connections by up to 4 s (S1).
+- **With one read-only key,** in all the earlier floods and the new ones, no server died and no call failed. The peak was 158 MiB.
+- **At the default deadline,** up to 16% of the searches were partial or errors in a flood, and up to 0.6% with none.
+- **On nearly full servers** of 210 MiB, in 12 floods that included the largest gets, none died and the peak was 249 MiB. **Two calls were not served:** a get timed out
+  behind abandoned ones, and a search for 300 results was partial. Up to about half of the searches at the default deadline were partial or errors. No run without a flood was made there.
+- **With 48 read-only keys at once** no server died, and the peak was 149 MiB. But the client then has a 49th of a thread, and some of its searches were partial or refused for memory.

@@ -13,14 +13,16 @@ several keys, each thread is shared out between them (`search/src/shares.rs`, `s
 - Long walks and long rerankings take turns by key. The reads of a key that has few go first.
 - Each key has its own shedder, which sees only its own waits, and sheds only its own searches and writes.
 - Each bound on a thread's searches and batons has a further quarter, for the keys that hold under a sixteenth of it.
-- Only 32 of a key's reads of sockets go ahead of whatever else is ready (`server/src/connections/turnstile.rs`). And while several keys' walks wait, they get as
-  long as the sockets have just had, up to 4 ms. Without these two, reading and refusing a flood could keep the other key waiting for over a second.
+- The tasks that read, parse and answer a key's requests run one after another, and give way after each millisecond (`server/src/connections/turnstile.rs`).
+  And while several keys' walks wait, they get as long as the sockets have just had, up to 4 ms. Without these two, reading and refusing a flood could keep the
+  other key waiting for over a second. Counting reads of sockets was tried first, but one read can end hundreds of costly requests.
 
 Doing this only where searches are admitted would not be enough, since a flood through one server overloads others with its batons. So the top 16 bits of a
 search's ticket are now a *tag*, from a hash of its key. No holder ever looked inside a ticket, so no format changes. A tag that a server does not know counts as
-no key. So do the searches that an older build coordinates.
+no key. So do the searches that an older build coordinates. The slow log prints tickets without their tags, or a read-only key could check guesses at
+another key against them. An older build prints the whole ticket, so during an upgrade its entries are not joined with a newer one's.
 
-**Measured** on three servers of one thread, on a host with a load average of 60 to 150. A read-only key flooded for 5 s, and another key searched and upserted.
+**Measured** while reads were counted, on three servers of one thread, on a host with a load average of 60 to 150. A read-only key flooded for 5 s, and another key searched and upserted.
 These are the calls of that key that failed, of 400 to 1,400:
 
 | Flood of searches | Before | After |
@@ -40,15 +42,19 @@ These are the calls of that key that failed, of 400 to 1,400:
 
 Those two were searches with the default deadline, and one of those failed with no flood too. At a load average of 180, up to 6% of those failed in a flood.
 
-**Tests.** `hasty_searches_with_a_read_only_key_have_no_writes_of_another_key_refused` on a real server, `searches/keys.rs` in `search`, and the tests in `queue.rs` and `turnstile.rs`.
+**Tests.** `hasty_searches_with_a_read_only_key_have_no_writes_of_another_key_refused` on a real server, `searches/keys.rs` in `search`, and the tests in `shares.rs`, `queue.rs` and `turnstile.rs`.
 Also `searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes`, and the same for a busy one.
 
-**What is left.** A read of a socket counts the same whether it brings one search or ends a batch of thousands. In the last flood the other key's slowest search took
-0.3 s. **It is a known issue**, shown by `known_issue_s8_reads_that_each_end_a_batch_of_searches_do_not_all_pass_at_once`.
+**What is left** is a known issue. [The last attacks](attacks-on-the-limits.md#a-fourth-time) have the figures.
+
+- The control thread serves gets in order, whatever their keys, which `known_issue_s8_thousands_of_a_keys_reads_do_not_go_ahead_of_anothers` shows. Making a key's
+  further gets wait outside it was not built: a few hundred for a partition that is down would then hold up all of that key's others.
+- A task is not interrupted, and may parse a batch of 10,000 searches in one turn.
+- The keys that hold little share one reserve of memory, which dozens of flooding keys can fill.
 
 Clients that share a key share its fate, and so do two keys with the same tag, which is one pair in 65,536.
 
 ## Cost
 An application that searches with one key and writes with another no longer has its writes shed when its searches overload a server. With several keys, a thread can
-hold a quarter more searches and queued batons, and the progress of a few more long walks. Each read of a socket then also starts a task, whose time was not
+hold a quarter more searches and queued batons, and the progress of a few more long walks. Each poll of a client's task then also takes a lock and reads the clock, whose time was not
 measured. A server of many threads, of which only a few are overloaded, may not shed writes.

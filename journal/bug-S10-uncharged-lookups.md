@@ -1,0 +1,14 @@
+# S10: streamed searches held memory that nothing was charged for
+
+**How it showed.** A read-only key streamed batches of one search for a collection that does not exist. A server of 256 MiB went from 75 to 210 MiB, and
+another key's calls took up to 2.8 s. With no majority for the metadata, 300 batches that were padded to 1 MiB took a server of 64 MiB to 472.
+
+**Cause.** Such a batch waits for a lookup in a task of its own, and was charged only 512 bytes for each search. And a decoded vector is a slice of its
+message, so it kept the whole message alive.
+
+**Fix.** A batch is charged 8 KiB and its collection's name during its lookup, or else its searches are refused. Its vectors are copied.
+With [the turns of S8](bug-S8-false-overload.md), the first flood then took the server to under 140 MiB, and the other key's calls took at most 0.5 s.
+
+**Tests.** `hostile::lookups` in the tests of processes.
+
+**Cost.** One copy of each vector that waits for a lookup.

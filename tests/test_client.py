@@ -38,6 +38,19 @@ def test_an_upload_of_many_batches_is_read_back_exactly_and_reports_its_progress
     assert points.get([1000]).vectors.shape == (0, 8)
 
 
+def test_a_get_of_long_vectors_is_cut_into_batches_that_a_full_server_serves(client, monkeypatch):
+    points, sizes, read = client.create("long", dim=4096), [], Servers.read
+    points.upsert([1], np.ones((1, 4096)))
+
+    async def read_and_note(servers, path, timeout, body):
+        sizes.append(len(body(timeout)["ids"]))
+        return await read(servers, path, timeout, body)
+
+    monkeypatch.setattr(Servers, "read", read_and_note)
+    assert points.get([2] * 600 + [1] + [2] * 1400 + [1]).ids.tolist() == [1, 1]
+    assert sum(sizes) == 2002 and max(sizes) * 4096 * 4 < 5 << 20
+
+
 def test_a_get_says_so_if_the_collection_has_lost_a_partition(client, monkeypatch):
     points = client.create("lost", dim=1)
     points.upsert([1], [[1]])

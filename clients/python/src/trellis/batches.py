@@ -15,10 +15,17 @@ Item = TypeVar("Item")
 MAX_BATCH_POINTS = 1000
 # About 3 MB of JSON.
 MAX_BATCH_COMPONENTS = 250_000
+# About 4 MB of vectors. A server whose memory is full may refuse a get of over 6 MiB.
+MAX_GET_COMPONENTS = 1_000_000
+MAX_DIM = 4096
 
 
 def batch_points(dim: int) -> int:
     return max(1, min(MAX_BATCH_POINTS, MAX_BATCH_COMPONENTS // max(dim, 1)))
+
+
+def get_points(dim: int) -> int:
+    return min(MAX_BATCH_POINTS, MAX_GET_COMPONENTS // dim)
 
 
 def as_ids(ids: Iterable[int] | NDArray[np.integer[Any]]) -> Ids:

@@ -9,7 +9,7 @@ from urllib.parse import quote
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from .batches import MAX_BATCH_POINTS, as_floats, as_ids, batch_points, each
+from .batches import MAX_BATCH_POINTS, MAX_DIM, as_floats, as_ids, batch_points, each, get_points
 from .errors import PartialResult
 from .results import (
     NO_ID,
@@ -164,8 +164,13 @@ class AsyncCollection:
             found = as_ids(point["id"] for point in reply["points"])
             return Points(found, vectors, reply.get("partial", False))
 
-        starts = range(0, len(wanted), MAX_BATCH_POINTS)
-        parts = [await fetch(wanted[at : at + MAX_BATCH_POINTS]) for at in starts]
+        # The vectors count as the longest there are, until a reply has shown their length.
+        parts, rest, size = [], wanted, get_points(MAX_DIM)
+        while len(rest):
+            part, rest = await fetch(rest[:size]), rest[size:]
+            parts.append(part)
+            if len(part.ids):
+                size = get_points(part.vectors.shape[1])
         partial = any(part.partial for part in parts)
         if not (parts := [part for part in parts if len(part.ids)]):
             return Points(wanted[:0], np.empty((0, (await self.info()).dim), np.float32), partial)

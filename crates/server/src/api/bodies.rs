@@ -15,7 +15,7 @@ use hyper::body::{Body as HttpBody, Frame, SizeHint};
 use tonic::Status;
 use trellis_api::{Error, Result, limits};
 
-use super::call::{Call, CallShape, Terms};
+use super::call::{Call, CallShape, Terms, UNCLAIMED_BYTES};
 use crate::connections::{Charge, ClientTransfer, Direction};
 
 /// A body is charged this many times its size: for itself, for the numbers that it is parsed into,
@@ -97,10 +97,18 @@ async fn read_whole(
                 drop(transfer);
                 reserved = whole;
                 charge.resize_waiting(EXPANSION * reserved, patience).await?;
-                call.claim_within(reserved, patience).await?;
+                if announced.is_some() {
+                    call.claim_within(reserved, patience).await?;
+                }
                 bytes.reserve_exact(reserved - bytes.len());
                 transfer = begin_transfer(reserved);
             }
+        }
+        // The buffer takes memory only as it fills, so a body of unknown length claims it late.
+        if announced.is_none() && (bytes.len()..needed).contains(&UNCLAIMED_BYTES) {
+            drop(transfer);
+            call.claim_within(reserved, patience).await?;
+            transfer = begin_transfer(reserved - bytes.len());
         }
         bytes.extend_from_slice(&chunk);
     }

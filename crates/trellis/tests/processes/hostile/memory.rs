@@ -79,6 +79,11 @@ fn zeros() -> String {
     "0,".repeat(BODY_BYTES / 2) + "0"
 }
 
+fn chunked_upsert(body: &str) -> Vec<u8> {
+    let head = "POST /v1/collections/c/upsert HTTP/1.1\r\nTransfer-Encoding: chunked";
+    format!("{head}\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len()).into()
+}
+
 #[test]
 fn huge_searches_are_refused_without_being_held() {
     let target = Target::start(&[]);
@@ -91,9 +96,7 @@ fn huge_searches_are_refused_without_being_held() {
 fn huge_uploads_take_turns_or_are_told_to_try_again_even_if_they_give_no_length() {
     let target = Target::start(&[]);
     let body = format!(r#"{{"points": [{{"id": 1, "vector": [{}]}}]}}"#, zeros());
-    let head = "POST /v1/collections/c/upsert HTTP/1.1\r\nTransfer-Encoding: chunked";
-    let chunked = format!("{head}\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len());
-    let statuses = target.crowd(chunked.as_bytes());
+    let statuses = target.crowd(&chunked_upsert(&body));
     target.has_kept_its_budget();
     // A 400, for the vector's length, shows that a request was parsed.
     assert!(statuses.contains(&400) && statuses.iter().all(|s| [400, 429].contains(s)));
@@ -180,6 +183,13 @@ async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them(
     }
     assert!(target.peak_mib() <= 64, "the server took {} MiB", target.peak_mib());
     eventually("a smaller get is served", || status_of(&target.send(&smaller_get)) == 200);
+}
+
+#[test]
+fn a_modest_upload_that_gives_no_length_needs_no_room_for_the_largest() {
+    let target = Target::start(&["--memory=64MiB"]);
+    let body = format!(r#"{{"points": []{}}}"#, " ".repeat(2 << 20));
+    assert_eq!(target.answer_to(&chunked_upsert(&body)), 200);
 }
 
 #[test]

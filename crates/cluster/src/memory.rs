@@ -21,6 +21,8 @@ const WORKING_BYTES: u64 = 88 << 20;
 /// A server that is too small to spare [`WORKING_BYTES`] keeps back only what it has beyond this, so
 /// that the smallest can still store something.
 const SMALLEST_STORE_BYTES: u64 = 58 << 20;
+/// The least memory that has room for the replicas of a full server beside the rest of the process.
+pub const LEAST_KEPT_BYTES: u64 = 128 << 20;
 /// Replicas are placed within this share of a server's memory.
 const PLACED_SHARE: f64 = 0.87;
 /// Placing also leaves this much for upserts, or else the share of the memory.
@@ -47,8 +49,11 @@ pub fn full_at_bytes(memory_bytes: u64) -> u64 {
 }
 
 /// What writing to replicas of these dimensions and sizes takes beyond the usual. It counts towards
-/// [`full_at_bytes`].
-pub fn long_work_bytes(replicas: impl Iterator<Item = (usize, u64)>) -> u64 {
+/// [`full_at_bytes`], except on a server that would exceed its memory even so.
+pub fn long_work_bytes(memory_bytes: u64, replicas: impl Iterator<Item = (usize, u64)>) -> u64 {
+    if memory_bytes < LEAST_KEPT_BYTES {
+        return 0;
+    }
     let long = replicas.filter(|&(dim, _)| dim > SHORT_DIM);
     let (dim, bytes) = long.fold((SHORT_DIM, 0), |all, one| (all.0.max(one.0), all.1 + one.1));
     ((dim - SHORT_DIM) as u64 * LONG_WORK_BYTES_PER_DIM).min(bytes / LONG_WORK_DIVISOR)
@@ -60,10 +65,14 @@ pub fn exhausted_at_bytes(memory_bytes: u64) -> u64 {
     memory_bytes - (memory_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES)
 }
 
-/// What may be placed on a server. It is less than [`full_at_bytes`], so that placing stops no upserts.
-fn capacity_bytes(memory_bytes: u64) -> u64 {
+/// What may be placed on a server. It is less than [`full_at_bytes`], so that placing stops no upserts,
+/// whichever of the partitions of these `shapes` it is given.
+fn capacity_bytes(memory_bytes: u64, shapes: &[(usize, u64)]) -> u64 {
     let share = |share: f64| (share * memory_bytes as f64) as u64;
-    (full_at_bytes(memory_bytes) - GROWTH_BYTES.min(share(GROWTH_SHARE))).min(share(PLACED_SHARE))
+    let full_bytes = full_at_bytes(memory_bytes);
+    let work_bytes = long_work_bytes(memory_bytes, shapes.iter().copied())
+        .min(full_bytes / (LONG_WORK_DIVISOR + 1));
+    (full_bytes - work_bytes - GROWTH_BYTES.min(share(GROWTH_SHARE))).min(share(PLACED_SHARE))
 }
 
 /// What a collection takes on every server, even with no vectors: its rotation and its router,
@@ -95,18 +104,22 @@ pub struct Room {
 
 impl Room {
     pub fn of(metadata: &Metadata, health: &impl ClusterHealth) -> Self {
-        let shared = signed(all_collections_bytes(metadata));
-        let capacity = (metadata.servers.iter())
-            .map(|(&id, server)| (id, signed(capacity_bytes(server.memory_bytes)) - shared));
+        let mut shapes = Vec::new();
         let (mut placed, mut lent, mut sizes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (&id, partition) in &metadata.partitions {
             let expected = Some(partition.expected_bytes).filter(|&bytes| bytes > 0);
             let size = health.replica_bytes(id).or(expected).map(signed);
             let charged = size.unwrap_or(0) + signed(REPLICA_BYTES);
             sizes.extend(size.map(|_| (id, charged)));
+            let collection = metadata.collections.get(&partition.collection);
+            shapes.extend(collection.map(|collection| (collection.schema.dim, charged as u64)));
             partition.holders().for_each(|server| *placed.entry(server).or_default() += charged);
             partition.read_replicas.iter().for_each(|&s| *lent.entry(s).or_default() += charged);
         }
+        let shared = signed(all_collections_bytes(metadata));
+        let capacity = (metadata.servers.iter()).map(|(&id, server)| {
+            (id, signed(capacity_bytes(server.memory_bytes, &shapes)) - shared)
+        });
         let down = metadata.servers.keys().filter(|&&server| health.down_for(server).is_some());
         let leaving = down.chain(&metadata.draining).copied().collect();
         Self { capacity: capacity.collect(), placed, lent, leaving, sizes }

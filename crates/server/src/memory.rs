@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use trellis_allocator::{release_free_pages, release_holes};
+use trellis_cluster::memory::LEAST_KEPT_BYTES;
 use trellis_store::BlockCache;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
@@ -25,8 +26,6 @@ const FRUGAL_BELOW_BYTES: u64 = 384 << 20;
 /// Such a budget still gives each search thread an arena of its own, but only one more for each of
 /// these that it has beyond [`LEAST_KEPT_BYTES`], since a busy arena holds some MiB that are free.
 const BYTES_PER_ARENA: u64 = 12 << 20;
-/// The least budget that has room for the replicas of a full server beside the rest of the process.
-const LEAST_KEPT_BYTES: u64 = 128 << 20;
 /// The slack that is left unused below the budget: the budget divided by this, within the two
 /// limits. The cache can shrink at once, so the slack need only cover what is allocated between two
 /// measurements.

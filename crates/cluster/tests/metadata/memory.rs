@@ -40,6 +40,26 @@ fn a_dead_server_is_replaced_in_full_by_one_of_its_size_even_if_the_others_are_n
     }
 }
 
+/// Upserts of such vectors stop at 137 MiB on a server of 256, and at 58 on one of 64. The routers
+/// take 10 MiB.
+#[test]
+fn a_rebuild_of_long_vectors_stops_no_upserts() {
+    for (memory_mib, replicas) in [(256, 6), (64, 2)] {
+        let mut cluster = Cluster::in_zones("aaa");
+        for number in 0..8 {
+            let mut creation = cluster.creation(&format!("c{number}"));
+            let MetadataCommand::Create { settings, .. } = &mut creation else { unreachable!() };
+            settings.schema.dim = 4096;
+            cluster.apply(creation).unwrap();
+        }
+        cluster.replica_bytes = 19 << 20;
+        cluster.down.insert(ServerId(2), REBUILD_AFTER);
+        let new = add(&mut cluster, memory_mib << 20);
+        cluster.follow_plans();
+        assert_eq!(cluster.metadata().replicas_on(new), replicas);
+    }
+}
+
 #[test]
 fn a_nearly_full_server_may_be_drained_to_one_of_its_size() {
     for (memory_bytes, fits) in [(ABOUT_THE_SAME, true), (900 << 20, false)] {

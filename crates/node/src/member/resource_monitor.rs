@@ -118,7 +118,7 @@ impl ResourceMonitor {
             Some((cx.partitions.index(id)?.read().graph.dim(), replica.memory_bytes))
         });
         let replica_bytes = usage.memory_bytes()
-            + long_work_bytes(shapes)
+            + long_work_bytes(cx.config.server.memory_bytes, shapes)
             + fixed_bytes.saturating_sub(FIXED_BYTES_IN_HEADROOM);
         let most_bytes = full_at_bytes(cx.config.server.memory_bytes);
         self.is_short_of_memory = replica_bytes > most_bytes;

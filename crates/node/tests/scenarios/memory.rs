@@ -106,12 +106,20 @@ fn upserts_wait_for_a_slow_checkpoint_and_the_log_is_not_read_back_meanwhile() {
     assert_eq!(insert(&mut cluster, collection, tried..tried + 200), 200);
 }
 
-/// The server may hold 9 MiB, and each vector takes 2.1 KiB once it is saved.
+/// Its empty collections leave the server 9 MiB, and each vector takes 2.1 KiB once it is saved.
 #[test]
 fn a_server_keeps_back_more_memory_for_the_work_on_long_vectors() {
     let mut cluster = Cluster { dim: Some(4096), ..Cluster::default() };
-    start(&mut cluster, "a", sized("a", 10 * MIB));
+    start(&mut cluster, "a", sized("a", 256 * MIB));
     let collection = cluster.create();
+    for number in 0..41 {
+        let mut empty = Settings { name: format!("empty{number}"), ..settings() };
+        empty.schema.dim = 4096;
+        cluster.ask("a", Request::Create(empty));
+    }
+    let disk = cluster.kill("a");
+    cluster.start("a", sized("a", 128 * MIB), disk);
+    cluster.until_ready("a");
     let mut tried = 0;
     while insert(&mut cluster, collection, tried..tried + 128) == 128 {
         tried += 128;

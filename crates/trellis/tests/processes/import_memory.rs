@@ -86,10 +86,11 @@ fn a_server_that_is_over_its_mark_takes_overwrites_and_deletes_but_no_new_ids() 
     eventually("the deleted id is refused", || upsert(1).contains("no memory"));
 }
 
-/// The replicas take over 80 MiB, as an older build let them on a server of 128.
+/// The replicas take over 80 MiB, as an older build let them on a server of 128. Its start alone takes
+/// about 140, unless the long vectors were all in a checkpoint.
 #[test]
 #[should_panic(expected = "known issue H13")]
-fn known_issue_h13_overwrites_of_long_vectors_keep_an_overfilled_server_within_its_memory() {
+fn known_issue_h13_a_server_that_an_older_build_overfilled_keeps_within_its_memory() {
     let mut cluster = cluster(1, 512);
     cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 900_000] }, &[]);
     let http = cluster.http(0);
@@ -102,7 +103,7 @@ fn known_issue_h13_overwrites_of_long_vectors_keep_an_overfilled_server_within_i
     (0..40).for_each(upsert);
     cluster.kill(0).unwrap();
     let smaller = Manual::start(&cluster, 0, &["--memory", "128MiB"]);
-    // The peak comes with a checkpoint, which overwrites bring about.
+    // Otherwise the peak comes with a checkpoint, which overwrites bring about.
     for round in (0..100).take_while(|_| peak_mib_of(smaller.pid()) <= 128) {
         std::thread::scope(|scope| {
             (0..8).for_each(|at| drop(scope.spawn(move || upsert(round % 5 * 8 + at))));

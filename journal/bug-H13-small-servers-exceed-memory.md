@@ -26,7 +26,7 @@ five causes.
 
 **Fix.**
 - Replicas leave 88 MiB, or all beyond their first 58 (`full_at_bytes`). They are placed 6 MiB short of that, so that a rebuild stops no upserts
-  ([H4](bug-H4-placement-ignores-memory.md)). Vectors of over 512 dimensions stop upserts earlier, by up to 31 MiB (`long_work_bytes`).
+  ([H4](bug-H4-placement-ignores-memory.md)). From 128 MiB on, vectors of over 512 dimensions lower both marks by up to 31 MiB (`long_work_bytes`).
 - While checkpoints are being taken, upserts and reassignments wait if the unsaved entries take over half of the room that is left, and over a 16th of
   the memory (`watch_saving`). They wait for nothing else, so [H3](bug-H3-full-memory.md)'s deadlock cannot return.
 - The log is not read back for a replica that only waits for its checkpoint.
@@ -37,7 +37,7 @@ five causes.
 
 | `--memory` | Upserts stop at, before | Now | With 4,096 dimensions |
 |---|---|---|---|
-| 64 MiB | 58 | 58 | 43 |
+| 64 MiB | 58 | 58 | 58 |
 | 128 | 115 | 58 | 43 |
 | 256 | 230 | 168 | 137 |
 | 512 | 461 | 424 | 393 |
@@ -58,8 +58,9 @@ store anything, so servers below 128 MiB keep back less, and warn when they star
 128 MiB then peaked at 189, and 256 at 290.
 
 With 4,096 dimensions a slab is up to 8 MiB. It is copied whole whenever it grows or is packed, a fold holds it twice, and these can coincide. Smaller
-slabs would be a change of format. No test shows those peaks, since they depend on timing. One that filled a server of 128 MiB to its mark, and then
-overwrote such vectors, used to fail reliably. It now takes minutes to reach 130, so it starts from an overfilled server instead.
+slabs would be a change of format. Batches that are just too small to need a [claim](bug-S6-largest-get.md) add to that: they took a full server of 128 MiB
+to 150, and to 131 with only 512 dimensions. `known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory` sends such batches. The peaks
+depend on timing, so it is run only with `--ignored`.
 
 **What a review found.** The lower marks brought [H3](bug-H3-full-memory.md) back: a server that e9ff9b4 had filled to 70% was over its
 mark, and so refused every upsert for good, even at a constant count. Up to the old mark (`exhausted_at_bytes`), a full server now takes an
@@ -75,6 +76,9 @@ exceeds its memory, as it did before the upgrade:
 All of those started, and refused new ids. Four servers of 128 MiB that were about 90% full started too, and refused overwrites as well. With one
 of them dead, its rebuild waited with a warning, and deleting 60% made room for upserts. One peaked at 208 MiB meanwhile.
 
+The room for long vectors at first lowered only the mark for upserts, on servers of any size. That brought [H4](bug-H4-placement-ignores-memory.md) back, since
+a rebuild or an import could fill a server beyond that mark. `a_rebuild_of_long_vectors_stops_no_upserts` tests the mend.
+
 **Trying to break it.** Overwrites might carry a server from the new mark to the old one. One of 128 MiB was filled with 684,000 vectors of 16 dimensions until
 it refused, and peaked at 113 MiB. It saved all of 66,500 overwrites and peaked at 121. With 65,000 more that moved the vectors into a sixteenth of the
 clusters, it peaked at 129 and fell back to 121. Each load lasted only 40 s, on a busy host. The test fails if no server takes overwrites.
@@ -83,12 +87,12 @@ clusters, it peaked at 129 and fell back to 121. Each load lasted only 40 s, on 
 `upserts_wait_for_a_slow_checkpoint_and_the_log_is_not_read_back_meanwhile`, `a_small_server_reads_only_part_of_a_slab_to_reassign_and_misses_no_vector`,
 `a_merge_clones_only_a_graph_of_many_vertices_and_lets_go_of_it_before_it_writes`,
 `known_issue_h13_upserts_keep_a_small_server_within_its_memory` for 64 MiB, and
-`known_issue_h13_overwrites_of_long_vectors_keep_an_overfilled_server_within_its_memory` for one that an older build filled. `a_small_server_keeps_back_the_memory_that_its_work_needs`,
+`known_issue_h13_a_server_that_an_older_build_overfilled_keeps_within_its_memory`. `a_small_server_keeps_back_the_memory_that_its_work_needs`,
 `a_server_keeps_back_more_memory_for_the_work_on_long_vectors` and `search_threads_share_an_arena_only_if_there_is_no_memory_for_more` check
 the settings, and not a peak. The limit on linking and the fold's copies have no test.
 
-**Cost.** The capacity in the table, for imports too. A server that is over the new mark refuses new ids after the upgrade, and so may one that an import or a
-rebuild has filled with long vectors. A nearly full server takes upserts only as fast as it saves them. Linking and reassigning may be slower on a small
+**Cost.** The capacity in the table, for imports too. A server that is over the new mark refuses new ids after the upgrade.
+A nearly full server takes upserts only as fast as it saves them, and on a busy host an empty one of 140 MiB refused up to a fifth of a batch of 32 MiB as too fast. Linking and reassigning may be slower on a small
 server. Neither was measured.
 
 The first fix gave all threads one arena below 384 MiB, and [servers of 256 MiB answered 46% fewer searches](../docs/benchmarks.md#the-later-fixes). The same

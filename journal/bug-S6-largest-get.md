@@ -16,6 +16,9 @@ the rest. And the 32 MiB of vectors were held twice, or as about 100 MiB of JSON
 Fetching in pieces too would let any server answer the largest get. But gRPC needs the reply's length first, and a partition that failed halfway could only
 cut the reply short. The clients' own batches, an export's and an import's are too small to need a claim.
 
+**What a review found.** A full server refused two kinds of modest request. A body of unknown length claimed 32 MiB as soon as it passed one, and now does so
+when it passes six. The Python client got 1,000 vectors at a time, which is up to 16 MiB, and now gets about 4 MB. That costs a get of over 244 ids one more call.
+
 **On real processes,** with vectors of 1,024 dimensions. These are peaks in MiB, with the cache, which grows to 16 MiB short of the budget.
 
 | | 128 MiB, nearly empty | 256 MiB, full |
@@ -28,8 +31,9 @@ cut the reply short. The clients' own batches, an export's and an import's are t
 
 Searches, pages and checks needed no change.
 
-**Tests.** `the_largest_get_stays_within_the_budget_though_its_json_is_four_times_as_large`, `the_largest_get_holds_its_vectors_only_once` and
-`the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them`.
+**Tests.** `the_largest_get_stays_within_the_budget_though_its_json_is_four_times_as_large`, `the_largest_get_holds_its_vectors_only_once`,
+`the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them`, `a_modest_upload_that_gives_no_length_needs_no_room_for_the_largest` and
+`test_a_get_of_long_vectors_is_cut_into_batches_that_a_full_server_serves`.
 
 ## Cost
 A batch that is within the limits is refused by a server that has no room for it, where it used to be served beyond `--memory`. The largest get needs 36 MiB to

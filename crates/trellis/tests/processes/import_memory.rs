@@ -113,6 +113,32 @@ fn known_issue_h13_a_server_that_an_older_build_overfilled_keeps_within_its_memo
     assert!(peak_mib <= 128, "known issue H13: the server took {peak_mib} MiB");
 }
 
+/// Each batch is just too small to need a claim.
+#[test]
+#[ignore = "the peak depends on timing, so a run may miss it"]
+#[should_panic(expected = "known issue H13")]
+fn known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory() {
+    let cluster = cluster(1, 128);
+    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 500_000] }, &[]);
+    let http = cluster.http(0);
+    http.create("more", json!({"dim": 4096})).ok();
+    let ids = |batch: u64| Vec::from_iter(350 * batch..350 * (batch + 1));
+    let is_refused = |batch: u64| {
+        let point = |id: u64| json!({"id": id, "vector": vec![id % 9; 4096]});
+        let points = Vec::from_iter(ids(batch).into_iter().map(point));
+        http.post("more", "upsert", json!({"points": points})).text.contains("no memory")
+    };
+    assert!((0..30).any(is_refused), "the server took {} MiB", peak_mib(&cluster));
+    for _ in (0..30).take_while(|_| peak_mib(&cluster) <= 128) {
+        std::thread::scope(|scope| {
+            (0..6).for_each(|at| drop(scope.spawn(move || is_refused(at % 3))));
+            http.post("more", "get", json!({"ids": ids(0)}));
+        });
+    }
+    let peak_mib = peak_mib(&cluster);
+    assert!(peak_mib <= 128, "known issue H13: the server took {peak_mib} MiB");
+}
+
 /// The smallest servers keep back less than the rest of the process needs.
 #[test]
 #[should_panic(expected = "known issue H13")]

@@ -40,11 +40,20 @@ pub fn state(server: &LocalServer) -> ProcessState {
         return if is_paused { ProcessState::Paused } else { ProcessState::Running };
     }
     let only_awaits_reaping = field("State:").starts_with('Z') && field("Threads:") == "1";
-    if command.is_empty() && field("Name:").starts_with("trellis") && !only_awaits_reaping {
+    if command.is_empty() && is_user_process(&read("stat")) && !only_awaits_reaping {
         ProcessState::Exiting
     } else {
         ProcessState::Gone
     }
+}
+
+/// Whether this `/proc/PID/stat` is of a process that exists and is no kernel thread, which never has
+/// a command line. The name tells nothing, since the binary may have any.
+fn is_user_process(stat: &[u8]) -> bool {
+    const PF_KTHREAD: u64 = 0x0020_0000;
+    let stat = String::from_utf8_lossy(stat);
+    let flags = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(6));
+    flags.and_then(|flags| flags.parse::<u64>().ok()).is_some_and(|flags| flags & PF_KTHREAD == 0)
 }
 
 /// Whether the process holds the server's data directory, or `None` if this user may not know.
@@ -87,5 +96,26 @@ mod tests {
         };
         assert_eq!(state(&stale), ProcessState::Gone);
         signal(&stale, Signal::KILL).unwrap();
+    }
+
+    #[test]
+    fn a_process_whose_last_thread_has_yet_to_end_is_exiting_whatever_its_name() {
+        // The main thread ends alone, and the other once its input is closed.
+        let script = "import ctypes, os, threading; \
+            threading.Thread(target=lambda: (os.read(0, 1), os._exit(0))).start(); \
+            ctypes.CDLL(None).pthread_exit(None)";
+        let mut python = std::process::Command::new("python3");
+        let mut child =
+            python.args(["-c", script]).stdin(std::process::Stdio::piped()).spawn().unwrap();
+        let pid = child.id();
+        while !fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains("State:\tZ") {
+            std::thread::yield_now();
+        }
+        let data_dir = "/data/1".into();
+        let server = LocalServer { id: 1, pid, url: String::new(), data_dir, drained: false };
+        assert_eq!(state(&server), ProcessState::Exiting);
+        child.wait().unwrap();
+        assert_eq!(state(&server), ProcessState::Gone);
+        assert!(!is_user_process(b"2 (kthreadd) S 0 0 0 0 -1 2129984 0 0"));
     }
 }

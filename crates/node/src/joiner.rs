@@ -7,19 +7,23 @@
 //! servers that send heartbeats to its address, since their cluster may take it back under its old
 //! id. But an address may have passed from one cluster to another. So a caller's cluster must also
 //! have a server of the list, and if two clusters answer, the server joins neither.
+//!
+//! The list may name a server otherwise than it names itself. So a server that is to found a cluster
+//! also *probes* each name, and whichever server with no cluster is there says who it is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use trellis_cluster::{ClusterId, Endpoint, Metadata};
 use trellis_types::Moment;
 use trellis_types::format::{self, Unreadable};
 use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, ticks};
 
 use crate::enrolment::{Enrolment, Incompatible};
-use crate::wire::{Envelope, Header, cookie_of};
-use crate::{Config, Failure, Output};
+use crate::wire::{self, Envelope, Header, cookie_of};
+use crate::{Channel, Config, Failure, Output};
 
 const JOIN_REQUEST_EVERY: Duration = Duration::from_millis(50);
 /// How long a server listens before it founds a cluster. This covers two heartbeats at the slowest
@@ -35,8 +39,10 @@ pub struct Joiner {
     config: Arc<Config>,
     /// The other servers of the `join` list.
     listed: BTreeSet<Endpoint>,
-    /// Those of them that are known to have no cluster either.
-    joining_peers: BTreeSet<Endpoint>,
+    /// Those of them that are known to have no cluster either, each with the address that it gives.
+    joining_peers: BTreeMap<Endpoint, Endpoint>,
+    /// The answers to probes, until the next poll.
+    answers: Vec<Output>,
     callers: Vec<(ClusterId, Endpoint)>,
     ask_callers_at: Moment,
     /// How many answers callers may yet send. An answer does not say who sent it, so it is known to
@@ -70,7 +76,8 @@ impl Joiner {
         let trusts_callers = listed.is_empty() || config.cluster.is_some();
         Self {
             listed,
-            joining_peers: BTreeSet::new(),
+            joining_peers: BTreeMap::new(),
+            answers: Vec::new(),
             callers: Vec::new(),
             ask_callers_at: if trusts_callers { now } else { now + ANSWER_WITHIN },
             callers_owe: 0,
@@ -95,8 +102,9 @@ impl Joiner {
                 self.failure = Some(failure.into());
             }
             Ok(Envelope::JoinRequest { server, .. }) if self.listed.contains(&server.endpoint) => {
-                self.hear_joining_peer(server.endpoint, now)
+                self.hear_joining_peer(server.endpoint.clone(), server.endpoint, now)
             }
+            Ok(Envelope::Relayed) => self.hear_probe(bytes, now),
             Ok(_) => {}
             Err(error) => {
                 // The message may come from this server's own cluster, in another build's format.
@@ -107,11 +115,37 @@ impl Joiner {
         }
     }
 
+    /// Handles a probe or its answer. Both are wrapped in a way that members and older builds ignore.
+    fn hear_probe(&mut self, mut bytes: &[u8], now: Moment) {
+        let Ok(Envelope::JoinRequest { server, cookie: Some(token) }) = format::take(&mut bytes)
+        else {
+            return;
+        };
+        if bytes.is_empty() {
+            let answer = [self.probe(token), wire::encode(&Envelope::Relayed)].concat();
+            self.answers.push(send(server.endpoint, answer.into()));
+        } else if let Some(name) = self.listed.iter().find(|name| token_of(name) == token).cloned()
+        {
+            if server.endpoint == self.config.server.endpoint {
+                self.listed.remove(&name);
+            } else {
+                self.hear_joining_peer(name, server.endpoint, now);
+            }
+        }
+    }
+
+    /// A probe of the name that has this token. Its answer is the same, with one more envelope.
+    fn probe(&self, token: u64) -> Bytes {
+        let own = Envelope::JoinRequest { server: self.config.server.clone(), cookie: Some(token) };
+        [Envelope::Relayed, own].map(|part| wire::encode(&part)).concat().into()
+    }
+
     /// The peer may have been marked too, by mistake. So servers take turns to found, in the order of
     /// their addresses, and the later ones are taken in by the first.
-    fn hear_joining_peer(&mut self, peer: Endpoint, now: Moment) {
-        let is_new = self.joining_peers.insert(peer);
-        let ahead = self.joining_peers.range::<Endpoint, _>(..&self.config.server.endpoint).count();
+    fn hear_joining_peer(&mut self, name: Endpoint, peer: Endpoint, now: Moment) {
+        let is_new = self.joining_peers.insert(name, peer).is_none();
+        let own = &self.config.server.endpoint;
+        let ahead = self.joining_peers.values().filter(|&peer| peer < own).count();
         if is_new && ahead > 0 {
             let turn = now + LISTEN_BEFORE_FOUNDING + ANSWER_WITHIN * ahead as u32;
             self.found_at = self.found_at.max(turn);
@@ -186,6 +220,7 @@ impl Joiner {
 
     /// Asks to join, and returns the server's enrolment once it has one.
     pub fn poll(&mut self, seed: u64, now: Moment, outputs: &mut Vec<Output>) -> Option<Enrolment> {
+        outputs.append(&mut self.answers);
         self.offers.retain(|_, offer| now < offer.heard_at + 2 * ANSWER_WITHIN);
         let chosen = self.chosen(now);
         if let Some(metadata) = chosen.and_then(|(_, offer)| offer.welcome.clone()) {
@@ -196,7 +231,8 @@ impl Joiner {
             return Some(Enrolment { server, metadata });
         }
         let cookie = chosen.map(|(cookie, _)| cookie);
-        let most_have_no_cluster = 2 * (self.joining_peers.len() + 1) > self.listed.len() + 1;
+        let joining_peers = BTreeSet::from_iter(self.joining_peers.values()).len();
+        let most_have_no_cluster = 2 * (joining_peers + 1) > self.listed.len() + 1;
         if now >= self.found_at && most_have_no_cluster {
             let (metadata, server) = Metadata::found(ClusterId(seed), self.config.server.clone());
             let cluster = metadata.cluster;
@@ -208,6 +244,10 @@ impl Joiner {
             let server = &self.config.server;
             let request = |cookie| Envelope::JoinRequest { server: server.clone(), cookie };
             outputs.extend(self.listed.iter().map(|to| request(cookie).send_to(to.clone())));
+            if self.found_at != Moment::NEVER {
+                let probe = |name: &Endpoint| send(name.clone(), self.probe(token_of(name)));
+                outputs.extend(self.listed.iter().map(probe));
+            }
             if now >= self.ask_callers_at && (self.offers.is_empty() || self.listed.is_empty()) {
                 // Callers get no cookie, so they can only take the server back, never add it.
                 self.callers_owe += self.callers.len();
@@ -266,6 +306,15 @@ impl Joiner {
     pub fn next_timeout(&self) -> Moment {
         self.join_request_at
     }
+}
+
+/// What a probe of this name carries, and its answer repeats.
+fn token_of(name: &Endpoint) -> u64 {
+    cookie_of(ClusterId(0), name)
+}
+
+fn send(to: Endpoint, message: Bytes) -> Output {
+    Output::Send { to, channel: Channel::Control, message, is_urgent: false }
 }
 
 /// The item of an iterator that has exactly one.

@@ -35,7 +35,7 @@ pub enum Envelope {
     /// Pass the bytes that follow on to this server, which the sender cannot reach.
     Relay(ServerId, Channel),
     /// A `Messages` envelope follows, which came through a relay. Or a `Cookie` does, by which a lone
-    /// server finds its own names in its `join` list.
+    /// server finds its own names in its `join` list. Or a `JoinRequest` does, as a joiner's probe.
     Relayed,
     /// The answer to a join request from a build that cannot read the cluster's format. It names
     /// that format.

@@ -312,3 +312,21 @@ fn servers_that_were_all_prepared_by_init_found_one_cluster() {
         }
     }
 }
+
+#[test]
+fn a_cluster_is_founded_although_its_join_list_has_other_names_for_its_servers() {
+    for (named, list, started) in [
+        ("a", &["name"][..], &["a"][..]),
+        ("a", &["name", "b", "c"], &["a", "b"]),
+        ("b", &["a", "name", "c"], &["a", "b"]),
+    ] {
+        let mut cluster = Cluster { alias: Some(("name", named)), ..Cluster::default() };
+        for address in started {
+            cluster.run_for(10);
+            assert!(cluster.hosts.values().all(|host| host.api_view.is_none()));
+            cluster.start(address, joining(address, list), Arc::default());
+        }
+        started.iter().for_each(|address| cluster.until_ready(address));
+        assert_eq!(cluster.metadata("a").servers.len(), started.len());
+    }
+}

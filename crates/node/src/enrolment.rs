@@ -70,7 +70,7 @@ impl Incompatible {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Enrolment {
     pub server: ServerId,
     pub metadata: Arc<Metadata>,
@@ -106,6 +106,14 @@ impl Enrolment {
         // another's log.
         Log::set_aside(&**disk)?;
         self.save(disk)
+    }
+
+    /// Makes the disk belong to no server. Its log is set aside when it is next enrolled.
+    pub fn remove(disk: &dyn Disk) -> Result<(), Error> {
+        let names = disk.list()?;
+        let mut copies = names.iter().filter(|name| FILES.contains(&name.as_str()));
+        copies.try_for_each(|name| disk.remove(name))?;
+        disk.sync_names()
     }
 
     /// Reads the first sound copy, and mends the other if need be. A version is used only once both

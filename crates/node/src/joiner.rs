@@ -17,9 +17,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_cluster::{ClusterId, Endpoint, Metadata};
-use trellis_types::Moment;
 use trellis_types::format::{self, Unreadable};
 use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, ticks};
+use trellis_types::{Moment, ServerId};
 
 use crate::enrolment::{Enrolment, Incompatible};
 use crate::wire::{self, Envelope, Header, cookie_of};
@@ -65,8 +65,8 @@ pub struct Joiner {
 struct Offer {
     since: Moment,
     heard_at: Moment,
-    /// The cluster's metadata, once that lists this server.
-    welcome: Option<Arc<Metadata>>,
+    /// This server's id and the cluster's metadata, once that lists it.
+    welcome: Option<Enrolment>,
 }
 
 impl Joiner {
@@ -92,10 +92,20 @@ impl Joiner {
         }
     }
 
+    /// Has a server that has given up its id ask the one that it gave it to, as if that had called.
+    pub fn with_caller(self, caller: Option<(ClusterId, Endpoint)>) -> Self {
+        Self { callers: Vec::from_iter(caller), ..self }
+    }
+
     pub fn handle_message(&mut self, mut bytes: &[u8], now: Moment) {
         match format::take(&mut bytes) {
             Ok(Envelope::Messages(header)) => self.hear_caller(header),
-            Ok(Envelope::Welcome(metadata)) => self.hear_welcome(metadata, now),
+            Ok(Envelope::Welcome(metadata)) => self.hear_welcome(metadata, None, now),
+            Ok(Envelope::Relay(server, _)) => {
+                if let Ok(Envelope::Welcome(metadata)) = format::take(&mut bytes) {
+                    self.hear_welcome(metadata, Some(server), now)
+                }
+            }
             Ok(Envelope::Cookie(cookie)) => self.hear_offer(cookie, None, now),
             Ok(Envelope::Incompatible(format)) => {
                 let failure = Incompatible::new("the cluster is", &self.config, format);
@@ -168,7 +178,8 @@ impl Joiner {
         }
     }
 
-    fn hear_welcome(&mut self, metadata: Arc<Metadata>, now: Moment) {
+    /// `given` is this server's id, if that is not the one that the metadata has for its address.
+    fn hear_welcome(&mut self, metadata: Arc<Metadata>, given: Option<ServerId>, now: Moment) {
         let is_named = self.listed.is_empty()
             || self.config.cluster.is_some()
             || self.listed_members(&metadata) > 0;
@@ -178,13 +189,13 @@ impl Joiner {
             self.callers_owe -= 1;
             self.declined = Some(metadata.cluster);
             self.callers.retain(|(cluster, _)| *cluster != metadata.cluster);
-        } else if metadata.server_at(&self.config.server.endpoint).is_some() {
+        } else if let Some(server) = given.or(metadata.server_at(&self.config.server.endpoint)) {
             let cookie = cookie_of(metadata.cluster, &self.config.server.endpoint);
-            self.hear_offer(cookie, Some(metadata), now);
+            self.hear_offer(cookie, Some(Enrolment { server, metadata }), now);
         }
     }
 
-    fn hear_offer(&mut self, cookie: u64, welcome: Option<Arc<Metadata>>, now: Moment) {
+    fn hear_offer(&mut self, cookie: u64, welcome: Option<Enrolment>, now: Moment) {
         self.found_at = Moment::NEVER;
         let endpoint = &self.config.server.endpoint;
         if self.config.cluster.is_some_and(|wanted| cookie_of(wanted, endpoint) != cookie) {
@@ -210,11 +221,12 @@ impl Joiner {
     /// The offer of the cluster to join, once there is no doubt which that is.
     fn chosen(&self, now: Moment) -> Option<(u64, &Offer)> {
         let offers = || self.offers.iter().map(|(&cookie, offer)| (cookie, offer));
-        let has_most = |metadata: &Metadata| 2 * self.listed_members(metadata) > self.listed.len();
+        let has_most =
+            |welcome: &Enrolment| 2 * self.listed_members(&welcome.metadata) > self.listed.len();
         let nobody_else_can_answer =
             self.config.cluster.is_some() || self.listed.len() <= self.joining_peers.len() + 1;
         let is_due = |offer: &Offer| nobody_else_can_answer || now >= offer.since + ANSWER_WITHIN;
-        only(offers().filter(|(_, offer)| offer.welcome.as_deref().is_some_and(has_most)))
+        only(offers().filter(|(_, offer)| offer.welcome.as_ref().is_some_and(has_most)))
             .or_else(|| only(offers()).filter(|(_, offer)| is_due(offer)))
     }
 
@@ -223,8 +235,9 @@ impl Joiner {
         outputs.append(&mut self.answers);
         self.offers.retain(|_, offer| now < offer.heard_at + 2 * ANSWER_WITHIN);
         let chosen = self.chosen(now);
-        if let Some(metadata) = chosen.and_then(|(_, offer)| offer.welcome.clone()) {
-            let server = metadata.server_at(&self.config.server.endpoint)?;
+        if let Some(Enrolment { server, metadata }) =
+            chosen.and_then(|(_, offer)| offer.welcome.clone())
+        {
             // An offer is taken once, so that its metadata is fresh if it has to be taken again.
             self.offers.values_mut().for_each(|offer| offer.welcome = None);
             tracing::info!(cluster = %metadata.cluster, id = %server, "joined");

@@ -20,6 +20,9 @@ use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply, founding, waiv
 
 /// The pause before a disk that has failed is tried again.
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(1);
+/// How long a server that has given up its id stays away. By then its peers have heard the server
+/// that it gave way to, and do not hand it the same id again.
+const REJOIN_AFTER: Duration = Duration::from_secs(4);
 
 /// Why a node has stopped by itself.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -39,7 +42,11 @@ pub enum Failure {
          to replace that server for good, start it once with --moved"
     )]
     Copied { from: Endpoint },
-    #[error("this data directory is a copy of the server at {of}, which is still running")]
+    #[error(
+        "the server at {of}, which is still running, has this data directory's id. Either this is a \
+         copy of it, or that server began empty at this one's old address and has taken its place. \
+         Keep this directory until `trellis status` shows no warning"
+    )]
     Duplicate { of: Endpoint },
     #[error(
         "this data directory is from when the cluster had one server, but {caller} has joined since. \
@@ -71,6 +78,10 @@ pub struct Node {
     unread_log: Option<UnreadLog>,
     /// How long the log was when it was last read.
     log_position: Option<u64>,
+    /// The server that this one has given its id up to, until the disk has lost its enrolment.
+    gave_way_to: Option<(ClusterId, Endpoint)>,
+    /// Whether the disk's enrolment is one that the cluster has just given it.
+    has_just_joined: bool,
 }
 
 enum NodeState {
@@ -108,6 +119,8 @@ impl Node {
             failure: None,
             unread_log: None,
             log_position: None,
+            gave_way_to: None,
+            has_just_joined: false,
         };
         let seed = node.next_seed();
         let recovered = match read_disk(&node.config, &node.disk, false, seed, now) {
@@ -192,6 +205,10 @@ impl Node {
                         MemberEnding::GivenUp(partition) => {
                             self.fail(Failure::GivenUp { partition })
                         }
+                        MemberEnding::GaveWay(cluster, to) => {
+                            self.gave_way_to = Some((cluster, to));
+                            NodeState::Resting { until: now + REJOIN_AFTER }
+                        }
                         MemberEnding::LogFailed => {
                             NodeState::Resting { until: now + RETRY_DISK_AFTER }
                         }
@@ -253,14 +270,18 @@ impl Node {
         self.log_position = recovered.as_ref().map(|recovered| recovered.log.next_position());
         self.may_found &= recovered.is_none();
         let config = self.config.clone();
+        let has_just_joined = std::mem::take(&mut self.has_just_joined);
         self.state = match recovered {
             Some(recovered) => match former_address(&config, &recovered.enrolment) {
-                Some(from) => {
+                Some(from) if !has_just_joined => {
                     NodeState::Moving(Box::new(Mover::new(&config, recovered, from, now)))
                 }
-                None => self.member(recovered, now),
+                _ => self.member(recovered, now),
             },
-            None => NodeState::Joining(Box::new(Joiner::new(config, self.may_found, now))),
+            None => {
+                let joiner = Joiner::new(config, self.may_found, now);
+                NodeState::Joining(Box::new(joiner.with_caller(self.gave_way_to.take())))
+            }
         };
     }
 
@@ -285,11 +306,17 @@ impl Node {
         let seed = self.next_seed();
         let may_give_up_log = self.unread_log.as_ref().is_some_and(|log| log.may_give_up(now));
         let log_position = self.log_position;
+        let has_given_way = self.gave_way_to.is_some();
+        self.has_just_joined |= enrolment.is_some();
         self.state = NodeState::Recovering;
         self.outputs.push(Output::Job(Job::new(Lane::Log, move || {
-            let begun = enrolment.map_or(Ok(()), |enrolment| {
-                waivers::lapse_on_new_disk(&config, &disk).and_then(|()| enrolment.begin(&disk))
-            });
+            let begun = match enrolment {
+                Some(enrolment) => {
+                    waivers::lapse_on_new_disk(&config, &disk).and_then(|()| enrolment.begin(&disk))
+                }
+                None if has_given_way => Enrolment::remove(&*disk),
+                None => Ok(()),
+            };
             let recover = |()| read_disk(&config, &disk, may_give_up_log, seed, now);
             let recovered = begun.map_err(OpenError::from).and_then(recover);
             JobResult::Recovered(recovered.and_then(|found| avoid_bad_sector(found, log_position)))

@@ -32,7 +32,8 @@ pub enum Envelope {
     Welcome(Arc<Metadata>),
     /// Any number of [`Message`]s follow.
     Messages(Header),
-    /// Pass the bytes that follow on to this server, which the sender cannot reach.
+    /// Pass the bytes that follow on to this server, which the sender cannot reach. Or a `Welcome`
+    /// follows, for a joiner that is to be this server although it has another's address.
     Relay(ServerId, Channel),
     /// A `Messages` envelope follows, which came through a relay. Or a `Cookie` does, by which a lone
     /// server finds its own names in its `join` list. Or a `JoinRequest` does, as a joiner's probe.

@@ -47,6 +47,8 @@ pub(super) struct Leadership {
     pub absent: BTreeSet<MemberId>,
     /// Members whose servers say that they no longer have them, with each server's incarnation then.
     pub lost: BTreeMap<MemberId, Incarnation>,
+    /// The tick at which the latest of those first said so.
+    lost_at: u32,
     pub ticks_since_change: u32,
 }
 
@@ -57,6 +59,16 @@ impl Leadership {
 
     pub fn is_responsive(&self, id: MemberId) -> bool {
         self.heard_at.contains_key(&id) && self.silent_ticks(id) <= RESPONSIVE_TICKS
+    }
+
+    pub fn note_lost(&mut self, id: MemberId, incarnation: Incarnation) {
+        if self.lost.insert(id, incarnation).is_none() {
+            self.lost_at = self.ticks;
+        }
+    }
+
+    pub fn is_heard_since_last_loss(&self, id: MemberId) -> bool {
+        self.heard_at.get(&id).is_some_and(|&tick| tick > self.lost_at)
     }
 }
 

@@ -47,11 +47,24 @@ impl Group {
             .filter(|&&server| self.membership.on(server).is_none())
             .find_map(|&server| Some((server, incarnation_of(server)?)));
 
-        let change = (self.repair(leadership, is_kept))
-            .or(newcomer.map(|(server, incarnation)| Change::AddLearner(server, incarnation)))
-            .or_else(|| self.promotion(leadership, &wanted))
-            .or_else(|| self.replacement(leadership, &wanted))
-            .or_else(|| self.removal(leadership, is_kept));
+        let lost = self.others().find_map(|id| Some((id, *leadership.lost.get(&id)?)));
+        if let Some((id, incarnation)) = lost {
+            // The repair waits until it can be committed at once. Otherwise the member's disk may turn
+            // up and help to commit its own removal, when the group needs it most.
+            let is_there = |voter| voter == self.me || leadership.is_heard_since_last_loss(voter);
+            if self.membership.majority_value(is_there) {
+                self.propose_change(match is_kept(id.server) {
+                    true => Change::Rebuild(id, incarnation),
+                    false => Change::Remove(id),
+                });
+            }
+            return;
+        }
+        let change = (newcomer
+            .map(|(server, incarnation)| Change::AddLearner(server, incarnation)))
+        .or_else(|| self.promotion(leadership, &wanted))
+        .or_else(|| self.replacement(leadership, &wanted))
+        .or_else(|| self.removal(leadership, is_kept));
         if let Some(change) = change {
             self.propose_change(change);
         }
@@ -80,12 +93,6 @@ impl Group {
         // This is rule 6 of `lease`. A new leader's `pending_conf_index` is at the end of the log
         // that it inherited, so it covers any change that an earlier leader proposed.
         (leadership.settlement.settled >= self.node.raft.pending_conf_index).then_some(leadership)
-    }
-
-    fn repair(&self, leadership: &Leadership, wanted: impl Fn(ServerId) -> bool) -> Option<Change> {
-        let (id, incarnation) =
-            self.others().find_map(|id| Some((id, *leadership.lost.get(&id)?)))?;
-        Some(if wanted(id.server) { Change::Rebuild(id, incarnation) } else { Change::Remove(id) })
     }
 
     fn has_caught_up(&self, leadership: &Leadership, id: MemberId) -> bool {
@@ -191,7 +198,7 @@ impl Group {
     pub(super) fn handle_lost(&mut self, member: MemberId, incarnation: Incarnation) {
         self.note_lost(member, incarnation);
         if let Some(leadership) = &mut self.leadership {
-            leadership.lost.insert(member, incarnation);
+            leadership.note_lost(member, incarnation);
         } else if self.node.raft.leader_id == member.to_raft() {
             self.expect_leader_soon();
         }

@@ -1,14 +1,19 @@
 //! Which process is which server, now that addresses may have changed and disks may have been
 //! copied. A member follows a peer to a new address only once the old one is silent, and looks for
 //! silent peers at the addresses of its `join` list.
+//!
+//! An empty server is given the id that goes with its address, whose owner may only have moved. If
+//! the owner then asks for its id and is needed, the server gives way, and joins again.
 
 use std::time::Duration;
 
 use trellis_cluster::Endpoint;
+use trellis_cluster::planner::ClusterHealth;
 use trellis_consensus::{Groups, Incarnation};
 use trellis_types::Moment;
 
 use super::MemberContext;
+use super::refounding::groups_in_service;
 use crate::Config;
 use crate::enrolment::Enrolment;
 use crate::mover::former_address;
@@ -19,6 +24,8 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 pub struct Addresses {
     /// The former address and the incarnation of a server that has moved with no operator's word.
     arrival: Option<(Endpoint, Incarnation)>,
+    /// The address of the server that this one is to give its id up to.
+    pub gives_way_to: Option<Endpoint>,
     complain_of_rival_at: Moment,
     complain_of_silence_at: Moment,
 }
@@ -28,6 +35,7 @@ impl Addresses {
         let from = former_address(config, enrolment).filter(|_| !config.moved);
         Self {
             arrival: from.map(|from| (from, groups.incarnation())),
+            gives_way_to: None,
             complain_of_rival_at: now,
             complain_of_silence_at: now + COMPLAIN_EVERY,
         }
@@ -53,7 +61,16 @@ impl Addresses {
         let Header { from, to, ref endpoint, .. } = *header;
         if from == to || from == cx.me {
             let is_question = (from, to, header.sequence) == (cx.me, cx.me, 0);
-            if is_question && *endpoint != cx.config.server.endpoint {
+            if !is_question || *endpoint == cx.config.server.endpoint {
+                return false;
+            }
+            if self.gives_way_to.is_some() || lacks_a_needed_replica(cx) && can_be_spared(cx) {
+                tracing::warn!(
+                    "{endpoint} has an earlier disk of server {from}, which is needed; this server \
+                     gives up that id, and joins again"
+                );
+                self.gives_way_to = Some(endpoint.clone());
+            } else {
                 let answer = Header::to_self(&cx.metadata, cx.me, &cx.config, 1);
                 cx.outputs.push(Envelope::Messages(answer).send_to(endpoint.clone()));
             }
@@ -98,4 +115,24 @@ impl Addresses {
             }
         }
     }
+}
+
+/// Whether a group waits for a replica that this server's id had on an earlier disk: it has none here,
+/// and another of its servers does not serve either.
+fn lacks_a_needed_replica(cx: &MemberContext) -> bool {
+    groups_in_service(cx).any(|group| {
+        let placement = cx.metadata.placement(group);
+        placement.contains(&cx.me)
+            && cx.groups.status(group).is_none()
+            && placement.iter().any(|&other| other != cx.me && !cx.serves(other, group))
+    })
+}
+
+/// Whether each of this server's groups has a majority that serves without it. Those replicas have
+/// every saved write.
+fn can_be_spared(cx: &MemberContext) -> bool {
+    cx.groups.voter_sets().all(|(group, _, sets)| {
+        let stays = |&&voter: &&_| voter != cx.me && cx.votes(voter, group);
+        sets.iter().all(|voters| 2 * voters.iter().filter(stays).count() > voters.len())
+    })
 }

@@ -3,14 +3,21 @@
 
 use std::time::Duration;
 
-use trellis_cluster::{MetadataCommand, ServerMetadata};
-use trellis_types::Moment;
+use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::{Endpoint, MetadataCommand, ServerMetadata};
+use trellis_types::{Moment, ServerId};
 
 use super::MemberContext;
 use super::changes::MetadataChanges;
-use crate::wire::{Envelope, Header, cookie_of};
+use crate::wire::{self, Envelope, Header, cookie_of};
+use crate::{Channel, Output};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+/// While some servers have moved, a silent one may be about to turn up elsewhere too, for this long.
+const MOVES_SHOW_WITHIN: Duration = Duration::from_secs(3);
+/// A move that the metadata has not recorded is forgotten after this much silence. It may have been an
+/// old copy's, which has stopped.
+const FORGET_MOVE_AFTER: Duration = Duration::from_secs(10);
 
 /// Admits a server: under its old id if its endpoint is known, and otherwise under a new one.
 /// Readmitting a known server needs no majority, since it does not change the metadata.
@@ -23,16 +30,43 @@ pub fn handle_join_request(
     let right_cookie = cookie_of(cx.metadata.cluster, &server.endpoint);
     let answer = match cx.metadata.server_at(&server.endpoint) {
         _ if !server.build.reads(cx.metadata.format) => Envelope::Incompatible(cx.metadata.format),
-        // The server with this id has moved to another endpoint, and the metadata is about to say
-        // so. The newcomer must not get its id.
-        Some(id) if id == cx.me || cx.messenger.endpoint_of(id) != Some(&server.endpoint) => return,
-        Some(_) => Envelope::Welcome(cx.metadata.clone()),
+        Some(listed) => match vacant_id(cx, listed, &server.endpoint) {
+            Some(id) if id == listed => Envelope::Welcome(cx.metadata.clone()),
+            Some(id) => return welcome_as(cx, id, server.endpoint),
+            None => return,
+        },
         None if cookie == Some(right_cookie) => {
             return changes.propose_unasked(cx, MetadataCommand::Admit(server));
         }
         None => Envelope::Cookie(right_cookie),
     };
     cx.outputs.push(answer.send_to(server.endpoint));
+}
+
+/// The id for an empty server at the address that the metadata has for `listed`. If that server has
+/// moved to the address of another, it is the other that is missing, and so on. If it has moved to a new
+/// address, there is none, and the newcomer is added once the metadata says so.
+fn vacant_id(cx: &MemberContext, listed: ServerId, address: &Endpoint) -> Option<ServerId> {
+    let servers = &cx.metadata.servers;
+    let moved_to = |id: ServerId| {
+        let heard_at = match id == cx.me {
+            true => Some(&cx.config.server.endpoint),
+            false => cx.messenger.recent_endpoint_of(id, FORGET_MOVE_AFTER, cx.now),
+        };
+        heard_at.filter(|&at| servers.get(&id).is_some_and(|server| server.endpoint != *at))
+    };
+    let next = |&id: &ServerId| cx.metadata.server_at(moved_to(id)?);
+    let mut chain = std::iter::successors(Some(listed), next).take(servers.len());
+    let id = chain.find(|&id| moved_to(id).is_none_or(|to| to == address))?;
+    let may_turn_up = servers.keys().any(|&other| moved_to(other).is_some())
+        && cx.down_for(id).is_none_or(|silence| silence < MOVES_SHOW_WITHIN);
+    (id != cx.me && !may_turn_up).then_some(id)
+}
+
+fn welcome_as(cx: &mut MemberContext, id: ServerId, to: Endpoint) {
+    let parts = [Envelope::Relay(id, Channel::Control), Envelope::Welcome(cx.metadata.clone())];
+    let message = parts.map(|part| wire::encode(&part)).concat().into();
+    cx.outputs.push(Output::Send { to, channel: Channel::Control, message, is_urgent: false });
 }
 
 /// Handles messages from other clusters that list this server's address as a member.

@@ -117,7 +117,14 @@ impl MetadataChanges {
 
     /// Updates the metadata if this server's address, zone, size or build has changed.
     pub fn describe_self(&mut self, cx: &mut MemberContext) {
-        if cx.metadata.servers.get(&cx.me).is_some_and(|me| *me != cx.config.server) {
+        // A server that has moved to another's address may need that one as a witness. If that has lost
+        // its disk, only the unrecorded move shows which id it is to have. See `admission`.
+        let has_displaced = cx.metadata.server_at(&cx.config.server.endpoint).is_some_and(|id| {
+            id != cx.me && cx.groups.peer(id).is_none() && !cx.groups.is_admitted()
+        });
+        if !has_displaced
+            && cx.metadata.servers.get(&cx.me).is_some_and(|me| *me != cx.config.server)
+        {
             self.propose_unasked(cx, MetadataCommand::Describe(cx.me, cx.config.server.clone()));
         }
     }

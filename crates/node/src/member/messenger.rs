@@ -84,6 +84,16 @@ impl Messenger {
         heard.or_else(|| self.metadata.servers.get(&server).map(|server| &server.endpoint))
     }
 
+    /// The endpoint in a server's last envelope, unless it has not counted as running for `span`.
+    pub fn recent_endpoint_of(
+        &self,
+        server: ServerId,
+        span: Duration,
+        now: Moment,
+    ) -> Option<&Endpoint> {
+        self.peers.get(&server).filter(|peer| now < peer.running_until + span)?.endpoint.as_ref()
+    }
+
     pub fn servers_at(&self, endpoint: &Endpoint) -> impl Iterator<Item = ServerId> {
         self.peers.keys().copied().filter(move |&server| self.endpoint_of(server) == Some(endpoint))
     }

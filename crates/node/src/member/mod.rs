@@ -60,7 +60,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::planner::ClusterHealth;
-use trellis_cluster::{Endpoint, METADATA_GROUP, Metadata};
+use trellis_cluster::{ClusterId, Endpoint, METADATA_GROUP, Metadata};
 use trellis_consensus::{Groups, MAX_PROMPT_SERVERS};
 use trellis_store::Disk;
 use trellis_types::format::FormatVersion;
@@ -81,6 +81,8 @@ pub enum MemberEnding {
     LogFailed,
     /// The server has come from this address with a disk that is old, so it is probably a copy.
     OldCopy(Endpoint),
+    /// The server has given up its id, to the server at this address. See `addresses`.
+    GaveWay(ClusterId, Endpoint),
     /// The server may have saved writes alone, on a disk from before the server at this address joined.
     Outgrown(Endpoint),
     /// The cluster is in this format, which the server's build cannot read.
@@ -184,6 +186,9 @@ impl Member {
         self.cx.now = now;
         if let Some(from) = self.addresses.is_old_copy(&self.cx) {
             self.ending = Some(MemberEnding::OldCopy(from));
+        }
+        if let Some(to) = self.addresses.gives_way_to.take() {
+            self.ending.get_or_insert(MemberEnding::GaveWay(self.cx.metadata.cluster, to));
         }
         let is_tick = now >= self.cx.groups.next_tick();
         self.cx.groups.handle_tick(now);

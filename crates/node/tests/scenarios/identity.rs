@@ -330,3 +330,75 @@ fn a_cluster_is_founded_although_its_join_list_has_other_names_for_its_servers()
         assert_eq!(cluster.metadata("a").servers.len(), started.len());
     }
 }
+
+#[test]
+fn an_emptied_server_and_a_sound_one_may_swap_addresses_whichever_starts_first() {
+    let all = ["a", "b", "c", "d", "e"];
+    for (servers, is_a_behind) in [(3, false), (3, true), (4, false), (5, false)] {
+        for (is_empty_first, pause_s) in [(true, 0), (true, 2), (true, 20), (false, 5)] {
+            let case = format!("{servers}, {is_a_behind}, {is_empty_first}, {pause_s}");
+            let mut cluster = Cluster::of(&all[..3]);
+            let collection = cluster.create();
+            for address in &all[3..servers] {
+                cluster.start(address, config(address), Arc::default());
+                cluster.until_ready(address);
+            }
+            cluster.run_for(5);
+            let behind = is_a_behind.then(|| cluster.kill("a"));
+            cluster.run_for(3);
+            cluster.save("b", collection, 1);
+            let (sound, _) = (cluster.kill("b"), cluster.kill("c"));
+            behind.into_iter().for_each(|disk| cluster.start("a", config("a"), disk));
+            let mut starts = [("c", sound), ("b", Arc::default())];
+            starts.rotate_left(is_empty_first.into());
+            for (address, disk) in starts {
+                cluster.start(address, config(address), disk);
+                cluster.run_for(pause_s);
+            }
+            cluster.run_for(40);
+            assert!(cluster.hosts["c"].node.failure().is_none(), "{case}");
+            assert_eq!(cluster.warnings("a"), [""; 0], "{case}");
+            let ids = ["c", "b"].map(|address| cluster.metadata("a").server_at(address).unwrap().0);
+            assert_eq!(ids, [1, 2], "{case}");
+            cluster.save("b", collection, 2);
+            assert_eq!(cluster.stored("c", collection), [1, 2], "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_rebuilt_server_does_not_give_way_to_its_former_disk() {
+    for is_c_down in [false, true] {
+        let mut cluster = Cluster::of(&ADDRESSES);
+        let collection = cluster.create();
+        let former = cluster.kill("b");
+        cluster.start("b", config("b"), Arc::default());
+        cluster.until_ready("b");
+        if is_c_down {
+            cluster.kill("c");
+        }
+        cluster.run_for(3);
+        cluster.start("x", config("x"), former);
+        cluster.run_for(10);
+        assert!(cluster.hosts["x"].node.failure().is_some());
+        cluster.save("b", collection, 1);
+    }
+}
+
+#[test]
+fn a_server_that_gave_way_to_an_old_copy_gets_its_id_back() {
+    let mut cluster = Cluster::of(&ADDRESSES);
+    let collection = cluster.create();
+    let old = Arc::new(cluster.hosts["b"].disk.image());
+    cluster.save("a", collection, 1);
+    cluster.run_for(3);
+    let (_, absent) = (cluster.kill("b"), cluster.kill("c"));
+    cluster.start("b", config("b"), Arc::default());
+    cluster.run_for(5);
+    cluster.start("x", config("x"), old);
+    cluster.until("the copy stops", |cluster| cluster.hosts["x"].node.failure().is_some());
+    cluster.start("c", config("c"), absent);
+    cluster.until_ready("b");
+    assert_eq!(cluster.metadata("b").servers.len(), 3);
+    assert_eq!(cluster.stored("b", collection), [1]);
+}

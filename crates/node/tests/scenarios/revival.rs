@@ -437,3 +437,37 @@ fn the_metadatas_former_voters_acknowledge_nothing_if_their_disks_come_back() {
     let exists = names(&cluster, "f").contains(&"new".into());
     assert!(exists || !matches!(reply, Reply::Changed { .. }), "{reply:?}");
 }
+
+/// Empties one of a partition's two voters, as a third server joins.
+fn lose_one_of_two(lost: &str, survivor: &str, is_restarted: bool) {
+    let mut cluster = Cluster::of(&["a"]);
+    let collection = cluster.create();
+    cluster.start("b", config("b"), Arc::default());
+    cluster.run_for(10);
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    cluster.start("c", config("c"), Arc::default());
+    cluster.until("it has joined", |cluster| cluster.hosts["c"].api_view.is_some());
+    cluster.kill(lost);
+    if is_restarted {
+        let disk = cluster.kill(survivor);
+        cluster.start(survivor, config(survivor), disk);
+    }
+    cluster.start(lost, Config { join: vec![survivor.into()], ..config(lost) }, Arc::default());
+    cluster.run_for(30);
+    let warnings = cluster.warnings(survivor);
+    assert!(warnings.is_empty(), "known issue H19: {warnings:?}");
+    assert_eq!(cluster.write(lost, collection, upsert(2)), WriteOutcome::Saved);
+    assert_eq!(cluster.stored("c", collection), [1, 2]);
+}
+
+#[test]
+fn a_cluster_that_is_growing_to_three_outlives_the_loss_of_either_disk() {
+    lose_one_of_two("a", "b", false);
+    lose_one_of_two("b", "a", false);
+}
+
+#[test]
+#[should_panic(expected = "known issue H19")]
+fn a_cluster_that_is_growing_to_three_outlives_a_lost_disk_and_a_restart_of_the_other() {
+    lose_one_of_two("b", "a", true);
+}

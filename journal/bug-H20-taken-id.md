@@ -21,6 +21,7 @@ says to keep the directory.
 
 **Tests.** In `node/tests/scenarios/identity.rs`: `an_emptied_server_and_a_sound_one_may_swap_addresses_whichever_starts_first`,
 `a_rebuilt_server_does_not_give_way_to_its_former_disk` and `a_server_that_gave_way_to_an_old_copy_gets_its_id_back`.
+In `consensus`: `a_disk_that_returns_does_not_help_to_remove_itself_from_beside_a_lost_one`.
 
 ## Cost
 A rebuild begins up to two ticks later, or 3 s while an address has changed and is not yet recorded. No format changes: the id is sent in an

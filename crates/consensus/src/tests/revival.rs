@@ -210,3 +210,22 @@ fn a_group_of_two_voters_does_not_go_on_from_a_disk_that_may_be_old() {
     cluster.set_replicas(GROUP, &[0, 1, 2]);
     cluster.keep("it has no leader", ms(20_000), |c| c.leaders(GROUP).is_empty());
 }
+
+#[test]
+fn a_disk_that_returns_does_not_help_to_remove_itself_from_beside_a_lost_one() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.write();
+    assert_eq!(cluster.leaders(GROUP), [0]);
+    cluster.kill(1);
+    cluster.kill(2);
+    let sound = cluster.servers[1].disk.clone();
+    cluster.restart_with(1, Disk::new());
+    cluster.run_for(ms(3000));
+    cluster.restart_with(1, sound);
+    cluster.restart_with(2, Disk::new());
+    cluster.wait_until("the group is whole", |c| {
+        c.set_replicas(GROUP, &[0, 1, 2]);
+        (0..3).all(|server| c.answers(server))
+    });
+    cluster.write();
+}

@@ -9,7 +9,7 @@
 //! have a server of the list, and if two clusters answer, the server joins neither.
 //!
 //! The list may name a server otherwise than it names itself. So a server that is to found a cluster
-//! also *probes* each name, and whichever server with no cluster is there says who it is.
+//! and has heard too few *probes* each name. Whichever server with no cluster is there says who it is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -41,6 +41,8 @@ pub struct Joiner {
     listed: BTreeSet<Endpoint>,
     /// Those of them that are known to have no cluster either, each with the address that it gives.
     joining_peers: BTreeMap<Endpoint, Endpoint>,
+    /// The server has been due to found a cluster, but had heard too few of the list.
+    is_probing: bool,
     /// The answers to probes, until the next poll.
     answers: Vec<Output>,
     callers: Vec<(ClusterId, Endpoint)>,
@@ -77,6 +79,7 @@ impl Joiner {
         Self {
             listed,
             joining_peers: BTreeMap::new(),
+            is_probing: false,
             answers: Vec::new(),
             callers: Vec::new(),
             ask_callers_at: if trusts_callers { now } else { now + ANSWER_WITHIN },
@@ -138,7 +141,9 @@ impl Joiner {
         {
             if server.endpoint == self.config.server.endpoint {
                 self.listed.remove(&name);
-            } else {
+            } else if !self.joining_peers.contains_key(&name) {
+                // The others may be about to answer, and one of them may be ahead of this server.
+                self.found_at = self.found_at.max(now + LISTEN_BEFORE_FOUNDING);
                 self.hear_joining_peer(name, server.endpoint, now);
             }
         }
@@ -257,7 +262,8 @@ impl Joiner {
             let server = &self.config.server;
             let request = |cookie| Envelope::JoinRequest { server: server.clone(), cookie };
             outputs.extend(self.listed.iter().map(|to| request(cookie).send_to(to.clone())));
-            if self.found_at != Moment::NEVER {
+            self.is_probing |= now >= self.found_at;
+            if self.is_probing && self.found_at != Moment::NEVER {
                 let probe = |name: &Endpoint| send(name.clone(), self.probe(token_of(name)));
                 outputs.extend(self.listed.iter().map(probe));
             }

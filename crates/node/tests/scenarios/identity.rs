@@ -402,3 +402,15 @@ fn a_server_that_gave_way_to_an_old_copy_gets_its_id_back() {
     assert_eq!(cluster.metadata("b").servers.len(), 3);
     assert_eq!(cluster.stored("b", collection), [1]);
 }
+
+#[test]
+fn two_prepared_servers_found_one_cluster_although_one_is_listed_by_another_name() {
+    for (named, list) in [("a", ["name", "b", "c"]), ("b", ["a", "name", "c"])] {
+        let mut cluster = Cluster { alias: Some(("name", named)), ..Cluster::default() };
+        for address in ["a", "b"] {
+            cluster.start(address, joining(address, &list), marked_disk());
+        }
+        cluster.run_for(30);
+        assert_eq!(cluster.metadata("a").servers.len(), 2, "{named}");
+    }
+}

@@ -142,11 +142,11 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-H16-log-ahead-of-the-metadata.md](bug-H16-log-ahead-of-the-metadata.md): revived partitions waited for ever when a log was ahead of the metadata.
 - [bug-H17-a-move-blocks-a-replacement.md](bug-H17-a-move-blocks-a-replacement.md): a drain stalled, and a partition lost its spread over zones.
 - [bug-H18-drain-waits-for-another-dead-server.md](bug-H18-drain-waits-for-another-dead-server.md): a dead server's drain waited for another (open after a restart).
-- [bug-H24-dead-server-keeps-its-vote.md](bug-H24-dead-server-keeps-its-vote.md): one lost disk stopped the metadata, and a drain never ended (H23), beside a long-dead server.
 - [bug-H19-two-voters.md](bug-H19-two-voters.md): one lost disk stopped a cluster that was growing to three (open if the survivor restarts).
 - [bug-H20-taken-id.md](bug-H20-taken-id.md): an empty server took the id of one that had moved.
 - [bug-H21-down-returns-early.md](bug-H21-down-returns-early.md): `cluster down` returned before the servers had ended.
 - [bug-H22-other-names.md](bug-H22-other-names.md): a new cluster never formed if `join` had other names for its servers.
+- [bug-H24-dead-server-keeps-its-vote.md](bug-H24-dead-server-keeps-its-vote.md): one lost disk stopped the metadata, and a drain never ended (H23), beside a long-dead server.
 - [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down.
 - [bug-S2-costly-searches.md](bug-S2-costly-searches.md): one search could harm all others.
 - [bug-S3-round-the-budget.md](bug-S3-round-the-budget.md): ways round the memory budget.

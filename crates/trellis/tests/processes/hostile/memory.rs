@@ -165,7 +165,12 @@ async fn the_largest_get_holds_its_vectors_only_once() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them() {
     let target = Target::start(&["--memory=64MiB"]);
-    let smaller_get = post("wide/get", &target.large_get());
+    target.large_get();
+    // These take some MiB, so that the refusals hold however few of the program's pages are resident.
+    for name in ["d", "e", "f", "g", "h"] {
+        target.http().create(name, json!({"dim": 4096})).ok();
+    }
+    let smaller_get = post("wide/get", &json!({"ids": vec![1; 400]}).to_string());
     let ids = proto::IdsRequest { collection: "wide".into(), ids: vec![1; 2048] };
     let zeros = format!(r#"{{"points": [{{"id": 1, "vector": [{}]}}]}}"#, zeros());
     for request in

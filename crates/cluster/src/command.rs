@@ -11,8 +11,9 @@ use trellis_types::{CollectionId, LayoutVersion, PartitionId, ServerId};
 use crate::balance::TargetPlacement;
 use crate::planner::{MAX_METADATA_VOTERS, spread_leaders};
 use crate::{
-    ClusterSettings, CollectionMetadata, Generation, METADATA_GROUP, Metadata, PartitionMetadata,
-    PartitionOrigin, REPLICAS, Resumption, ServerMetadata, Settings, StoredLayout,
+    ClusterSettings, CollectionMetadata, Generation, HistoryMark, METADATA_GROUP, Metadata,
+    PartitionMetadata, PartitionOrigin, REPLICAS, Resumption, ServerMetadata, Settings,
+    StoredLayout,
 };
 
 /// Identifies one request for a change. A retry carries the same ticket, so it is applied only
@@ -135,7 +136,7 @@ impl Metadata {
             _ => None,
         };
         match command {
-            Admit(server) if server.build.reads(self.format) => self.admit(server),
+            Admit(server) if server.build.reads(self.format) => self.admit(ticket, server),
             Admit(_) => return Err(Rejection::OutOfOrder),
             Describe(id, server) => {
                 *self.servers.get_mut(&id).ok_or(Rejection::OutOfOrder)? = server
@@ -193,9 +194,13 @@ impl Metadata {
         Ok(collection)
     }
 
-    fn admit(&mut self, server: ServerMetadata) {
+    fn admit(&mut self, ticket: ProposalTicket, server: ServerMetadata) {
         if self.server_at(&server.endpoint).is_some() {
             return;
+        }
+        // The format is part of the replicated state here, so all voters agree on it.
+        if self.servers.len() == 1 && self.format >= FormatVersion::FURTHER_SAFEGUARDS {
+            self.history = HistoryMark(ticket.number.max(1));
         }
         let id = self.next_server;
         self.next_server.0 += 1;

@@ -21,9 +21,9 @@ mod zones;
 pub use command::{CommandOutcome, MetadataCommand, ProposalTicket, Rejection};
 pub use generation::Generation;
 pub use metadata::{
-    ClusterId, ClusterSettings, CollectionMetadata, Endpoint, METADATA_GROUP, Metadata,
-    PartitionMetadata, PartitionOrigin, REPLICAS, ServerMetadata, Settings, StoredFormerLayout,
-    StoredLayout,
+    ClusterId, ClusterSettings, CollectionMetadata, Endpoint, FIRST_SERVER, HistoryMark,
+    METADATA_GROUP, Metadata, PartitionMetadata, PartitionOrigin, REPLICAS, ServerMetadata,
+    Settings, StoredFormerLayout, StoredLayout,
 };
 pub use registry::Registry;
 pub use revival::Resumption;

@@ -20,6 +20,9 @@ pub const REPLICAS: usize = 3;
 /// The Raft group that orders changes to the metadata. No partition has this id.
 pub const METADATA_GROUP: PartitionId = PartitionId(0);
 
+/// The bootstrap server, and so the only one that can ever be alone.
+pub const FIRST_SERVER: ServerId = ServerId(0);
+
 /// Identifies a cluster. The bootstrap server draws it at random, so that two clusters never accept
 /// each other's messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +41,12 @@ impl std::str::FromStr for ClusterId {
         u64::from_str_radix(text, 16).map(Self)
     }
 }
+
+/// Drawn at random when a cluster admits its second server, and never changed. A disk from before then can grow
+/// into a second cluster with the same [`ClusterId`], but not with the same mark. It is zero if the cluster
+/// grew before format 5.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryMark(pub u64);
 
 /// The `host:port` at which others reach a server.
 pub type Endpoint = Arc<str>;
@@ -68,6 +77,8 @@ pub struct Metadata {
     /// The id of the next collection or partition. They share one counter because both own blobs,
     /// which are named by their owner's number.
     pub(crate) next_id: u32,
+    #[serde(with = "Since::<5>")]
+    pub history: HistoryMark,
 }
 
 /// What an operator chooses for the whole cluster.
@@ -194,7 +205,7 @@ pub struct PartitionOrigin {
 impl Metadata {
     /// The metadata of a new cluster, and the id of its bootstrap server.
     pub fn found(cluster: ClusterId, bootstrap_server: ServerMetadata) -> (Self, ServerId) {
-        let id = ServerId(0);
+        let id = FIRST_SERVER;
         let metadata = Self {
             cluster,
             version: 0,
@@ -209,6 +220,7 @@ impl Metadata {
             target_placement: None,
             next_server: ServerId(id.0 + 1),
             next_id: METADATA_GROUP.0 + 1,
+            history: HistoryMark::default(),
         };
         (metadata, id)
     }

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_cluster::read_replicas::Usage;
 use trellis_cluster::{
-    ClusterId, CommandOutcome, Endpoint, Metadata, MetadataCommand, ProposalTicket, ServerMetadata,
+    ClusterId, CommandOutcome, Endpoint, HistoryMark, Metadata, MetadataCommand, ProposalTicket,
+    ServerMetadata,
 };
 use trellis_consensus::{Incarnation, Packet};
 use trellis_graph::{Frame, LongVectors};
@@ -125,6 +126,8 @@ pub enum Message {
     LongVectors(PartitionId, LongVectorsMessage),
     /// Since format 4.
     Refounding(RefoundingMessage),
+    /// The first in every envelope from a server that knows of another. Since format 5.
+    History(HistoryMark),
 }
 
 impl Format for Message {
@@ -315,7 +318,7 @@ pub struct ServerSummary {
     pub ready: bool,
     pub served: Vec<CollectionId>,
     pub replicas: Vec<ReplicaSummary>,
-    /// What the server has been unable to decode, as warnings for an operator.
+    /// What the server has been unable to decode, or has refused to, as warnings for an operator.
     pub unreadable: Vec<String>,
 }
 

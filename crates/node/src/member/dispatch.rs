@@ -91,6 +91,9 @@ impl Member {
         if header.cluster != self.cx.metadata.cluster {
             return self.strangers.handle_messages(&mut self.cx, header);
         }
+        if self.gossip.is_from_fork(header, messages, self.cx.now) {
+            return;
+        }
         let from = header.from;
         // The survivors of a revival need each other to settle on one history.
         if !self.metadata_voter.is_resuming(&self.cx) && self.gossip.shuns(header, self.cx.now)
@@ -141,6 +144,7 @@ impl Member {
                 let Self { refounding, replicas, metadata_voter, changes, .. } = self;
                 refounding.handle_message(cx, replicas, metadata_voter, changes, from, what)
             }
+            Message::History(_) => {}
             Message::Usage(usage) => self.usage.handle_report(cx, from, usage),
             Message::StatusPoll { round } => {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })

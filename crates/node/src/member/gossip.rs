@@ -3,15 +3,16 @@
 //! A version is saved to disk before it is used, unless the save fails. So a server that restarts
 //! knows all that it acted on, and can serve with no help from the metadata's group.
 //!
-//! A [lone disk](super::lone_disk) that admits new servers begins another history. To adopt its metadata
-//! would delete the collections that it lacks, so a server that offers such a version is *shunned*. That ends
-//! when either side hears of a revival, which settles on one history.
+//! A [lone disk](super::lone_disk) that admits new servers begins another history. The two have different
+//! [marks](HistoryMark), and ignore each other. Before format 5 there are no marks, and a server that offers a
+//! version which contradicts this one's is *shunned*. That ends when either side hears of a revival.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::Metadata;
+use trellis_cluster::{Endpoint, FIRST_SERVER, HistoryMark, Metadata};
+use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
 use super::MemberContext;
@@ -40,7 +41,8 @@ pub struct Gossip {
     is_unsaved: bool,
     /// The boot of each server that has offered a version from another history.
     shunned: BTreeMap<ServerId, u64>,
-    complain_at: Moment,
+    /// The latest about a server of another history, and when it was logged.
+    complaint: Option<(String, Moment)>,
 }
 
 impl Gossip {
@@ -52,7 +54,7 @@ impl Gossip {
             is_saving: false,
             is_unsaved: false,
             shunned: BTreeMap::new(),
-            complain_at: Moment::ZERO,
+            complaint: None,
         }
     }
 
@@ -94,15 +96,42 @@ impl Gossip {
     pub fn shuns(&mut self, header: &Header, now: Moment) -> bool {
         let is_shunned = self.shunned.get(&header.from) == Some(&header.boot_id)
             && Metadata::revivals_before(header.metadata_version) == self.newest.revivals();
-        if is_shunned && now >= self.complain_at {
-            self.complain_at = now + COMPLAIN_EVERY;
-            tracing::error!(
-                "{} has another history of this cluster's metadata, and is ignored; see \"Two \
-                 histories\" in docs/operations.md",
-                header.endpoint,
-            );
+        if is_shunned {
+            self.complain_of(&header.endpoint, now);
         }
         is_shunned
+    }
+
+    /// Whether an envelope has the mark of another history, and must be ignored.
+    pub fn is_from_fork(&mut self, header: &Header, mut messages: &[u8], now: Moment) -> bool {
+        let may_be_marked = header.format >= FormatVersion::FURTHER_SAFEGUARDS;
+        let differs = match may_be_marked.then(|| format::take(&mut messages)) {
+            Some(Ok(Message::History(mark))) => mark != self.newest.history,
+            // A lone disk has no mark, and must hear that it is old. Nor has a question to a copy.
+            _ if header.from == FIRST_SERVER || header.from == header.to => false,
+            _ => self.newest.history != HistoryMark::default(),
+        };
+        let is_from_fork = differs && self.newest.servers.len() > 1;
+        if is_from_fork {
+            self.complain_of(&header.endpoint, now);
+        }
+        is_from_fork
+    }
+
+    fn complain_of(&mut self, endpoint: &Endpoint, now: Moment) {
+        if self.complaint.as_ref().is_none_or(|&(_, at)| now >= at + COMPLAIN_EVERY) {
+            let complaint = format!(
+                "{endpoint} has another history of this cluster's metadata, and is ignored; see \
+                 \"Two histories\" in docs/operations.md"
+            );
+            tracing::error!("{complaint}");
+            self.complaint = Some((complaint, now));
+        }
+    }
+
+    pub fn warnings(&self, cx: &MemberContext) -> Vec<String> {
+        let recent = self.complaint.iter().filter(|&&(_, at)| cx.now < at + 2 * COMPLAIN_EVERY);
+        recent.map(|(complaint, _)| format!("server {} finds that {complaint}", cx.me)).collect()
     }
 
     /// Saves a version that [is news](Self::is_news).

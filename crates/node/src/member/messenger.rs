@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{Endpoint, Metadata};
-use trellis_types::format;
+use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
 use super::relay_routes::RelayRoutes;
@@ -220,6 +220,10 @@ impl Messenger {
         };
         let mut envelope = Vec::with_capacity(1024);
         format::append(&Envelope::Messages(header), &mut envelope);
+        let Metadata { format, ref servers, history, .. } = *self.metadata;
+        if format >= FormatVersion::FURTHER_SAFEGUARDS && servers.len() > 1 {
+            format::append(&Message::History(history), &mut envelope);
+        }
         envelope
     }
 

@@ -96,7 +96,7 @@ impl Member {
             ready: self.published.is_ready(),
             served: served.map(|(&id, _)| id).collect(),
             replicas: cx.metadata.partitions.keys().filter_map(replica).collect(),
-            unreadable: cx.unreadables.warnings(cx.now),
+            unreadable: [cx.unreadables.warnings(cx.now), self.gossip.warnings(cx)].concat(),
         }
     }
 

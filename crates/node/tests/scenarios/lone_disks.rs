@@ -1,11 +1,13 @@
 //! A volume that is rolled back to when its cluster had one server, or none.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use trellis_cluster::{MetadataCommand, Settings};
 use trellis_node::{Config, Failure, Input, Reply, Request, WriteOutcome};
 use trellis_store::{Faults, MemoryDisk};
 use trellis_types::CollectionId;
+use trellis_types::format::FormatVersion;
 
 use crate::cluster::{Cluster, config, settings, upsert};
 
@@ -27,7 +29,14 @@ struct Grown {
 
 impl Grown {
     fn new() -> Self {
-        let mut cluster = Cluster::of(&["a"]);
+        Self::in_format(FormatVersion::NEWEST)
+    }
+
+    fn in_format(format: FormatVersion) -> Self {
+        let (mut cluster, mut first) = (Cluster::default(), config("a"));
+        first.server.build.formats = FormatVersion::OLDEST..=format;
+        cluster.start("a", first, Arc::default());
+        cluster.until_ready("a");
         let collection = cluster.create();
         assert_eq!(cluster.write("a", collection, upsert(0)), WriteOutcome::Saved);
         let old = Arc::new(cluster.hosts["a"].disk.image());
@@ -200,10 +209,10 @@ fn a_lone_disk_that_has_saved_writes_is_kept_and_harms_nothing_when_the_others_r
 
 #[test]
 fn a_lone_disk_that_has_admitted_new_servers_deletes_no_collection_when_the_others_return() {
-    for (new, stay) in
-        [(&["x"][..], true), (&["x"], false), (&["x", "y"], true), (&["x", "y"], false)]
-    {
-        let mut grown = Grown::new();
+    let cases = [(&["x"][..], true), (&["x"], false), (&["x", "y"], true), (&["x", "y"], false)];
+    let formats = [FormatVersion::SAFEGUARDS, FormatVersion::NEWEST];
+    for ((new, stay), format) in cases.into_iter().flat_map(|case| formats.map(|f| (case, f))) {
+        let mut grown = Grown::in_format(format);
         grown.cluster.start("a", config("a"), grown.disks[0].clone());
         grown.start_others();
         grown.cluster.until_ready("a");
@@ -231,6 +240,60 @@ fn a_lone_disk_that_has_admitted_new_servers_deletes_no_collection_when_the_othe
             assert_eq!(grown.cluster.stored(address, later), [3]);
         }
     }
+}
+
+/// With 20 creates the fork's metadata could descend from the cluster's. With restarts its position passes the
+/// one that the others remember.
+#[test]
+fn a_lone_disk_that_has_admitted_new_servers_and_the_others_both_keep_their_writes() {
+    let cases = [(&["x"][..], 0, 0), (&["x"], 0, 5), (&["x", "y"], 20, 0), (&["x", "y"], 20, 5)];
+    let formats = [FormatVersion::SAFEGUARDS, FormatVersion::NEWEST];
+    for ((new, creates, restarts), format) in cases.iter().flat_map(|&c| formats.map(|f| (c, f))) {
+        let mut grown = Grown::in_format(format);
+        grown.start_old(Config { finalize_after: Duration::ZERO, ..config("a") }, 5);
+        grown.fork(new, creates);
+        (0..restarts).for_each(|_| grown.start_old(config("a"), 3));
+        grown.start_others();
+        for _ in 0..2 {
+            grown.cluster.run_for(30);
+            assert_eq!(grown.cluster.stored("a", grown.collection), [0, 2]);
+            let warnings = grown.cluster.warnings("x");
+            assert!(warnings.iter().any(|text| text.contains("another history")), "{warnings:?}");
+            grown.start_old(config("a"), 0);
+        }
+
+        // These are the steps of the guide, after which the new servers are started by mistake.
+        let forked = grown.cluster.kill("a");
+        let stopped = Vec::from_iter(new.iter().map(|&at| (at, grown.cluster.kill(at))));
+        grown.cluster.start("a", listing_all("a"), Arc::default());
+        grown.assert_whole();
+        stopped.into_iter().for_each(|(at, disk)| grown.cluster.start(at, config(at), disk));
+        grown.cluster.kill("b");
+        grown.cluster.run_for(30);
+        assert_eq!(grown.cluster.stored("a", grown.collection), [0, 1]);
+        assert_eq!(grown.cluster.metadata("a").collections.len(), 1);
+
+        grown.cluster.start("a", config("a"), forked);
+        grown.cluster.run_for(30);
+        assert_eq!(grown.cluster.stored("x", grown.collection), [0, 2]);
+    }
+}
+
+#[test]
+fn a_fork_whose_servers_have_the_same_addresses_takes_in_no_disk_of_the_cluster() {
+    let mut grown = Grown::new();
+    grown.fork(&["b", "c"], 20);
+    grown.cluster.start("c", config("c"), grown.disks[2].clone());
+    grown.cluster.run_for(30);
+    assert_eq!(grown.cluster.stored("a", grown.collection), [0, 2]);
+    let warnings = grown.cluster.warnings("c");
+    assert!(warnings.iter().any(|text| text.contains("another history")), "{warnings:?}");
+
+    grown.cluster.kill("b");
+    grown.cluster.start("a", listing_all("a"), grown.disks[0].clone());
+    grown.start_others();
+    grown.cluster.run_for(20);
+    grown.assert_whole();
 }
 
 #[test]
@@ -262,11 +325,12 @@ fn known_issue_l1_a_disk_from_when_the_cluster_had_one_server_does_not_answer_al
     assert!(is_right, "known issue L1");
 }
 
-/// To the old disk, the others look like the server that it admitted after a move, and one that joined later.
+/// Without marks, the others look to the old disk like the server that it admitted after a move, and one that
+/// joined later.
 #[test]
 #[should_panic(expected = "known issue L1")]
-fn known_issue_l1_a_lone_disk_that_has_admitted_a_new_server_is_kept_when_the_others_return() {
-    let mut grown = Grown::new();
+fn known_issue_l1_a_lone_disk_that_has_admitted_a_server_before_format_5_is_kept() {
+    let mut grown = Grown::in_format(FormatVersion::SAFEGUARDS);
     grown.fork(&["x"], 0);
     grown.start_others();
     grown.cluster.run_for(30);

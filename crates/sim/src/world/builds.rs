@@ -1,6 +1,6 @@
 //! Which build each machine runs, in a run that upgrades its cluster amid the faults.
 //!
-//! Both builds are this program, but the old one claims to read one format version fewer. The
+//! Both builds are this program, but the old one claims to read only the oldest format. The
 //! checks are that the cluster's version rises only when every member can read the new one, and
 //! that nothing is encoded in the new one before then.
 
@@ -19,7 +19,7 @@ const NEW_FORMAT: FormatVersion = match FormatVersion::NEWEST {
     FormatVersion::OLDEST => FormatVersion(FormatVersion::OLDEST.0 + 1),
     newest => newest,
 };
-const OLD_FORMAT: FormatVersion = FormatVersion(NEW_FORMAT.0 - 1);
+const OLD_FORMAT: FormatVersion = FormatVersion::OLDEST;
 
 /// How far the operator has got with the upgrade.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

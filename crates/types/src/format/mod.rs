@@ -31,7 +31,10 @@ impl FormatVersion {
     /// what makes a revival safe.
     pub const SAFEGUARDS: Self = Self(4);
 
-    pub const NEWEST: Self = Self::SAFEGUARDS;
+    /// Adds the mark that tells two histories of one cluster apart.
+    pub const FURTHER_SAFEGUARDS: Self = Self(5);
+
+    pub const NEWEST: Self = Self::FURTHER_SAFEGUARDS;
 
     /// The versions that this build can read and write.
     pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;

@@ -81,15 +81,20 @@ leaves fewer than three servers, so a cluster never becomes lone again.
 The tests are in `node/tests/scenarios/lone_disks.rs`. A client cannot stop such a server, since it knows only the cluster's id, which is the same.
 
 **If it admits new servers** before the others return, it is no longer lone, and gives out ids that they have used. They used to adopt its metadata if that had
-the higher version, with whatever it had created and dropped, and their own cluster never came back. Between two revivals no id is given out twice. So a server now refuses a version in which a counter of ids has gone back,
-or an id has another meaning, and ignores its sender until that restarts or the metadata is revived (`Metadata::cannot_lead_to`). The test is `a_lone_disk_that_has_admitted_new_servers_deletes_no_collection_…`.
+the higher version, with whatever it had created and dropped. Or they found its disk old, and it was rebuilt, which erased what it had saved. It heard just what it would if
+the server that it admitted had been emptied and moved, the cluster had grown, and it had then been rolled back. Nor do incarnations or positions tell the two runs apart.
 
-Each version that a server fetches is compared with the last, which was not timed. Two things are left.
-- If the fork has admitted as many servers, and has used and dropped every later id, or given it the same name, its metadata passes.
-- The old disk may be found old and rebuilt, which erases its copy of what the fork saved (`known_issue_l1_a_lone_disk_that_has_admitted_…`). It hears just what it would if the
-  server that it admitted had been emptied and moved, the cluster had grown, and it had then been rolled back. In that run it must be rebuilt.
+So the command that admits the second server now draws a **mark** (`HistoryMark`), which stays in the metadata and begins every envelope. A server ignores any envelope with another mark,
+and warns in `status`. A cluster that grew before format 5 has the mark zero. Only the first server can be lone, so only it may have no mark where others have one.
+The tests are `a_lone_disk_that_has_admitted_new_servers_and_the_others_both_keep_their_writes` and `a_fork_whose_servers_have_the_same_addresses_…`.
 
-Neither is beyond repair. It would take a mark that is drawn when the second server joins, in the metadata and in every envelope, and so a new format. That was not built.
+**What is left** is a fork that grows before format 5 is finalized on it, from a cluster that did so too. Both have the mark zero, and older builds must be able to run them.
+- Between two revivals no id is given out twice. So a server refuses a version in which a counter of ids has gone back, or an id has another meaning, and ignores its sender until that restarts
+  or the metadata is revived (`Metadata::cannot_lead_to`). The test is `a_lone_disk_that_has_admitted_new_servers_deletes_no_collection_…`. The fork's metadata still
+  passes if it has admitted as many servers, and has used and dropped every later id, or given it the same name.
+- The old disk may still be rebuilt (`known_issue_l1_a_lone_disk_that_has_admitted_…`).
+
+The mark takes format 5, and up to 13 bytes in each envelope between members. Each version that a server fetches is compared with the last. Neither was timed.
 
 ## Flags that are forgotten
 `--without-witness` and `--revive` shortened the wait at every start for as long as they stayed in a unit file. Each now lapses, and a file in the data

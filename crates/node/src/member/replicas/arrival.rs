@@ -120,7 +120,7 @@ impl Replicas {
         let has_failed = self.retry_at.contains_key(&id);
         if origin.manifest.is_empty()
             || cx.metadata.placement(id).contains(&cx.me) && !has_failed
-            || cx.metadata.collections[&collection].importer.is_some()
+            || cx.metadata.collections.get(&collection).is_none_or(|c| c.importer.is_some())
             || !cx.groups.is_active()
             || cx.groups.leader(id).is_some()
             || self.file_tasks.contains_key(&id)

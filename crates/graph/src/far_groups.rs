@@ -257,17 +257,25 @@ fn centroid(router: &Router, cell: CellId) -> Option<&[f32]> {
 }
 
 /// The mean squared distance between a vertex and its cell's centroid, from an even sample. None
-/// counts for more than a very far one would, or a few huge vectors would hide every group.
+/// counts for more than a very far one would, or a few huge vectors would hide every group. And a
+/// group counts once, or a large one would hide itself.
 fn usual_offset(graph: &Graph, router: &Router) -> f32 {
     let (mut next, step) = (0, graph.counts().slots() / SAMPLES + 1);
-    let mut offsets = Vec::new();
+    let (mut offsets, mut counted) = (Vec::new(), Vec::<(CellId, Vec<f32>)>::new());
     for slab in graph.all_slabs() {
+        let cell = slab.id().cell;
         while next < slab.slots() {
-            if let Some(centroid) = centroid(router, slab.id().cell)
+            if let Some(centroid) = centroid(router, cell)
                 && slab.state(next).is_live()
             {
-                let most = FAR_BEYOND * router.spacing().max(squared_offset(slab.code(next)));
-                offsets.push(squared_distance(&slab.point(next), centroid).min(most));
+                let point = slab.point(next);
+                let offset = squared_distance(&point, centroid);
+                let mut others = counted.iter().filter(|other| other.0 == cell);
+                if others.all(|other| squared_distance(&point, &other.1) >= SAME_GROUP * offset) {
+                    let most = FAR_BEYOND * router.spacing().max(squared_offset(slab.code(next)));
+                    offsets.push(offset.min(most));
+                    counted.push((cell, point));
+                }
             }
             next += step;
         }

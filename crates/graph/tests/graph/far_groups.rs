@@ -89,6 +89,17 @@ fn huge_vectors_hide_no_far_group() {
 }
 
 #[test]
+fn a_group_is_listed_though_it_has_most_of_its_partitions_vertices() {
+    let (mut rng, mut graph) = (StdRng::seed_from_u64(1), Graph::new(DIM, 8));
+    let router = Router::of_cells(DIM, [[0.0; DIM], [1.0; DIM]].concat(), |_| false);
+    graph.open_cell(CELL, vec![0.0; DIM]);
+    (0..300).for_each(|_| _ = graph.insert(CELL, &near(&[0.0; DIM], 1.0, &mut rng), 0));
+    let centre = near(&[0.0; DIM], 4.0, &mut rng);
+    (0..3000).for_each(|_| _ = graph.insert(CELL, &near(&centre, 0.1, &mut rng), 0));
+    assert!(is_listed(&FarGroups::of(&graph, &router), &centre));
+}
+
+#[test]
 fn the_many_vertices_of_small_groups_hide_no_later_one() {
     let (groups, centres) = with_groups(&[(20.0, 7); 42]);
     assert_eq!(groups.better_than(Scoring::L2, &centres[0], (f32::INFINITY, 0.0)).len(), 42);

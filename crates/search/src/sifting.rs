@@ -542,7 +542,7 @@ impl Batch<'_> {
         let (scorers, moved) = (scorers(self.point), apart.as_ref().map(|of| scorers(&of.moved)));
         let mut matches = slab.with_fingerprint(self.own).filter(|&at| at >= first).peekable();
         // Under the dot product, all vectors are as good as each other for a query of zero.
-        let are_all_tied = space.scoring() == Scoring::Dot && self.point.iter().all(|&x| x == 0.0);
+        let are_all_tied = space.scoring() == Scoring::Dot && baton.query.iter().all(|&x| x == 0.0);
         let likeness = |at, score| (score, (!are_all_tied).then(|| slab.fingerprint(at)));
         let (mut last_listed, mut in_ram) = (None, RecordsInRam::new(&index.records, self.cache));
         self.scanned += scores.len();

@@ -30,6 +30,10 @@ const BLURS_AWAY: f64 = 3000.0;
 const LOST_RESIDUAL: f64 = 1e-22;
 /// The error of a score that has underflowed.
 const LEAST: f64 = 1e-44;
+/// In a dot product this small, the worth of one step of a code may have underflowed. The weights
+/// multiply that error, to this much for each axis.
+const TINY_PRODUCT: f32 = 1e-34;
+const LEAST_PER_AXIS: f32 = 1e-43;
 
 /// A query, prepared for scoring the codes of one anchor. [`Scorer::prepare`] reuses the buffer for
 /// another query or anchor.
@@ -187,8 +191,8 @@ impl Scorer {
     pub fn blurred_sigma(&self, code: &[u8], estimate: f32, blur: f64) -> f32 {
         let from_points = match self.scoring {
             Scoring::L2 => blur_sigma(blur, estimate, self.dim),
-            Scoring::Dot if estimate.is_normal() => 0.0,
-            Scoring::Dot => LEAST as f32,
+            Scoring::Dot if estimate.abs() > TINY_PRODUCT => 0.0,
+            Scoring::Dot => LEAST_PER_AXIS * self.dim as f32,
         };
         self.sigma(code, estimate) + from_points
     }

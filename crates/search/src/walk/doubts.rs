@@ -27,6 +27,8 @@ const LEAST_HIDDEN: f32 = 0.01;
 const HIDDEN_REACH: f32 = 8.0;
 /// A vector has a large coordinate if its squared length is this many times the router's spacing.
 const FAR_LONGER: f32 = 1e8;
+/// A score of zero may have underflowed if the query's point has a squared length under this.
+const SHORT_QUERY: f32 = 1e-24;
 /// With more blurred cells than this, the router may not list them all.
 const MOST_BLURRED_CELLS: usize = 24;
 /// Scores are dwarfed if this many vertices after the last result are within the usual rounding of
@@ -78,6 +80,7 @@ impl Walk<'_> {
             || self.progress.has_more_duplicates
             || self.are_points_blurred()
             || self.are_products_blurred()
+            || self.have_products_underflowed()
             || self.are_scores_dwarfed(self.progress.fine_score)
             || !self.baton.effort.is_fixed
                 && !std::mem::replace(&mut self.progress.has_weighed_codes, true)
@@ -123,6 +126,16 @@ impl Walk<'_> {
                 && dot(&point, &point) > FAR_LONGER * spacing
                 && self.is_lost(&point, score, 0.0)
         })
+    }
+
+    /// Under the dot product, whether the last result's score is too small for f32. A frame shrinks
+    /// scores, so its distance need not be. A query of zero has no fine score.
+    fn have_products_underflowed(&self) -> bool {
+        let point = self.local_graph.point();
+        self.local_graph.scoring() == Scoring::Dot
+            && self.progress.beam.score_at(self.distinct_results()).abs() < f32::MIN_POSITIVE
+            && self.progress.fine_score.is_finite()
+            && dot(point, point) < SHORT_QUERY
     }
 
     /// Under the dot product, whether rounding hides how a point's `score` compares with `other`.

@@ -497,8 +497,7 @@ fn cosines_are_ranked_among_multiples_of_ten_large_coordinates() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W2")]
-fn known_issue_w2_tiny_components_beside_large_ones_are_ranked_by_dot_product_in_a_frame() {
+fn tiny_components_beside_large_ones_are_ranked_by_dot_product_in_a_frame() {
     let row = |noise: &mut Noise, size: f32, weight: f32| {
         let (hot, large) = (noise.below(6), weight * (1e5 + noise.below(4) as f32 / 128.0));
         let small = noise.vector(6).into_iter().enumerate();
@@ -509,14 +508,46 @@ fn known_issue_w2_tiny_components_beside_large_ones_are_ranked_by_dot_product_in
         let rows = rows_of(2500, 1, |noise| row(noise, size, 1.0));
         let mut collection =
             Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST);
-        for query in rows_of(QUERIES, 2, |noise| row(noise, size, 0.0)) {
-            let answer = collection.rig.search(patient(&query, 100)).unwrap();
-            let distance = |stored: &&Vec<u8>| collection.space.distance(&query, stored);
-            let nearer =
-                collection.stored.iter().filter(|at| distance(at) < answer.hits[99].distance);
-            assert!(answer.partial || nearer.count() < 130, "known issue W2");
+        for query_size in [1e-12, size, 1e-35] {
+            for query in rows_of(QUERIES, 2, |noise| row(noise, query_size, 0.0)) {
+                let answer = collection.rig.search(patient(&query, 100)).unwrap();
+                let distance = |at: &Vec<u8>| collection.space.precise_distance(&query, at);
+                let last = distance(&collection.stored[answer.hits[99].id as usize]);
+                let nearer = collection.stored.iter().filter(|at| distance(at) < last).count();
+                assert!(!answer.partial && nearer < 105, "{size:e}, {query_size:e}: {nearer}");
+            }
         }
     }
+}
+
+#[test]
+fn codes_whose_steps_underflow_rule_out_no_result_by_dot_product() {
+    let row = |noise: &mut Noise, weight: f32| {
+        let large = weight * (2026.0 + noise.below(4) as f32 / 8192.0);
+        Vec::from_iter(noise.vector(24).into_iter().map(|x| x * 1e-15).chain([large; 10]))
+    };
+    let rows = rows_of(3000, 1, |noise| row(noise, 1.0));
+    Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST)
+        .assert_recall(&rows_of(5, 2, |noise| row(noise, 0.0)), "underflow");
+}
+
+#[test]
+fn copies_that_came_later_are_found_though_they_fill_their_partition() {
+    let (rows, copy) = (clustered(8000, 1, |_| vec![]), vec![-1.0; 16]);
+    let mut collection =
+        Collection::new(&rows, Metric::Cosine, Datatype::F32, FormatVersion::NEWEST);
+    collection.add(&vec![copy.clone(); 1200]);
+    let (mut found, mut wanted) = (0, 0);
+    for query in rows_of(600, 2, |noise| noise.vector(16)) {
+        let distance = |at: &Vec<u8>| collection.space.distance(&query, at);
+        let of_copies = distance(&collection.stored[8000]);
+        if collection.stored.iter().filter(|at| distance(at) < of_copies).count() < 90 {
+            let answer = collection.rig.search(patient(&query, 100)).unwrap();
+            found += usize::from(answer.hits.iter().any(|hit| hit.id >= 8000));
+            wanted += 1;
+        }
+    }
+    assert!(wanted > 10 && found == wanted, "{found} of {wanted}");
 }
 
 #[test]

@@ -203,6 +203,22 @@ cells were made from. Each had eight kinds of query at k = 1, 10 and 100. These 
 keep digests, and read those slabs when they load. A search whose last result is one of very many sparse duplicates compares all their digests, and is
 partial beyond a million. Every walk ends with a few more checks. None of these times was measured.
 
+## Scores that underflow, and copies that hid themselves
+
+- **Under `dot`, a frame shrinks all scores,** so with components of 1e-15 or less beside large ones they underflowed. If all were zero, the walk saw no
+  tie, and recall at k = 100 was 0.8 in full replies. It now sifts. If they were near 1e-42, a code's step had underflowed and its error was
+  thirty times what was allowed for, with a recall of 0.08. Tests: `tiny_components_...` and `codes_whose_steps_underflow_...`.
+- **Upserted copies that had most of their partition's vertices** set its usual distance from a centroid, so they were on no list of far groups.
+  Of 14 searches that should have had them, 4 had none. A group now counts once in that distance. Tests: `copies_that_came_later_...` and
+  `a_group_is_listed_though_...`. We met that in one of 1,000 random collections with many unlinked upserts. In another, three queries had a recall
+  of 0.77, but 180 had 0.99: its copies lay well inside their cell, so they are not listed. Five more differed only in last bits (see below).
+
+**Cost.** No format changes. Searches whose scores underflow now sift, so they can be partial.
+
+**Ordinary data** is hardly touched by the last two sections, or by the latest fixes of W5 and W6. We compared them with 1055a453 in one process, on 16 kinds of
+30,000 rows under each metric, half in f16, at k = 1, 10 and 100. Recall was 0.999 before and after, and no reply was partial. Steps, codes, hand-offs and the
+share of partial replies beside a lost partition were within 1% on average. Reads rose by 3%, and up to twice under `dot` with a common mean. Messages grew by 8%.
+
 ## What is left
 
 A search among vectors that share a large value still takes time in proportion to their number. Going by CPU times, it is partial
@@ -213,7 +229,3 @@ lack a saved vector among millions of equal points. Exporting and importing give
   neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.
 - Vectors that differ only in the last bits of a large component still count as tied, so hits among them can be 1e-7 of their distance from the best.
-- Under `dot`, a frame shrinks all scores. With components of 1e-17 beside 1e5 they underflow, and recall at k = 100 was 0.8 in full replies
-  (`known_issue_w2_tiny_...`).
-- Four random collections with many unlinked upserts had a recall of 0.73 to 0.84 over three or six queries of one kind. In one, the coarse codes of
-  eleven long rows filled the beam under `dot`. Two attempts at a test of that kept the target, and the other three were not examined.

@@ -229,3 +229,5 @@ lack a saved vector among millions of equal points. Exporting and importing give
   neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.
 - Vectors that differ only in the last bits of a large component still count as tied, so hits among them can be 1e-7 of their distance from the best.
+- Under `dot` with no frame, rows with a time that lay in cells made from rows of 1e-12 were missed by a query that gave the time no weight: one full reply
+  had a recall of 0.22 at k = 100 (`known_issue_w2_long_rows_...`). Their codes are coarse and all scored zero. No fix has been tried.

@@ -532,6 +532,31 @@ fn codes_whose_steps_underflow_rule_out_no_result_by_dot_product() {
 }
 
 #[test]
+#[should_panic(expected = "known issue W2")]
+fn known_issue_w2_long_rows_in_the_cells_of_tiny_ones_are_ranked_by_dot_product() {
+    let row = |noise: &mut Noise, last: f32| {
+        let hot = noise.below(3);
+        let small = noise.vector(3).into_iter().enumerate();
+        let sparse = small.map(|(at, x)| if at == hot || noise.below(5) == 0 { x } else { 0.0 });
+        Vec::from_iter(sparse.map(|x| x * 1e-12).chain([last]))
+    };
+    let (mut noise, mut rows) = (Noise(1), Vec::new());
+    for at in 0..8192 {
+        let time = 1.5e9 * (1.0 + 0.1 * noise.below(3) as f32);
+        let last = if at % 4 == 0 { 1e-12 * noise.vector(1)[0] } else { time };
+        rows.push(row(&mut noise, last));
+    }
+    let mut collection = Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST);
+    collection.add(&[]);
+    for query in rows_of(200, 2, |noise| row(noise, 0.0)) {
+        let answer = collection.rig.search(patient(&query, 100)).unwrap();
+        let distance = |at: &&Vec<u8>| collection.space.distance(&query, at);
+        let nearer = collection.stored.iter().filter(|at| distance(at) < answer.hits[99].distance);
+        assert!(answer.partial || nearer.count() < 130, "known issue W2");
+    }
+}
+
+#[test]
 fn copies_that_came_later_are_found_though_they_fill_their_partition() {
     let (rows, copy) = (clustered(8000, 1, |_| vec![]), vec![-1.0; 16]);
     let mut collection =

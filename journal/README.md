@@ -168,3 +168,5 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-A8-cells-left-after-emptying.md](bug-A8-cells-left-after-emptying.md): a collection that had emptied kept too many cells.
 - [bug-A9-arriving-replica.md](bug-A9-arriving-replica.md): a replica that arrived during a search made it partial.
 - [bug-A10-jitter-taken-for-loss.md](bug-A10-jitter-taken-for-loss.md): jitter on a slow network kept sound links relayed.
+- [bug-A11-overtaken-batches.md](bug-A11-overtaken-batches.md): a batch that overtook another was dropped, and writes waited for a time-out.
+- [bug-A12-hits-lost-by-waiting.md](bug-A12-hits-lost-by-waiting.md): a search that had hits gave an error after waiting for a slow disk.

@@ -140,8 +140,7 @@ Two things were found:
   and at worst, with nine servers in three zones, from 269 to 382. There a replica had no lease for 11% of the time, instead of 8%. No group was ever without one,
   and writes stalled for over 0.7 s 5 times, instead of 13.
 
-Of 600 new simulator seeds one failed. In 9860152, at 4843b1e, a write missed its deadline of 0.4 s, over a second after the recall had let writes resume. Twice in a row a batch of an outbox went unacked, and was sent again
-after 0.16 and 0.19 s. The timing suggests that each had overtaken the one before, and was dropped for the gap. The simulated network allows that at any time, but TCP only when a route changes. Nothing was changed.
+Of 600 new simulator seeds one failed, for [another reason](bug-A11-overtaken-batches.md).
 
 **Cost.** A heartbeat has a new field, in format 4. Until that is finalized, only one server of a lossy zone is reported. A server
 that was frozen or cut off for about a second takes no searches for 4 s after, or 12 s if it happens again, unless a group needs it.

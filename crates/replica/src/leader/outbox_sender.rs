@@ -26,6 +26,11 @@ const RESEND_URGENT_AFTER: Duration = Duration::from_millis(70);
 /// How many messages may be on their way to one destination.
 const WINDOW: u64 = 1024;
 const MAX_BATCH_BYTES: usize = 64 << 10;
+/// The most that a leader keeps of the batches that have overtaken others, from all sources together.
+const MAX_EARLY_BATCHES: usize = 64;
+const MAX_EARLY_BYTES: usize = 2 * MAX_BATCH_BYTES;
+/// How long such a batch is kept. By then its source has sent the missing one again, or is gone.
+const KEEP_EARLY_FOR: Duration = RESEND_AFTER;
 
 /// How far the messages to one destination have got.
 #[derive(Default)]
@@ -61,6 +66,13 @@ struct Held {
     end: u64,
 }
 
+/// A batch that has arrived before one that it follows.
+struct Early {
+    from: PartitionId,
+    batch: OutboxBatch,
+    arrived: Moment,
+}
+
 #[derive(Default)]
 pub(super) struct OutboxSender {
     held: VecDeque<Held>,
@@ -75,6 +87,7 @@ pub(super) struct OutboxSender {
     round: Moment,
     /// For each source, the number after the last message that has been proposed.
     accepted: BTreeMap<PartitionId, u64>,
+    early: Vec<Early>,
     owed: VecDeque<Owed>,
     /// Deletes that are saved, and whose clients are told once the ack has been recorded.
     unrecorded_deletes: BTreeMap<u64, (ItemTicket, PartitionId)>,
@@ -116,13 +129,33 @@ impl OutboxSender {
             // The source has missed an ack.
             self.owe_ack(turn.state, from);
         }
+        let now = turn.cx.now;
+        self.early.retain(|early| now - early.arrived < KEEP_EARLY_FOR);
         let accepted = self.accepted.entry(from).or_insert(applied);
-        let batch = batch.skip_to(*accepted);
-        *accepted += batch.messages.len() as u64;
-        if batch.messages.iter().any(OutboxMessage::is_urgent) {
-            turn.proposals.push(PartitionCommand::Deliver { from, batch });
-        } else if !batch.messages.is_empty() {
-            turn.propose_lazily(PartitionCommand::Deliver { from, batch });
+        if batch.first > *accepted {
+            return self.keep_early(Early { from, batch, arrived: now });
+        }
+        let mut next = Some(batch);
+        while let Some(batch) = next {
+            let batch = batch.skip_to(*accepted);
+            *accepted += batch.messages.len() as u64;
+            if batch.messages.iter().any(OutboxMessage::is_urgent) {
+                turn.proposals.push(PartitionCommand::Deliver { from, batch });
+            } else if !batch.messages.is_empty() {
+                turn.propose_lazily(PartitionCommand::Deliver { from, batch });
+            }
+            let is_due = |early: &Early| early.from == from && early.batch.first <= *accepted;
+            next = self.early.iter().position(is_due).map(|at| self.early.remove(at).batch);
+        }
+    }
+
+    /// Keeps a batch until the gap before it is filled, as if it had been that long on its way. One
+    /// that there is no room for is sent again.
+    fn keep_early(&mut self, early: Early) {
+        let messages = self.early.iter().chain([&early]).flat_map(|early| &early.batch.messages);
+        let bytes: usize = messages.map(OutboxMessage::bytes).sum();
+        if self.early.len() < MAX_EARLY_BATCHES && bytes <= MAX_EARLY_BYTES {
+            self.early.push(early);
         }
     }
 

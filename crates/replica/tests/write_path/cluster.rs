@@ -41,6 +41,8 @@ pub struct Cluster {
     pub servers: BTreeMap<ServerId, Server>,
     pub crashed: BTreeMap<ServerId, Server>,
     pub loss: f64,
+    /// The write path's messages take up to this long, and so overtake each other.
+    pub write_delay: Duration,
     pub disk_full: BTreeSet<ServerId>,
     /// These are only said to have hung.
     pub disk_hung: BTreeSet<ServerId>,
@@ -100,6 +102,7 @@ impl Cluster {
             servers,
             crashed: BTreeMap::new(),
             loss: 0.0,
+            write_delay: STEP,
             disk_full: BTreeSet::new(),
             disk_hung: BTreeSet::new(),
             search_time: STEP,
@@ -288,7 +291,9 @@ impl Cluster {
         match item {
             Item::Send(_, _) if self.rng.random_bool(self.loss) => {}
             Item::Send(to, traffic) => {
-                let most = if self.rng.random_bool(self.loss) { 200 * STEP } else { STEP };
+                let is_write = matches!(traffic, Traffic::Writes(_));
+                let usual = if is_write { self.write_delay } else { STEP };
+                let most = if self.rng.random_bool(self.loss) { 200 * STEP } else { usual };
                 self.schedule(to, most, Arrival::Traffic(id, traffic));
             }
             Item::Fetch(from, snapshot) => {

@@ -191,3 +191,24 @@ fn a_list_of_ids_agrees_with_the_saved_writes_while_messages_are_lost_and_leader
     }
     assert!(lists > 500, "only {lists} lists were answered");
 }
+
+/// An insert takes four messages between servers. One that had to be sent again would take 70 ms
+/// more at least.
+#[test]
+fn batches_that_overtake_each_other_need_not_be_sent_again() {
+    let mut cluster = Cluster::new(1);
+    cluster.write_delay = Duration::from_millis(8);
+    let begin = |id| {
+        cluster.step();
+        let (via, vector) = (cluster.any_server(), cluster.vector());
+        let writes = vec![Write::Upsert { id, vector }];
+        cluster.begin_write_within(via, writes, Duration::from_millis(100))
+    };
+    let requests = Vec::from_iter((0..1000).map(begin));
+    let is_saved = |&request: &RequestId| match cluster.wait(request) {
+        Ok(WritePathReply::Written(written)) => written[0].outcome == WriteOutcome::Saved,
+        other => panic!("a write ended in {other:?}"),
+    };
+    assert_eq!(requests.into_iter().filter(is_saved).count(), 1000);
+    assert_sound(&mut cluster, 1000);
+}

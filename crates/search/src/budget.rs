@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::baton::Baton;
+use crate::baton::{Baton, Purpose};
 use crate::effort::FEWEST_JUDGED;
 
 /// [`Thrift::of_search`] rises from 0 to 1 between these amounts of work. An ordinary search does
@@ -152,6 +152,13 @@ impl Baton {
 
     pub fn is_costly(&self) -> bool {
         self.reply_reserve() >= COSTLY_REPLY_RESERVE
+    }
+
+    /// Whether the search may well lose its hits to a later holder that replies too late. That is so if
+    /// it is costly, or has become late by waiting.
+    pub fn has_hits_at_risk(&self) -> bool {
+        let is_late = self.time_left < self.deadline().mul_f32(1.0 - LATE_AFTER);
+        self.is_costly() || self.purpose == Purpose::Hits && self.has_begun() && is_late
     }
 
     /// The part of the reserve that is kept back from reading too.

@@ -478,7 +478,7 @@ impl Engine {
         // A baton is not charged for its waits in sockets, so a later holder may end too late.
         if baton.coordinator != self.me
             && server != self.me.server
-            && baton.is_costly()
+            && baton.has_hits_at_risk()
             && view.format >= FormatVersion::SAFEGUARDS
         {
             let found = Box::new(baton.result_set.clone());

@@ -63,8 +63,8 @@ pub(crate) enum News {
     /// behind, or does not have the collection.
     Abandoned(ServerId),
     Finished(Result<ResultSet, SearchError>),
-    /// A costly search is going on to another holder with these hits. They are the reply if it does
-    /// not come back in time. New in format 4.
+    /// A costly or late search is going on to another holder with these hits. They are the reply if it
+    /// does not come back in time. New in format 4.
     FoundSoFar(Box<ResultSet>),
 }
 

@@ -110,6 +110,29 @@ fn a_costly_search_whose_later_holder_is_too_late_replies_with_the_earlier_holde
 }
 
 #[test]
+fn a_cheap_search_that_has_waited_for_a_disk_replies_with_the_earlier_holders_hits() {
+    let mut cut_short = 0;
+    for (query, is_shadow) in queries().take(16).zip([false, true].into_iter().cycle()) {
+        let mut rig = rig_of(&BUILT);
+        let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
+        let via = if first == SERVER { ServerId(2) } else { SERVER };
+        rig.views.get_mut(&via).unwrap().loads.retain(|&server, _| server == first);
+        rig.frozen.extend(rig.views.keys().filter(|&&server| server != first && server != via));
+        rig.views.get_mut(&first).unwrap().loads.remove(&via);
+        rig.stalled_reads = Some(Vec::new());
+        let ticket = rig.begin(via, EngineRequest { is_shadow, ..request(query, 10) });
+        rig.deliver();
+        rig.now += Duration::from_millis(30);
+        let stalled = rig.stalled_reads.take().unwrap();
+        rig.answer_reads(stalled);
+        let answer = rig.finish(via, ticket).unwrap();
+        assert_eq!(answer.hits.len(), 10);
+        cut_short += usize::from(answer.partial);
+    }
+    assert!(cut_short > 0);
+}
+
+#[test]
 fn an_earlier_holders_hits_are_the_searchs_own_and_are_sent_only_in_format_4() {
     for format in [FormatVersion::OLDEST, FormatVersion::SAFEGUARDS] {
         let mut cut_short = 0;

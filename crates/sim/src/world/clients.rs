@@ -19,6 +19,9 @@ const SEARCH_DEADLINE: Duration = Duration::from_millis(50);
 /// This share of searches are shadow searches, like those of the recall monitor. They are checked
 /// like the others.
 const SHADOW_SHARE: f64 = 0.05;
+/// How many disk delays a shadow search that must succeed is allowed. It reads every record, in up to
+/// eight batches in a row, and the slowest read of a batch takes about one. A real one has 2 s.
+const SHADOW_STEPS: u32 = 10;
 /// Deadlines for writes and gets: one shorter than an election, and one longer.
 const WRITE_DEADLINES: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(3)];
 /// How many network and disk delays a write that must succeed is allowed. A write is some twenty
@@ -100,10 +103,14 @@ impl World {
                 timeout,
             )),
             ClientCall::Search { vector, k } => {
-                let deadline = SEARCH_DEADLINE + 20 * self.scenario.network_delay;
+                let is_shadow = self.rng.chance(SHADOW_SHARE);
+                let mut deadline = SEARCH_DEADLINE + 20 * self.scenario.network_delay;
+                if is_shadow && !self.history.calm.is_empty() {
+                    deadline = deadline.max(SHADOW_STEPS * self.scenario.disk_delay);
+                }
                 let mut request =
                     trellis_search::EngineRequest::new(collection, vector, k, deadline);
-                request.is_shadow = self.rng.chance(SHADOW_SHARE);
+                request.is_shadow = is_shadow;
                 if !request.is_shadow && self.rng.chance(0.5) {
                     request.beam = Some(self.scenario.beam);
                 }

@@ -9,6 +9,6 @@ a row to writes of one id, which wait for each other. The simulated network reor
 **Fix** (`replica/src/leader/outbox_sender.rs`). The destination's leader keeps such a batch for up to 0.5 s, and takes it when the gap is filled. That is
 the same as if the batch had been so long on its way, which the protocol allows for. A batch that is really lost still costs a time-out.
 
-**Test.** `batches_that_overtake_each_other_need_not_be_sent_again`.
+**Test.** `batches_that_overtake_each_other_need_not_be_sent_again`. Without the fix, 159 of its 1,000 writes miss their deadline of 0.1 s.
 
 **Cost.** A leader keeps at most 64 batches and 128 KiB. No format changes.

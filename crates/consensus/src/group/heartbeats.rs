@@ -43,6 +43,9 @@ pub(super) struct Timers {
     /// The ticks since the election time-out, which this voter has spent waiting for its turn.
     stagger_ticks: u32,
     ignore_leader_ticks: u32,
+    /// The leader that those ticks are for. It is ignored even if it ceases to be slow meanwhile, since
+    /// a candidate may already have begun a term on this voter's word.
+    ignored_leader: Option<MemberId>,
     last_leader: u64,
     last_vote: (u64, u64),
     pub heartbeat_due: bool,
@@ -133,6 +136,7 @@ impl Group {
     /// vote requests while it has a leader, and ignores its messages for a while.
     pub(super) fn ignore_leader_if_slow(&mut self) {
         if self.has_slow_leader() {
+            self.timers.ignored_leader = self.leader();
             self.node.raft.leader_id = raft::INVALID_ID;
             self.timers.ignore_leader_ticks = IGNORE_LEADER_TICKS;
         }
@@ -170,7 +174,8 @@ impl Group {
     }
 
     pub(super) fn is_ignoring(&self, member: MemberId) -> bool {
-        self.timers.ignore_leader_ticks > 0 && self.slow.contains(&member.server)
+        self.timers.ignore_leader_ticks > 0
+            && (self.slow.contains(&member.server) || self.timers.ignored_leader == Some(member))
     }
 
     /// Notes a message from the leader, and restarts the election time-out unless the leader is

@@ -1,0 +1,14 @@
+# A13: a voter went back to a slow leader in the middle of an election
+
+**How it showed.** Once the fix of [A11](bug-A11-overtaken-batches.md) had shifted the simulator's traces, a write ended unknown in seed 60 of
+`a_link_that_breaks_just_after_others_have_healed_fails_no_write`. Its group had no leader for 0.42 s.
+
+**Cause.** A voter found its leader slow, and granted a pre-vote. Half a millisecond later the leader's mark lapsed, so the voter took its next entry and
+followed it again. The candidate had begun a new term, which deposed the leader, but its log was now behind both others, and it could not win.
+
+**Fix** (`consensus/src/group/heartbeats.rs`). A voter that has begun to ignore a leader does so for the whole two ticks, even if the mark lapses.
+With the same trace up to that moment, the election then took 4 ms.
+
+**Test.** Only that seed, which later changes will shift again. No directed test times the lapse between a pre-vote and its vote.
+
+**Cost.** An election that fails may hold up writes for those two ticks, as it already could. No format changes.

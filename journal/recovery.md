@@ -84,7 +84,7 @@ empty view, and said so; now it says that it is unavailable.
 
 ## Not done
 - A group that has lost two of its three disks for good stays down. No command forces the last replica to carry on.
-- Either of two servers' loss stops both, until it is back with its disk or [with an empty one](bug-H19-two-voters.md).
+- Two servers are no safer than one: either's loss stops both.
 - A replica whose graph is damaged on disk cannot be loaded, and then cannot help a damaged peer
   ([bug-L13-three-damaged-replicas.md](bug-L13-three-damaged-replicas.md)).
 - A disk with under 1 MiB free refuses deletes too, since they take room in the log. Deleting a collection still works.

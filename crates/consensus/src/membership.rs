@@ -281,13 +281,6 @@ impl Membership {
         self.revivals
     }
 
-    /// Whether the only voter is the survivor of a revival that was not counted.
-    pub fn has_gone_on_alone(&self) -> bool {
-        let has_skipped =
-            (SERIALS_SKIPPED_BY_REVIVAL..SERIALS_PER_FOUNDING).contains(&self.last_serial);
-        has_skipped && self.revivals == 0 && self.voters().count() == 1
-    }
-
     /// The member that would be added to this membership on `server`.
     pub fn next_member_on(&self, server: ServerId) -> MemberId {
         MemberId { serial: self.last_serial + 1, server }

@@ -348,9 +348,6 @@ impl Group {
             SenderRole::Leader(commit, began) => {
                 self.step(message(MessageType::MsgHeartbeat));
                 self.learn_commit(commit);
-                if term == self.node.raft.term {
-                    self.hear_partner(commit, heartbeat.report.applied);
-                }
                 self.hear_of_succession(term, commit, began, effects);
                 self.note_leader_heartbeat();
             }

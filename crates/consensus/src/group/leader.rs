@@ -92,9 +92,6 @@ impl Group {
     pub fn propose(&mut self, data: Bytes, urgency: Urgency) -> Result<u64, NotTaken> {
         assert!(!data.is_empty(), "an empty entry would never be applied");
         self.check_open()?;
-        if self.leading_term().is_some() && self.awaits_second_voter() {
-            return Err(NotTaken::Busy);
-        }
         self.add_entry(LogEntry { term: 0, is_membership: false, data }, urgency)
     }
 

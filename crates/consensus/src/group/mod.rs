@@ -11,7 +11,6 @@ mod fork;
 mod halt;
 mod heartbeats;
 mod leader;
-mod pair;
 mod ready;
 mod reconfigure;
 mod relog;
@@ -107,8 +106,6 @@ pub(crate) struct Group {
     /// Members whose servers have begun new incarnations.
     wiped: BTreeSet<MemberId>,
     revival: Revival,
-    /// This replica is one of two voters, and is known to have every committed entry. See `pair`.
-    has_all_of_pair: bool,
     pub is_forked: bool,
     pub is_halted: bool,
     expelled: bool,
@@ -176,7 +173,6 @@ impl Group {
             has_led: false,
             wiped: BTreeSet::new(),
             revival: Revival::default(),
-            has_all_of_pair: false,
             is_forked: false,
             is_halted: false,
             expelled: false,

@@ -26,9 +26,6 @@ use crate::witness::Incarnation;
 impl Group {
     /// Proposes the next change of membership, if this replica leads.
     pub fn reconfigure(&mut self, incarnation_of: LiveIncarnation) {
-        if self.leadership_free_to_change().is_some() {
-            self.note_steady_leadership();
-        }
         let Some(leadership) = self.leadership_free_to_change() else { return };
         if self.revival.unlogged.is_some() {
             return self.propose_change(Change::Record);
@@ -171,7 +168,6 @@ impl Group {
         self.wiped.retain(|&id| !next.has_removed(id));
         // Removing one learner does not make another linger for longer.
         let is_removal = next.ids().count() < self.membership.ids().count();
-        self.has_all_of_pair &= next.voters().eq(self.membership.voters());
         self.membership = next;
         if let Some(leadership) = self.leadership.as_mut().filter(|_| !is_removal) {
             leadership.ticks_since_change = 0;

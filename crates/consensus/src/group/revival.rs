@@ -1,5 +1,4 @@
-//! Reviving a group that has lost the disks of a majority, when an operator asks for that, or when
-//! nothing can be lost (see `pair`).
+//! Reviving a group that has lost the disks of a majority, when an operator asks for that.
 //!
 //! The surviving voters become the only voters. Whatever the others had committed without them is
 //! lost. A replica does this only when it has just heard all of the following:
@@ -123,11 +122,7 @@ impl Group {
             *ticks > 0
         });
         *asked_ticks = asked_ticks.saturating_sub(1);
-        let is_asked = terms.is_wanted || *asked_ticks > 0;
-        let is_lossless = !is_asked
-            && effects.format >= FormatVersion::SAFEGUARDS
-            && self.has_outlived_partner(terms.incarnation_of);
-        if !is_asked && !is_lossless {
+        if !terms.is_wanted && *asked_ticks == 0 {
             self.revival.declined = None;
             return;
         }
@@ -136,7 +131,7 @@ impl Group {
         } else if terms.leader.is_some() {
             Err(Declined::HasLeader)
         } else if self.is_leaderless() {
-            self.revived_membership(&terms, is_lossless, effects)
+            self.revived_membership(&terms, effects)
         } else {
             return;
         };
@@ -159,7 +154,6 @@ impl Group {
     fn revived_membership(
         &self,
         terms: &RevivalTerms,
-        is_lossless: bool,
         effects: &mut Effects,
     ) -> Result<Membership, Declined> {
         let latest = self.latest_membership();
@@ -174,10 +168,7 @@ impl Group {
         // Voters with equal logs rank equally. A replica with no vote is not among the voters that
         // the others would choose, so it must rank above them all.
         let rank = |id, end| (end, was_voter(id), (!was_voter(id)).then_some(id));
-        // If this replica has all that is committed, a longer log of the same term has nothing of value.
-        let matters =
-            |&(_, (term, _)): &(MemberId, LogEnd)| !is_lossless || term > self.log_end().0;
-        let best = self.survivors().filter(matters).max_by_key(|&(id, end)| rank(id, end));
+        let best = self.survivors().max_by_key(|&(id, end)| rank(id, end));
         if let Some((id, end)) = best
             && rank(id, end) > rank(self.me, self.log_end())
         {
@@ -212,7 +203,7 @@ impl Group {
             return Err(Declined::OldFormat);
         }
         let me = GroupMember { id: self.me, incarnation: terms.incarnation };
-        Ok(latest.revived(me, is_running, was_voter, is_counted && !is_lossless))
+        Ok(latest.revived(me, is_running, was_voter, is_counted))
     }
 
     /// Sends heartbeats to the members that the usual ones miss. On a server where no member is
@@ -246,7 +237,7 @@ impl Group {
 
     /// The last membership in the log, whether or not it is known to be committed. The lost voters
     /// may have committed it, and a revival will.
-    pub(super) fn latest_membership(&self) -> Membership {
+    fn latest_membership(&self) -> Membership {
         let log = &self.node.raft.raft_log;
         let unapplied = log.entries(self.applied() + 1, None, GetEntriesContext::empty(false));
         let mut changes = (unapplied.into_iter().flatten().rev())

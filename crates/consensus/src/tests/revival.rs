@@ -175,42 +175,6 @@ fn a_group_whose_revivals_must_be_counted_waits_for_a_format_that_can() {
     wait_until_whole(&mut cluster, &[0, 1, 2]);
 }
 
-/// A group of two voters that is copying its third replica.
-fn growing_pair() -> Cluster {
-    let mut cluster = Cluster::in_format(3, 0, FormatVersion::SAFEGUARDS).and_group(&[0, 1]);
-    cluster.fetch_time = ms(5000);
-    cluster.set_replicas(GROUP, &[0, 1, 2]);
-    cluster.run_for(ms(500));
-    cluster.write();
-    cluster
-}
-
-#[test]
-fn a_group_of_two_voters_goes_on_from_either_and_settles_nothing_on_one_disk() {
-    for (lost, survivor) in [(0, 1), (1, 0)] {
-        let mut cluster = growing_pair();
-        cluster.restart_with(lost, Disk::new());
-        cluster.wait_until("it goes on", |c| voter_sets(c, survivor)[0].len() == 1);
-        assert_eq!(cluster.try_write(GROUP, ms(2000)), None);
-        cluster.wait_until("the group is whole", |c| {
-            c.set_replicas(GROUP, &[0, 1, 2]);
-            (0..3).all(|server| c.answers(server))
-        });
-        cluster.write();
-        assert_eq!(cluster.groups(survivor).revivals(GROUP), 0);
-    }
-}
-
-#[test]
-fn a_group_of_two_voters_does_not_go_on_from_a_disk_that_may_be_old() {
-    let mut cluster = growing_pair();
-    cluster.kill(0);
-    cluster.restart_with(1, Disk::new());
-    cluster.start(0);
-    cluster.set_replicas(GROUP, &[0, 1, 2]);
-    cluster.keep("it has no leader", ms(20_000), |c| c.leaders(GROUP).is_empty());
-}
-
 #[test]
 fn a_disk_that_returns_does_not_help_to_remove_itself_from_beside_a_lost_one() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);

@@ -1,9 +1,13 @@
 //! Reviving the metadata and partitions, after a majority of their voters have lost their disks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use trellis_cluster::{METADATA_GROUP, MetadataCommand, Settings};
-use trellis_node::{Config, Failure, Input, Refusal, Reply, Request, RequestId, WriteOutcome};
+use trellis_node::{
+    Config, Failure, Input, Operation, Refusal, Reply, Request, RequestId, WriteOutcome,
+    WritePathReply,
+};
 use trellis_store::{Disk, MemoryDisk};
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, ServerId};
@@ -439,7 +443,7 @@ fn the_metadatas_former_voters_acknowledge_nothing_if_their_disks_come_back() {
 }
 
 /// Empties one of a partition's two voters, as a third server joins.
-fn lose_one_of_two(lost: &str, survivor: &str, is_restarted: bool) {
+fn lose_one_of_two(lost: &str, survivor: &str) {
     let mut cluster = Cluster::of(&["a"]);
     let collection = cluster.create();
     cluster.start("b", config("b"), Arc::default());
@@ -448,10 +452,6 @@ fn lose_one_of_two(lost: &str, survivor: &str, is_restarted: bool) {
     cluster.start("c", config("c"), Arc::default());
     cluster.until("it has joined", |cluster| cluster.hosts["c"].api_view.is_some());
     cluster.kill(lost);
-    if is_restarted {
-        let disk = cluster.kill(survivor);
-        cluster.start(survivor, config(survivor), disk);
-    }
     cluster.start(lost, Config { join: vec![survivor.into()], ..config(lost) }, Arc::default());
     cluster.run_for(30);
     let warnings = cluster.warnings(survivor);
@@ -461,13 +461,41 @@ fn lose_one_of_two(lost: &str, survivor: &str, is_restarted: bool) {
 }
 
 #[test]
+#[should_panic(expected = "known issue H19")]
 fn a_cluster_that_is_growing_to_three_outlives_the_loss_of_either_disk() {
-    lose_one_of_two("a", "b", false);
-    lose_one_of_two("b", "a", false);
+    lose_one_of_two("a", "b");
+    lose_one_of_two("b", "a");
+}
+
+/// Server `a` is paused, and `b` goes on with whatever stands in for it. Then `a` resumes, beside a `b`
+/// whose volume has failed to mount. It cannot tell that from a `b` that has been down all the while.
+fn resume_beside_an_empty_partner(stand_in: fn(&MemoryDisk) -> MemoryDisk) {
+    let mut cluster = Cluster::of(&["a", "b"]);
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+    cluster.run_for(3);
+    let paused = cluster.hosts.remove("a").unwrap();
+    let joining_b = Config { join: vec!["b".into()], ..config("a") };
+    cluster.start("a", joining_b, Arc::new(stand_in(&paused.disk)));
+    cluster.run_for(30);
+    let is_saved = cluster.write("b", collection, upsert(2)) == WriteOutcome::Saved;
+
+    cluster.kill("b");
+    cluster.hosts.insert("a".into(), paused);
+    cluster.start("b", config("b"), Arc::default());
+    cluster.run_for(30);
+    let get = Request::Operate(collection, Operation::Get(vec![2]), Duration::from_secs(5));
+    if let Reply::Operated(WritePathReply::Found(found)) = cluster.ask("a", get) {
+        assert!(!is_saved || found.len() == 1, "a saved write is missing");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue H19")]
-fn a_cluster_that_is_growing_to_three_outlives_a_lost_disk_and_a_restart_of_the_other() {
-    lose_one_of_two("b", "a", true);
+fn one_of_two_voters_does_not_go_on_alone_after_an_empty_server_stood_in_for_it() {
+    resume_beside_an_empty_partner(|_| MemoryDisk::new());
+}
+
+#[test]
+fn one_of_two_voters_does_not_go_on_alone_after_its_clone_stood_in_for_it() {
+    resume_beside_an_empty_partner(MemoryDisk::image);
 }

@@ -11,5 +11,9 @@ would have been simpler, but a server that is not in the list must not stand in 
 
 **Test.** `a_cluster_is_founded_although_its_join_list_has_other_names_for_its_servers`.
 
+**Trying to break it.** Three servers that had all been prepared by `init`, against the guide, founded two clusters if the list had another name for
+the first. The second had heard enough of the list, so it never probed, and did not wait its turn. Now a join request from an unlisted, lower address starts
+the probes too (`three_prepared_servers_found_one_cluster_although_one_is_listed_by_another_name`). A server with no mark never probes or founds.
+
 **Cost.** With other names in the list, founding takes a second or two longer. No format changes: the probe is made of envelopes that
 members and older builds ignore.

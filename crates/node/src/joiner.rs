@@ -41,7 +41,8 @@ pub struct Joiner {
     listed: BTreeSet<Endpoint>,
     /// Those of them that are known to have no cluster either, each with the address that it gives.
     joining_peers: BTreeMap<Endpoint, Endpoint>,
-    /// The server has been due to found a cluster, but had heard too few of the list.
+    /// The server has been due to found a cluster but had heard too few of the list, or has heard a
+    /// possible rival that the list does not name.
     is_probing: bool,
     /// The answers to probes, until the next poll.
     answers: Vec<Output>,
@@ -117,8 +118,11 @@ impl Joiner {
             Ok(Envelope::JoinRequest { server, .. }) if self.listed.contains(&server.endpoint) => {
                 self.hear_joining_peer(server.endpoint.clone(), server.endpoint, now)
             }
+            // It may be in the list under another name, and have its turn to found before this server.
+            Ok(Envelope::JoinRequest { server, .. }) => {
+                self.is_probing |= server.endpoint < self.config.server.endpoint
+            }
             Ok(Envelope::Relayed) => self.hear_probe(bytes, now),
-            Ok(_) => {}
             Err(error) => {
                 // The message may come from this server's own cluster, in another build's format.
                 // So the server must not found a new one.

@@ -414,3 +414,16 @@ fn two_prepared_servers_found_one_cluster_although_one_is_listed_by_another_name
         assert_eq!(cluster.metadata("a").servers.len(), 2, "{named}");
     }
 }
+
+#[test]
+fn three_prepared_servers_found_one_cluster_although_one_is_listed_by_another_name() {
+    for named in ADDRESSES {
+        let list = ADDRESSES.map(|address| if address == named { "name" } else { address });
+        let mut cluster = Cluster { alias: Some(("name", named)), ..Cluster::default() };
+        for address in ADDRESSES {
+            cluster.start(address, joining(address, &list), marked_disk());
+        }
+        cluster.run_for(30);
+        assert_eq!(cluster.metadata("a").servers.len(), 3, "{named}");
+    }
+}

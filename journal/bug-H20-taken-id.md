@@ -23,6 +23,10 @@ says to keep the directory.
 `a_rebuilt_server_does_not_give_way_to_its_former_disk` and `a_server_that_gave_way_to_an_old_copy_gets_its_id_back`.
 In `consensus`: `a_disk_that_returns_does_not_help_to_remove_itself_from_beside_a_lost_one`.
 
+**A review** of the code found no way to lose a saved write. A server has all of its groups from the moment it starts, and can be spared only once it has
+heard a majority of each serve without it. The rule does not ask whether the server began empty, though. A sound one that is still fetching a new replica, of a
+partition that lacks another server, would give way to a clone of its own disk, and be rebuilt. That case has not been run.
+
 ## Cost
 A rebuild begins up to two ticks later, or 3 s while an address has changed and is not yet recorded. No format changes: the id is sent in an
 envelope that older builds ignore.

@@ -43,6 +43,9 @@ lost and the collection went on. With one down for 3 s, the export lacked 40 and
   which is [L14](bug-L14-no-survivor.md).
 - `a_deleted_id_stays_out_if_its_survivor_missed_both_the_delete_and_the_next_insert` and
   `servers_that_are_only_down_or_cut_off_are_not_taken_for_lost` cover what had no test.
+- The first of those once found its id present, and so did four of 32 other seeds. Each had the vector of the later insert, whose outcome was unknown, and none the deleted one.
+  With `rebuild_after` at 2 s, a new replica had taken the survivor's place and missed nothing. The test now rules that out, and checks that the delete was saved and the collection sealed.
+  Of 100 seeds with that set-up, 94 were sealed and lacked the id. The other six stayed writable and sound, with the later insert.
 
 **Cost.**
 - Format 4 has the count, three commands and their messages. No partition is revived in format 3, so a revival ends the ten

@@ -250,6 +250,10 @@ mod tests {
     use crate::world::Stall;
 
     fn start(seed: u64, growth: impl FnOnce(Option<Growth>) -> Option<Growth>) -> World {
+        start_amended(seed, |drawn| Scenario { growth: growth(drawn.growth), ..drawn })
+    }
+
+    fn start_amended(seed: u64, amend: impl FnOnce(Scenario) -> Scenario) -> World {
         let mut rng = SeededRng::new(seed);
         let drawn = Scenario::draw(seed, &mut rng);
         let scenario = Scenario {
@@ -258,10 +262,9 @@ mod tests {
             request_gap: Duration::from_millis(20),
             upgrades: false,
             life_cycle_gap: None,
-            growth: growth(drawn.growth),
             ..drawn
         };
-        start_with(scenario, rng)
+        start_with(amend(scenario), rng)
     }
 
     fn start_with(scenario: Scenario, rng: SeededRng) -> World {
@@ -461,7 +464,10 @@ mod tests {
 
     #[test]
     fn a_deleted_id_stays_out_if_its_survivor_missed_both_the_delete_and_the_next_insert() {
-        let world = &mut start(3, |_| None);
+        // A replica that was rebuilt in the survivor's place would miss nothing.
+        let rebuild_after = Duration::from_secs(300);
+        let world =
+            &mut start_amended(3, |drawn| Scenario { growth: None, rebuild_after, ..drawn });
         let get = |world: &mut World, ids| match operate(world, Operation::Get(ids)).unwrap() {
             Reply::Operated(WritePathReply::Found(found)) => found,
             other => panic!("{other:?}"),
@@ -486,7 +492,12 @@ mod tests {
 
         world.crash(home[0]);
         world.run_for(GRACE);
-        world.ask(gateway, write(Write::Delete { id })).unwrap();
+        let Reply::Operated(WritePathReply::Written(deleted)) =
+            world.ask(gateway, write(Write::Delete { id })).unwrap()
+        else {
+            panic!("the delete failed")
+        };
+        assert_eq!(deleted[0].outcome, WriteOutcome::Saved);
         // The directory begins the insert before it can tell that the home has stopped.
         home[1..].iter().for_each(|&machine| world.set_stall(machine, Some(Stall::Disk)));
         world.ask(gateway, write(Write::Upsert { id, vector })).unwrap();
@@ -497,7 +508,13 @@ mod tests {
         world.is_reviving = true;
         home.iter().for_each(|&machine| world.start(machine).unwrap());
         wait_until_whole(world).unwrap();
-        assert!(get(world, vec![id]).is_empty());
+        let found = get(world, vec![id]);
+        assert_eq!(
+            write_and_check(world).unwrap(),
+            Revived::ReadOnly,
+            "the survivor missed nothing"
+        );
+        assert!(found.is_empty());
     }
 
     /// The survivor and the lost majority each sent one message to the same partition, under the

@@ -12,3 +12,7 @@ With the same trace up to that moment, the election then took 4 ms.
 **Test.** Only that seed, which later changes will shift again. No directed test times the lapse between a pre-vote and its vote.
 
 **Cost.** An election that fails may hold up writes for those two ticks, as it already could. No format changes.
+
+**What is left.** An election against a slow leader can still fail once, and then its group has no leader for 0.4 s or more. Writes with a deadline of 0.4 s ended unknown
+for that reason in 3 of 400 further seeds of that test (168, 372 and 462, at 0182141). In two, both followers stood within a millisecond, and split the vote.
+In the third, the voter had taken an entry that the candidate lacked. No fix has been tried.

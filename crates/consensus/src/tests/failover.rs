@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use trellis_types::timing::LEASE;
+use trellis_types::timing::{LEASE, STAGGER_TICKS, TICK, ticks};
 use trellis_types::{PartitionId, ServerId};
 
 use super::cluster::{Cluster, DELAY, GROUP, SYNC, ms};
@@ -231,6 +231,55 @@ fn a_slow_leader_is_voted_out_even_if_its_heartbeat_arrives_in_the_middle_of_eve
     cluster.run_for(ms(3000));
     cluster.servers[0].sync_time = ms(60_000);
     assert!(cluster.write() < GRACE);
+}
+
+/// Server 0 leads, and each server's ticks come at its own one of the `phases`.
+fn stall_the_leaders_disk(phases: [Duration; 3]) -> Cluster {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    (0..3).for_each(|server| cluster.freeze(server, 2 * TICK + phases[server]));
+    cluster.run_for(ms(3000));
+    cluster.servers[0].sync_time = ms(60_000);
+    cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+    cluster
+}
+
+/// Goes on from there until server 1 has just asked for pre-votes.
+fn begin_election_against_slow_leader(phases: [Duration; 3]) -> Cluster {
+    let mut cluster = stall_the_leaders_disk(phases);
+    let deadline = cluster.now + GRACE;
+    while cluster.status(1).unwrap().leader.is_some() {
+        assert!(cluster.now < deadline, "server 1 does not stand");
+        cluster.run_for(DELAY / 4);
+    }
+    cluster
+}
+
+#[test]
+fn a_voter_does_not_go_back_to_a_slow_leader_that_recovers_in_the_middle_of_the_election() {
+    let mut cluster = begin_election_against_slow_leader([ms(20), ms(0), ms(40)]);
+    // Before the candidate has its pre-vote, the leader's next heartbeat and the voter's next tick
+    // clear the leader of being slow.
+    cluster.freeze(1, ms(60));
+    cluster.end_slow_sync(0);
+    cluster.run_for(ms(50));
+    cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+    cluster.run_for(ms(30));
+    assert_eq!(cluster.leaders(GROUP), [1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue A13")]
+fn known_issue_a13_a_split_vote_against_a_slow_leader_leaves_its_group_with_none_for_long() {
+    let first_turn = begin_election_against_slow_leader([ms(0); 3]).now;
+    let mut cluster = stall_the_leaders_disk([ms(0); 3]);
+    // Server 1 pauses just before its turn, until that of server 2.
+    cluster.run_for(first_turn - cluster.now - DELAY / 2);
+    cluster.freeze(1, ticks(STAGGER_TICKS) + DELAY / 2);
+    cluster.wait_until("the vote is split", |c| c.leaders(GROUP).is_empty());
+    let deposed = cluster.now;
+    cluster.wait_until("one leads", |c| !c.leaders(GROUP).is_empty());
+    let took = cluster.now - deposed;
+    assert!(took < ms(400), "known issue A13: the group had no leader for {took:?}");
 }
 
 #[test]

@@ -219,6 +219,14 @@ impl Cluster {
         self.servers[server].frozen_until = self.now + span;
     }
 
+    /// Makes the server's disk quick again, even for the sync that is under way.
+    pub fn end_slow_sync(&mut self, server: usize) {
+        self.servers[server].sync_time = SYNC;
+        let unsynced = &self.servers[server].process.as_ref().expect("the server runs").unsynced;
+        let (batch, _) = *unsynced.back().expect("a sync is under way");
+        self.schedule(SYNC, server, Event::Synced(batch));
+    }
+
     pub fn isolate(&mut self, server: usize) {
         self.cuts.extend((0..self.servers.len()).flat_map(|to| [(server, to), (to, server)]));
     }

@@ -11,4 +11,7 @@ the same as if the batch had been so long on its way, which the protocol allows 
 
 **Test.** `batches_that_overtake_each_other_need_not_be_sent_again`. Without the fix, 159 of its 1,000 writes miss their deadline of 0.1 s.
 
+**A review** of the code found no way to apply a message twice or out of order. Kept batches end with the leadership, and each is proposed with its own epoch.
+One that is over 0.5 s old is never used, but its memory is freed only when the next batch comes.
+
 **Cost.** A leader keeps at most 64 batches and 128 KiB. No format changes.

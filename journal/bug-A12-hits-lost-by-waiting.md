@@ -14,5 +14,6 @@ A first holder that is too late still gives an error, and so does a later one if
 **The simulator was wrong too.** It gave shadow searches a client's deadline, where a server gives them 2 s, and required a full reply. On its slowest disks three batches
 of reads can take longer than that. A shadow search that must succeed is now allowed ten disk delays. That changes only the runs with those disks, where it is 160 ms.
 Clients' searches have the same deadline as before, and the checks are the same.
+A review agreed: eight batches of reads of up to 20 ms can take those 160 ms with no fault, so the old test asked for what no server promises.
 
 **Cost.** One more message for each hand-off of a late search, from format 4 on. No format changes.

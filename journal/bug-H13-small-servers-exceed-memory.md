@@ -78,6 +78,8 @@ of them dead, its rebuild waited with a warning, and deleting 60% made room for 
 
 The room for long vectors at first lowered only the mark for upserts, on servers of any size. That brought [H4](bug-H4-placement-ignores-memory.md) back, since
 a rebuild or an import could fill a server beyond that mark. `a_rebuild_of_long_vectors_stops_no_upserts` tests the mend.
+Servers below 128 MiB no longer keep that room, so its test moved from one of 10 MiB to one of 128, with the same bounds. A review found it as strict: without the room
+it takes 4,480 vectors, and fails.
 
 **Trying to break it.** Overwrites might carry a server from the new mark to the old one. One of 128 MiB was filled with 684,000 vectors of 16 dimensions until
 it refused, and peaked at 113 MiB. It saved all of 66,500 overwrites and peaked at 121. With 65,000 more that moved the vectors into a sixteenth of the

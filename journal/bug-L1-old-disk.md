@@ -94,6 +94,9 @@ The tests are `a_lone_disk_that_has_admitted_new_servers_and_the_others_both_kee
   passes if it has admitted as many servers, and has used and dropped every later id, or given it the same name.
 - The old disk may still be rebuilt (`known_issue_l1_a_lone_disk_that_has_admitted_…`).
 
+A review found no way for a sound cluster to get two marks. It added two servers at once, restarted either side or finalized format 5 at 40 moments of that, and
+rolled the first server back beside a new or an emptied one.
+
 The mark takes format 5, and up to 13 bytes in each envelope between members. Each version that a server fetches is compared with the last. Neither was timed.
 
 ## Flags that are forgotten

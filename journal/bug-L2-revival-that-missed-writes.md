@@ -46,6 +46,8 @@ lost and the collection went on. With one down for 3 s, the export lacked 40 and
 - The first of those once found its id present, and so did four of 32 other seeds. Each had the vector of the later insert, whose outcome was unknown, and none the deleted one.
   With `rebuild_after` at 2 s, a new replica had taken the survivor's place and missed nothing. The test now rules that out, and checks that the delete was saved and the collection sealed.
   Of 100 seeds with that set-up, 94 were sealed and lacked the id. The other six stayed writable and sound, with the later insert.
+- A review agreed that the test was wrong, since an insert whose outcome is unknown may take effect. But a replaced survivor then had no test, and both writes had the same vector.
+  They now differ, and `a_deleted_vector_stays_out_if_its_survivor_may_have_been_replaced` requires that the deleted one stays out with `rebuild_after` at 2 s.
 
 **Cost.**
 - Format 4 has the count, three commands and their messages. No partition is revived in format 3, so a revival ends the ten

@@ -462,12 +462,9 @@ mod tests {
         assert!(were_read_only.contains(&true));
     }
 
-    #[test]
-    fn a_deleted_id_stays_out_if_its_survivor_missed_both_the_delete_and_the_next_insert() {
-        // A replica that was rebuilt in the survivor's place would miss nothing.
-        let rebuild_after = Duration::from_secs(300);
-        let world =
-            &mut start_amended(3, |drawn| Scenario { growth: None, rebuild_after, ..drawn });
+    /// Deletes an id while one replica of its home is down, begins to insert it again, and loses the
+    /// other two. Returns what the id has after the revival, which must not be the deleted vector.
+    fn miss_a_delete_and_an_insert(world: &mut World, revives_all: bool) -> Vec<StoredVector> {
         let get = |world: &mut World, ids| match operate(world, Operation::Get(ids)).unwrap() {
             Reply::Operated(WritePathReply::Found(found)) => found,
             other => panic!("{other:?}"),
@@ -500,21 +497,47 @@ mod tests {
         assert_eq!(deleted[0].outcome, WriteOutcome::Saved);
         // The directory begins the insert before it can tell that the home has stopped.
         home[1..].iter().for_each(|&machine| world.set_stall(machine, Some(Stall::Disk)));
-        world.ask(gateway, write(Write::Upsert { id, vector })).unwrap();
+        let mut later = vector.clone();
+        later[0] += 0.05;
+        world.ask(gateway, write(Write::Upsert { id, vector: later })).unwrap();
         for &machine in &home[1..] {
             world.crash(machine);
             world.machines[machine].disk = MemoryDisk::new();
         }
         world.is_reviving = true;
         home.iter().for_each(|&machine| world.start(machine).unwrap());
+        for machine in (0..world.scenario.servers).filter(|at| revives_all && !home.contains(at)) {
+            world.crash(machine);
+            world.start(machine).unwrap();
+        }
         wait_until_whole(world).unwrap();
         let found = get(world, vec![id]);
-        assert_eq!(
-            write_and_check(world).unwrap(),
-            Revived::ReadOnly,
-            "the survivor missed nothing"
-        );
+        assert!(found.iter().all(|found| found.vector != vector), "the deleted vector is back");
+        found
+    }
+
+    #[test]
+    fn a_deleted_id_stays_out_if_its_survivor_missed_both_the_delete_and_the_next_insert() {
+        // A replica that was rebuilt in the survivor's place would miss nothing.
+        let rebuild_after = Duration::from_secs(300);
+        let world =
+            &mut start_amended(3, |drawn| Scenario { growth: None, rebuild_after, ..drawn });
+        let found = miss_a_delete_and_an_insert(world, false);
+        let revived = write_and_check(world).unwrap();
+        assert_eq!(revived, Revived::ReadOnly, "the survivor missed nothing");
         assert!(found.is_empty());
+    }
+
+    #[test]
+    fn a_deleted_vector_stays_out_if_its_survivor_may_have_been_replaced() {
+        let rebuild_after = Duration::from_secs(2);
+        // These seeds have enough servers for a directory to be apart from a home.
+        for seed in (35..64).step_by(4) {
+            let world =
+                &mut start_amended(seed, |drawn| Scenario { growth: None, rebuild_after, ..drawn });
+            miss_a_delete_and_an_insert(world, true);
+            write_and_check(world).unwrap();
+        }
     }
 
     /// The survivor and the lost majority each sent one message to the same partition, under the

@@ -219,6 +219,21 @@ partial beyond a million. Every walk ends with a few more checks. None of these 
 30,000 rows under each metric, half in f16, at k = 1, 10 and 100. Recall was 0.999 before and after, and no reply was partial. Steps, codes, hand-offs and the
 share of partial replies beside a lost partition were within 1% on average. Reads rose by 3%, and up to twice under `dot` with a common mean. Messages grew by 8%.
 
+## Blurred cells that were scanned in vain, or not at all
+
+Under `dot` with no frame, a query that gave a time no weight missed the rows that had one, with a recall near 0.2 at k = 100 in full replies.
+
+- **Their equal points were dropped.** Rows with one time have one point and one score. A scan of a slab with 1,024 slots or more took them for equal
+  vectors that could not improve the results, so none was read. They are now kept if rounding hides how their score compares with the last that is
+  listed. Test: `long_rows_with_equal_points_...`.
+- **No cell counted as blurred if the last result scored exactly zero,** as sparse rows often do. A cell now does if its centroid is also far longer
+  than the router's spacing. Test: `long_rows_are_ranked_by_dot_product_though_...`.
+
+Of 120 random collections of that kind, 14 had wrong full replies before the first fix, and none after. The second cause showed in one of 137 more.
+
+**Cost.** No format changes. Such searches now read those rows, so they can be partial. On ten collections of dense, sparse and uneven rows with
+thousands of copies, the codes scanned and the reads were the same as before.
+
 ## What is left
 
 A search among vectors that share a large value still takes time in proportion to their number. Going by CPU times, it is partial
@@ -229,5 +244,3 @@ lack a saved vector among millions of equal points. Exporting and importing give
   neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.
 - Vectors that differ only in the last bits of a large component still count as tied, so hits among them can be 1e-7 of their distance from the best.
-- Under `dot` with no frame, rows with a time that lay in cells made from rows of 1e-12 were missed by a query that gave the time no weight: one full reply
-  had a recall of 0.22 at k = 100 (`known_issue_w2_long_rows_...`). Their codes are coarse and all scored zero. No fix has been tried.

@@ -116,16 +116,18 @@ impl Walk<'_> {
     /// Under the dot product, whether the best vertices owe their scores to rounding. They then have a
     /// large coordinate that the query gives no weight, and may keep better ones out of the beam.
     fn are_products_blurred(&self) -> bool {
-        let (layout, beam) = (self.local_graph.layout(), &self.progress.beam);
-        let kth = beam.live().get(self.distinct_results() - 1);
+        let kth = self.progress.beam.live().get(self.distinct_results() - 1);
         let kth = kth.filter(|_| self.local_graph.scoring() == Scoring::Dot);
         kth.and_then(|kth| Some((kth.here()?, kth.score))).is_some_and(|(vertex, score)| {
             let point = self.local_graph.local_slab(vertex).slab.point(vertex.index());
-            let spacing = layout.router.spacing();
-            spacing > 0.0
-                && dot(&point, &point) > FAR_LONGER * spacing
-                && self.is_lost(&point, score, 0.0)
+            self.is_far_longer(&point) && self.is_lost(&point, score, 0.0)
         })
+    }
+
+    /// Whether a point's length shows that it has a large coordinate.
+    fn is_far_longer(&self, point: &[f32]) -> bool {
+        let spacing = self.local_graph.layout().router.spacing();
+        spacing > 0.0 && dot(point, point) > FAR_LONGER * spacing
     }
 
     /// Under the dot product, whether the last result's score is too small for f32. A frame shrinks
@@ -139,7 +141,7 @@ impl Walk<'_> {
     }
 
     /// Under the dot product, whether rounding hides how a point's `score` compares with `other`.
-    fn is_lost(&self, point: &[f32], score: f32, other: f32) -> bool {
+    pub(super) fn is_lost(&self, point: &[f32], score: f32, other: f32) -> bool {
         let hidden = self.local_graph.layout().space.hidden_score(self.local_graph.point(), point);
         hidden as f32 > LEAST_HIDDEN * other.abs()
             && (score - other).abs() <= HIDDEN_REACH * hidden as f32
@@ -151,12 +153,15 @@ impl Walk<'_> {
     pub(super) fn scan_blurred_cells(&mut self) -> bool {
         let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
         let kth = self.progress.beam.score_at(self.distinct_results());
-        // Sparse vectors often score zero, and nothing is hidden then.
-        if self.local_graph.scoring() != Scoring::Dot || self.baton.effort.is_fixed || kth == 0.0 {
+        if self.local_graph.scoring() != Scoring::Dot || self.baton.effort.is_fixed {
             return false;
         }
         let router = layout.starting_router();
-        let is_blurred = |at: &[f32]| self.is_lost(at, Scoring::Dot.score(point, at), kth);
+        // Sparse vectors often score zero, and only a large coordinate hides anything then.
+        let is_blurred = |at: &[f32]| {
+            (kth != 0.0 || self.is_far_longer(at))
+                && self.is_lost(at, Scoring::Dot.score(point, at), kth)
+        };
         let long = router.long_cells().iter().copied();
         let cells = Vec::from_iter(long.filter(|&cell| is_blurred(router.centroid(cell))));
         let is_large = |(slab, anchor): (&Slab, &[f32])| {

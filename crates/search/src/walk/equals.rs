@@ -4,6 +4,8 @@
 //! good vertices. But a few of them are as good as all. So once the results could be filled with
 //! them, such a slab is left to the stopping rule like any other.
 
+use trellis_vector::Scoring;
+
 use super::Walk;
 use super::start::sampled;
 use crate::local_graph::WalkVertex;
@@ -36,9 +38,21 @@ impl Walk<'_> {
         if !self.progress.copies.all.is_empty()
             && let Some(Equals { score, .. }) = self.equals_on(slab_number)
             && score >= self.last_listed_score()
+            && !self.may_be_blurred(slab_number, scores, score)
         {
             scores.iter_mut().filter(|each| **each == score).for_each(|each| *each = f32::INFINITY);
         }
+    }
+
+    /// Under the dot product, whether the vertices of a slab that have `score` may owe it to rounding.
+    /// Their vectors may then differ, and any of them may be a result.
+    fn may_be_blurred(&self, slab_number: usize, scores: &[f32], score: f32) -> bool {
+        let is_lost = |index| {
+            let slab = self.local_graph.local_slab(WalkVertex::new(slab_number, index)).slab;
+            self.is_lost(&slab.point(index), score, self.last_listed_score())
+        };
+        self.local_graph.scoring() == Scoring::Dot
+            && scores.iter().position(|&each| each == score).is_some_and(is_lost)
     }
 
     /// Whether at least half of a slab's samples have exactly the same score.

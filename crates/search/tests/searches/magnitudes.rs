@@ -531,29 +531,45 @@ fn codes_whose_steps_underflow_rule_out_no_result_by_dot_product() {
         .assert_recall(&rows_of(5, 2, |noise| row(noise, 0.0)), "underflow");
 }
 
-#[test]
-#[should_panic(expected = "known issue W2")]
-fn known_issue_w2_long_rows_in_the_cells_of_tiny_ones_are_ranked_by_dot_product() {
+/// Makes sparse rows of size `scale`, of which all but one in `every` have one of `times` times.
+/// Requires full and right replies at k = 100 for queries that give the time no weight.
+fn assert_timed_rows_are_ranked(
+    count: usize,
+    scale: f32,
+    every: usize,
+    times: usize,
+    format: FormatVersion,
+) {
     let row = |noise: &mut Noise, last: f32| {
         let hot = noise.below(3);
         let small = noise.vector(3).into_iter().enumerate();
         let sparse = small.map(|(at, x)| if at == hot || noise.below(5) == 0 { x } else { 0.0 });
-        Vec::from_iter(sparse.map(|x| x * 1e-12).chain([last]))
+        Vec::from_iter(sparse.map(|x| x * scale).chain([last]))
     };
     let (mut noise, mut rows) = (Noise(1), Vec::new());
-    for at in 0..8192 {
-        let time = 1.5e9 * (1.0 + 0.1 * noise.below(3) as f32);
-        let last = if at % 4 == 0 { 1e-12 * noise.vector(1)[0] } else { time };
+    for at in 0..count {
+        let time = 1.5e9 * (1.0 + 0.1 * noise.below(times) as f32);
+        let last = if at % every == 0 { scale * noise.vector(1)[0] } else { time };
         rows.push(row(&mut noise, last));
     }
-    let mut collection = Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST);
+    let mut collection = Collection::new(&rows, Metric::Dot, Datatype::F32, format);
     collection.add(&[]);
     for query in rows_of(200, 2, |noise| row(noise, 0.0)) {
         let answer = collection.rig.search(patient(&query, 100)).unwrap();
         let distance = |at: &&Vec<u8>| collection.space.distance(&query, at);
         let nearer = collection.stored.iter().filter(|at| distance(at) < answer.hits[99].distance);
-        assert!(answer.partial || nearer.count() < 130, "known issue W2");
+        assert!(!answer.partial && nearer.count() < 130, "{query:?}");
     }
+}
+
+#[test]
+fn long_rows_with_equal_points_are_ranked_among_tiny_ones_by_dot_product() {
+    assert_timed_rows_are_ranked(8192, 1e-12, 4, 3, FormatVersion::NEWEST);
+}
+
+#[test]
+fn long_rows_are_ranked_by_dot_product_though_the_last_result_so_far_scores_zero() {
+    assert_timed_rows_are_ranked(4400, 1.0, 22, 9, FormatVersion::OLDEST);
 }
 
 #[test]

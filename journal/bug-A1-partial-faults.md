@@ -125,6 +125,10 @@ of time is late if its thread then waits longer than that for a core. That is th
   `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
 
+**A slow server got sound ones blamed.** In [the audit at 45f256a](../docs/audit.md#the-targets-for-time-at-45f256a), server 0 became slow 4 s after server 3 had woken from a freeze.
+Within half a second, servers 3 and 4 were also held to be too slow, and server 0 went on leading three partitions for 2.5 s more. Writes took 4.2 s to resume. The cause has not
+been found, and no test stages this case. It may come from the faster blame above, since the audit at 29c00db had 1.6 s. That is one run of each.
+
 **Attack on the refusal.** Five servers took small batches and batches of 2,000 while the syncs of two, three or all were held for 3 to 12 s. None of 9,549
 refused writes took effect, and no saved insert was lost. In the run that recorded reasons, no write was refused for want of a majority unless the stall lasted
 over 5 s. A batch of 2,000 has 9 s, and can fare worse than before: in one pair of runs with two disks stalled for 7 s, 935 of its items were refused, where before 108 ended unknown.

@@ -178,6 +178,9 @@ The last column of counts is from another sitting, with two weights for the back
 with a warm cache, and every variant improved as the sitting went on. So the backlog's gain is not proven. With two
 searches at once, 1 of 7,500 was partial.
 
+At 45f256a, eight of the hardest cases were imported and searched four clusters at a time, on a host with nothing else to do. Each of their 78 rows had a recall of 0.976 or more.
+At k = 10, 71 of 12,520 searches were partial and 3 were errors, and 17 of the 26 kinds had more than 0.1% of those. The worst was `word-sums-with-copies`, with 2.8%.
+
 - The costliest kinds still scan a whole collection of a few hundred thousand rows, and four of them can queue at one thread. Stopping sooner needs a new fit.
 - **A cold cache is far worse.** Of the first 200 searches after an import, 16% to 44% were cut short, as they were before these changes. That ended when the caches
   had been preloaded. All 25 servers shared one disk, so the preloading probably held up the searches' reads. We did not test that.

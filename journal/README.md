@@ -170,4 +170,4 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-A10-jitter-taken-for-loss.md](bug-A10-jitter-taken-for-loss.md): jitter on a slow network kept sound links relayed.
 - [bug-A11-overtaken-batches.md](bug-A11-overtaken-batches.md): a batch that overtook another was dropped, and writes waited for a time-out.
 - [bug-A12-hits-lost-by-waiting.md](bug-A12-hits-lost-by-waiting.md): a search that had hits gave an error after waiting for a slow disk.
-- [bug-A13-voter-goes-back.md](bug-A13-voter-goes-back.md): a voter went back to a slow leader in the middle of an election (open for split votes).
+- [bug-A13-voter-goes-back.md](bug-A13-voter-goes-back.md): an election against a slow leader failed, and left its group with none.

@@ -46,6 +46,8 @@ pub(super) struct Timers {
     /// The leader that those ticks are for. It is ignored even if it ceases to be slow meanwhile, since
     /// a candidate may already have begun a term on this voter's word.
     ignored_leader: Option<MemberId>,
+    /// The term of an election in which this replica has just refused its vote to a worse candidate.
+    failing_term: Option<u64>,
     last_leader: u64,
     last_vote: (u64, u64),
     pub heartbeat_due: bool,
@@ -102,6 +104,7 @@ impl Group {
                 Some(left) => timers.campaign_in_ticks = left,
                 None => timers.stagger_ticks = timers.stagger_ticks.saturating_add(1),
             }
+            self.retry_failed_election();
         }
         self.trim_tail();
         let raft = &self.node.raft;
@@ -155,21 +158,62 @@ impl Group {
     }
 
     /// Stops ignoring the slow leader, if a voter that is not itself slow has rejected this
-    /// replica's pre-vote.
+    /// replica's pre-vote. One that has given way to a rival goes on ignoring it, for that one's sake.
     pub(super) fn hear_rejection(&mut self, voter: MemberId) {
-        if !self.slow.contains(&voter.server) {
+        if self.node.raft.state == StateRole::PreCandidate && !self.slow.contains(&voter.server) {
             self.timers.ignore_leader_ticks = 0;
         }
     }
 
-    /// Notes a request for a vote. If this replica is standing in the same term, the vote is split.
-    /// The candidate for which the other could vote then stands again soon, while the other waits
-    /// out its time-out.
+    /// Whether this replica is the better of two candidates: the one for which the other can vote.
+    fn outranks(&self, rival: MemberId, request: &Message) -> bool {
+        (self.log_end(), self.me) > ((request.log_term, request.index), rival)
+    }
+
+    /// Stops asking for pre-votes if a better candidate asks too, and needs only this replica's.
+    /// Otherwise each would grant the other's, and they would split the vote.
+    pub(super) fn give_way_to(&mut self, rival: MemberId, request: &Message) {
+        let raft = &self.node.raft;
+        if raft.state == StateRole::PreCandidate
+            && request.term > raft.term
+            && !self.outranks(rival, request)
+            && self.membership.majority_value(|id| id == self.me || id == rival)
+        {
+            self.step_down();
+        }
+    }
+
+    /// Clears the leader if a voter has begun a later term, so that Raft answers its request for a
+    /// vote. That term deposes the leader anyway, and a majority has agreed to it in the pre-vote.
+    pub(super) fn leave_leader_for(&mut self, candidate: MemberId, request: &Message) {
+        let raft = &mut self.node.raft;
+        let is_later = request.term > raft.term && self.membership.is_voter(candidate);
+        if is_later && raft.state == StateRole::Follower {
+            raft.leader_id = raft::INVALID_ID;
+        }
+    }
+
+    /// Notes a request for a vote that this replica must refuse as the better candidate: it stands
+    /// in the same term, or has an entry that the rival lacks. A former leader usually has one, and
+    /// its successor can win without it.
     pub(super) fn hear_rival(&mut self, rival: MemberId, request: &Message) {
         let raft = &self.node.raft;
         let is_split = raft.state == StateRole::Candidate && raft.term == request.term;
-        if is_split && (self.log_end(), self.me) > ((request.log_term, request.index), rival) {
-            self.campaign_in(RETRY_TICKS);
+        let is_ahead = self.log_end() > (request.log_term, request.index) && !self.has_led;
+        if request.term >= raft.term && (is_ahead || is_split && self.outranks(rival, request)) {
+            self.timers.failing_term = Some(request.term);
+        }
+    }
+
+    /// Stands out of turn if such an election has not ended by this tick. The rival waits out its
+    /// time-out.
+    fn retry_failed_election(&mut self) {
+        let raft = &self.node.raft;
+        let backs_nobody = raft.leader_id == raft::INVALID_ID
+            && [raft::INVALID_ID, self.me.to_raft()].contains(&raft.vote);
+        if self.timers.failing_term.take() == Some(raft.term) && backs_nobody {
+            self.campaign_in(0);
+            self.timers.stagger_ticks = u32::MAX;
         }
     }
 

@@ -363,8 +363,14 @@ impl Group {
             _ => {}
         }
         match message.msg_type {
-            MsgRequestPreVote => self.stand_by_leader(from, effects),
-            MsgRequestVote => self.hear_rival(from, &message),
+            MsgRequestPreVote => {
+                self.stand_by_leader(from, effects);
+                self.give_way_to(from, &message);
+            }
+            MsgRequestVote => {
+                self.leave_leader_for(from, &message);
+                self.hear_rival(from, &message);
+            }
             _ => {}
         }
         if !refused {

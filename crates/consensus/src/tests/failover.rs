@@ -267,19 +267,44 @@ fn a_voter_does_not_go_back_to_a_slow_leader_that_recovers_in_the_middle_of_the_
     assert_eq!(cluster.leaders(GROUP), [1]);
 }
 
+/// Waits for the leader to be deposed, and returns for how long the group then has none.
+fn time_without_leader(cluster: &mut Cluster) -> Duration {
+    cluster.wait_until("the leader is deposed", |c| !c.leaders(GROUP).contains(&0));
+    let deposed = cluster.now;
+    cluster.wait_until("one leads", |c| !c.leaders(GROUP).is_empty());
+    cluster.now - deposed
+}
+
 #[test]
-#[should_panic(expected = "known issue A13")]
-fn known_issue_a13_a_split_vote_against_a_slow_leader_leaves_its_group_with_none_for_long() {
+fn two_followers_that_stand_against_a_slow_leader_at_once_do_not_split_the_vote() {
     let first_turn = begin_election_against_slow_leader([ms(0); 3]).now;
     let mut cluster = stall_the_leaders_disk([ms(0); 3]);
     // Server 1 pauses just before its turn, until that of server 2.
     cluster.run_for(first_turn - cluster.now - DELAY / 2);
     cluster.freeze(1, ticks(STAGGER_TICKS) + DELAY / 2);
-    cluster.wait_until("the vote is split", |c| c.leaders(GROUP).is_empty());
-    let deposed = cluster.now;
-    cluster.wait_until("one leads", |c| !c.leaders(GROUP).is_empty());
-    let took = cluster.now - deposed;
-    assert!(took < ms(400), "known issue A13: the group had no leader for {took:?}");
+    // The winner's first entry waits for the stalled disk until the next tick.
+    let took = time_without_leader(&mut cluster);
+    assert!(took < TICK + ms(20), "{took:?}");
+}
+
+#[test]
+fn a_voter_that_has_taken_an_entry_which_the_candidate_lacks_stands_at_its_next_tick() {
+    let mut cluster = begin_election_against_slow_leader([ms(20), ms(0), ms(40)]);
+    // The candidate gets its pre-vote only once the voter has ceased to ignore the leader.
+    cluster.freeze(1, ms(160));
+    cluster.run_for(ms(150));
+    cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+    let took = time_without_leader(&mut cluster);
+    assert!(took < TICK + ms(20) && cluster.leaders(GROUP) == [2], "{took:?}");
+}
+
+#[test]
+fn a_voter_that_has_gone_back_to_its_leader_still_votes_in_a_term_that_has_begun() {
+    let mut cluster = begin_election_against_slow_leader([ms(20), ms(0), ms(40)]);
+    cluster.freeze(1, ms(260));
+    cluster.end_slow_sync(0);
+    let took = time_without_leader(&mut cluster);
+    assert!(took < TICK + ms(20), "{took:?}");
 }
 
 #[test]
@@ -719,5 +744,5 @@ fn a_split_vote_is_settled_without_another_time_out() {
     assert!(cluster.leaders(GROUP).is_empty(), "the vote was not split");
     let split = cluster.now;
     cluster.wait_until("one leads", |c| !c.leaders(GROUP).is_empty());
-    assert!(cluster.now - split < ms(350), "{:?}", cluster.now - split);
+    assert!(cluster.now - split < ms(150), "{:?}", cluster.now - split);
 }

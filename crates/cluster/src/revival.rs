@@ -33,10 +33,20 @@ pub struct Resumption {
 
 impl Resumption {
     /// A survivor's log may end in commands that were never committed, and that the revival has `applied`
-    /// all the same. If those contradict the newest `copy`, it is given a version that outbids them.
-    pub fn new(revivals: u32, applied: &Metadata, copy: &Metadata, has_heard_all: bool) -> Self {
+    /// all the same. They are kept only if the log has `passed` through the newest `copy`, and they begin
+    /// no drop, which would delete data on a guess. Otherwise the copy is given a version that outbids them.
+    pub fn new(
+        revivals: u32,
+        passed: &[Arc<Metadata>],
+        applied: &Metadata,
+        copy: &Metadata,
+        has_heard_all: bool,
+    ) -> Self {
+        let follows_copy = passed.iter().any(|state| **state == *copy);
+        let was_visible = |id| copy.collections.get(&id).is_some_and(|c| c.is_visible());
+        let begins_a_drop = applied.dropping_collections().any(|(id, _)| was_visible(id));
         let mut newest = copy.clone();
-        if copy.cannot_lead_to(applied) {
+        if !follows_copy || begins_a_drop {
             newest.version = copy.version.max(applied.version + 1);
         }
         Self { revivals, newest: Arc::new(newest), has_heard_all }

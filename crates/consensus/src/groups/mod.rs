@@ -433,6 +433,22 @@ impl Groups {
         self.groups.get(&group).map_or(0, |group| group.membership().revivals())
     }
 
+    /// Whether so many of the voters that the local replica knows of have lost their disks, or have left the
+    /// cluster, that they can commit nothing. What it is told to apply may then come from a revival, which a
+    /// follower learns of only after the rest of the log.
+    pub fn has_lost_quorum(&self, group: GroupId) -> bool {
+        let Some(membership) = self.groups.get(&group).map(Group::membership) else { return false };
+        let last_heard = |server| match self.peers.status(server) {
+            _ if server == self.config.server => None,
+            Some(peer) => Some(peer.incarnation),
+            None => self.effects.witness.newest_claim(server).map(|claim| claim.incarnation),
+        };
+        let is_lost = |GroupMember { id, incarnation }| {
+            (self.is_removed)(id.server) || last_heard(id.server).is_some_and(|i| i != incarnation)
+        };
+        !membership.majority_value(|id| !membership.get(id).is_some_and(is_lost))
+    }
+
     /// Whether all that keeps some group from being revived is the cluster's format.
     pub fn awaits_format_to_revive(&self) -> bool {
         self.groups.values().any(Group::awaits_format_to_revive)

@@ -34,6 +34,9 @@ struct Proposal {
     request: Option<RequestId>,
     /// `None` until the proposal has been sent, after which it may take effect.
     sent_at: Option<Moment>,
+    /// How many revivals there had been, if the group has been without a leader since this was sent. The
+    /// next revival may undo the command, and its outcome would be remembered all the same.
+    stranded_after: Option<u32>,
     deadline: Moment,
     /// The outcome, and the version of the metadata that includes it.
     decided: Option<(CommandOutcome, u64)>,
@@ -99,7 +102,9 @@ impl MetadataChanges {
         let ticket = self.next_ticket;
         self.next_ticket.number = ticket.number.wrapping_add(1);
         let deadline = cx.now + CHANGE_TIMEOUT;
-        let proposal = Proposal { command, request, sent_at: None, deadline, decided: None };
+        let (sent_at, stranded_after) = (None, None);
+        let proposal =
+            Proposal { command, request, sent_at, stranded_after, deadline, decided: None };
         if self.proposals.len() >= MAX_PROPOSALS {
             return proposal.reply(cx, Reply::Failed(Error::Overloaded));
         }
@@ -171,9 +176,11 @@ impl MetadataChanges {
         self.send_due(cx);
     }
 
-    /// Fails the requests whose time is up by `now`.
+    /// Fails the requests whose time is up by `now`, or whose outcome a revival has made unknown.
     pub fn fail_overdue(&mut self, cx: &mut MemberContext, now: Moment) {
-        for (_, proposal) in self.proposals.extract_if(.., |_, proposal| proposal.deadline <= now) {
+        let metadata = cx.metadata.clone();
+        let is_over = |p: &Proposal| p.deadline <= now || p.may_be_undone(&metadata);
+        for (_, proposal) in self.proposals.extract_if(.., |_, proposal| is_over(proposal)) {
             let voters: Vec<_> = cx.metadata.voters.iter().map(ServerId::to_string).collect();
             let voters = voters.join(", ");
             let advice =
@@ -193,7 +200,12 @@ impl MetadataChanges {
     }
 
     fn send_due(&mut self, cx: &mut MemberContext) {
-        let Some(leader) = cx.groups.leader(METADATA_GROUP) else { return };
+        let Some(leader) = cx.groups.leader(METADATA_GROUP) else {
+            for proposal in self.proposals.values_mut().filter(|p| p.sent_at.is_some()) {
+                proposal.stranded_after.get_or_insert(cx.metadata.revivals());
+            }
+            return;
+        };
         for (&ticket, proposal) in &mut self.proposals {
             let is_due = proposal.sent_at.is_none_or(|at| cx.now >= at + REPEAT_AFTER);
             if is_due && proposal.decided.is_none() {
@@ -240,6 +252,11 @@ impl Proposal {
     /// Whether the proposal has been decided, and `metadata` includes it.
     fn is_shown(&self, metadata: &Metadata) -> bool {
         self.decided.is_some_and(|(_, version)| version <= metadata.version)
+            && !self.may_be_undone(metadata)
+    }
+
+    fn may_be_undone(&self, metadata: &Metadata) -> bool {
+        self.stranded_after.is_some_and(|revivals| revivals < metadata.revivals())
     }
 
     fn reply(self, cx: &mut MemberContext, reply: Reply) {

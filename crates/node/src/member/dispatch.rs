@@ -231,7 +231,7 @@ impl Member {
                     return;
                 };
                 self.offer_applied_metadata();
-                if self.cx.leads(METADATA_GROUP) {
+                if self.cx.leads(METADATA_GROUP) && !self.metadata_voter.is_resuming(&self.cx) {
                     self.cx.send(proposer, Message::Metadata(decided));
                 }
             }
@@ -312,7 +312,7 @@ impl Member {
 
     pub(super) fn offer_applied_metadata(&mut self) {
         if let Some(metadata) = self.metadata_voter.metadata()
-            && !self.metadata_voter.is_resuming(&self.cx)
+            && !self.metadata_voter.is_in_doubt(&self.cx)
             && !self.gossip.is_of_another_history(&metadata)
         {
             self.offer_metadata(metadata);

@@ -63,6 +63,10 @@ impl Gossip {
         cx.metadata.version >= self.newest_heard
     }
 
+    pub fn newest(&self) -> &Metadata {
+        &self.newest
+    }
+
     pub fn is_unsaved(&self) -> bool {
         self.is_unsaved
     }

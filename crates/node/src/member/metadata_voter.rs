@@ -58,6 +58,8 @@ pub fn append(cx: &mut MemberContext, ticket: ProposalTicket, command: MetadataC
 pub struct MetadataVoter {
     /// `None` unless this server is a metadata voter.
     registry: Option<Registry>,
+    /// The earlier versions that the log has passed through, from the one in use here onwards.
+    passed: Vec<Arc<Metadata>>,
     is_checkpoint_wanted: bool,
     /// Since when this server has led a log that may lack what other servers have heard.
     behind_since: Option<Moment>,
@@ -103,10 +105,13 @@ impl MetadataVoter {
         index: u64,
         entry: &[u8],
     ) -> Option<(ServerId, MetadataMessage)> {
+        let in_use = cx.metadata.version;
         let mut halt = |error| halt(cx, METADATA_GROUP, format_args!("log entry {index}"), &error);
         let MetadataEntry { ticket, command } = format::decode(entry).map_err(&mut halt).ok()?;
         // The registry is not put back if the command does not fit, since it may be half changed.
         let mut registry = self.registry.take()?;
+        self.passed.retain(|state| (in_use..registry.metadata().version).contains(&state.version));
+        self.passed.push(registry.metadata().clone());
         let apply = || registry.apply(ticket, command);
         let outcome = misfit::contain(MetadataEntry::NAME, apply).map_err(halt).ok()?;
         let version = self.registry.insert(registry).metadata().version;
@@ -147,7 +152,9 @@ impl MetadataVoter {
             // A leader with a lease has applied all of the log that it took over.
             let applied = self.metadata().filter(|_| cx.groups.holds_lease(cx.me, METADATA_GROUP));
             if let Some(applied) = applied.filter(|_| has_heard_all || is_overdue) {
-                let resumption = Resumption::new(revivals, &applied, &cx.metadata, has_heard_all);
+                let copy = gossip.newest();
+                let resumption =
+                    Resumption::new(revivals, &self.passed, &applied, copy, has_heard_all);
                 changes.propose_unasked(cx, MetadataCommand::Resume(resumption));
             }
         } else if is_overdue {
@@ -163,6 +170,12 @@ impl MetadataVoter {
     pub fn is_resuming(&self, cx: &MemberContext) -> bool {
         let applied = self.registry.as_ref().map(Registry::metadata);
         applied.is_some_and(|applied| !applied.follows_revival(cx.groups.revivals(METADATA_GROUP)))
+    }
+
+    /// Whether the applied version may have commands that were never committed, and so must not be used.
+    pub fn is_in_doubt(&self, cx: &MemberContext) -> bool {
+        self.is_resuming(cx)
+            || !cx.leads(METADATA_GROUP) && cx.groups.has_lost_quorum(METADATA_GROUP)
     }
 
     fn is_behind(&self, cx: &MemberContext) -> bool {
@@ -183,6 +196,7 @@ impl MetadataVoter {
 
     pub fn handle_removed(&mut self, cx: &mut MemberContext) {
         self.registry = None;
+        self.passed.clear();
         cx.unreadables.forget_halt(METADATA_GROUP);
     }
 
@@ -201,6 +215,7 @@ impl MetadataVoter {
     fn start(&mut self, cx: &mut MemberContext, registry: Registry) {
         cx.follow_placement(METADATA_GROUP);
         self.registry = Some(registry);
+        self.passed.clear();
     }
 }
 

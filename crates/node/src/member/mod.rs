@@ -285,6 +285,8 @@ impl Member {
     }
 
     fn tick(&mut self) {
+        // The last version may have been in doubt when it was applied.
+        self.offer_applied_metadata();
         let cx = &mut self.cx;
         let routes = &mut cx.messenger.relay_routes;
         cx.groups.lossy_links(cx.now).for_each(|to| routes.avoid(to, cx.now));

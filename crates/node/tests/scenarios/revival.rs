@@ -110,6 +110,13 @@ fn a_newer_copy_that_turns_up_after_a_revival_undoes_nothing_and_shares_no_id() 
 /// create `later`, which only `f` hears of, and lose their disks. Returns the disk of `b` too.
 fn depose_and_lose(abandoned: Vec<Request>, later: &[&str]) -> (Cluster, Arc<MemoryDisk>) {
     let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    let laggard = depose(&mut cluster, abandoned);
+    later.iter().for_each(|name| _ = create(&mut cluster, "f", name));
+    lose_the_other_voters(&mut cluster);
+    (cluster, laggard)
+}
+
+fn depose(cluster: &mut Cluster, abandoned: Vec<Request>) -> Arc<MemoryDisk> {
     cluster.run_for(5);
     let laggard = cluster.kill("b");
     cluster.run_for(2);
@@ -120,11 +127,49 @@ fn depose_and_lose(abandoned: Vec<Request>, later: &[&str]) -> (Cluster, Arc<Mem
         cluster.give("a", Input::Request(RequestId(id), request));
     }
     cluster.run_for(15);
-    later.iter().for_each(|name| _ = create(&mut cluster, "f", name));
+    laggard
+}
+
+fn lose_the_other_voters(cluster: &mut Cluster) {
     cluster.run_for(2);
     ["c", "d", "e"].iter().for_each(|address| drop(cluster.kill(address)));
     cluster.cuts.clear();
-    (cluster, laggard)
+}
+
+/// Revives the metadata from `a`, and from `b` if it has a disk. With `restarts`, those two restart
+/// once `a` has committed its log, and before it has settled which version to go on from.
+fn revive_the_deposed(cluster: &mut Cluster, b: Option<Arc<MemoryDisk>>, restarts: bool) {
+    let without_witnesses = vec![ServerId(5)];
+    let start = |cluster: &mut Cluster, at: &str, disk| {
+        let (join, without_witnesses) = (vec!["f".into()], without_witnesses.clone());
+        cluster.start(at, Config { join, revive: true, without_witnesses, ..config(at) }, disk);
+    };
+    start(cluster, "b", b.unwrap_or_default());
+    ["c", "d", "e"].iter().for_each(|at| start(cluster, at, Arc::default()));
+    let disk = cluster.kill("a");
+    start(cluster, "a", disk);
+    if restarts {
+        cluster.until("it leads", |cluster| {
+            let groups = cluster.hosts["a"].node.inspect().map(|(groups, _)| groups);
+            groups.is_some_and(|groups| groups.holds_lease(ServerId(0), METADATA_GROUP))
+        });
+        for at in ["a", "b"] {
+            let disk = cluster.kill(at);
+            start(cluster, at, disk);
+        }
+    }
+}
+
+/// Whether `b` survives, and whether the survivors restart.
+const REVIVALS: [(bool, bool); 4] = [(false, false), (true, false), (false, true), (true, true)];
+
+fn idle_changes(count: usize) -> Vec<Request> {
+    Vec::from_iter((0..count).map(|_| Request::Change(MetadataCommand::HoldFormat(false))))
+}
+
+fn change(cluster: &mut Cluster, address: &str, command: MetadataCommand) {
+    let reply = cluster.ask(address, Request::Change(command));
+    assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
 }
 
 /// Returns the collections on which all agree, once one more has been created.
@@ -150,6 +195,101 @@ fn changes_that_were_never_committed_do_not_outbid_a_copy_at_a_revival() {
         restart_reviving(&mut cluster, "a");
         assert_eq!(agreed_names(&mut cluster), ["kept", "new"]);
     }
+}
+
+#[test]
+fn changes_that_were_never_committed_do_not_outbid_one_that_gives_out_no_id() {
+    for ((b_survives, restarts), changes) in REVIVALS.into_iter().flat_map(|r| [(r, 1), (r, 5)]) {
+        let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+        let laggard = depose(&mut cluster, idle_changes(changes));
+        change(&mut cluster, "f", MetadataCommand::HoldFormat(true));
+        lose_the_other_voters(&mut cluster);
+        revive_the_deposed(&mut cluster, b_survives.then_some(laggard), restarts);
+        agreed_names(&mut cluster);
+        assert!(cluster.metadata("a").is_format_held, "{b_survives}, {restarts}, {changes}");
+    }
+}
+
+/// That format counts no revivals, and has no command to go on from a copy.
+#[test]
+#[should_panic(expected = "known issue L17")]
+fn changes_that_were_never_committed_do_not_outbid_a_copy_in_the_oldest_format() {
+    let mut cluster = Cluster::default();
+    for address in ["a", "b", "c", "d", "e", "f"] {
+        let mut config = config(address);
+        config.server.build.formats = FormatVersion::OLDEST..=FormatVersion::OLDEST;
+        cluster.start(address, config, Arc::default());
+        cluster.until_ready(address);
+    }
+    depose(&mut cluster, idle_changes(5));
+    create(&mut cluster, "f", "kept");
+    lose_the_other_voters(&mut cluster);
+    revive_the_deposed(&mut cluster, None, false);
+    assert_eq!(agreed_names(&mut cluster), ["kept", "new"], "known issue L17");
+}
+
+/// Has one collection, "second", with its replicas on `d`, `e` and `f`.
+fn a_collection_away_from_the_leader() -> (Cluster, CollectionId) {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    let [first, second] = ["first", "second"].map(|name| create(&mut cluster, "a", name));
+    change(&mut cluster, "a", MetadataCommand::Drop(first));
+    assert!((3..6).all(|server| cluster.metadata("a").replicas_on(ServerId(server)) == 1));
+    assert_eq!(cluster.write("a", second, upsert(1)), WriteOutcome::Saved);
+    (cluster, second)
+}
+
+#[test]
+fn a_dropped_collection_stays_dropped_beside_changes_that_were_never_committed() {
+    for (b_survives, restarts) in REVIVALS {
+        let (mut cluster, collection) = a_collection_away_from_the_leader();
+        let laggard = depose(&mut cluster, idle_changes(9));
+        change(&mut cluster, "f", MetadataCommand::Drop(collection));
+        lose_the_other_voters(&mut cluster);
+        revive_the_deposed(&mut cluster, b_survives.then_some(laggard), restarts);
+        assert_eq!(agreed_names(&mut cluster), ["new"], "{b_survives}, {restarts}");
+    }
+}
+
+#[test]
+fn a_drop_that_was_never_committed_deletes_nothing_at_a_revival() {
+    for ((b_survives, restarts), later) in REVIVALS.into_iter().flat_map(|r| [(r, 0), (r, 1)]) {
+        let (mut cluster, collection) = a_collection_away_from_the_leader();
+        let laggard =
+            depose(&mut cluster, vec![Request::Change(MetadataCommand::Drop(collection))]);
+        (0..later).for_each(|_| change(&mut cluster, "f", MetadataCommand::HoldFormat(false)));
+        assert_eq!(cluster.write("f", collection, upsert(2)), WriteOutcome::Saved);
+        lose_the_other_voters(&mut cluster);
+        restart_reviving(&mut cluster, "f");
+        revive_the_deposed(&mut cluster, b_survives.then_some(laggard), restarts);
+        assert_eq!(agreed_names(&mut cluster), ["second", "new"], "{b_survives}, {restarts}");
+        assert_eq!(cluster.stored("a", collection), [1, 2]);
+    }
+}
+
+/// The lost voters may have committed such a change, and acknowledged it.
+#[test]
+fn a_change_that_only_a_survivors_log_has_is_kept_if_it_follows_from_the_newest_copy() {
+    for (b_survives, restarts) in REVIVALS {
+        let logged = Request::Create(Settings { name: "logged".into(), ..settings() });
+        let (mut cluster, laggard) = depose_and_lose(vec![logged], &[]);
+        revive_the_deposed(&mut cluster, b_survives.then_some(laggard), restarts);
+        assert_eq!(agreed_names(&mut cluster), ["logged", "new"], "{b_survives}, {restarts}");
+    }
+}
+
+#[test]
+fn a_drop_that_a_revival_undoes_is_not_acknowledged() {
+    let (mut cluster, collection) = a_collection_away_from_the_leader();
+    cluster.run_for(5);
+    ["c", "d", "e"].iter().for_each(|at| drop(cluster.kill(at)));
+    let id = RequestId(1 << 32);
+    cluster.give("a", Input::Request(id, Request::Change(MetadataCommand::Drop(collection))));
+    ["c", "d", "e"].iter().for_each(|at| start_reviving(&mut cluster, at, "f", Arc::default()));
+    restart_reviving(&mut cluster, "b");
+    cluster.run_for(20);
+    assert_eq!(cluster.metadata("a").revivals(), 1);
+    let is_acknowledged = matches!(cluster.replies[&id], Reply::Changed { .. });
+    assert!(!is_acknowledged || names(&cluster, "a").is_empty());
 }
 
 #[test]

@@ -60,7 +60,9 @@ impl Mover {
         if now >= self.ask_at && now < self.until {
             self.ask_at = now + ASK_EVERY;
             let Enrolment { server, metadata } = &self.recovered.enrolment;
-            let question = Envelope::Messages(Header::to_self(metadata, *server, config, 0));
+            let header = Header::to_self(metadata, *server, config, 0);
+            let boot_id = self.recovered.groups.incarnation().0;
+            let question = Envelope::Messages(Header { boot_id, ..header });
             outputs.push(question.send_to(self.from.clone()));
             // Peers may reach the original where this server cannot, or know of a later address.
             let relay = wire::encode(&Envelope::Relay(*server, Channel::Control));

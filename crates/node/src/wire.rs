@@ -89,7 +89,8 @@ pub struct Header {
 
 impl Header {
     /// A header for any other process that has this server's id. With a `sequence` of 0 it asks
-    /// whether there is one, and with 1 it answers.
+    /// whether there is one, and with 1 it answers. A question's `boot_id` is the incarnation of the
+    /// asker's disk, or zero from an older build.
     pub fn to_self(metadata: &Metadata, me: ServerId, config: &Config, sequence: u64) -> Self {
         Self {
             cluster: metadata.cluster,

@@ -64,7 +64,11 @@ impl Addresses {
             if !is_question || *endpoint == cx.config.server.endpoint {
                 return false;
             }
-            if self.gives_way_to.is_some() || lacks_a_needed_replica(cx) && can_be_spared(cx) {
+            // A clone of this very disk has no replica that this server lacks and could still use.
+            let is_clone = Incarnation(header.boot_id) == cx.groups.incarnation();
+            if self.gives_way_to.is_some()
+                || !is_clone && lacks_a_needed_replica(cx) && can_be_spared(cx)
+            {
                 tracing::warn!(
                     "{endpoint} has an earlier disk of server {from}, which is needed; this server \
                      gives up that id, and joins again"

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use trellis_cluster::ClusterId;
+use trellis_cluster::{ClusterId, MetadataCommand};
 use trellis_consensus::Incarnation;
-use trellis_node::{Config, InitError, WriteOutcome};
+use trellis_node::{Config, InitError, Request, WriteOutcome};
 use trellis_store::{Disk, MemoryDisk};
-use trellis_types::CollectionId;
+use trellis_types::{CollectionId, ServerId};
 
 use crate::cluster::{Cluster, config, upsert};
 
@@ -383,6 +383,42 @@ fn a_rebuilt_server_does_not_give_way_to_its_former_disk() {
         assert!(cluster.hosts["x"].node.failure().is_some());
         cluster.save("b", collection, 1);
     }
+}
+
+#[test]
+fn a_server_that_awaits_a_new_replica_does_not_give_way_to_a_clone_of_its_own_disk() {
+    let mut cluster = Cluster::of(&ADDRESSES);
+    let collection = cluster.create();
+    cluster.save("a", collection, 1);
+    for address in ["d", "e", "f", "g"] {
+        cluster.start(address, config(address), Arc::default());
+        cluster.until_ready(address);
+    }
+    let (&partition, _) = cluster.metadata("a").partitions.first_key_value().unwrap();
+    cluster.kill("c");
+    cluster.run_for(3);
+    cluster.ask("a", Request::Change(MetadataCommand::Drain(ServerId(2))));
+    cluster.until("its replica has another place", |cluster| {
+        !cluster.metadata("a").placement(partition).contains(&ServerId(2))
+    });
+    let metadata = cluster.metadata("a");
+    let heir = metadata.placement(partition).iter().max().unwrap();
+    let heir = metadata.servers[heir].endpoint.to_string();
+    let absent = cluster.kill("b");
+    cluster.run_for(5);
+    let (groups, _) = cluster.hosts[&heir].node.inspect().unwrap();
+    assert!(groups.status(partition).is_none());
+    let incarnation = groups.incarnation();
+
+    let clone = Arc::new(cluster.hosts[&heir].disk.image());
+    cluster.start("x", config("x"), clone);
+    cluster.run_for(10);
+    let sound = cluster.hosts[&heir].node.inspect().map(|(groups, _)| groups.incarnation());
+    assert_eq!(sound, Some(incarnation), "it gave way");
+    assert!(cluster.hosts["x"].node.failure().is_some());
+    cluster.start("b", config("b"), absent);
+    cluster.run_for(10);
+    assert_eq!(cluster.stored(&heir, collection), [1]);
 }
 
 #[test]

@@ -97,6 +97,12 @@ The tests are `a_lone_disk_that_has_admitted_new_servers_and_the_others_both_kee
 A review found no way for a sound cluster to get two marks. It added two servers at once, restarted either side or finalized format 5 at 40 moments of that, and
 rolled the first server back beside a new or an emptied one.
 
+**The others may have to wait.** A fork is no witness: it exits, or is ignored. So if all three servers had failed together, the other two wait for the first, as in the
+first row of the table, and `status` says so. To them it is only down, and may have been the one to know that either is old. On real processes, 20 forks were staged: the others were
+cut off, paused, or killed with the first or after it, and the old disk idled, saved a write, or admitted one server or two. The others waited only if they had been killed with it and it had
+forked. The guide's steps made the cluster whole within about a second each time, with every write that it had saved. `--without-witness 0` ended the wait too, and left the fork running
+(`servers_that_lost_their_witness_to_a_fork_say_so_and_go_on_once_told_to_do_without_it`).
+
 The mark takes format 5, and up to 13 bytes in each envelope between members. Each version that a server fetches is compared with the last. Neither was timed.
 
 ## Flags that are forgotten

@@ -6,8 +6,8 @@ use std::time::Duration;
 use trellis_cluster::{MetadataCommand, Settings};
 use trellis_node::{Config, Failure, Input, Reply, Request, WriteOutcome};
 use trellis_store::{Faults, MemoryDisk};
-use trellis_types::CollectionId;
 use trellis_types::format::FormatVersion;
+use trellis_types::{CollectionId, ServerId};
 
 use crate::cluster::{Cluster, config, settings, upsert};
 
@@ -276,6 +276,30 @@ fn a_lone_disk_that_has_admitted_new_servers_and_the_others_both_keep_their_writ
         grown.cluster.start("a", config("a"), forked);
         grown.cluster.run_for(30);
         assert_eq!(grown.cluster.stored("x", grown.collection), [0, 2]);
+    }
+}
+
+/// All three failed together, so the others need the first server as a witness, and a fork is none.
+#[test]
+fn servers_that_lost_their_witness_to_a_fork_say_so_and_go_on_once_told_to_do_without_it() {
+    for new in [&[][..], &["x", "y"]] {
+        let mut grown = Grown::new();
+        grown.fork(new, 0);
+        grown.start_others();
+        grown.cluster.run_for(30);
+        let warnings = grown.cluster.warnings("b");
+        assert!(warnings.iter().any(|text| text.contains("--without-witness")), "{warnings:?}");
+
+        for address in ["b", "c"] {
+            let (disk, without_witnesses) = (grown.cluster.kill(address), vec![ServerId(0)]);
+            grown.cluster.start(address, Config { without_witnesses, ..config(address) }, disk);
+        }
+        ["b", "c"].iter().for_each(|address| grown.cluster.until_ready(address));
+        assert_eq!(grown.cluster.write("b", grown.collection, upsert(3)), WriteOutcome::Saved);
+        assert_eq!(grown.cluster.stored("c", grown.collection), [0, 1, 3]);
+        if !new.is_empty() {
+            assert_eq!(grown.cluster.stored("x", grown.collection), [0, 2]);
+        }
     }
 }
 

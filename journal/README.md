@@ -102,7 +102,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-L14-no-survivor.md](bug-L14-no-survivor.md): a group with no surviving replica could not be revived.
 - [bug-L15-matching-counts.md](bug-L15-matching-counts.md): a revived partition took another history for its own.
 - [bug-L16-unsettled-entry.md](bug-L16-unsettled-entry.md): a rollback could undo a write that a search had seen, if it was never acknowledged.
-- [bug-L17-abandoned-changes.md](bug-L17-abandoned-changes.md): changes that were never committed outbid the newest copy of the metadata at a revival.
+- [bug-L17-abandoned-changes.md](bug-L17-abandoned-changes.md): changes that were never committed outbid the newest copy of the metadata at a revival (open in format 3).
 - [bug-W1-unsettled-outbox.md](bug-W1-unsettled-outbox.md): outbox messages left before their entry had settled.
 - [bug-W2-large-coordinates.md](bug-W2-large-coordinates.md): a large coordinate, or only tiny ones, hid saved vectors.
 - [bug-W3-deadline.md](bug-W3-deadline.md): hard searches missed the default deadline (open).
@@ -146,7 +146,8 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-H20-taken-id.md](bug-H20-taken-id.md): an empty server took the id of one that had moved.
 - [bug-H21-down-returns-early.md](bug-H21-down-returns-early.md): `cluster down` returned before the servers had ended.
 - [bug-H22-other-names.md](bug-H22-other-names.md): a new cluster never formed if `join` had other names for its servers.
-- [bug-H24-dead-server-keeps-its-vote.md](bug-H24-dead-server-keeps-its-vote.md): one lost disk stopped the metadata, and a drain never ended (H23), beside a long-dead server.
+- [bug-H23-drain-beside-a-long-dead-server.md](bug-H23-drain-beside-a-long-dead-server.md): a drain never ended beside a long-dead server.
+- [bug-H24-dead-server-keeps-its-vote.md](bug-H24-dead-server-keeps-its-vote.md): one lost disk stopped the metadata beside a long-dead server.
 - [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down.
 - [bug-S2-costly-searches.md](bug-S2-costly-searches.md): one search could harm all others.
 - [bug-S3-round-the-budget.md](bug-S3-round-the-budget.md): ways round the memory budget.

@@ -41,3 +41,5 @@ We found no defect to remove, and changed nothing.
 
 **Test.** `scripts/known-issue-scaling` exits 1 while the medians give less than 1.7. The code is so near that line that a disturbed host can
 make it pass, as it would have here. The promise itself is about separate machines, where nothing has been measured since the stopping rule.
+
+**Cost.** None, since nothing was changed.

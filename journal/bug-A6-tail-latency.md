@@ -36,3 +36,5 @@ to notice a low recall.
 
 **Test.** `scripts/known-issue-load` holds 500, 10,000, 20,000 and 50,000 searches a second, and exits 1 while any of them misses a condition of the
 rated load.
+
+**Cost.** None, since nothing was changed.

@@ -21,3 +21,5 @@ of the two go on would stop an empty stand-in, but not a clone of `a`'s volume, 
 
 **Tests.** `a_cluster_that_is_growing_to_three_outlives_the_loss_of_either_disk` is expected to fail.
 `one_of_two_voters_does_not_go_on_alone_after_an_empty_server_stood_in_for_it` and `one_of_two_voters_does_not_go_on_alone_after_its_clone_stood_in_for_it` both failed with the fix.
+
+**Cost.** None, since the fix was undone.

@@ -11,11 +11,12 @@ voter of that group, and its disk may yet be needed.
 **Fix** (`node/src/member/known_voters.rs`, `cluster/src/moves.rs`). Each server remembers which groups it has seen with the voters of their placements, until it
 learns that a placement has changed. Such a group has no other voter, so the removal needs only its leader, and the word of the voters that are up.
 
-**Tests.** `a_dead_server_is_drained_while_another_of_its_zone_is_dead`, also with the metadata's leader among the dead.
+The metadata's leader cannot have seen that, if it started after the other server died, or a partition moved to that server in its last second. But each
+partition's leader has its group's membership. So during a drain it reports the group, with its version of the metadata, and the report counts only at that version.
+
+**Tests.** `a_dead_server_is_drained_while_another_of_its_zone_is_dead`, also with the metadata's leader among the dead, and
+`a_dead_server_is_drained_beside_another_after_the_rest_have_restarted`, which fails without the reports.
 `a_dead_server_is_not_removed_while_the_one_that_was_to_take_its_vote_is_down` fails if every dead voter is overlooked.
 
-**What is left.** The metadata's leader cannot have seen that, if it started after the other server died, or a partition moved to that server in its last
-second. The removal then waits as before. To end that, each partition's leader would have to report its voters, which takes a new format.
-`a_dead_server_is_drained_beside_another_after_the_rest_have_restarted` is the expected failure.
-
-**Cost.** Each server keeps a list of voters for each partition, and looks through them once a second. No format changes.
+**Cost.** Each server keeps a list of voters for each partition, and looks through them once a second. The report is a message of format 6, which each server sends
+once a second during a drain. Until that format is finalized, a leader that has not seen the voters itself waits as before.

@@ -151,6 +151,8 @@ pub enum MetadataMessage {
     /// The answer to `Confirm`: any copy of the metadata with at least this version may answer the
     /// lookup.
     Confirmed { lookup: u64, version: u64 },
+    /// For the metadata's leader: these groups have the voters that this version gives them. Since format 6.
+    Placed { version: u64, groups: Vec<PartitionId> },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use trellis_consensus::{GroupEvent, Output as Event};
 use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
-use super::{Member, MemberEnding, admission, growth, lone_disk, metadata_voter};
+use super::{Member, MemberEnding, admission, growth, known_voters, lone_disk, metadata_voter};
 use crate::job::JobResult;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
 use crate::{Done, Error, Input, Output, Reply, Request, RequestId};
@@ -173,6 +173,9 @@ impl Member {
             }
             MetadataMessage::Confirmed { lookup, version } => {
                 self.lookups.handle_confirmed(cx, lookup, version)
+            }
+            MetadataMessage::Placed { version, groups } => {
+                known_voters::handle_report(cx, version, groups)
             }
         }
     }

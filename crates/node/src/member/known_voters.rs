@@ -1,14 +1,18 @@
 //! Which servers each group was last seen to have as its voters.
 //!
 //! A voter that is down cannot say that it has its vote. But a group that has once reached its
-//! placement gives no vote to any other server until that placement changes.
+//! placement gives no vote to any other server until that placement changes. Once a voter is down, only
+//! the group's leader can see that, so it tells the metadata's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
+use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use super::MemberContext;
+use crate::wire::{Message, MetadataMessage};
 
 #[derive(Default)]
 pub struct KnownVoters(BTreeMap<PartitionId, Vec<ServerId>>);
@@ -42,4 +46,26 @@ pub fn observe(cx: &mut MemberContext) {
     });
     let seen = Vec::from_iter(attested.chain(led).map(|group| (group, placed(group).to_vec())));
     cx.known_voters.0.extend(seen);
+}
+
+/// While a drain is under way, tells the metadata's leader which of the groups that this server leads have
+/// reached their placements.
+pub fn report(cx: &mut MemberContext) {
+    if cx.format >= FormatVersion::FINAL_SAFEGUARDS
+        && !cx.metadata.draining.is_empty()
+        && let Some(leader) = cx.groups.leader(METADATA_GROUP)
+    {
+        let groups = cx.known_voters.0.keys().copied().filter(|&group| cx.leads(group)).collect();
+        let version = cx.metadata.version;
+        cx.send(leader, Message::Metadata(MetadataMessage::Placed { version, groups }));
+    }
+}
+
+/// A report from another version may be of other placements, and is ignored.
+pub fn handle_report(cx: &mut MemberContext, version: u64, groups: Vec<PartitionId>) {
+    let metadata = &cx.metadata;
+    if version == metadata.version {
+        let known = groups.into_iter().filter(|group| metadata.partitions.contains_key(group));
+        cx.known_voters.0.extend(known.map(|group| (group, metadata.voters(group).to_vec())));
+    }
 }

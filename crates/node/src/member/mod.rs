@@ -333,6 +333,7 @@ impl Member {
         self.lone_disk.complain_if_waiting(cx);
         self.changes.describe_self(cx);
         known_voters::observe(cx);
+        known_voters::report(cx);
         self.balancer.plan(cx, &mut self.changes);
         self.refounding.poll(cx, &self.replicas);
         self.upgrade.finalize_when_due(cx, &mut self.changes);

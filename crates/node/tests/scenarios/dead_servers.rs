@@ -111,7 +111,6 @@ fn a_dead_server_is_drained_while_another_of_its_zone_is_dead() {
 }
 
 #[test]
-#[should_panic(expected = "known issue H18")]
 fn a_dead_server_is_drained_beside_another_after_the_rest_have_restarted() {
     let mut cluster = Cluster::in_three_zones_without(["c", "c2"]);
     for address in ["a", "b", "a2", "b2"] {
@@ -123,7 +122,7 @@ fn a_dead_server_is_drained_beside_another_after_the_rest_have_restarted() {
     let drained = cluster.begin_drain("c");
     cluster.run_for(30);
     assert_eq!(cluster.metadata("b").replicas_on(drained), 0);
-    assert!(cluster.metadata("b").has_removed(drained), "known issue H18");
+    assert!(cluster.metadata("b").has_removed(drained));
 }
 
 #[test]

@@ -34,7 +34,10 @@ impl FormatVersion {
     /// Adds the mark that tells two histories of one cluster apart.
     pub const FURTHER_SAFEGUARDS: Self = Self(5);
 
-    pub const NEWEST: Self = Self::FURTHER_SAFEGUARDS;
+    /// Adds the report of which groups have reached their placements.
+    pub const FINAL_SAFEGUARDS: Self = Self(6);
+
+    pub const NEWEST: Self = Self::FINAL_SAFEGUARDS;
 
     /// The versions that this build can read and write.
     pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;

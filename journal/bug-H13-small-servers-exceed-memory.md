@@ -60,7 +60,9 @@ store anything, so servers below 128 MiB keep back less, and warn when they star
 With 4,096 dimensions a slab is up to 8 MiB. It is copied whole whenever it grows or is packed, a fold holds it twice, and these can coincide. Smaller
 slabs would be a change of format. Batches that are just too small to need a [claim](bug-S6-largest-get.md) add to that: they took a full server of 128 MiB
 to 150, and to 131 with only 512 dimensions. `known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory` sends such batches. The peaks
-depend on timing, so it is run only with `--ignored`.
+depend on timing, so it is run only with `--ignored`. `known_issue_h13_a_batch_of_several_mib_is_refused_by_a_server_that_has_no_room_for_it` counts bytes instead: a
+server takes a batch that by its own count needs 17.5 MiB, and that it has no room for. Making such batches claim their memory would have a full server refuse the
+clients' ordinary batches, overwrites among them, and would leave the slabs' copies as they are. So that was not done.
 
 **What a review found.** The lower marks brought [H3](bug-H3-full-memory.md) back: a server that e9ff9b4 had filled to 70% was over its
 mark, and so refused every upsert for good, even at a constant count. Up to the old mark (`exhausted_at_bytes`), a full server now takes an
@@ -94,8 +96,8 @@ clusters, it peaked at 129 and fell back to 121. Each load lasted only 40 s, on 
 the settings, and not a peak. The limit on linking and the fold's copies have no test.
 
 **Cost.** The capacity in the table, for imports too. A server that is over the new mark refuses new ids after the upgrade.
-A nearly full server takes upserts only as fast as it saves them, and on a busy host an empty one of 140 MiB refused up to a fifth of a batch of 32 MiB as too fast. Linking and reassigning may be slower on a small
-server. Neither was measured.
+A nearly full server takes upserts only as fast as it saves them. Linking and reassigning may be slower on a small server. Neither was measured.
+On a very busy host an empty server of 140 MiB refused up to 57% of a batch of 32 MiB as too fast. That is not for lack of memory: one of 1 GiB refused up to 83%, and e9ff9b4 up to 68%.
 
 The first fix gave all threads one arena below 384 MiB, and [servers of 256 MiB answered 46% fewer searches](../docs/benchmarks.md#the-later-fixes). The same
 three servers, of ten threads each, were run flat out three times with each setting. The host held back CPU in the first run of each.

@@ -190,6 +190,24 @@ async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them(
     eventually("a smaller get is served", || status_of(&target.send(&smaller_get)) == 200);
 }
 
+/// Its empty collections leave the server as little to spare as a larger one has when it is full. By the
+/// server's own count the two batches need 18.1 and 17.5 MiB, but the second is too small to need a claim.
+#[test]
+#[should_panic(expected = "known issue H13")]
+fn known_issue_h13_a_batch_of_several_mib_is_refused_by_a_server_that_has_no_room_for_it() {
+    let target = Target::start(&["--memory=64MiB"]);
+    for number in 0..28 {
+        target.http().create(&format!("wide{number}"), json!({"dim": 4096})).ok();
+    }
+    let answer_to_batch = |count: u64| {
+        let points =
+            Vec::from_iter((0..count).map(|id| json!({"id": id, "vector": vec![1; 4096]})));
+        target.answer_to(&post("wide0/upsert", &json!({"points": points}).to_string()))
+    };
+    assert_eq!(answer_to_batch(390), 429);
+    assert_eq!(answer_to_batch(350), 429, "known issue H13");
+}
+
 #[test]
 fn a_modest_upload_that_gives_no_length_needs_no_room_for_the_largest() {
     let target = Target::start(&["--memory=64MiB"]);

@@ -2,7 +2,9 @@
 
 import asyncio
 import atexit
+import contextlib
 import functools
+import itertools
 import pickle
 import subprocess
 import sys
@@ -122,6 +124,25 @@ def test_calls_that_race_with_close_all_end(cluster):
     for _ in range(20):
         client = cluster.client()
         assert all_end(*[functools.partial(use, client)] * 4, client.close, client.close)
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_ctrl_c_at_any_step_of_starting_a_call_leaves_the_client_open(client):
+    def interrupt(frame, event, _):
+        nonlocal steps_left
+        if frame.f_code is asyncio.run_coroutine_threadsafe.__code__:
+            sys.setprofile(None)
+        elif event == "c_return" and (steps_left := steps_left - 1) < 0:
+            raise KeyboardInterrupt
+
+    for step in itertools.count():
+        steps_left = step
+        with contextlib.suppress(KeyboardInterrupt):
+            sys.setprofile(interrupt)
+            client.collections()
+            break
+        client.collections()
+    assert step > 0
 
 
 def test_an_id_that_repeats_across_batches_ends_with_its_last_vector(client):

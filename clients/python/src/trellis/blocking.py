@@ -27,6 +27,7 @@ class LoopThread:
         # It is re-entrant because a signal's handler may close the client.
         self._lock = threading.RLock()
         self._is_stopping = False
+        self._pid = os.getpid()
         self._thread.start()
 
     def run(self, call: Coroutine[Any, Any, Result], callbacks: Callbacks | None = None) -> Result:
@@ -60,8 +61,9 @@ class LoopThread:
         if threading.current_thread() is self._thread:
             call.close()
             raise RuntimeError("the client cannot be used from within one of its own calls")
-        # A fork leaves the thread behind, and perhaps the lock held.
-        if self._thread.is_alive():
+        # A fork leaves the thread behind, and perhaps the lock held. `Thread.is_alive` would not do
+        # here: if Ctrl-C interrupts it, it says for ever after that the thread has ended.
+        if os.getpid() == self._pid:
             with self._lock:
                 if not self._is_stopping:
                     self._is_stopping = is_last

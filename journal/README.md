@@ -149,6 +149,7 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-H23-drain-beside-a-long-dead-server.md](bug-H23-drain-beside-a-long-dead-server.md): a drain never ended beside a long-dead server.
 - [bug-H24-dead-server-keeps-its-vote.md](bug-H24-dead-server-keeps-its-vote.md): one lost disk stopped the metadata beside a long-dead server.
 - [bug-H25-ctrl-c-closes-the-client.md](bug-H25-ctrl-c-closes-the-client.md): Ctrl-C could leave the blocking Python client closed.
+- [bug-H26-damaged-length.md](bug-H26-damaged-length.md): one damaged byte left a link between servers deaf.
 - [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down.
 - [bug-S2-costly-searches.md](bug-S2-costly-searches.md): one search could harm all others.
 - [bug-S3-round-the-budget.md](bug-S3-round-the-budget.md): ways round the memory budget.

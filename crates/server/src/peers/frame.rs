@@ -3,6 +3,8 @@
 //! Each direction opens with [`GREETING`], and then carries frames: a length of four bytes,
 //! little-endian, and that many bytes, of which the last four are a checksum.
 
+use std::time::{Duration, Instant};
+
 use bytes::{Buf, Bytes, BytesMut};
 
 /// The first byte of a connection between control threads. No HTTP request begins with it.
@@ -14,6 +16,9 @@ pub const GREETING: [u8; 4] = [PEER_PREFIX, b'T', b'R', 6];
 /// metadata.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 const CHECKSUM_BYTES: usize = 4;
+/// How long a frame may take to arrive. No checksum covers its length, and one that damage has made
+/// too great would otherwise swallow hours of heartbeats.
+pub const ARRIVES_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
@@ -25,6 +30,8 @@ pub enum Violation {
     TooLong(usize),
     #[error("it sent a frame that was damaged on the way")]
     Checksum,
+    #[error("it sent a frame that did not end in time, and whose length may have been damaged")]
+    Overdue,
 }
 
 /// Checks a peer's greeting, and distinguishes a different framing version, in the last byte, from
@@ -63,16 +70,34 @@ pub fn verify(frame: &[u8]) -> Result<&[u8], Violation> {
     }
 }
 
+/// When a frame was first found to be incomplete.
+#[derive(Default)]
+pub struct Arrival(Option<Instant>);
+
+impl Arrival {
+    /// Fails if the frame, which is still incomplete, is overdue.
+    pub fn check(&mut self, now: Instant) -> Result<(), Violation> {
+        let since = *self.0.get_or_insert(now);
+        if now < since + ARRIVES_WITHIN { Ok(()) } else { Err(Violation::Overdue) }
+    }
+}
+
 /// Splits a byte stream into frames. It allocates only for bytes that have arrived, never for the
 /// length that a frame claims.
 #[derive(Default)]
 pub struct Decoder {
     greeted: bool,
     pending: BytesMut,
+    arrival: Arrival,
 }
 
 impl Decoder {
-    pub fn feed(&mut self, bytes: &[u8], mut deliver: impl FnMut(Bytes)) -> Result<(), Violation> {
+    pub fn feed(
+        &mut self,
+        bytes: &[u8],
+        now: impl Fn() -> Instant,
+        mut deliver: impl FnMut(Bytes),
+    ) -> Result<(), Violation> {
         self.pending.extend_from_slice(bytes);
         while let Some(&head) = self.pending.first_chunk::<4>() {
             if !self.greeted {
@@ -86,8 +111,9 @@ impl Decoder {
                 return Err(Violation::TooLong(len));
             }
             if self.pending.len() < head.len() + len {
-                return Ok(());
+                return self.arrival.check(now());
             }
+            self.arrival = Arrival::default();
             self.pending.advance(head.len());
             let frame = self.pending.split_to(len).freeze();
             deliver(frame.slice_ref(verify(&frame)?));
@@ -111,8 +137,30 @@ mod tests {
         for bit in 0..8 * frame.len() {
             let mut stream = [&GREETING[..], &frame, &frame].concat();
             stream[GREETING.len() + bit / 8] ^= 1 << (bit % 8);
-            Decoder::default().feed(&stream, |_| panic!("bit {bit} went unnoticed")).ok();
+            Decoder::default()
+                .feed(&stream, Instant::now, |_| panic!("bit {bit} went unnoticed"))
+                .ok();
         }
+    }
+
+    #[test]
+    fn a_damaged_length_ends_a_connection_that_slow_frames_do_not() {
+        let mut frame = BytesMut::new();
+        encode(b"message", &mut frame);
+        let (mut decoder, mut now) = (Decoder::default(), Instant::now());
+        let mut feed_later = |bytes: &[u8]| {
+            now += ARRIVES_WITHIN * 2 / 3;
+            decoder.feed(bytes, || now, drop)
+        };
+        let (head, tail) = frame.split_at(6);
+        assert_eq!(feed_later(&[&GREETING, head].concat()), Ok(()));
+        for _ in 0..3 {
+            assert_eq!(feed_later(&[tail, head].concat()), Ok(()));
+        }
+        let damaged = (1u32 << 20).to_le_bytes();
+        assert_eq!(feed_later(&[tail, &damaged].concat()), Ok(()));
+        assert_eq!(feed_later(&frame), Ok(()));
+        assert_eq!(feed_later(&frame), Err(Violation::Overdue));
     }
 
     #[test]
@@ -123,7 +171,7 @@ mod tests {
         for piece_bytes in 1..=stream.len() {
             let (mut decoder, mut got) = (Decoder::default(), Vec::new());
             for piece in stream.chunks(piece_bytes) {
-                decoder.feed(piece, |frame| got.push(frame)).unwrap();
+                decoder.feed(piece, Instant::now, |frame| got.push(frame)).unwrap();
             }
             assert_eq!(got, messages);
         }
@@ -131,7 +179,8 @@ mod tests {
 
     #[test]
     fn another_version_and_an_absurd_length_are_refused() {
-        let feed = |bytes: &[u8]| Decoder::default().feed(bytes, |_| panic!("delivered"));
+        let feed =
+            |bytes: &[u8]| Decoder::default().feed(bytes, Instant::now, |_| panic!("delivered"));
         let older = Violation::Version { theirs: 0, ours: GREETING[3] };
         assert_eq!(feed(&[PEER_PREFIX, b'T', b'R', 0]), Err(older));
         assert_eq!(feed(&[PEER_PREFIX, 0, 0, GREETING[3]]), Err(Violation::Greeting));

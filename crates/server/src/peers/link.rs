@@ -102,7 +102,9 @@ impl PeerLink {
             match socket.read(buffer) {
                 Ok(0) => return false,
                 Ok(len) => {
-                    if let Err(violation) = self.decoder.feed(&buffer[..len], &mut take) {
+                    if let Err(violation) =
+                        self.decoder.feed(&buffer[..len], Instant::now, &mut take)
+                    {
                         refusals::report(socket.tcp.peer_addr().ok(), violation);
                         return false;
                     }

@@ -80,7 +80,7 @@ mod tests {
         let (mut decoder, mut lengths) = (frame::Decoder::default(), Vec::new());
         while let bytes @ [_, ..] = queue.front(|| now) {
             let len = bytes.len();
-            decoder.feed(bytes, |message| lengths.push(message.len())).unwrap();
+            decoder.feed(bytes, Instant::now, |message| lengths.push(message.len())).unwrap();
             queue.advance(len);
         }
         lengths

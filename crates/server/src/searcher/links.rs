@@ -11,8 +11,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::BytesMut;
 use futures::StreamExt;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -20,7 +21,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
-use tokio_util::codec::LengthDelimitedCodec;
+use tokio_util::codec::{Decoder, FramedRead, LengthDelimitedCodec};
 use trellis_search::{SearchMessage, ThreadId};
 use trellis_types::ServerId;
 use trellis_types::format::{self, Format};
@@ -218,10 +219,38 @@ pub(super) async fn greet(stream: Stream, handle: Arc<Handle>) -> io::Result<()>
     Ok(())
 }
 
+/// Splits a byte stream into frames, and fails if one is overdue by the clock `now`.
+struct Frames<Clock> {
+    codec: LengthDelimitedCodec,
+    arrival: frame::Arrival,
+    now: Clock,
+}
+
+impl<Clock> Frames<Clock> {
+    fn new(now: Clock) -> Self {
+        let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_MESSAGE_BYTES).new_codec();
+        Self { codec, arrival: frame::Arrival::default(), now }
+    }
+}
+
+impl<Clock: Fn() -> Instant> Decoder for Frames<Clock> {
+    type Item = BytesMut;
+    type Error = io::Error;
+
+    fn decode(&mut self, received: &mut BytesMut) -> io::Result<Option<BytesMut>> {
+        let frame = self.codec.decode(received)?;
+        if frame.is_some() {
+            self.arrival = frame::Arrival::default();
+        } else if !received.is_empty() {
+            self.arrival.check((self.now)()).map_err(io::Error::other)?;
+        }
+        Ok(frame)
+    }
+}
+
 /// Delivers a connection's messages until it ends or a frame is invalid.
 async fn receive(reader: impl AsyncRead + Unpin, searcher: &Searcher) -> io::Result<()> {
-    let mut codec = LengthDelimitedCodec::builder();
-    let mut frames = codec.max_frame_length(MAX_MESSAGE_BYTES).new_read(reader);
+    let mut frames = FramedRead::new(reader, Frames::new(Instant::now));
     while let Some(frame) = frames.next().await.transpose()? {
         let message = frame::verify(&frame).map_err(io::Error::other)?;
         let message = format::decode(message).inspect_err(|error| refusals::report(None, error));
@@ -233,6 +262,24 @@ async fn receive(reader: impl AsyncRead + Unpin, searcher: &Searcher) -> io::Res
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_damaged_length_ends_a_connection_that_slow_frames_do_not() {
+        let now = Cell::new(Instant::now());
+        let (mut frames, mut received) = (Frames::new(|| now.get()), BytesMut::new());
+        let mut feed_later = |bytes: &[u8]| {
+            now.set(now.get() + frame::ARRIVES_WITHIN * 2 / 3);
+            received.extend_from_slice(bytes);
+            frames.decode(&mut received).map(|frame| frame.is_some()).ok()
+        };
+        for _ in 0..3 {
+            assert_eq!(feed_later(&[0, 0, 0, 2, 7]), Some(false));
+            assert_eq!(feed_later(&[7]), Some(true));
+        }
+        assert_eq!(feed_later(&[0, 1, 0, 2, 7, 7]), Some(false));
+        assert_eq!(feed_later(&[0, 0, 0, 2, 7, 7]), Some(false));
+        assert_eq!(feed_later(&[0, 0, 0, 2, 7, 7]), None);
+    }
 
     #[test]
     fn golden_bytes_are_unchanged() {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trellis_search::KeyTag;
 use trellis_types::format::Since;
 use trellis_types::{CellId, LayoutVersion, Moment, PartitionId, ServerId};
 
@@ -11,6 +12,19 @@ use crate::{IdPage, WriteLayout};
 /// The caller's identifier for a request. The [`WritePathReply`] comes with the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
+
+impl RequestId {
+    const KEY_SHIFT: u32 = u64::BITS - u16::BITS;
+
+    /// An id whose top bits say whose request it is, so that the keys' reads can take turns.
+    pub fn new(key: KeyTag, number: u64) -> Self {
+        Self(u64::from(key.0) << Self::KEY_SHIFT | number)
+    }
+
+    pub(crate) fn key(self) -> KeyTag {
+        KeyTag((self.0 >> Self::KEY_SHIFT) as u16)
+    }
+}
 
 /// What a request asks of its collection.
 #[derive(Debug)]

@@ -50,9 +50,12 @@ impl KeyTags {
 }
 
 /// Whether a key may add to something of which all keys hold `used`. Beyond `limit` there is a
-/// reserve for the keys that hold little. `holds` says whether this key holds at least so much.
+/// reserve for the keys that hold little. What counts as little shrinks with what is left of it, so
+/// that many keys that flood together still leave some. `holds` says whether this key holds at least
+/// so much.
 pub fn has_room(used: usize, limit: usize, holds: impl FnOnce(usize) -> bool) -> bool {
-    used < limit || used < limit + limit / 4 && !holds(limit / 16)
+    let left = (limit + limit / 4).saturating_sub(used);
+    used < limit || left > 0 && !holds(left.div_ceil(3).min(limit / 16))
 }
 
 /// Where a piece of work waits: with its key's, by its deadline, and then by its number.
@@ -133,5 +136,17 @@ mod tests {
             [(159, 159), (160, 160), (160, 9), (160, 10), (200, 0)].map(admitted),
             [true, false, true, false, false]
         );
+    }
+
+    #[test]
+    fn dozens_of_keys_that_flood_together_leave_room_for_another() {
+        let mut held = [0; 49];
+        let mut add = |key: usize| {
+            let is_admitted = has_room(held.iter().sum(), 8192, |much| held[key] >= much);
+            held[key] += usize::from(is_admitted);
+            is_admitted
+        };
+        (0..100_000).for_each(|turn| _ = add(1 + turn % 48));
+        assert!((0..100).all(|_| add(0)));
     }
 }

@@ -149,8 +149,9 @@ impl Control {
             InboxEvent::Input(input) => self.node.handle(input, turn),
             InboxEvent::Request(request, caller) => {
                 self.last_request += 1;
-                self.callers.insert(RequestId(self.last_request), caller);
-                self.node.handle(Input::Request(RequestId(self.last_request), request), turn);
+                let id = RequestId::new(caller.permit.key, self.last_request);
+                self.callers.insert(id, caller);
+                self.node.handle(Input::Request(id, request), turn);
             }
             InboxEvent::Accepted(stream, _permit) => self.peers.accept(stream),
             InboxEvent::Dialed(token, stream) => self.peers.handle_dialed(token, stream),

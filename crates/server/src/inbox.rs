@@ -31,7 +31,7 @@ pub enum InboxEvent {
 pub struct Caller {
     pub reply: oneshot::Sender<Reply>,
     /// Held until the reply, even if the caller has stopped waiting for it.
-    pub _permit: Permit,
+    pub permit: Permit,
     /// Likewise keeps the request's memory charged.
     pub _call: Option<Call>,
 }

@@ -120,7 +120,7 @@ impl Gateway {
         record: impl FnOnce(&mut PendingItem, &mut Results),
     ) {
         let mut item = self.items.remove(&number).expect("an item ends once");
-        self.waiting_bytes[item.class() as usize] -= item.bytes();
+        *self.waiting_bytes.entry(item.flow()).or_default() -= item.bytes();
         self.queues.entry(item.directory_owner).or_default().window.remove(&number);
         let request = item.request;
         let batch = self.batches.get_mut(&request).expect("an item has a batch");

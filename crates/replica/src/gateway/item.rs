@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use trellis_search::KeyTag;
 use trellis_types::{CellId, Moment, PartitionId, ServerId};
 
 use crate::context::WriteContext;
@@ -45,24 +46,31 @@ pub(super) enum ItemTask {
     List { directory: PartitionId, from: u64, shares: usize },
 }
 
-/// Each class of item has its own queues, so that a flood of one class does not hold up the others.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Class {
-    Write,
-    Get,
-    List,
+/// Each flow of items has its own queues, so that a flood of one does not hold up the others.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Flow {
+    #[default]
+    Writes,
+    Gets(KeyTag),
+    Lists(KeyTag),
 }
 
-impl Class {
-    pub const ALL: [Self; 3] = [Self::Write, Self::Get, Self::List];
+impl Flow {
+    /// Whose share of a window its items take. All writes have one share.
+    pub fn key(self) -> KeyTag {
+        match self {
+            Self::Writes => KeyTag::default(),
+            Self::Gets(key) | Self::Lists(key) => key,
+        }
+    }
 }
 
 impl PendingItem {
-    pub fn class(&self) -> Class {
+    pub fn flow(&self) -> Flow {
         match self.task {
-            ItemTask::Upsert { .. } | ItemTask::Delete => Class::Write,
-            ItemTask::Get => Class::Get,
-            ItemTask::List { .. } => Class::List,
+            ItemTask::Upsert { .. } | ItemTask::Delete => Flow::Writes,
+            ItemTask::Get => Flow::Gets(self.request.key()),
+            ItemTask::List { .. } => Flow::Lists(self.request.key()),
         }
     }
 
@@ -84,7 +92,7 @@ impl PendingItem {
     }
 
     pub fn is_read(&self) -> bool {
-        self.class() != Class::Write
+        self.flow() != Flow::Writes
     }
 
     /// How much of the gateway's memory the item takes.

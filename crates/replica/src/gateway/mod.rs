@@ -18,20 +18,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use trellis_search::has_room;
 use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{Moment, PartitionId};
 
 use self::batch::{RequestBatch, Results};
-use self::item::{Class, ItemTask, PendingItem};
+use self::item::{Flow, ItemTask, PendingItem};
 use self::sending::{Congestion, DirectoryQueue};
 use crate::context::WriteContext;
 use crate::leader::{Misplaced, ReassignBatch};
 use crate::message::ItemResponse;
 use crate::request::AcceptedRequest;
-use crate::window::ServerWindows;
+use crate::window::SharedWindows;
 use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout, WriteOutcome};
 
-/// Once the items of one class take this much memory, new requests of that class are refused.
+/// Once writes take this much memory, new ones are refused. So are gets, unless their key has few.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 const REASSIGN_BATCH_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
 
@@ -44,15 +45,15 @@ type Tasks = BTreeMap<u64, ItemTask>;
 pub(crate) struct Gateway {
     batches: BTreeMap<RequestId, RequestBatch>,
     items: BTreeMap<u64, PendingItem>,
-    /// The memory that items take, indexed by [`Class`].
-    waiting_bytes: [usize; Class::ALL.len()],
+    /// The memory that items take.
+    waiting_bytes: BTreeMap<Flow, usize>,
     queues: BTreeMap<PartitionId, DirectoryQueue>,
     congestion: BTreeMap<PartitionId, Congestion>,
     deadlines: BTreeSet<(Moment, RequestId)>,
     /// When each read that has been sent is to be retried if it has no answer, soonest first.
     repeats: BTreeSet<(Moment, u64)>,
     /// The items that each server holds, counted by the vectors that go to it or may come back.
-    windows: ServerWindows,
+    windows: SharedWindows,
     /// The reassignment batches that have ended, each with the ids whose reassignments were not
     /// saved.
     ended_reassignments: Vec<(RequestId, Vec<u64>)>,
@@ -81,7 +82,7 @@ impl Gateway {
         let batch = RequestBatch::new(request, ids, Results::Written(FxHashMap::default()));
         // Under overload the request is started and at once expired, so that each item is refused.
         // An error for the whole call would make the client try another server.
-        let overloaded = self.waiting_bytes[Class::Write as usize] >= MAX_WAITING_BYTES;
+        let overloaded = self.holds(Flow::Writes, MAX_WAITING_BYTES);
         self.start(cx, batch, tasks);
         // An empty request has been answered already.
         if overloaded && !writes.is_empty() {
@@ -90,7 +91,9 @@ impl Gateway {
     }
 
     pub fn get(&mut self, cx: &mut WriteContext, request: AcceptedRequest, ids: Vec<u64>) {
-        if self.waiting_bytes[Class::Get as usize] >= MAX_WAITING_BYTES {
+        let gets = self.waiting_bytes.iter().filter(|(flow, _)| matches!(flow, Flow::Gets(_)));
+        let (used, own) = (gets.map(|(_, bytes)| bytes).sum(), Flow::Gets(request.id.key()));
+        if !has_room(used, MAX_WAITING_BYTES, |much| self.holds(own, much)) {
             return cx.reply(request.id, Err(Error::Overloaded));
         }
         let tasks = ids.iter().map(|&id| (id, ItemTask::Get)).collect();
@@ -149,6 +152,10 @@ impl Gateway {
         }
     }
 
+    fn holds(&self, flow: Flow, bytes: usize) -> bool {
+        self.waiting_bytes.get(&flow).is_some_and(|&held| held >= bytes)
+    }
+
     fn start(&mut self, cx: &mut WriteContext, mut batch: RequestBatch, tasks: Tasks) {
         let AcceptedRequest { id: request, ref layout, deadline } = batch.request;
         if tasks.is_empty() {
@@ -173,9 +180,9 @@ impl Gateway {
                 setback: None,
                 timeouts: 0,
             };
-            self.waiting_bytes[item.class() as usize] += item.bytes();
+            *self.waiting_bytes.entry(item.flow()).or_default() += item.bytes();
             let queue = self.queues.entry(item.directory_owner).or_default();
-            queue.of_class(item.class()).push_back(number);
+            queue.of(item.flow()).push_back(number);
             self.items.insert(number, item);
             batch.items.push(number);
         }

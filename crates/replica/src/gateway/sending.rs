@@ -3,17 +3,19 @@
 //! partition that would store it is congested, and an item that was not taken is sent again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
+use trellis_search::has_room;
 use trellis_types::timing::TICK;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Gateway;
-use super::item::Class;
+use super::item::Flow;
 use crate::Refusal;
 use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ItemRequest, ItemTicket, ReplicaMessage};
-use crate::window::Charge;
+use crate::window::{Charge, SharedWindows};
 
 /// How many requests one directory's leader may hold from this gateway.
 const WINDOW: usize = 128;
@@ -36,26 +38,23 @@ const CONGESTION_LAPSES: Duration = Duration::from_secs(1);
 /// The items for one directory.
 #[derive(Default)]
 pub(super) struct DirectoryQueue {
-    /// One queue for each [`Class`]. They are served round-robin.
-    waiting: [VecDeque<u64>; Class::ALL.len()],
-    last_served: usize,
-    /// The number of the last list item that was sent. Only one is outstanding at a time, because a
-    /// page costs the leader as much as thousands of gets, on the thread that also looks up the ids
-    /// of writes.
-    last_list: u64,
+    /// One queue for each flow that has items. They are served round-robin.
+    waiting: BTreeMap<Flow, VecDeque<u64>>,
+    last_served: Flow,
     /// The items that the present leader holds.
-    pub window: BTreeMap<u64, Charge>,
+    pub window: BTreeMap<u64, (Flow, Charge)>,
     leader: Option<ServerId>,
     paused_until: Moment,
 }
 
 impl DirectoryQueue {
-    pub fn of_class(&mut self, class: Class) -> &mut VecDeque<u64> {
-        &mut self.waiting[class as usize]
+    /// The queue to which to add an item of this flow.
+    pub fn of(&mut self, flow: Flow) -> &mut VecDeque<u64> {
+        self.waiting.entry(flow).or_default()
     }
 
     fn is_busy(&self) -> bool {
-        !self.window.is_empty() || self.waiting.iter().any(|queue| !queue.is_empty())
+        !self.window.is_empty() || !self.waiting.is_empty()
     }
 
     /// Empties the window when the partition's leader changes, so that items held by the former
@@ -66,25 +65,34 @@ impl DirectoryQueue {
         }
     }
 
-    /// Whether another item may be sent. One always may, however full the server's window is, so
-    /// that no directory starves.
-    fn has_room(&self, server_room: usize) -> bool {
-        let bytes = || self.window.values().map(Charge::bytes).sum::<usize>();
-        self.window.is_empty()
-            || self.window.len() < WINDOW && server_room > 0 && bytes() < WINDOW_BYTES
+    /// The flow whose turn it is, of those that may send another item.
+    ///
+    /// A key with nothing in the window always may, however full the windows are, so that no
+    /// directory starves. But it has only one list outstanding, because a page costs the leader as
+    /// much as thousands of gets, on the thread that also looks up the ids of writes.
+    fn next_flow(&self, windows: &SharedWindows) -> Option<Flow> {
+        let bytes_of = |(_, charge): &(Flow, Charge)| charge.bytes();
+        let bytes = self.window.values().map(bytes_of).sum();
+        let may_send = |&flow: &Flow| {
+            let own = || self.window.values().filter(|(other, _)| other.key() == flow.key());
+            let is_listing = matches!(flow, Flow::Lists(_)) && own().any(|held| held.0 == flow);
+            own().next().is_none()
+                || !is_listing
+                    && has_room(self.window.len(), WINDOW, |much| own().count() >= much)
+                    && has_room(bytes, WINDOW_BYTES, |much| much <= own().map(bytes_of).sum())
+                    && self.leader.is_some_and(|leader| windows.has_room(leader, flow.key()))
+        };
+        let later = self.waiting.range((Excluded(self.last_served), Unbounded));
+        later.chain(self.waiting.range(..=self.last_served)).map(|(&flow, _)| flow).find(may_send)
     }
 
-    /// Takes the item whose turn it is.
-    fn pop(&mut self) -> Option<u64> {
-        Class::ALL.iter().find_map(|_| {
-            self.last_served = (self.last_served + 1) % Class::ALL.len();
-            if Class::ALL[self.last_served] != Class::List {
-                return self.waiting[self.last_served].pop_front();
-            }
-            let is_listing = self.window.contains_key(&self.last_list);
-            self.last_list = self.of_class(Class::List).pop_front_if(|_| !is_listing)?;
-            Some(self.last_list)
-        })
+    fn pop(&mut self, flow: Flow) -> u64 {
+        self.last_served = flow;
+        let number = self.of(flow).pop_front().expect("no empty queue is kept");
+        if self.waiting[&flow].is_empty() {
+            self.waiting.remove(&flow);
+        }
+        number
     }
 
     /// Whether an item has just been retried, which suggests that the partition is between leaders.
@@ -118,7 +126,7 @@ impl Gateway {
             for number in ended.held.into_iter().rev() {
                 if let Some(item) = self.items.get(&number) {
                     let queue = self.queues.entry(item.directory_owner).or_default();
-                    queue.of_class(item.class()).push_front(number);
+                    queue.of(item.flow()).push_front(number);
                 }
             }
         }
@@ -134,11 +142,11 @@ impl Gateway {
         self.queues.entry(partition).or_default().follow_leader(cx.topology.leader(partition));
         for _ in 0..most {
             let queue = self.queues.entry(partition).or_default();
-            let server_room = queue.leader.map_or(0, |leader| self.windows.room(leader));
-            if !queue.has_room(server_room) || !cx.due(queue.paused_until) {
+            let Some(flow) = queue.next_flow(&self.windows) else { return };
+            if !cx.due(queue.paused_until) {
                 return;
             }
-            let Some(number) = queue.pop() else { return };
+            let number = queue.pop(flow);
             self.dispatch(cx, number);
         }
         cx.resume_soon();
@@ -186,7 +194,8 @@ impl Gateway {
             cx.wake_at(cx.now + patience);
         }
         let Some(leader) = queue.leader else { return };
-        queue.window.insert(number, self.windows.charge(leader, item.traffic_bytes()));
+        let charge = self.windows.charge(leader, item.flow().key(), item.traffic_bytes());
+        queue.window.insert(number, (item.flow(), charge));
         let ticket = ItemTicket { gateway: cx.me, number };
         let request = ItemRequest { ticket, id: item.id, action: item.action() };
         let patience = item.take_by - cx.now;
@@ -210,7 +219,7 @@ impl Gateway {
         item.held_by = None;
         self.queues.entry(from).or_default().window.remove(&number);
         let queue = self.queues.entry(to).or_default();
-        let waiting = queue.of_class(item.class());
+        let waiting = queue.of(item.flow());
         if to == from {
             waiting.push_front(number)
         } else {

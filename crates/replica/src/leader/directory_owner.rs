@@ -59,6 +59,9 @@ struct IdQueue {
     coalesced_to: Option<PartitionId>,
     /// The partition that stores the id, if the first request waits for its disks to resume.
     hung: Option<PartitionId>,
+    /// How many gets were at the front when the present lookup began. It serves them all, or a flood
+    /// of gets for one id would hold up its other requests for a lookup each.
+    gets_looked_up: usize,
 }
 
 impl IdQueue {
@@ -178,7 +181,13 @@ impl DirectoryOwner {
             let request = self.take_first(id);
             self.ready.push(id);
             match dir_entry {
-                Ok(dir_entry) => self.decide(turn, request, dir_entry),
+                Ok(dir_entry) => {
+                    self.decide(turn, request, dir_entry);
+                    for _ in 1..self.queues[&id].gets_looked_up {
+                        let get = self.take_first(id);
+                        self.decide(turn, get, dir_entry);
+                    }
+                }
                 Err(error) => {
                     let why = Refusal::Unreadable(turn.state.partition);
                     turn.cx.respond(request.ticket, ItemResponse::Refused(why));
@@ -298,6 +307,8 @@ impl DirectoryOwner {
                     self.decide(turn, request, dir_entry);
                 }
                 DirectoryLookup::OnDisk(table) => {
+                    let is_get = |w: &&Waiting| matches!(w.request.action, Action::Locate);
+                    queue.gets_looked_up = queue.waiting.iter().take_while(is_get).count();
                     queue.step = QueueStep::LookingUp;
                     return Some(table);
                 }

@@ -12,7 +12,7 @@ use trellis_replica::{
     CheckSummary, Done, Error, LinkingTicket, Operation, Output, RequestId, StoredVector, Write,
     WriteLayout, WritePathReply, Written,
 };
-use trellis_search::{LinkCandidate, LinkingRequest};
+use trellis_search::{KeyTag, LinkCandidate, LinkingRequest};
 use trellis_store::{MemoryDisk, SharedIndex};
 use trellis_types::{CollectionId, Datatype, Metric, Moment, PartitionId, Schema, ServerId};
 use trellis_vector::{Space, squared_distance};
@@ -56,6 +56,8 @@ pub struct Cluster {
     searcher_busy_until: Moment,
     /// Whether linking searches miss fresh vertices, as real ones may, since no edge leads to them.
     pub searches_miss_fresh: bool,
+    /// The API key that requests are made with.
+    pub key: KeyTag,
     pub replies: BTreeMap<RequestId, Result<WritePathReply, Error>>,
     arrivals: BTreeMap<(Moment, u64), (ServerId, Arrival)>,
     counter: u64,
@@ -111,6 +113,7 @@ impl Cluster {
             expired_searches: 0,
             searcher_busy_until: Moment::ZERO,
             searches_miss_fresh: false,
+            key: KeyTag::default(),
             replies: BTreeMap::new(),
             arrivals: BTreeMap::new(),
             counter: 0,
@@ -349,7 +352,7 @@ impl Cluster {
 
     fn request(&mut self) -> RequestId {
         self.counter += 1;
-        RequestId(self.counter)
+        RequestId::new(self.key, self.counter)
     }
 }
 

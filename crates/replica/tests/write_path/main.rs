@@ -4,6 +4,7 @@ mod cluster;
 mod faults;
 mod golden;
 mod hot_ids;
+mod keys;
 mod linking;
 mod lost_partitions;
 mod server;

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use axum::http::{Method, Request};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BYTES};
 use trellis_api::{Error, ErrorCode, Result};
@@ -14,6 +13,7 @@ use trellis_cluster::Metadata;
 use super::access;
 use crate::connections::{CallGuard, Charge, Connection, Side, WorkGuard};
 use crate::memory::Claim;
+use crate::permits::offload_permit;
 use crate::searcher::Searcher;
 use crate::transport::Trust;
 
@@ -33,11 +33,6 @@ const REPLY_PATIENCE: Duration = Duration::from_secs(3);
 /// Even the smallest pool has this much for large requests, so a call may allocate it with no claim.
 pub const UNCLAIMED_BYTES: usize = 6 << 20;
 const CLAIM_PAUSE: Duration = Duration::from_millis(50);
-
-/// Limits how many large messages are parsed or serialized at once. That work is moved to other
-/// threads so that it does not hold up a search thread, and too many of those would starve the
-/// server's own threads.
-static OFFLOADED: Semaphore = Semaphore::const_new(4);
 
 tokio::task_local! {
     static CURRENT: Call;
@@ -241,7 +236,7 @@ impl Call {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        let held = (self.clone(), OFFLOADED.acquire().await);
+        let held = (self.clone(), offload_permit(self.searcher().key()).await);
         let done = tokio::task::spawn_blocking(move || {
             let _held = held;
             work()

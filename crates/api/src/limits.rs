@@ -75,15 +75,46 @@ pub fn size(bytes: usize, most: usize) -> Result<()> {
 /// Rejects a protobuf message with too many fields, before it is decoded. An empty list item takes
 /// two bytes on the wire and up to 64 in memory, so a message's size does not bound its memory. A
 /// list that is only a little too long is left to [`batch`], whose error can name the list.
-pub fn fields(mut message: &[u8]) -> Result<()> {
-    use prost::encoding::{DecodeContext, decode_key, skip_field};
-    for _ in 0..2 * MAX_BATCH {
-        let skipped = decode_key(&mut message)
-            .and_then(|(tag, kind)| skip_field(kind, tag, &mut message, DecodeContext::default()));
-        // Stop at the end of the message, or at damage, which the decoder will report.
-        if message.is_empty() || skipped.is_err() {
-            return Ok(());
+pub fn fields(message: &[u8]) -> Result<()> {
+    for_each_field(message, 2 * MAX_BATCH, |_, _| Ok(())).map(drop)
+}
+
+/// Like [`fields`], for a batch of searches. It also counts the searches' own fields, of which
+/// millions would fit, and returns the sum. The time that decoding takes depends on that.
+pub fn fields_of_searches(batch: &[u8]) -> Result<usize> {
+    const SEARCH_TAG: u32 = 2;
+    const MOST_INNER: usize = 10 * MAX_BATCH;
+    let mut inner = 0;
+    let outer = for_each_field(batch, 2 * MAX_BATCH, |tag, mut field| {
+        if tag == SEARCH_TAG && prost::encoding::decode_varint(&mut field).is_ok() {
+            inner += for_each_field(field, MOST_INNER - inner, |_, _| Ok(()))?;
         }
+        Ok(())
+    })?;
+    Ok(outer + inner)
+}
+
+/// Visits each field's tag and what follows its key, and returns how many there are.
+fn for_each_field(
+    mut message: &[u8],
+    most: usize,
+    mut visit: impl FnMut(u32, &[u8]) -> Result<()>,
+) -> Result<usize> {
+    use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
+    for count in 0..=most {
+        // Stop at the end of the message, or at damage, which the decoder will report.
+        if message.is_empty() {
+            return Ok(count);
+        }
+        let Ok((tag, kind)) = decode_key(&mut message) else { return Ok(count) };
+        if kind == WireType::StartGroup {
+            return Err(Error::invalid("send no groups, which proto3 does not have"));
+        }
+        let field = message;
+        if skip_field(kind, tag, &mut message, DecodeContext::default()).is_err() {
+            return Ok(count);
+        }
+        visit(tag, &field[..field.len() - message.len()])?;
     }
     Err(Error::invalid(format!("a list has too many items; send at most {MAX_BATCH} in one call")))
 }
@@ -147,7 +178,19 @@ mod tests {
     use prost::Message;
 
     use super::*;
-    use crate::proto::UpsertRequest;
+    use crate::proto::{SearchBatch, TaggedSearch, UpsertRequest};
+
+    #[test]
+    fn the_fullest_batch_of_searches_passes_but_no_fields_can_hide_in_a_search_or_a_group() {
+        let vector = vec![0; 4].into();
+        let search =
+            TaggedSearch { tag: 1, vector, k: 1, time_left_us: 1, beam: Some(1), trace: true };
+        let fullest = SearchBatch { collection: "c".into(), searches: vec![search; MAX_BATCH] };
+        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 7 * MAX_BATCH);
+        let tags = b"\x08\x01".repeat(1 << 20);
+        assert!(fields_of_searches(&[b"\x12\x80\x80\x80\x01", &tags[..]].concat()).is_err());
+        assert!(fields(&[b"\x4b", &tags[..], b"\x4c"].concat()).is_err());
+    }
 
     #[test]
     fn the_memory_of_an_upserts_vectors_is_known_before_they_are_decoded() {

@@ -36,6 +36,8 @@ const IMPORT_PATIENCE: Duration = Duration::from_secs(25);
 /// read a reply until they have sent the whole body, and would otherwise see only a broken
 /// connection.
 const MAX_DISCARDED_BYTES: usize = 1 << 30;
+/// Decoding this many fields counts as one of the steps after 128 of which a task has to yield.
+const FIELDS_PER_STEP: usize = 512;
 /// A gRPC message begins with a flag and its length.
 const GRPC_PREFIX_BYTES: usize = 5;
 
@@ -174,11 +176,16 @@ impl Messages {
             if let Some(length) = grpc_length(&self.pending) {
                 limits::size(length - GRPC_PREFIX_BYTES, self.terms.max_bytes)?;
                 if self.pending.len() >= length {
-                    limits::fields(&self.pending[GRPC_PREFIX_BYTES..length])?;
-                    // Release the charge. An import's stream stays open until all rows have been
-                    // sent, and the calls that carry those rows need the memory.
+                    let message = &self.pending[GRPC_PREFIX_BYTES..length];
                     if self.terms.shape == CallShape::ImportStream {
+                        limits::fields(message)?;
+                        // Release the charge. An import's stream stays open until all rows have been
+                        // sent, and the calls that carry those rows need the memory.
                         self.charge.resize(0)?;
+                    } else {
+                        for _ in 0..limits::fields_of_searches(message)? / FIELDS_PER_STEP {
+                            tokio::task::coop::consume_budget().await;
+                        }
                     }
                     return Ok(Some(self.pending.split_to(length).freeze()));
                 }

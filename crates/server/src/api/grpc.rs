@@ -41,6 +41,12 @@ fn open<T>(request: Request<T>) -> (Call, T) {
     (extensions.remove().expect("its connection adds one"), message)
 }
 
+/// A decoded name keeps the room of any longer one that came before it in its message. Use this in
+/// the calls that go on after the message's charge has been replaced.
+fn compact(name: String) -> Box<str> {
+    name.into()
+}
+
 #[tonic::async_trait]
 impl Trellis for Grpc {
     async fn create_collection(
@@ -70,17 +76,17 @@ impl Trellis for Grpc {
 
     async fn upsert(&self, request: Request<UpsertRequest>) -> GrpcResult<WriteReply> {
         let (call, UpsertRequest { collection, points }) = open(request);
-        reply(self.0.upsert(&call, &collection, points).await)
+        reply(self.0.upsert(&call, &compact(collection), points).await)
     }
 
     async fn delete(&self, request: Request<IdsRequest>) -> GrpcResult<WriteReply> {
         let (call, IdsRequest { collection, ids }) = open(request);
-        reply(self.0.delete(&call, &collection, ids).await)
+        reply(self.0.delete(&call, &compact(collection), ids).await)
     }
 
     async fn get(&self, request: Request<IdsRequest>) -> GrpcResult<GetReply> {
         let (call, IdsRequest { collection, ids }) = open(request);
-        let found = self.0.get(&call, &collection, ids).await?;
+        let found = self.0.get(&call, &compact(collection), ids).await?;
         if pieces::floats(&found) <= MAX_WHOLE_FLOATS {
             return Ok(Response::new(found));
         }
@@ -139,7 +145,8 @@ impl Trellis for Grpc {
     }
 
     async fn get_routes(&self, request: Request<RoutesRequest>) -> GrpcResult<Routes> {
-        let (call, request) = open(request);
+        let (call, mut request) = open(request);
+        request.collection = compact(request.collection).into();
         reply(self.0.routes(&call, request).await)
     }
 }

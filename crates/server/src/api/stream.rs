@@ -2,14 +2,20 @@
 //!
 //! Each time the connection can send, every answer that is ready leaves in one message. Nothing
 //! waits for a batch to fill: batches grow only because a busy thread polls the stream less often.
+//!
+//! Searches are started a few hundred at a time, so that a large batch does not keep the thread from
+//! other clients.
 
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
+use tokio::task::coop;
 use tonic::{Status, Streaming};
 use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedAnswer, TaggedSearch};
 use trellis_api::{Error, Result, SearchRequest, limits, unpack_vector};
@@ -27,13 +33,19 @@ const MAX_UNANSWERED: usize = 8192;
 const MAX_BATCH_ANSWERS: usize = 192;
 /// The memory charged for every search in a batch, even a refused one, besides its vector.
 const REFUSAL_BYTES: usize = 512;
-/// The memory charged for a batch while its collection is looked up: for a task, and for the request.
+/// The memory charged for a batch while its collection is looked up: for a future, and for the request.
 const LOOKUP_BYTES: usize = 8 << 10;
+/// Starting this many searches counts as one of the steps after 128 of which a task has to yield.
+const SEARCHES_PER_STEP: usize = 2;
 const MAX_TIME_LEFT: Duration = Duration::from_millis(*limits::DEADLINE_MS.end() as u64);
 
 pub struct Answers {
     /// The incoming batches, or `None` once the client has sent its last.
     searches: Option<Streaming<SearchBatch>>,
+    /// The batch whose searches are being started.
+    batch: Option<Batch>,
+    /// The batches that wait for lookups, beside which the stream's other searches go on.
+    lookups: FuturesUnordered<BoxFuture<'static, Batch>>,
     service: Arc<Service>,
     call: Call,
     answers: mpsc::UnboundedSender<Queued>,
@@ -46,11 +58,30 @@ pub struct Answers {
 /// An answer, with the charges for its search and its batch, which it holds until it is sent.
 type Queued = (TaggedAnswer, Option<Charge>, Arc<Starter>);
 
+/// The searches of a batch that have yet to be started.
+struct Batch {
+    starter: Arc<Starter>,
+    searches: std::vec::IntoIter<TaggedSearch>,
+    basis: Basis,
+}
+
+/// What a batch's collection is known from.
+enum Basis {
+    /// The local metadata. The searches that cannot be accepted on it are `doubtful`, and need a lookup.
+    OwnCopy {
+        collection: String,
+        target: Option<SearchTarget>,
+        doubtful: Vec<TaggedSearch>,
+    },
+    Lookup(Result<SearchTarget>),
+}
+
 /// Starts the searches of one batch, and ensures that each puts exactly one answer in the queue.
 struct Starter {
     service: Arc<Service>,
     searcher: Searcher,
     answers: mpsc::UnboundedSender<Queued>,
+    began: Instant,
     charge: Charge,
     _work: WorkGuard,
 }
@@ -58,7 +89,8 @@ struct Starter {
 impl Answers {
     pub fn new(service: Arc<Service>, call: Call, searches: Streaming<SearchBatch>) -> Self {
         let (answers, ready) = mpsc::unbounded_channel();
-        Self { searches: Some(searches), service, call, answers, ready, unanswered: 0 }
+        let (searches, batch, lookups) = (Some(searches), None, FuturesUnordered::new());
+        Self { searches, batch, lookups, service, call, answers, ready, unanswered: 0 }
     }
 
     fn starter_for(&self, batch: &SearchBatch) -> Result<Arc<Starter>> {
@@ -69,26 +101,43 @@ impl Answers {
             service: self.service.clone(),
             searcher: self.call.searcher().clone(),
             answers: self.answers.clone(),
+            began: Instant::now(),
             charge,
             _work: self.call.connection().begin_work(),
         }))
     }
 
-    fn start_searches(&mut self, context: &mut Context) -> Result<(), Status> {
-        while self.unanswered < MAX_UNANSWERED
-            && let Some(searches) = &mut self.searches
-            && let Poll::Ready(next) = searches.poll_next_unpin(context)
-        {
-            match next.transpose()? {
-                Some(batch) => {
-                    limits::batch("searches", batch.searches.len())?;
-                    self.unanswered += batch.searches.len();
-                    self.starter_for(&batch)?.start_batch(&self.call, batch);
-                }
-                None => self.searches = None,
+    /// Starts searches until none is left, or the task has to yield.
+    fn start_searches(&mut self, context: &mut Context) -> Poll<Result<(), Status>> {
+        loop {
+            if let Some(batch) = &mut self.batch {
+                ready!(batch.poll_start(context));
+            }
+            self.lookups.extend(self.batch.take().and_then(|batch| batch.look_up(&self.call)));
+            self.batch = match self.lookups.poll_next_unpin(context) {
+                Poll::Ready(Some(batch)) => Some(batch),
+                _ => ready!(self.receive(context))?,
+            };
+            if self.batch.is_none() {
+                return Poll::Ready(Ok(()));
             }
         }
-        Ok(())
+    }
+
+    /// The client's next batch, unless it has sent its last or has to be held back.
+    fn receive(&mut self, context: &mut Context) -> Poll<Result<Option<Batch>, Status>> {
+        let searches = self.searches.as_mut().filter(|_| self.unanswered < MAX_UNANSWERED);
+        let Some(searches) = searches else { return Poll::Ready(Ok(None)) };
+        let Some(batch) = ready!(searches.poll_next_unpin(context)).transpose()? else {
+            self.searches = None;
+            return Poll::Ready(Ok(None));
+        };
+        limits::batch("searches", batch.searches.len())?;
+        self.unanswered += batch.searches.len();
+        let (starter, SearchBatch { collection, searches }) = (self.starter_for(&batch)?, batch);
+        let target = self.service.known_target(&collection);
+        let basis = Basis::OwnCopy { collection, target, doubtful: Vec::new() };
+        Poll::Ready(Ok(Some(Batch { starter, searches: searches.into_iter(), basis })))
     }
 }
 
@@ -96,56 +145,76 @@ impl Stream for Answers {
     type Item = Result<AnswerBatch, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        self.start_searches(context)?;
-        if self.searches.is_none() && self.unanswered == 0 {
-            return Poll::Ready(None);
-        }
+        // Take the answers first, since starting searches may use up the task's turn.
         let mut answers = Vec::new();
-        ready!(self.ready.poll_recv_many(context, &mut answers, MAX_BATCH_ANSWERS));
+        _ = self.ready.poll_recv_many(context, &mut answers, MAX_BATCH_ANSWERS);
         self.unanswered -= answers.len();
-        let answers = answers.into_iter().map(|(answer, ..)| answer).collect();
+        let answers = Vec::from_iter(answers.into_iter().map(|(answer, ..)| answer));
+        _ = self.start_searches(context)?;
+        if answers.is_empty() {
+            let has_ended = self.searches.is_none() && self.unanswered == 0;
+            return if has_ended { Poll::Ready(None) } else { Poll::Pending };
+        }
         let (load, backlog) = (self.service.load(), self.call.searcher().backlog());
         Poll::Ready(Some(Ok(AnswerBatch { answers, load, backlog })))
     }
 }
 
-impl Starter {
-    fn start_batch(self: Arc<Self>, call: &Call, batch: SearchBatch) {
-        let SearchBatch { collection, mut searches } = batch;
-        let began = Instant::now();
-        if let Some(target) = self.service.known_target(&collection) {
-            searches.retain(|search| self.start(&target, search, began).is_err());
-        }
-        // The searches that remain could not be accepted on the local metadata, so they need a
-        // lookup. It runs in its own task, so as not to hold up the stream's other searches.
-        let Some(patience) = searches.iter().map(time_left).min() else { return };
-        let mut charge = self.charge.sibling();
-        if let Err(error) = charge.resize(LOOKUP_BYTES + collection.len()) {
-            return searches.iter().for_each(|search| self.refuse(search.tag, error.clone()));
-        }
-        // A decoded vector keeps its whole message alive, with any padding.
-        searches.iter_mut().for_each(|search| search.vector = search.vector.to_vec().into());
-        tokio::spawn(call.scope(async move {
-            let target = self.service.look_up_target(&collection, patience).await;
-            drop(charge);
-            for search in searches {
-                let target = target.as_ref().map_err(Error::clone);
-                if let Err(error) = target.and_then(|target| self.start(target, &search, began)) {
-                    self.refuse(search.tag, error);
-                }
+impl Batch {
+    fn poll_start(&mut self, context: &mut Context) -> Poll<()> {
+        while self.searches.len() > 0 {
+            ready!(coop::poll_proceed(context)).made_progress();
+            for search in self.searches.by_ref().take(SEARCHES_PER_STEP) {
+                self.basis.start(&self.starter, search);
             }
-        }));
+        }
+        Poll::Ready(())
     }
 
+    /// Looks the collection up if any search was doubtful, and makes a batch of those.
+    fn look_up(self, call: &Call) -> Option<BoxFuture<'static, Self>> {
+        let Self { starter, basis: Basis::OwnCopy { collection, doubtful, .. }, .. } = self else {
+            return None;
+        };
+        let patience = doubtful.iter().map(time_left).min()?;
+        let mut charge = starter.charge.sibling();
+        // A decoded name keeps the room of any longer one that came before it in its message.
+        let charged = charge.resize(LOOKUP_BYTES + collection.capacity());
+        let wanted = charged.map(|()| (collection, charge));
+        Some(Box::pin(call.scope(async move {
+            let target = match wanted {
+                Ok((name, _charge)) => starter.service.look_up_target(&name, patience).await,
+                Err(error) => Err(error),
+            };
+            Self { starter, searches: doubtful.into_iter(), basis: Basis::Lookup(target) }
+        })))
+    }
+}
+
+impl Basis {
+    fn start(&mut self, starter: &Arc<Starter>, search: TaggedSearch) {
+        match self {
+            Self::OwnCopy { target, doubtful, .. } => {
+                if target.as_ref().is_none_or(|target| starter.start(target, &search).is_err()) {
+                    // A decoded vector keeps its whole message alive, with any padding.
+                    doubtful.push(TaggedSearch { vector: search.vector.to_vec().into(), ..search });
+                }
+            }
+            Self::Lookup(target) => {
+                let target = target.as_ref().map_err(Error::clone);
+                if let Err(error) = target.and_then(|target| starter.start(target, &search)) {
+                    starter.refuse(search.tag, error);
+                }
+            }
+        }
+    }
+}
+
+impl Starter {
     /// Starts one search, or queues its refusal. On an error nothing has been queued, and the
     /// caller must retry or refuse the search.
-    fn start(
-        self: &Arc<Self>,
-        target: &SearchTarget,
-        search: &TaggedSearch,
-        began: Instant,
-    ) -> Result<()> {
-        let TaggedSearch { tag, k, beam, trace, .. } = *search;
+    fn start(self: &Arc<Self>, target: &SearchTarget, search: &TaggedSearch) -> Result<()> {
+        let (&TaggedSearch { tag, k, beam, trace, .. }, began) = (search, self.began);
         let mut request =
             SearchRequest { k, beam, ..SearchRequest::new(unpack_vector(&search.vector)?) };
         let request =

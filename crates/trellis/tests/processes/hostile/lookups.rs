@@ -1,31 +1,69 @@
-//! Streams of searches for a collection that cannot be looked up, since the metadata has no majority.
+//! Streams of searches that wait for lookups, and gets that wait for a partition, with no majority.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
 use bytesize::ByteSize;
+use serde_json::json;
 use trellis_local::ClusterOptions;
 
+use super::status_of;
 use crate::harness::{BINARY, Cluster, PATIENCE};
 use crate::import_memory::peak_mib;
 
 /// A batch of one search in `x`, with a vector of one float and ten minutes left.
 const BATCH: &[u8] = b"\x0a\x01x\x12\x0c\x12\x04\0\0\0\0\x20\x80\x8c\x8d\x9e\x02";
 
-/// Sends `count` messages on one stream, to the only server that is left of three.
-fn stream(message: &[u8], count: usize) -> (Cluster, TcpStream) {
+/// A collection's name of nearly 1 MiB, which a later one in its message replaces.
+fn replaced_name() -> Vec<u8> {
+    [&b"\x0a\x80\x80\x3f"[..], &vec![b'a'; 63 << 14]].concat()
+}
+
+/// Three servers with a collection `c`, of which only the first is left.
+fn one_of_three() -> Cluster {
     let memory = Some(ByteSize::mib(64));
     let mut cluster = Cluster::up_as(ClusterOptions { memory, ..ClusterOptions::new(BINARY, 3) });
+    cluster.http(0).create("c", json!({"dim": 1})).ok();
     (1..3).for_each(|server| cluster.kill(server).unwrap());
+    cluster
+}
+
+fn stream(message: &[u8], count: usize) -> (Cluster, TcpStream) {
+    let cluster = one_of_three();
+    let socket = call(&cluster, "SearchStream", message, count);
+    (cluster, socket)
+}
+
+/// Sends `count` messages in one call.
+fn call(cluster: &Cluster, method: &str, message: &[u8], count: usize) -> TcpStream {
     let mut socket = TcpStream::connect(cluster.url(0).trim_start_matches("http://")).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.set_write_timeout(Some(PATIENCE)).unwrap();
     let framed = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
     let length = count * framed.len();
-    let head = "POST /trellis.v1.Trellis/SearchStream HTTP/1.1\r\nContent-Type: application/grpc";
+    let head =
+        format!("POST /trellis.v1.Trellis/{method} HTTP/1.1\r\nContent-Type: application/grpc");
     write!(socket, "{head}\r\nContent-Length: {length}\r\n\r\n").unwrap();
     (0..count).for_each(|_| socket.write_all(&framed).unwrap());
-    (cluster, socket)
+    socket
+}
+
+#[test]
+fn a_batch_that_waits_for_a_lookup_is_charged_for_the_room_that_its_name_keeps() {
+    let (cluster, _socket) = stream(&[&replaced_name(), BATCH].concat(), 300);
+    let peak_mib = peak_mib(&cluster);
+    assert!(peak_mib < 150, "the server took {peak_mib} MiB");
+}
+
+#[test]
+fn a_get_that_waits_does_not_keep_the_room_of_a_replaced_name() {
+    // The name `c`, and the id 1.
+    let (cluster, get) = (one_of_three(), [&replaced_name()[..], b"\x0a\x01c\x10\x01"].concat());
+    let before_mib = peak_mib(&cluster);
+    let sockets = [(); 120].map(|()| call(&cluster, "Get", &get, 1));
+    sockets.iter().for_each(|socket| assert_eq!(status_of(socket), 200));
+    let taken_mib = peak_mib(&cluster) - before_mib;
+    assert!(taken_mib < 70, "they took {taken_mib} MiB");
 }
 
 #[test]

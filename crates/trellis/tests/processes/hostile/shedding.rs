@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use futures::channel::mpsc;
+use futures::{TryStreamExt, stream};
 use tokio::task::JoinSet;
 use trellis_api::proto::trellis_client::TrellisClient;
-use trellis_api::{Outcome, Point, proto};
+use trellis_api::{CollectionSettings, Outcome, Point, pack_vector, proto};
 
 use super::Target;
 
@@ -75,4 +76,29 @@ async fn searches_with_no_time_left_do_not_have_a_busy_server_refuse_writes() {
         tokio::time::sleep(Duration::from_millis(30)).await;
     }
     assert!(floods.try_join_next().is_none(), "a flood has ended");
+}
+
+#[tokio::test]
+async fn the_thread_does_other_work_before_it_has_started_all_of_a_large_batch() {
+    let target = Target::start(&[]);
+    let mut stub = TrellisClient::connect(format!("http://{}", target.address)).await.unwrap();
+    let settings = Some(CollectionSettings::new(2).into());
+    let empty = proto::CreateCollectionRequest { collection: "empty".into(), settings };
+    stub.create_collection(empty).await.unwrap();
+    // Nearly all of these are refused for memory at once, unless the first run meanwhile.
+    let search = |tag| proto::TaggedSearch {
+        tag,
+        vector: pack_vector(&[1.0, 0.0]),
+        k: 1000,
+        time_left_us: 600_000_000,
+        ..Default::default()
+    };
+    let searches = (0..10_000).map(search).collect();
+    let batch = proto::SearchBatch { collection: "empty".into(), searches };
+    let answers = stub.search_stream(stream::iter([batch])).await.unwrap().into_inner();
+    let batches: Vec<proto::AnswerBatch> = answers.try_collect().await.unwrap();
+    let answers = Vec::from_iter(batches.into_iter().flat_map(|batch| batch.answers));
+    assert_eq!(answers.len(), 10_000);
+    let ahead = answers.into_iter().take_while(|answer| answer.tag != 9_999);
+    assert!(ahead.map(proto::TaggedAnswer::into_result).any(|result| result.is_ok()));
 }

@@ -18,7 +18,7 @@ It fails if a file has `unsafe` code and is not on its list.
 | `import`: `dense/kernel` | choosing instructions | AVX2 only: Miri lacks `_mm512_cmp_ps_mask` | the host's |
 | `standin`: `bend`, `exact/sieve` | choosing instructions | AVX2 and AVX-512 | the host's |
 | `store`: `reader/ring` | buffers that the kernel fills later | no io_uring | yes |
-| `server`: `priority`, `signals`, `searcher/driver` | system calls, a signal handler, and registering a descriptor | no | yes, in real servers too |
+| `server`: `priority`, `signals`, `steering`, `searcher/driver` | system calls, a signal handler, and registering a descriptor | no | yes, in real servers too |
 | `bench`: `load/pace`, `measure/pauses` | registering a descriptor, and a system call | no | yes |
 | `fuzz`: `allocator` | a limit in front of the system's allocator | | yes |
 

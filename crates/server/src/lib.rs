@@ -33,6 +33,8 @@ mod searcher;
 #[allow(unsafe_code)]
 mod signals;
 mod slow_log;
+#[allow(unsafe_code)]
+mod steering;
 mod transport;
 
 use std::sync::Arc;
@@ -52,6 +54,7 @@ use crate::control::Control;
 use crate::gate::WalkGate;
 use crate::handle::Handle;
 use crate::inbox::ControlInbox;
+use crate::listener::Listener;
 use crate::memory::MemoryLoan;
 use crate::searcher::Searchers;
 pub use crate::signals::log_fatal_signals;
@@ -83,7 +86,9 @@ async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     let budget = Budget::new(handle.memory.clone());
     let connections = Connections::new(permits, config.tls.is_some(), budget);
     tokio::spawn(connections.clone().keep_time());
-    tokio::spawn(listener::accept_all(listener, handle.clone(), connections));
+    for listener in Listener::all(listener, config.tls.is_some()) {
+        tokio::spawn(listener::accept_all(listener, handle.clone(), connections.clone()));
+    }
     let memory = handle.memory.clone();
     std::thread::Builder::new().name("memory".into()).spawn(move || memory.keep_budget())?;
     loop {

@@ -2,6 +2,7 @@
 //! for the API, for the control thread or for batons.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,12 +10,12 @@ use anyhow::Context;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::api::ApiClient;
-use crate::connections::{ConnectionPermit, Connections, Stage};
+use crate::connections::{ConnectionPermit, Connections, Line, Stage};
 use crate::inbox::InboxEvent;
 use crate::peers::{PEER_PREFIX, Socket};
 use crate::searcher::BATON_PREFIX;
 use crate::transport::{Accepted, Trust};
-use crate::{Handle, refusals};
+use crate::{Handle, refusals, steering};
 
 const BACKLOG: u32 = 4096;
 /// The pause after `accept` fails. The usual cause is running out of descriptors, so an immediate
@@ -25,21 +26,65 @@ pub async fn bind(address: &str) -> anyhow::Result<TcpListener> {
     let bind = async {
         let resolved =
             tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
-        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(resolved)?;
-        socket.listen(BACKLOG)
+        listen(resolved, false)
     };
     bind.await.with_context(|| {
         format!("cannot listen on {address}; free it, or choose another with --listen")
     })
 }
 
-pub async fn accept_all(listener: TcpListener, handle: Arc<Handle>, connections: Arc<Connections>) {
+pub fn listen(address: SocketAddr, shares_port: bool) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_reuseport(shares_port)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// One of the port's queues in the kernel. With TLS there is a second, for the addresses that crowd it.
+///
+/// That one is emptied only as fast as its handshakes are answered. So a flood waits in the kernel,
+/// where it takes no place and turns nobody away, and other addresses do not wait behind it.
+pub struct Listener {
+    own: Arc<TcpListener>,
+    for_crowds: Option<Arc<TcpListener>>,
+}
+
+impl Listener {
+    pub fn all(first: TcpListener, has_tls: bool) -> Vec<Self> {
+        let warn = |error: &_| tracing::warn!(%error, "floods of hellos cannot be queued apart");
+        let second = has_tls.then(|| steering::second_listener(&first).inspect_err(warn));
+        let for_crowds = second.and_then(Result::ok).map(Arc::new);
+        let all = [Arc::new(first)].into_iter().chain(for_crowds.clone());
+        all.map(|own| Self { own, for_crowds: for_crowds.clone() }).collect()
+    }
+
+    pub async fn accept(
+        &self,
+        connections: &Arc<Connections>,
+    ) -> io::Result<(TcpStream, SocketAddr, ConnectionPermit)> {
+        let is_of_crowd = self.for_crowds.as_ref().is_some_and(|it| Arc::ptr_eq(it, &self.own));
+        if is_of_crowd {
+            drop(connections.handshakes.head_of(Line::Crowds).await);
+        }
+        let (socket, from) = self.own.accept().await?;
+        if let Some(crowds) = connections.handshakes.note_arrival(from.ip())
+            && let Some(second) = &self.for_crowds
+            && let Err(error) = steering::steer(second, &crowds)
+        {
+            refusals::report(None, error);
+        }
+        let line =
+            if is_of_crowd { Line::Crowds } else { connections.handshakes.line_of(from.ip()) };
+        Ok((socket, from, connections.permit(from, line).await))
+    }
+}
+
+pub async fn accept_all(listener: Listener, handle: Arc<Handle>, connections: Arc<Connections>) {
     loop {
-        match listener.accept().await {
-            Ok((socket, from)) => {
-                let (handle, permit) = (handle.clone(), connections.permit(from).await);
+        match listener.accept(&connections).await {
+            Ok((socket, from, permit)) => {
+                let handle = handle.clone();
                 tokio::spawn(async move {
                     if let Err(why) = hand_over(socket, &handle, permit).await {
                         refusals::report(Some(from), why);

@@ -3,7 +3,8 @@
 //! Reads and writes each have a [`MemoryPool`], so that neither can starve the other. A request
 //! holds a [`Charge`] for what it has allocated or is about to. Small charges come first from an
 //! allowance of their own connection, so an ordinary request needs nothing from a pool, and no
-//! other client can lock it out. If one key fills a pool, the other keys still share a reserve.
+//! other client can lock it out. If one key fills a pool, the other keys still share a reserve. If
+//! many fill it, those that hold least do.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -99,7 +100,10 @@ impl Budget {
         let all = used.values().sum::<usize>() + bytes;
         let others = used.iter().filter(|&(&other, _)| other != key);
         let hoard = others.map(|(_, &held)| held).max().unwrap_or(0);
-        if all > limit / 4 * ceiling as usize && all - hoard > limit / RESERVE_DIVISOR {
+        let (own, reserve) = (used.get(&key).unwrap_or(&0) + bytes, limit / RESERVE_DIVISOR);
+        // Keys that flood together each stop at half of what is left, and so leave some for another.
+        let holds_little = all + 2 * own <= limit + reserve;
+        if all > limit / 4 * ceiling as usize && all - hoard > reserve && !holds_little {
             pool.is_short.store(true, Relaxed);
             return false;
         }

@@ -11,6 +11,7 @@
 mod budget;
 mod connection;
 mod framing;
+mod handshakes;
 mod intake;
 mod strangers;
 mod turnstile;
@@ -32,9 +33,11 @@ pub use self::budget::{Budget, Charge, Side};
 use self::connection::Activity;
 pub use self::connection::{CallGuard, ClientTransfer, Connection, Direction, WorkGuard};
 pub use self::framing::HEAD_BYTES;
+use self::handshakes::Handshakes;
+pub use self::handshakes::Line;
 pub use self::intake::Intake;
 pub use self::strangers::Stage;
-use self::strangers::{Handshakes, Pace, Stranger, Strangers};
+use self::strangers::{Pace, Stranger, Strangers};
 pub use self::turnstile::Turnstiles;
 pub use self::watched::{MAX_CALLS, WINDOW_BYTES, Watched};
 use crate::clock::now;
@@ -73,7 +76,7 @@ pub struct Connections {
     /// Zero on a server that has no TLS, where nobody is a stranger.
     stranger_places: usize,
     pace: Pace,
-    handshakes: Handshakes,
+    pub handshakes: Handshakes,
     descriptors: Arc<Semaphore>,
     budget: Arc<Budget>,
     table: Mutex<ConnectionTable>,
@@ -94,6 +97,7 @@ struct ConnectionTable {
 pub struct ConnectionPermit {
     pub connection: Arc<Connection>,
     pub connections: Arc<Connections>,
+    line: Line,
     _descriptor: OwnedSemaphorePermit,
 }
 
@@ -122,7 +126,7 @@ impl Connections {
     }
 
     /// Admits a connection that has just been accepted, and closes another if there are too many.
-    pub async fn permit(self: &Arc<Self>, client: SocketAddr) -> ConnectionPermit {
+    pub async fn permit(self: &Arc<Self>, client: SocketAddr, line: Line) -> ConnectionPermit {
         let descriptor =
             self.descriptors.clone().acquire_owned().await.expect("it is never closed");
         let mut table = self.table.lock();
@@ -136,17 +140,22 @@ impl Connections {
                 table.strangers.evict();
             }
             connection.is_stranger.store(true, Relaxed);
-            let stranger =
-                Stranger { connection: connection.clone(), stage: Stage::Connected, since: now() };
+            let stranger = Stranger {
+                connection: connection.clone(),
+                line,
+                stage: Stage::Connected,
+                since: now(),
+            };
             table.strangers.0.insert(connection.number, stranger);
         }
-        ConnectionPermit { connection, connections: self.clone(), _descriptor: descriptor }
+        let connections = self.clone();
+        ConnectionPermit { connection, connections, line, _descriptor: descriptor }
     }
 
     /// Records how far a stranger has got.
     pub fn note_stage(&self, connection: &Connection, stage: Stage) {
         if stage == Stage::Peer {
-            self.handshakes.note_familiar(connection.client.ip());
+            self.handshakes.note_familiar(connection.client.ip(), None);
         }
         if let Some(stranger) = self.table.lock().strangers.0.get_mut(&connection.number) {
             stranger.stage = stage;
@@ -178,7 +187,7 @@ impl Connections {
         if connection.is_stranger() {
             _ = key.map(|key| connection.key.set(key));
             connection.is_stranger.store(false, Relaxed);
-            self.handshakes.note_familiar(connection.client.ip());
+            self.handshakes.note_familiar(connection.client.ip(), key);
             let mut table = self.table.lock();
             if let Some(stranger) = table.strangers.0.remove(&connection.number) {
                 table.seat(stranger.connection, self.permits);
@@ -204,6 +213,7 @@ impl Connections {
     }
 
     fn sweep(&self, now: Moment) {
+        self.handshakes.sweep();
         let shortages = self.budget.take_shortages();
         let mut table = self.table.lock();
         table.strangers.end_loans(self.stranger_places, now);
@@ -299,7 +309,7 @@ impl ConnectionPermit {
     /// Waits until the first message of this connection's handshake may be answered.
     pub async fn await_handshake(&self) {
         self.note_stage(Stage::Queued);
-        self.connections.handshakes.take_turn(self.connection.client.ip()).await;
+        self.connections.handshakes.take_turn(self.line).await;
         self.note_stage(Stage::Handshaking);
     }
 }

@@ -4,18 +4,17 @@
 //! Every client is a stranger until its first request has arrived, so the stranger that gives way
 //! is the one that looks most like part of a flood. See journal/bug-S1-callers-with-no-key.md.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, RandomState};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use trellis_types::Moment;
 
-use super::Connection;
+use super::handshakes::commonest;
+use super::{Connection, Line};
 
 /// How long a stranger may keep a place beyond the strangers' own, which was lent to it because no
 /// client was using it.
@@ -29,10 +28,6 @@ const SAVED_TURNS: Duration = Duration::from_millis(50);
 /// The longest wait for a turn. Without it, those who take a turn and leave would add up a queue
 /// without end.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
-/// How many connections may be accepted for each handshake with an unfamiliar address.
-const ACCEPTS_PER_HANDSHAKE: usize = 16;
-const MAX_FAMILIAR: usize = 4096;
-const REMEMBERED_HELLOS: u64 = 1 << 14;
 
 /// How far a stranger has got. A flood that stalls at one stage displaces nobody at the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +47,7 @@ pub enum Stage {
 
 pub struct Stranger {
     pub connection: Arc<Connection>,
+    pub line: Line,
     pub stage: Stage,
     pub since: Moment,
 }
@@ -71,16 +67,19 @@ impl Strangers {
         }
     }
 
-    /// Closes a connection at `stage` if there are more than `most`: the oldest of those from the
-    /// narrowest range of addresses that has a crowd. One host can have many addresses, and a client
-    /// may open a few connections at once, so the address that has the most is not always to blame.
+    /// Closes a connection at `stage` if there are more than `most`: in the longest line, the oldest
+    /// of those from the narrowest range of addresses that has a crowd. One host can have many
+    /// addresses, and a client may open a few connections at once, so the address that has the most
+    /// is not always to blame.
     pub fn limit(&mut self, stage: Stage, most: usize) {
-        let at_stage = self.0.iter().filter(|(_, stranger)| stranger.stage == stage);
-        let mut suspects: Vec<_> =
-            at_stage.map(|(&number, each)| (number, octets(each.connection.client.ip()))).collect();
-        if suspects.len() <= most {
+        let at_stage = || self.0.iter().filter(|(_, stranger)| stranger.stage == stage);
+        if at_stage().count() <= most {
             return;
         }
+        let longest = commonest(at_stage().map(|(_, stranger)| stranger.line));
+        let in_line = at_stage().filter(|(_, stranger)| Some(stranger.line) == longest);
+        let mut suspects: Vec<_> =
+            in_line.map(|(&number, each)| (number, octets(each.connection.client.ip()))).collect();
         let crowd = suspects.len() / CROWD_DIVISOR;
         for place in 0..16 {
             let mut counts = [0; 256];
@@ -112,46 +111,6 @@ fn octets(address: IpAddr) -> [u8; 16] {
     match address {
         IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
         IpAddr::V6(address) => address.octets(),
-    }
-}
-
-/// Keeps handshakes, which cost far more to answer than to ask for, from holding up the accepting of
-/// connections. A flood would then fill the kernel's queue, where a client cannot be told from it.
-#[derive(Default)]
-pub struct Handshakes {
-    /// Addresses from which a key or a server's certificate has been shown.
-    familiar: Mutex<BTreeSet<IpAddr>>,
-    /// The hashes of recent hellos' random bytes, each in the place that it names.
-    hellos: Mutex<FxHashMap<u64, u64>>,
-    hasher: RandomState,
-    pub(super) queue: tokio::sync::Mutex<()>,
-}
-
-impl Handshakes {
-    pub fn note_familiar(&self, address: IpAddr) {
-        let mut familiar = self.familiar.lock();
-        if familiar.len() >= MAX_FAMILIAR {
-            familiar.clear();
-        }
-        familiar.insert(address);
-    }
-
-    /// Remembers a hello's random bytes, and returns whether they were known. No client sends the
-    /// same twice, so a flood of copies can be told from the clients at its own address.
-    pub fn is_replay(&self, random: &[u8]) -> bool {
-        let hash = self.hasher.hash_one(random);
-        self.hellos.lock().insert(hash % REMEMBERED_HELLOS, hash) == Some(hash)
-    }
-
-    /// Waits until a handshake with `address` may be answered.
-    pub async fn take_turn(&self, address: IpAddr) {
-        if self.familiar.lock().contains(&address) {
-            return;
-        }
-        let _first = self.queue.lock().await;
-        for _ in 0..ACCEPTS_PER_HANDSHAKE {
-            tokio::task::yield_now().await;
-        }
     }
 }
 

@@ -1,14 +1,17 @@
 //! Which connections are closed, and when, and what they may hold. No time passes in these tests:
 //! the sweep is told what time it is.
 
-use futures::FutureExt;
 use futures::executor::block_on;
+use futures::future::{join_all, select_all};
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::unconstrained;
+use tokio::time::timeout;
 use trellis_security::{Authority, Identity};
 
 use super::budget::ALLOWANCE_BYTES;
 use super::*;
+use crate::listener::{self, Listener};
 use crate::memory::Memory;
 use crate::transport::Transport;
 
@@ -20,7 +23,7 @@ fn connections(permits: usize) -> Arc<Connections> {
 }
 
 fn connect(connections: &Arc<Connections>, host: u8) -> ConnectionPermit {
-    block_on(connections.permit(([10, 0, 0, host], 1).into()))
+    block_on(connections.permit(([10, 0, 0, host], 1).into(), Line::Unfamiliar))
 }
 
 /// A connection that has had a request answered.
@@ -138,7 +141,9 @@ fn secured(permits: usize) -> Arc<Connections> {
 }
 
 fn stranger(connections: &Arc<Connections>, address: u32, stage: Stage) -> ConnectionPermit {
-    let permit = block_on(connections.permit((address.to_be_bytes(), 1).into()));
+    let from = SocketAddr::from((address.to_be_bytes(), 1));
+    let line = connections.handshakes.line_of(from.ip());
+    let permit = block_on(unconstrained(connections.permit(from, line)));
     match stage {
         Stage::Keyless => _ = connections.note_keyless(&permit.connection),
         _ => connections.note_stage(&permit.connection, stage),
@@ -240,16 +245,17 @@ fn frames_that_have_waited_at_once_stay_charged_and_those_that_were_taken_in_tur
     }
 }
 
-#[test]
-fn handshakes_queue_unless_their_address_has_shown_a_key_or_a_certificate() {
+#[tokio::test]
+async fn handshakes_wait_for_a_flood_unless_their_address_has_shown_a_key_or_a_certificate() {
     let connections = secured(400);
-    connections.recognize(&stranger(&connections, 1, Stage::Secured).connection, None);
+    connections.recognize(&stranger(&connections, 1, Stage::Secured).connection, Some(0));
     stranger(&connections, 2, Stage::Peer);
-    let _flood = connections.handshakes.queue.try_lock().unwrap();
-    let is_answered = |address| {
-        stranger(&connections, address, Stage::Connected).await_handshake().now_or_never().is_some()
+    let _flood = connections.handshakes.head_of(Line::Unfamiliar).await;
+    let is_answered = async |(address, within_s)| {
+        let permit = stranger(&connections, address, Stage::Connected);
+        timeout(Duration::from_secs(within_s), permit.await_handshake()).await.is_ok()
     };
-    assert_eq!([1, 2, 3].map(is_answered), [true, true, false]);
+    assert_eq!(join_all([(1, 600), (2, 600), (3, 1)].map(is_answered)).await, [true, true, false]);
 }
 
 #[tokio::test]
@@ -264,22 +270,80 @@ async fn a_hello_in_many_records_is_not_parsed_before_its_turn() {
     caller.write_all(&records).await.unwrap();
 
     let (connections, (socket, from)) = (secured(400), listener.accept().await.unwrap());
-    let _flood = connections.handshakes.queue.try_lock().unwrap();
-    let error = transport.accept(socket, &connections.permit(from).await).await.err().unwrap();
+    let _flood = connections.handshakes.head_of(Line::Unfamiliar).await;
+    let permit = connections.permit(from, Line::Unfamiliar).await;
+    let error = transport.accept(socket, &permit).await.err().unwrap();
     assert_eq!(error.kind(), std::io::ErrorKind::TimedOut, "{error}");
 }
 
-#[test]
-#[should_panic(expected = "known issue S1")]
-fn known_issue_s1_a_flood_of_hellos_queues_even_if_its_address_has_shown_a_key() {
+#[tokio::test]
+async fn hellos_from_all_the_addresses_of_one_key_neither_displace_nor_hold_up_another_keys() {
     let connections = secured(400);
-    connections.recognize(&stranger(&connections, 1, Stage::Secured).connection, None);
-    let _queue = connections.handshakes.queue.try_lock().unwrap();
-    let is_answered_at_once = |_: &u32| {
-        stranger(&connections, 1, Stage::Connected).await_handshake().now_or_never().is_some()
+    let show = |address: u32, key| {
+        connections.handshakes.note_familiar(address.to_be_bytes().into(), Some(key));
     };
-    let answered = (0..4096).take_while(is_answered_at_once).count();
-    assert!(answered < 4096, "known issue S1: the kernel's queue waits for every one");
+    let everywhere = |number: u32| number.wrapping_mul(0x9e37_79b1);
+    show(7, 0);
+    (0..5000).for_each(|number| show(everywhere(number), 1));
+    let client = stranger(&connections, 7, Stage::Queued);
+    let flood = strangers(&connections, |number| everywhere(4500 + number % 500), Stage::Queued);
+    assert!(!client.connection.is_closing() && client.line != Line::Unfamiliar);
+    let answered = Mutex::new(0);
+    let answer = async |permit: &ConnectionPermit| {
+        permit.await_handshake().await;
+        *answered.lock() += 1;
+        *answered.lock()
+    };
+    let places = join_all(flood[..25].iter().chain([&client]).map(answer)).await;
+    assert_eq!(places.last(), Some(&2));
+}
+
+#[test]
+fn only_a_familiar_address_becomes_a_crowd_and_not_for_ever() {
+    let (connections, address) = (secured(400), IpAddr::from([0, 0, 0, 1]));
+    let flood =
+        || Vec::from_iter((0..99).flat_map(|_| connections.handshakes.note_arrival(address)));
+    assert!(flood().is_empty());
+    connections.handshakes.note_familiar(address, None);
+    assert_eq!(flood(), [[address]]);
+    (0..40).for_each(|_| connections.sweep(now()));
+    assert_eq!(connections.handshakes.note_arrival(address), Some(Vec::new()));
+}
+
+/// Whether a client at `host` is accepted while a flood's hellos wait. The flood is from host 1, which
+/// has shown a key. It is accepted no further meanwhile, so that nobody is turned away.
+async fn is_accepted_beside_a_flood(host: u8) -> bool {
+    let (connections, first) = (secured(400), listener::bind("127.0.0.1:0").await.unwrap());
+    let (address, listeners) = (first.local_addr().unwrap(), Listener::all(first, true));
+    let dial = async |host| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        socket.connect(address).await.unwrap()
+    };
+    let accept = async || {
+        let accepts = listeners.iter().map(|listener| Box::pin(listener.accept(&connections)));
+        select_all(accepts).await.0.unwrap().1
+    };
+    connections.handshakes.note_familiar([127, 0, 0, 1].into(), Some(0));
+    for _ in 0..100 {
+        let _socket = dial(1).await;
+        accept().await;
+    }
+    let _hellos = connections.handshakes.head_of(Line::Crowds).await;
+    let (_flood, client) = (join_all([1; 100].map(dial)).await, dial(host).await);
+    let next = timeout(Duration::from_secs(2), accept()).await;
+    next.is_ok_and(|from| from == client.local_addr().unwrap())
+}
+
+#[tokio::test]
+async fn a_flood_from_an_address_that_has_shown_a_key_holds_up_no_other_address() {
+    assert!(is_accepted_beside_a_flood(2).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue S1")]
+async fn known_issue_s1_a_flood_holds_up_no_client_at_its_own_address() {
+    assert!(is_accepted_beside_a_flood(1).await, "known issue S1: the client waits behind it");
 }
 
 #[test]
@@ -359,4 +423,33 @@ fn a_key_that_fills_a_pool_leaves_other_keys_a_reserve_which_has_an_end() {
     }
     let others: Vec<_> = (2..100).flat_map(fill).collect();
     assert!(others.len() <= hoard.len() / 8, "{} MiB more were granted", others.len());
+}
+
+/// Whether a key can have 1 MiB of a pool, once 48 others have taken turns to `take` all they can.
+fn has_room_beside_dozens(take: impl Fn(&mut Charge, usize) -> bool) -> bool {
+    let connections = secured(400);
+    let with_key = |key| {
+        let permit = stranger(&connections, 1, Stage::Secured);
+        connections.recognize(&permit.connection, Some(key));
+        permit
+    };
+    let callers = Vec::from_iter((1..=48).map(with_key));
+    let mut flood = Vec::new();
+    for permit in callers.iter().cycle().take(48 * 1000) {
+        let mut held = Charge::new(permit.connection.clone(), Side::Reads);
+        flood.extend(take(&mut held, 16 << 10).then_some(held));
+    }
+    charge(&with_key(0), Side::Reads, MIB).is_some()
+}
+
+#[test]
+fn dozens_of_keys_whose_requests_fill_a_pool_leave_room_for_another() {
+    assert!(has_room_beside_dozens(|charge, bytes| charge.resize(bytes).is_ok()));
+}
+
+#[test]
+#[should_panic(expected = "known issue S8")]
+fn known_issue_s8_dozens_of_keys_whose_unread_replies_fill_a_pool_leave_room_for_another() {
+    let has_room = has_room_beside_dozens(|charge, bytes| charge.resize_or_close(bytes).is_ok());
+    assert!(has_room, "known issue S8: they have overdrawn the pool");
 }

@@ -126,3 +126,23 @@ both builds flooded at the same time. With no flood they took 0.09 s.
 - **On nearly full servers** of 210 MiB, in 12 floods that included the largest gets, none died and the peak was 249 MiB. **Two calls were not served:** a get timed out
   behind abandoned ones, and a search for 300 results was partial. Up to about half of the searches at the default deadline were partial or errors. No run without a flood was made there.
 - **With 48 read-only keys at once** no server died, and the peak was 149 MiB. But the client then has a 49th of a thread, and some of its searches were partial or refused for memory.
+
+## A fifth time
+
+Somebody who wrote none of the fixes so far attacked cc1b5db4, on the same cluster and with the same limit. The client also got three ids and listed ids, ten times a second.
+The load average was 60 to 145 on 22 cores, and the builds were not flooded at the same time, so times are rough.
+
+**With a read-only key, cc1b5db4 did not serve the client throughout.** The code also showed holes in the fixes of [S10](bug-S10-uncharged-lookups.md) and
+[S11](bug-S11-one-key-takes-every-permit.md), which tests then confirmed. These are the client's slowest gets and listings, in floods of 5 s:
+
+| Flood | Before | After |
+|---|---|---|
+| Thousands of small gets | 1.5 s | 0.2 s |
+| Gets of one id, at all servers | **failed** after 5 s | 0.2 s |
+| Abandoned gets | 1.9 s | 0.2 s |
+| Gets of 300 ids | 1.0 s | 0.3 s |
+| Listings, at all servers | **failed** after 5 s | 0.2 s |
+| Requests for the threads' times, which delay large replies | 1.8 s | 0.1 s |
+
+Floods of batches of 10,000 searches, of two million tiny fields and of names sent twice failed no call with either build. [S1's page](bug-S1-callers-with-no-key.md) has the floods of hellos.
+With 48 read-only keys at once, some of the client's searches were still late or shed with both builds. Whoever found these mended them, so **nobody else has attacked those mends**.

@@ -45,16 +45,32 @@ Those two were searches with the default deadline, and one of those failed with 
 **Tests.** `hasty_searches_with_a_read_only_key_have_no_writes_of_another_key_refused` on a real server, `searches/keys.rs` in `search`, and the tests in `shares.rs`, `queue.rs` and `turnstile.rs`.
 Also `searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes`, and the same for a busy one.
 
-**What is left** is a known issue. [The last attacks](attacks-on-the-limits.md#a-fourth-time) have the figures.
+## Gets, batches and dozens of keys
 
-- The control thread serves gets in order, whatever their keys, which `known_issue_s8_thousands_of_a_keys_reads_do_not_go_ahead_of_anothers` shows. Making a key's
-  further gets wait outside it was not built: a few hundred for a partition that is down would then hold up all of that key's others.
-- A task is not interrupted, and may parse a batch of 10,000 searches in one turn.
-- The keys that hold little share one reserve of memory, which dozens of flooding keys can fill.
+A read-only key could still keep another waiting elsewhere. [The last attacks](attacks-on-the-limits.md#a-fifth-time) have the figures.
+
+- **Gets and listings** waited in one queue for each directory. Now each key's have their own, and take turns with each other and with writes
+  (`replica/src/gateway/sending.rs`). The top bits of a request's id name its key, and never leave the server. The windows have a reserve for keys that hold little.
+  The queues are still by directory, so gets for one that is down hold up no others.
+- **Gets of one id** each had a lookup of their own on the leader's disk, one after another. One lookup now serves all that were at the front when it began.
+- **Large messages** queued for four other threads in one line. Only four of a key's now queue at a time.
+- **A batch of searches** was started in one go. A stream now yields after about 250 searches, also once their collection has been looked up. Decoding is still done
+  at once, but two million fields could hide in one search, or in a group. Now a batch's searches have at most 100,000, and groups are refused.
+- **Dozens of keys** filled each reserve. What a key may hold of one now shrinks with what is left of it, so keys that flood together stop short of its end.
+
+Statuses needed nothing, since all that wait are answered by one poll.
+
+**Tests.** `write_path/keys.rs` in `replica`, `the_thread_does_other_work_before_it_has_started_all_of_a_large_batch`, the two that begin with `dozens_of_keys`, and
+those in `permits.rs` and `limits.rs`.
+
+**What is left** is a known issue. Replies may overdraw a budget, since their memory is taken already. Dozens of keys that leave theirs unread take the reserve that way,
+until their connections are closed, as `known_issue_s8_dozens_of_keys_whose_unread_replies_fill_a_pool_leave_room_for_another` shows. So can keys that take it one after
+another. Giving each key half of an equal share, whatever the others hold, was tried. It let them all together pass the budget by a further half, and was taken out.
 
 Clients that share a key share its fate, and so do two keys with the same tag, which is one pair in 65,536.
 
 ## Cost
 An application that searches with one key and writes with another no longer has its writes shed when its searches overload a server. With several keys, a thread can
 hold a quarter more searches and queued batons, and the progress of a few more long walks. Each poll of a client's task then also takes a lock and reads the clock, whose time was not
-measured. A server of many threads, of which only a few are overloaded, may not shed writes.
+measured. A server of many threads, of which only a few are overloaded, may not shed writes. With several keys, a gateway can hold and send a quarter more
+gets, and a directory can be asked for one page of ids for each key at once. The change to streams was not timed.

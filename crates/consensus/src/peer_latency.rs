@@ -60,6 +60,8 @@ pub(crate) fn undue(disk_wait: Duration) -> Duration {
 pub(crate) struct PeerLatency {
     /// When each of the latest trips ended, and how long it took. The newest is first.
     trips: VecDeque<(Moment, Duration)>,
+    /// The latest trip and the one before, without the wait for the disk.
+    on_network: [Duration; 2],
     /// The longest recent trip. It decays by an eighth with each new trip.
     peak: Option<Duration>,
     /// When the latest spike began.
@@ -82,6 +84,7 @@ impl PeerLatency {
         let trip = (now - began).saturating_sub(held);
         // The wait for the disk is no part of a spike, because searches do not wait for the log.
         self.watch_for_spike(trip, now);
+        self.on_network = [trip, self.on_network[0]];
         let took = trip.saturating_add(undue(disk_wait)).min(LONGEST_TRIP);
         self.peak = Some(took.max(self.peak.unwrap_or_default() * 7 / 8));
         self.disk_wait = disk_wait;
@@ -131,6 +134,18 @@ impl PeerLatency {
         self.peak
     }
 
+    /// The shortest recent trip, or `None` if none has been timed.
+    pub fn best(&self) -> Option<Duration> {
+        self.trips.iter().map(|&(_, took)| took).min()
+    }
+
+    /// Whether messages take much longer just now than `best`, the shortest recent trip to any peer.
+    /// That takes two slow trips, or one that is slower by a spike.
+    pub fn is_delayed_beside(&self, best: Duration) -> bool {
+        let ([latest, earlier], limit) = (self.on_network, 2 * best + SLACK);
+        latest.min(earlier) > limit || latest > limit + SPIKE
+    }
+
     pub fn keeps_spiking(&self, now: Moment) -> bool {
         now < self.steady_at
     }
@@ -142,7 +157,7 @@ impl PeerLatency {
 
     /// Whether the peer has just spiked, and a trip was twice as late as a spike has to be.
     pub fn has_stalled(&self, now: Moment) -> bool {
-        let best = self.trips.iter().map(|&(_, took)| took).min().unwrap_or_default();
+        let best = self.best().unwrap_or_default();
         let is_long =
             |&(at, took): &(Moment, _)| now - at < SPIKES_WITHIN && took >= best + 2 * SPIKE;
         self.has_spiked_since(now) && self.trips.iter().any(is_long)

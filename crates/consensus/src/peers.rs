@@ -299,6 +299,14 @@ impl Peers {
         stalled.filter(|server| !self.is_unsteady && !self.known_spiking_peers.contains(server))
     }
 
+    /// The peers whose messages take much longer just now than the quickest peer's do.
+    pub fn delayed_links(&self) -> impl Iterator<Item = ServerId> {
+        let best = self.peers.values().filter_map(|peer| peer.latency.best()).min();
+        let is_delayed =
+            move |peer: &Peer| peer.latency.is_delayed_beside(best.unwrap_or_default());
+        self.peers.iter().filter(move |(_, peer)| is_delayed(peer)).map(|(&server, _)| server)
+    }
+
     /// How long each live peer's log had been waiting for its disk, at its latest heartbeat.
     pub fn disk_waits(&self) -> impl Iterator<Item = (ServerId, Duration)> {
         self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.live_heartbeat()?.disk_wait)))

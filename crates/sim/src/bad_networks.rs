@@ -117,6 +117,7 @@ fn record(
     world.network.packet_loss.clear();
     world.network.link_loss.clear();
     world.network.cuts.clear();
+    world.network.slow = None;
     wait_until_whole(&mut world).unwrap();
     let operations = world.history.operations.into_iter();
     (began, operations.filter(|o| !excused.contains(&o.server)).collect())
@@ -277,6 +278,28 @@ fn writes_usually_resume_well_within_the_grace_period_when_packets_begin_to_be_l
     spans.sort();
     let late = spans.iter().filter(|&&span| span > GRACE).count();
     assert!(spans[spans.len() / 2] < GRACE * 9 / 10 && 5 * late <= spans.len(), "{spans:?}");
+}
+
+/// Cuts the victim off from one server for a moment, and then slows the relay between them.
+fn slow_the_relay(world: &mut World, victim: usize) -> Vec<usize> {
+    let other = (victim + 1) % world.scenario.servers;
+    world.network.cuts.extend([(victim, other), (other, victim)]);
+    world.run_for(Duration::from_millis(1500));
+    world.network.cuts.clear();
+    world.run_for(2 * GRACE);
+    let relays = &world.machines[victim].process.as_ref().unwrap().view.relays;
+    let is_relay = |&server: &usize| {
+        relays.values().any(|&relay| relay == world.api_view(server).unwrap().server)
+    };
+    let relay = (0..world.scenario.servers).find(is_relay).unwrap_or(other);
+    world.network.slow = Some((relay, Duration::from_millis(100 + 50 * victim as u64)));
+    vec![relay]
+}
+
+#[test]
+fn writes_resume_within_the_grace_period_when_the_relay_round_a_healed_link_turns_slow() {
+    let spans = disturbances(Trial { seeds: SEEDS / 2, ..Trial::of(slow_the_relay) });
+    assert!(spans.iter().filter(|&&span| span > GRACE).count() <= 1, "{spans:?}");
 }
 
 #[test]

@@ -570,6 +570,11 @@ impl Groups {
         self.peers.stalled_links(now)
     }
 
+    /// The peers whose messages take much longer just now than the quickest peer's do.
+    pub fn delayed_links(&self) -> impl Iterator<Item = ServerId> {
+        self.peers.delayed_links()
+    }
+
     /// The servers, perhaps including this one, whose logs have waited at least `span` for their disks.
     pub fn hung_disks(&self, span: Duration, now: Moment) -> impl Iterator<Item = ServerId> {
         let own = (self.config.server, self.effects.log.disk_wait(now));

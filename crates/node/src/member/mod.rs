@@ -291,6 +291,7 @@ impl Member {
         let routes = &mut cx.messenger.relay_routes;
         cx.groups.lossy_links(cx.now).for_each(|to| routes.avoid(to, cx.now));
         cx.groups.stalled_links(cx.now).for_each(|to| routes.avoid_stalled(to, cx.now));
+        routes.delayed = cx.groups.delayed_links().collect();
         cx.is_stale |= cx.messenger.revise_relay_routes(cx.now);
         let hung_disks = publish::hung_disks(cx);
         cx.is_stale |=

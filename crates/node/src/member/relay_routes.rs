@@ -8,7 +8,7 @@
 //! A link that loses packets is listed as if it were broken, for as long as the probes that are sent
 //! over it keep arriving later than the relayed messages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trellis_consensus::longest_heartbeat_period;
@@ -41,6 +41,11 @@ pub struct RelayRoutes {
     /// The servers from which nothing has lately come directly, or whose links are lossy.
     unheard: Vec<ServerId>,
     relays: BTreeMap<ServerId, ServerId>,
+    /// The servers whose messages are slow just now. Both ends of a link that one of them relayed
+    /// would seem slower still, so it relays only for a broken link, and only if no other can.
+    pub delayed: BTreeSet<ServerId>,
+    /// When any peer was last heard.
+    heard_at: Moment,
 }
 
 #[derive(Default)]
@@ -53,6 +58,8 @@ struct PeerRoute {
     heard_directly_at: Moment,
     /// For how long relayed messages have kept arriving since the last direct one.
     only_relayed_for: Duration,
+    /// Until then a silence of the link is not held against it, since one of its ends was away.
+    excused_until: Moment,
     /// Until when this end finds the link lossy.
     lossy_until: Moment,
     /// The servers that the peer last reported that it does not hear.
@@ -80,6 +87,10 @@ impl RelayRoutes {
 
     pub fn hear(&mut self, from: ServerId, unheard: &[ServerId], is_direct: bool, now: Moment) {
         let until = now + silence(self.peers.len());
+        // If nobody has been heard for a heartbeat period, this server was paused or cut off.
+        if now - std::mem::replace(&mut self.heard_at, now) > silence(self.peers.len()) / 2 {
+            self.peers.values_mut().for_each(|peer| peer.excused_until = until);
+        }
         let Some(peer) = self.peers.get_mut(&from) else { return };
         peer.known_until = until;
         unheard.clone_into(&mut peer.unheard);
@@ -90,7 +101,8 @@ impl RelayRoutes {
         } else if peer.only_relayed_for <= PROBE_IS_LATE {
             peer.only_relayed_for += gap.min(TICK);
             // A link that has fallen silent while the peer runs is not trusted at its first message.
-            if peer.only_relayed_for > PROBE_IS_LATE || now >= peer.direct_until {
+            let fell_silent = now >= peer.direct_until.max(peer.excused_until);
+            if peer.only_relayed_for > PROBE_IS_LATE || fell_silent {
                 peer.only_relayed_for = Duration::MAX;
                 let longer = peer.lossy_until.max(now) + AVOID_LOSSY_FOR;
                 peer.lossy_until = longer.min(now + LONGEST_DETOUR);
@@ -144,15 +156,17 @@ impl RelayRoutes {
                 .min_by_key(|&relay| cannot_hear(relay, self.me))
         };
         let relay_for = |to| {
-            let mut fit = self.peers.keys().copied().filter(|&relay| is_fit(relay, to));
+            let fit = self.peers.keys().copied().filter(|&relay| is_fit(relay, to));
             let PeerRoute { lossy_until, direct_until, .. } = self.peers[&to];
+            let is_delayed = |relay: &_| self.delayed.contains(relay);
             let relay = if now < lossy_until.min(direct_until) {
                 let is_heard =
                     |relay: &_| now < self.peers[relay].heard_directly_at + RELAY_HEARD_WITHIN;
                 // The present relay is kept, or one that is heard rarely would come and go.
-                fit.filter(is_heard).min_by_key(|&relay| self.relay_for(to) != Some(relay))
+                let prompt = fit.filter(|relay| is_heard(relay) && !is_delayed(relay));
+                prompt.min_by_key(|&relay| self.relay_for(to) != Some(relay))
             } else {
-                fit.next().or_else(|| last_resort(to))
+                fit.min_by_key(is_delayed).or_else(|| last_resort(to))
             };
             relay.map(|relay| (to, relay))
         };
@@ -161,7 +175,10 @@ impl RelayRoutes {
         // A lossy link with no way round is listed no longer, since a broken one may need it.
         let has_no_relay = |&to: &_| !self.peers.keys().any(|&relay| is_fit(relay, to));
         for to in Vec::from_iter(self.unheard.iter().copied().filter(has_no_relay)) {
-            self.peers.entry(to).and_modify(|peer| peer.lossy_until = Moment::ZERO);
+            // If it is silent, the peer is probably away, and may send its first message by a relay.
+            self.peers.entry(to).and_modify(|peer| {
+                (peer.lossy_until, peer.excused_until) = (Moment::ZERO, direct_until)
+            });
         }
         std::mem::replace(&mut self.relays, relays) != self.relays
     }
@@ -246,6 +263,48 @@ mod tests {
             }
             routes.revise([ME, LOSSY, RELAY].into_iter(), now);
             assert_eq!(routes.relay_for(LOSSY).is_some(), (15..78).contains(&tick), "{tick}");
+        }
+    }
+
+    #[test]
+    fn no_link_is_gone_round_because_one_of_its_ends_was_paused() {
+        for is_own_pause in [true, false] {
+            let mut routes = RelayRoutes::new(ME);
+            for tick in (0..40).filter(|tick| !is_own_pause || !(10..30).contains(tick)) {
+                let (now, is_away) = (Moment::ZERO + tick * TICK, (10..30).contains(&tick));
+                routes.hear(
+                    RELAY,
+                    if (20..30).contains(&tick) { &[LOSSY] } else { &[] },
+                    true,
+                    now,
+                );
+                if !is_away {
+                    // What was relayed during the pause is read first.
+                    routes.hear(LOSSY, &[], tick != 30, now);
+                    routes.hear(LOSSY, &[], true, now);
+                }
+                routes.revise([ME, LOSSY, RELAY].into_iter(), now);
+            }
+            assert_eq!(routes.relay_for(LOSSY), None, "{is_own_pause}");
+        }
+    }
+
+    #[test]
+    fn a_slow_server_relays_only_for_a_broken_link_that_no_other_can_go_round() {
+        let [quick, broken] = [3, 4].map(ServerId);
+        for (unheard, expected) in
+            [(&[][..], [Some(quick); 2]), (&[LOSSY, broken][..], [None, Some(RELAY)])]
+        {
+            let mut routes = RelayRoutes::new(ME);
+            routes.delayed.insert(RELAY);
+            for tick in 0..20 {
+                let now = Moment::ZERO + tick * TICK;
+                routes.avoid(LOSSY, now);
+                [LOSSY, RELAY].into_iter().for_each(|from| routes.hear(from, &[], true, now));
+                routes.hear(quick, unheard, true, now);
+                routes.revise([ME, LOSSY, RELAY, quick, broken].into_iter(), now);
+            }
+            assert_eq!([LOSSY, broken].map(|to| routes.relay_for(to)), expected);
         }
     }
 

@@ -60,6 +60,8 @@ pub struct SimNetwork {
     pub noise: f64,
     /// Search threads' messages take up to this much longer.
     pub baton_delay: Duration,
+    /// A server whose messages, to it and from it, take this much longer.
+    pub slow: Option<(usize, Duration)>,
     /// For a server, the share of TCP packets that are lost on their way to it or from it.
     pub packet_loss: BTreeMap<usize, f64>,
     /// The same for the packets from the first machine of a pair to the second.
@@ -70,7 +72,7 @@ pub struct SimNetwork {
 impl SimNetwork {
     pub fn new(delay: Duration) -> Self {
         let (cuts, noise, baton_delay, packet_loss, link_loss, streams) = Default::default();
-        Self { delay, cuts, noise, baton_delay, packet_loss, link_loss, streams }
+        Self { delay, cuts, noise, baton_delay, slow: None, packet_loss, link_loss, streams }
     }
 
     /// The delay of each copy of a message that arrives. There may be none, one or two.
@@ -78,10 +80,12 @@ impl SimNetwork {
         if self.cuts.contains(&(from, to)) {
             return [None; 2];
         }
+        let slow = self.slow.filter(|&(server, _)| server == from || server == to);
+        let least = self.delay / 4 + slow.map_or(Duration::ZERO, |(_, delay)| delay);
         [!rng.chance(self.noise), rng.chance(self.noise)].map(|arrives| {
             arrives.then(|| match rng.chance(self.noise) {
                 true => rng.up_to(STRAGGLING),
-                false => self.delay / 4 + rng.delay(self.delay),
+                false => least + rng.delay(self.delay),
             })
         })
     }

@@ -26,8 +26,9 @@ const QUICK_WITHIN: Duration = ticks(LAG_TICKS);
 /// A member's first slow trip must also be this old. After a single stall, a quick trip would have
 /// followed by then.
 const CONFIRMED_AFTER: Duration = ticks(3).checked_div(2).unwrap();
-/// Replaces `QUICK_WITHIN` while several servers keep spiking.
-const QUICK_WITHIN_IF_UNSTEADY: Duration = Duration::from_millis(2500);
+/// Replaces `QUICK_WITHIN` while several servers keep spiking. It leaves time to recall a slow
+/// member's grants within the grace period.
+const QUICK_WITHIN_IF_UNSTEADY: Duration = ticks(3 * LAG_TICKS);
 /// A spike begins when a trip takes this much longer than the best of the recent ones, or up to a
 /// tick longer on a slow network. A lost heartbeat is sent again when the next one reveals the gap,
 /// a tick later, or else after 200 ms.

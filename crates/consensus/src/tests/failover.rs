@@ -154,17 +154,51 @@ fn a_server_that_has_paused_itself_does_not_second_a_report_against_another() {
     cluster.keep("all answer", ms(4000), |cluster| (0..4).all(|server| cluster.answers(server)));
 }
 
-/// While most servers keep stalling, none is excluded until it has been slow for 2.5 s.
 #[test]
-#[should_panic(expected = "known issue A1")]
-fn known_issue_a1_a_server_that_becomes_slow_while_all_keep_stalling_holds_up_writes_too_long() {
+fn a_server_that_becomes_slow_just_after_all_have_kept_stalling_is_done_without_in_time() {
+    for (victim, delay_ms) in (0..3).flat_map(|victim| [50, 100, 200].map(|ms| (victim, ms))) {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.run_for(ms(1000));
+        stutter(&mut cluster, &[0, 1, 2], ms(9000));
+        cluster.servers[victim].link_delay = ms(delay_ms);
+        cluster.run_for(GRACE);
+        let took = cluster.write();
+        assert!(took < ms(20), "{took:?}, with {delay_ms} ms on server {victim}");
+    }
+}
+
+/// Makes a server slow while all go on stalling, and returns the slowest write after the grace period.
+fn slowest_write_amid_stalls(victim: usize, delay: Duration) -> Duration {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.run_for(ms(1000));
     stutter(&mut cluster, &[0, 1, 2], ms(9000));
-    cluster.servers[1].link_delay = ms(100);
-    cluster.run_for(GRACE);
-    let took = cluster.write();
-    assert!(took < ms(20), "known issue A1: a write took {took:?} after the grace period");
+    cluster.servers[victim].link_delay = delay;
+    let (grace_ends, mut slowest) = (cluster.now + GRACE, Duration::ZERO);
+    for server in (0..3).cycle().take(12) {
+        let next_stall = cluster.now + ms(500);
+        cluster.freeze(server, ms(200));
+        while cluster.now < next_stall {
+            let (is_counted, took) = (cluster.now >= grace_ends, cluster.write());
+            slowest = if is_counted { slowest.max(took) } else { slowest };
+        }
+    }
+    slowest
+}
+
+#[test]
+fn a_server_that_becomes_far_slower_than_the_stalls_of_all_is_done_without_in_time() {
+    for victim in 0..3 {
+        let took = slowest_write_amid_stalls(victim, ms(300));
+        assert!(took < ms(400), "{took:?}, with server {victim}");
+    }
+}
+
+/// A server is slow only if its trips take twice as long as the others' stalls.
+#[test]
+#[should_panic(expected = "known issue A1")]
+fn known_issue_a1_a_server_that_is_little_slower_than_the_stalls_of_all_holds_up_writes() {
+    let took = (0..3).map(|victim| slowest_write_amid_stalls(victim, ms(150))).max().unwrap();
+    assert!(took < ms(400), "known issue A1: a write took {took:?} after the grace period");
 }
 
 #[test]

@@ -172,6 +172,15 @@ impl RelayRoutes {
         };
         let broken = self.peers.keys().copied().filter(|&to| !are_linked(self.me, to));
         let relays = broken.filter_map(relay_for).collect();
+        // While only slow servers could relay, a lossy link is not listed, or its other end would
+        // take it for a broken one.
+        let is_best_direct = |&to: &ServerId| {
+            let mut fit = self.peers.keys().filter(|&&relay| is_fit(relay, to)).peekable();
+            now < self.peers[&to].direct_until
+                && fit.peek().is_some()
+                && fit.all(|relay| self.delayed.contains(relay))
+        };
+        let listed = self.unheard.iter().copied().filter(|to| !is_best_direct(to)).collect();
         // A lossy link with no way round is listed no longer, since a broken one may need it.
         let has_no_relay = |&to: &_| !self.peers.keys().any(|&relay| is_fit(relay, to));
         for to in Vec::from_iter(self.unheard.iter().copied().filter(has_no_relay)) {
@@ -180,6 +189,7 @@ impl RelayRoutes {
                 (peer.lossy_until, peer.excused_until) = (Moment::ZERO, direct_until)
             });
         }
+        self.unheard = listed;
         std::mem::replace(&mut self.relays, relays) != self.relays
     }
 }
@@ -305,6 +315,7 @@ mod tests {
                 routes.revise([ME, LOSSY, RELAY, quick, broken].into_iter(), now);
             }
             assert_eq!([LOSSY, broken].map(|to| routes.relay_for(to)), expected);
+            assert_eq!(routes.unheard().contains(&LOSSY), expected[0].is_some());
         }
     }
 

@@ -118,16 +118,40 @@ of time is late if its thread then waits longer than that for a core. That is th
 - In about one simulated run in twenty, a few writes still end after the grace period when packets begin to be lost, at 2.0 to 3.1 s:
   `known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period`. In those that we traced, loss was found late by chance, or a write was on its way to or from the old
   leader when TCP stalled for over a second. It cannot be sent to the new leader, since it might then take effect twice. If the connection is closed instead, it ends unknown at its deadline.
-- While most servers keep stalling, one that becomes slow holds up writes for longer than the grace period:
-  `known_issue_a1_a_server_that_becomes_slow_while_all_keep_stalling_holds_up_writes_too_long`. Excluding it after 0.8 s instead of 2.5 s passes that test, but makes 20
-  elections in `servers_that_are_slow_in_turn_soon_stop_deposing_each_other`, which allows none. With 1.5 s the writes are still held up.
+- While most servers keep stalling, one whose trips are not twice as long as those stalls is not found slow, or only at times. With stalls of 0.2 s and trips of 0.3 s, writes take 0.5 s:
+  `known_issue_a1_a_server_that_is_little_slower_than_the_stalls_of_all_holds_up_writes`. With trips of 0.6 to 0.8 s, the recall ends only after 2.0 to 2.2 s.
 - Writes that a leader holds as it becomes very slow still wait for a trip to it and back:
-  `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`.
+  `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`. Only that leader can say whether they are void.
+- Under `dot`, each leader waits once in 10 s for a slow server to learn of a long vector, for 0.4 s: `known_issue_a1_a_slow_server_holds_up_no_long_vector_after_the_grace_period`.
+  Writes with a deadline that short then end unknown. Not waiting would widen [W15](bug-W15-stale-long-vectors.md), which gives wrong answers.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
 
 **A slow server got sound ones blamed.** In [the audit at 45f256a](../docs/audit.md#the-targets-for-time-at-45f256a), server 0 became slow 4 s after server 3 had woken from a freeze.
-Within half a second, servers 3 and 4 were also held to be too slow, and server 0 went on leading three partitions for 2.5 s more. Writes took 4.2 s to resume. The cause has not
-been found, and no test stages this case. It may come from the faster blame above, since the audit at 29c00db had 1.6 s. That is one run of each.
+Servers 3 and 4 were also held to be too slow, and writes took 4.2 s to resume. The record has no relays, but real servers that logged them showed the cause. One that wakes
+may read a relayed message before any direct one. It then took that link for lossy, and went round it for 6 s or more, usually through server 0. So when that one
+turned slow, the link's two ends seemed twice as slow to each other. A server with several such links took its host to be starved, and did without nobody for 2.5 s.
+
+| Fix (`node/src/member/relay_routes.rs`) | Test |
+|---|---|
+| A link's silence is not held against it if this server heard nobody, or no other could relay for the peer. | `no_link_is_gone_round_because_one_of_its_ends_was_paused` |
+| A server whose last two trips were slow, or whose last was very slow, relays only for a broken link that no other can go round. | `a_slow_server_relays_only_for_a_broken_link_that_no_other_can_go_round` |
+| While only such servers could relay, a lossy link is not listed. Its other end would take it for a broken one, and use them. | The same |
+
+The simulator stages both a freeze and a short cut, each 4 s before a server turns slow
+(`writes_resume_within_the_grace_period_when_the_relay_round_a_healed_link_turns_slow`). These are the seeds in which writes took over 2 s to resume:
+
+| | Before | After |
+|---|---|---|
+| A freeze | 2 of 15, at up to 6.0 s | 3 of 60, all under `dot` (see above) |
+| A cut, among five servers | 10 of 15, at up to 6.3 s | 1 of 60, under `dot` |
+| A cut, among three | 56 of 60, with only the first two fixes | none of 40 |
+
+The cost is that a lossy link is not gone round through a server whose trips take 30 ms more than twice the quickest peer's, even if it is merely far away.
+
+**A slow server while most keep stalling.** It was done without only after 2.5 s, so writes were disturbed for 2.8 to 3.7 s. Now that takes 1.2 s, and with trips of up to 0.4 s they resume after 1.5 to 1.9 s
+(`a_server_that_becomes_slow_just_after_all_have_kept_stalling_is_done_without_in_time`, `a_server_that_becomes_far_slower_than_the_stalls_of_all_is_done_without_in_time`).
+With 0.8 s, `servers_that_are_slow_in_turn_soon_stop_deposing_each_other` had 20 elections. For the cost, three servers each paused at random, in bursts, for 80 minutes in all.
+With pauses of up to 0.45 s there were 20 elections before and 21 after, and with up to 0.7 s, 5 and 17.
 
 **Attack on the refusal.** Five servers took small batches and batches of 2,000 while the syncs of two, three or all were held for 3 to 12 s. None of 9,549
 refused writes took effect, and no saved insert was lost. In the run that recorded reasons, no write was refused for want of a majority unless the stall lasted

@@ -111,9 +111,9 @@ On a host with a load average of 130, the audit saw every server found slow in t
 moved and were handed back all the time, and `/readyz` failed for two minutes, because some lease was always missing.
 
 Now a server counts **spikes**, which are trips that are suddenly late. While two of its peers keep spiking, a member must
-be slow for 2.5 s instead of 0.4, and no leadership is handed back. The figures below are from when that meant three trips of 150 ms in 10 s;
+be slow for 1.2 s instead of 0.4 (at first 2.5 s), and no leadership is handed back. The figures below are from when that meant three trips of 150 ms in 10 s;
 [packet loss](#a-server-that-loses-packets) changed the definition. The price is that a server which really becomes slow
-meanwhile holds writes up beyond the grace. And a server that was ready stays so for 3 s after a lease has lapsed.
+meanwhile holds writes up for longer ([A1](bug-A1-partial-faults.md)). And a server that was ready stays so for 3 s after a lease has lapsed.
 
 Five servers were each stopped at random, in bursts of up to five pauses of 0.1 to 0.45 s, for 55 s under `audit local -faults none -rate 100`:
 

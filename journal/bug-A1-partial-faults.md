@@ -146,6 +146,7 @@ The simulator stages both a freeze and a short cut, each 4 s before a server tur
 | A cut, among five servers | 10 of 15, at up to 6.3 s | 1 of 60, under `dot` |
 | A cut, among three | 56 of 60, with only the first two fixes | none of 40 |
 
+On five real servers and a busy host, amid seven freezes, writes resumed within 2.78 s of seven `slow` faults before, and within 1.66 s after. That is one run of each.
 The cost is that a lossy link is not gone round through a server whose trips take 30 ms more than twice the quickest peer's, even if it is merely far away.
 
 **A slow server while most keep stalling.** It was done without only after 2.5 s, so writes were disturbed for 2.8 to 3.7 s. Now that takes 1.2 s, and with trips of up to 0.4 s they resume after 1.5 to 1.9 s

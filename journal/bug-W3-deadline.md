@@ -108,7 +108,7 @@ By reading, a baton is not charged for the time that it lies in a socket while e
 time than it does. A holder that hands a costly search on now sends the coordinator its hits, which are the partial reply if nothing better comes.
 Side by side on a busy host, the 6,000 searches of `music-shingles` went from 18 errors and 86 partial replies to none and 94, and speech at k = 10 from a recall of
 0.988 to 0.998. Test: `a_costly_search_whose_later_holder_is_too_late_replies_with_the_earlier_holders_hits`. It costs one message for each such
-hand-off, which is new in format 4. A first holder that is too late still gives an error. Charging those waits was not tried.
+hand-off, which is new in format 4. A first holder that is too late still gives an error. Those waits are [now charged](#where-the-time-went).
 
 **Trying to break it.** Nothing was found. Such a reply is always partial, and its hits are those that the baton carried, so a provisional vector is not among them. A search keeps
 one set, under its own ticket, which goes when it ends. With every hand-off made to send its hits, 150 seeds of the simulator gave 550 such replies, and passed.
@@ -143,13 +143,42 @@ We compared 444 rows of 37 cases with 300 queries each, among them all of the se
 **`log-lines` at k = 1** scored 0.946 because its searches were late, and so gave up their margins. Its groups are islands, of which a walk's yield says nothing.
 Such a walk now scans before it is late, and a search for under ten results never takes the whole allowance. On real servers it scored 0.999.
 
-**What did not work.** Prefetching whole rows, scanning packed slabs in place, and keeping hopeless codes out of the pool changed no time that we could measure.
+**What did not work.** Prefetching whole rows and scanning packed slabs in place changed no time that we could measure.
 Lower thresholds for thrift did not make `music-shingles` cheaper, since the model's mean is itself too high there, and they took `word-sums-with-copies` to 0.958.
-Sending a new search elsewhere when it met other long walks gained nothing clear. The model was not fitted again.
+The model was not fitted again.
 
 Tests: `a_holder_does_not_scan_what_an_earlier_one_has`, `a_walk_that_is_far_from_its_target_scans_its_server_early`,
 `a_late_search_for_one_result_gets_no_more_of_the_allowance` and `a_costly_walk_keeps_other_work_away_from_its_thread`. The last checks what the engine tells
 its host. That the host then holds background work back has no test.
+
+## Where the time went
+With all that, 0.5% to 3.6% of the costliest cases' searches were still cut short, on five servers of one thread with four searches at once. We logged every slice and
+every turn of every thread, and followed each such search. Few needed over 25 ms of CPU. The rest of their time went on these, the largest first.
+
+- **They queued at one thread, while the threads were idle for 40% of the time.** A thread tells its backlog only to those that it sends to, and ignored its own. Now a thread that
+  has a long walk, or a search that sifts, passes a new visit on to another replica (`Engine::diversion`). That is done at most twice for a visit, only if both searches have
+  deadlines of up to 200 ms, and not in an overload. The baton notes it in a form that older builds ignore.
+- **A long scan spent a third of its time thinning its pool,** again and again, into fresh memory. It now thins it in place, and then keeps worse codes out. A slab with clumps
+  is scanned in one pass.
+- **The cache was cold.** A thread takes in its reads once a turn, so beside a long walk 128 reads took 16 slices. It now keeps four times as many in flight during a slice.
+  An import waits up to 5 s for each server to preload its records, if they fit. And a server whose records fit in half of its cache preloads each new segment unasked,
+  which serves upserts and restarts. No message has changed: a worker counts what it preloads in its report, and the import waits while that grows.
+- **Background work ran between slices.** Later upserts bring a new generation, whose reassignments took a third of the CPU. One batch of a shadow search's records took up to 5 ms.
+  Linking now gives way for 40 ms to a long walk, or to a costly search's reads. A shadow search reads in smaller batches, and one in 20 ms while a client's walk is suspended.
+  A record's fine score takes less time, and a client's long reranking measures up to 512 records in a turn.
+- **A reply or a baton waited for the end of the turn,** which might be a slice and a background walk later. They now leave first.
+- **A baton was not charged for all of its time,** so a late holder replied after the coordinator had given up. A last slice that led to no read is now charged, and so is half of
+  a long turn during which the baton lay in a socket.
+
+The stopping rule has not changed. In one process, 123 rows of 12 cases, seven of them of the set `unseen`, had the same recall as before to four places.
+
+Tests: `long_walks_spread_over_the_replicas_unless_they_have_time_or_are_overloaded`, `a_new_search_does_not_join_one_that_sifts`, `a_long_scan_fills_the_pool_only_once_and_keeps_its_best`,
+`the_first_searches_after_an_import_find_its_records_in_the_cache`, `more_reads_are_started_ahead_of_long_work`, `a_costly_search_keeps_other_work_away_while_it_reads`,
+`a_shadow_search_seldom_reads_between_the_slices_of_a_clients_walk`, `a_long_reranking_reads_several_batches_in_a_turn` and
+`a_baton_that_is_read_just_after_a_long_turn_is_charged_for_half_of_it`. The order of work within a turn, the charge for a last slice, and preloading unasked have no test of their own.
+
+**Cost.** An import takes up to 5 s longer. A server with memory to spare reads each segment once after it writes or loads it, and its cache grows without searches, to half of its
+budget. Linking may wait 40 ms where it waited 20. A visit may take two more messages. Throughput was not measured again.
 
 ## The zero query
 Only a read can show that a vector is no shorter than the rest, and taking a few hundred ties as proof would hide a shorter one in a full reply. So a replica whose
@@ -161,28 +190,6 @@ The cost is that such a replica reads its vectors when it is loaded, if they tak
 search now use lengths that differ by up to 0.016%.
 
 ## What is left
-On five real servers of one thread, with four searches at once and five such clusters on the host. These are partial replies and errors among 1,500 searches, in each of
-several runs. The first of each under *Before* began with a cold cache, and no other did. They are from before the last changes to the choice of a scan, which made
-a walk slower to begin a long one. `attention-keys` takes more steps for that.
-
-| Case, kind | Before | With the new scans | And background work giving way | And the backlog | Least recall in the last |
-|---|---|---|---|---|---|
-| `music-shingles`, speech | 151, 111 | 16, 16, 6 | 10, 4, 1 | 6, 2 | 0.999 |
-| `attention-keys` | 112, 44 | 6, 3, 1 | 1, 1, 0 | 0, 0 | 0.999 |
-| `word-sums-with-copies` | 84, 12 | 7, 14, 6 | 7, 1, 6 | 8, 3 | 0.988 |
-| `mixed-spreads`, wide | 74, 4 | 1, 6, 0 | 0, 5, 1 | 2, 5, 1, 1 | 0.999 |
-| `edited-sentences` | 23, 0 | 0, 0, 0 | 0, 0, 0 | | |
-| `log-lines`, keywords | | | | 1, 0, 0, 0 | 0.992 |
-
-The last column of counts is from another sitting, with two weights for the backlog, of which ours lies between. Its earlier runs are left out. They had up to 2% cut short
-with a warm cache, and every variant improved as the sitting went on. So the backlog's gain is not proven. With two
-searches at once, 1 of 7,500 was partial.
-
-At 45f256a, eight of the hardest cases were imported and searched four clusters at a time, on a host with nothing else to do. Each of their 78 rows had a recall of 0.976 or more.
-At k = 10, 71 of 12,520 searches were partial and 3 were errors, and 17 of the 26 kinds had more than 0.1% of those. The worst was `word-sums-with-copies`, with 2.8%.
-
-- The costliest kinds still scan a whole collection of a few hundred thousand rows, and four of them can queue at one thread. Stopping sooner needs a new fit.
-- **A cold cache is far worse.** Of the first 200 searches after an import, 16% to 44% were cut short, as they were before these changes. That ended when the caches
-  had been preloaded. All 25 servers shared one disk, so the preloading probably held up the searches' reads. We did not test that.
+- A search that needs over 25 ms of CPU, or meets another at every replica, is still cut short. So are some whose records do not fit in the cache.
 - A zero query is still partial if the lengths differ by over a millionth but too little for codes to tell, if a replica is too large to measure, or with over 1,024 cells
   (`known_issue_w3_a_query_that_is_almost_equally_far_from_all_vectors_is_answered_in_full`). A length for each record would take a new format.

@@ -33,6 +33,8 @@ pub(crate) const MOST_NEAR_CELLS: usize = 1024;
 const LINKING_TIME: Duration = Duration::from_secs(1);
 /// Stands for every server in [`Baton::fruitless`]. No server has this id, so older builds ignore it.
 const ANY_SERVER: ServerId = ServerId(u32::MAX - 1);
+/// The same for the entries that name, in place of a partition, a server that has passed a visit on.
+const BUSY_SERVER: ServerId = ServerId(u32::MAX - 2);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Baton {
@@ -104,7 +106,8 @@ pub(crate) struct Baton {
     /// Servers that have lost a baton of this search, or given one up.
     pub ruled_out: Vec<ServerId>,
     /// Servers on which a visit made no progress, each with a partition for which the baton was
-    /// sent there. The partitions that [have been scanned](Self::has_scanned) are listed here too.
+    /// sent there. The partitions that [have been scanned](Self::has_scanned) are listed here too,
+    /// and so are the servers that [were too busy](Self::was_diverted_by) for the next visit.
     pub fruitless: Vec<(ServerId, PartitionId)>,
     /// Servers to use only when no other will do.
     pub avoid: Vec<ServerId>,
@@ -441,6 +444,19 @@ impl Baton {
         if !self.avoid.contains(&server) {
             self.avoid.push(server);
         }
+    }
+
+    /// Whether `server` has [passed on](crate::route::divert) the visit that the baton is to make next.
+    pub fn was_diverted_by(&self, server: ServerId) -> bool {
+        self.fruitless.contains(&(BUSY_SERVER, PartitionId(server.0)))
+    }
+
+    pub fn mark_diverted_by(&mut self, server: ServerId) {
+        self.fruitless.push((BUSY_SERVER, PartitionId(server.0)));
+    }
+
+    pub fn forget_diversions(&mut self) {
+        self.fruitless.retain(|&(server, _)| server != BUSY_SERVER);
     }
 
     /// How the search scores points. Linking uses Euclidean distance whatever the collection's

@@ -9,16 +9,20 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use rustc_hash::FxHashMap;
+use trellis_graph::SLAB_SLOTS;
 use trellis_vector::{Ranked, likely_cut, positions_below};
 
 use crate::effort::MAX_BEAM;
 use crate::local_graph::WalkVertex;
 
-/// The most vertices in the pool, which then takes a megabyte.
-const MAX_POOL: usize = 1 << 17;
+/// The pool is thinned when it has more vertices than this. With one more slab it fits a megabyte.
+const MAX_POOL: usize = (1 << 17) - 2 * SLAB_SLOTS;
 /// About how many of the pool's best vertices are kept when it is full: as many as the widest beam
 /// could need.
 const KEPT_IN_POOL: usize = 2 * MAX_BEAM;
+/// The scores that a large pool keeps are judged from one in this many. It is a prime, since rows
+/// may repeat with a period.
+const POOL_SAMPLING: usize = 13;
 /// The pool starts with room for nearly every search.
 const USUAL_POOL: usize = 1 << 14;
 
@@ -67,6 +71,8 @@ pub(crate) struct Beam {
     /// keeps its entry, with an infinite score.
     pool_scores: Vec<f32>,
     pool_vertices: Vec<WalkVertex>,
+    /// The cut at which the pool was last thinned. A scan adds nothing that is worse.
+    thinned_at: f32,
     /// How much of the pool [`Self::admit`] has looked through.
     considered: usize,
     /// A scratch buffer for [`Self::admit`].
@@ -96,6 +102,7 @@ impl Beam {
             tombstones: BinaryHeap::new(),
             pool_scores: Vec::with_capacity(USUAL_POOL),
             pool_vertices: Vec::with_capacity(USUAL_POOL),
+            thinned_at: f32::INFINITY,
             considered: 0,
             positions: Vec::with_capacity(256),
             sightings: FxHashMap::with_capacity_and_hasher(400, Default::default()),
@@ -135,7 +142,8 @@ impl Beam {
     /// The score above which the pool would drop its vertices if it were full. It is infinite for a
     /// small pool.
     pub fn pool_cut(&self) -> f32 {
-        likely_cut(&self.pool_scores, KEPT_IN_POOL)
+        let sample = Vec::from_iter(self.pool_scores.iter().step_by(POOL_SAMPLING).copied());
+        likely_cut(&sample, KEPT_IN_POOL.div_ceil(POOL_SAMPLING)).min(self.thinned_at)
     }
 
     /// Adds newly scored vertices to the pool. Call [`Self::admit`] next.
@@ -144,6 +152,17 @@ impl Beam {
         self.pool_vertices.extend(vertices);
         self.pool_scores.extend_from_slice(scores);
         debug_assert_eq!(self.pool_vertices.len(), self.pool_scores.len());
+    }
+
+    /// As [`Self::offer`], for all slots of a slab. It leaves out those that the pool would drop.
+    pub fn offer_slab(&mut self, slab_number: usize, scores: &[f32]) {
+        let vertex = |index| WalkVertex::new(slab_number, index);
+        if self.thinned_at == f32::INFINITY {
+            return self.offer((0..scores.len()).map(vertex), scores);
+        }
+        positions_below(scores, self.thinned_at.next_up().max(self.bound()), &mut self.positions);
+        self.pool_vertices.extend(self.positions.iter().map(|&at| vertex(at as usize)));
+        self.pool_scores.extend(self.positions.iter().map(|&at| scores[at as usize]));
     }
 
     /// Lets more vertices be expanded. Call [`Self::admit`] next.
@@ -179,9 +198,14 @@ impl Beam {
 
     /// Shrinks the pool to its best vertices.
     fn thin_pool(&mut self) {
-        let cut = self.pool_cut();
-        (self.pool_vertices, self.pool_scores) =
-            self.pool().filter(|&(_, score)| score < cut).unzip();
+        self.thinned_at = self.pool_cut();
+        positions_below(&self.pool_scores, self.thinned_at, &mut self.positions);
+        for (to, &from) in self.positions.iter().enumerate() {
+            self.pool_scores[to] = self.pool_scores[from as usize];
+            self.pool_vertices[to] = self.pool_vertices[from as usize];
+        }
+        self.pool_scores.truncate(self.positions.len());
+        self.pool_vertices.truncate(self.positions.len());
     }
 
     /// Admits the vertices at `self.positions`, which count from `first` in the pool.
@@ -286,6 +310,22 @@ mod tests {
         let scores: Vec<f32> = beam.live().iter().map(|candidate| candidate.score).collect();
         assert_eq!((&scores[..], beam.bound()), (&[-2.5, -1.0, -0.5, 0.0, 3.0, 4.0][..], 4.0));
         assert_eq!(expand_all(&mut beam), [-2.5, -0.5, 0.0, 3.0]);
+    }
+
+    #[test]
+    fn a_long_scan_fills_the_pool_only_once_and_keeps_its_best() {
+        let (mut beam, mut thinnings) = (Beam::new(10, 10, std::iter::empty()), 0);
+        let score = |at: usize| (at * 387_911 % (1 << 19)) as f32;
+        for number in 0..(1 << 19) / SLAB_SLOTS {
+            let scores = Vec::from_iter((number * SLAB_SLOTS..).take(SLAB_SLOTS).map(score));
+            let before = beam.pool_scores.len();
+            beam.offer_slab(number, &scores);
+            beam.admit(|_, _| Entrant::Live);
+            thinnings += usize::from(beam.pool_scores.len() < before);
+        }
+        let best = Vec::from_iter(beam.pool().filter(|&(_, score)| score < KEPT_IN_POOL as f32));
+        assert!(best.iter().all(|&(vertex, its)| score(vertex.0 as usize) == its));
+        assert_eq!((thinnings, best.len(), beam.bound()), (1, KEPT_IN_POOL - 10, 9.0));
     }
 
     #[test]

@@ -32,6 +32,8 @@ const VISIT_SHARE: f32 = 0.7;
 const COSTLY_REPLY_RESERVE: Duration = Duration::from_millis(1);
 /// In its thread's backlog, a costly search counts as one more for each so many steps.
 const STEPS_PER_BACKLOG: f32 = 50.0;
+/// A deadline is *tight* if it is no longer than this. A search with more time can wait for others.
+const TIGHT_DEADLINE: Duration = Duration::from_millis(200);
 /// How many steps a read counts for.
 const STEPS_PER_READ: f32 = 4.0;
 
@@ -148,6 +150,10 @@ impl Baton {
         }
         let usual = self.reserve().mul_f32(VISIT_SHARE);
         if self.result_set.partial { usual.max(self.time_to_reply_after(turn)) } else { usual }
+    }
+
+    pub fn has_tight_deadline(&self) -> bool {
+        self.is_for_client() && self.deadline() <= TIGHT_DEADLINE
     }
 
     pub fn is_costly(&self) -> bool {

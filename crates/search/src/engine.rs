@@ -27,7 +27,7 @@ use crate::provisional::{self, BatonStep};
 use crate::request::{EngineRequest, LinkingRequest, SearchError};
 use crate::rerank::Reranking;
 use crate::result_set::ResultSet;
-use crate::route::next_stop;
+use crate::route::{divert, next_stop};
 use crate::shares::{KeyTag, KeyTags, Rota, has_room};
 use crate::shedding::Shedder;
 use crate::shortlist::{MAX_LISTED, Shortlist};
@@ -52,10 +52,15 @@ const SHORTLIST_ROOM: usize = 8 * MAX_LISTED;
 /// This is added to the number of a reranking when it becomes long. Its age says nothing about the
 /// disk's queue, so it must not be among the oldest.
 const LONG: u64 = 1 << 63;
-/// While searches are queued, a shadow search has a slice only this often.
+/// While searches are queued, a shadow search has a slice only this often. While a client's walk is
+/// suspended, the same goes for its batches of records.
 const SHADOW_PAUSE: Duration = Duration::from_millis(20);
 /// A shadow search's slices are this many times shorter, since new searches wait for each.
 const SHADOW_SLICES: usize = 4;
+/// A thread with more walks waiting passes no visit on. In an overload it would only wait twice.
+const MOST_WAITING_TO_DIVERT: usize = 3;
+/// For this long after a batch, a search that sifts is expected to come back for another.
+const SIFTS_FOR: Duration = Duration::from_millis(5);
 
 /// One search thread's state. The host passes events in with `handle_*`, and then drains
 /// [`Self::poll_output`].
@@ -81,6 +86,8 @@ pub struct Engine {
     suspended: Suspended,
     next_walk: u64,
     next_shadow_slice: Moment,
+    /// Until when the thread counts as taken by a search that sifts with a tight deadline.
+    sifts_until: Moment,
     slice_edges: usize,
     keys: KeyTags,
     shedders: BTreeMap<KeyTag, Shedder>,
@@ -122,6 +129,7 @@ impl Engine {
             suspended: Suspended::default(),
             next_walk: 0,
             next_shadow_slice: Moment::ZERO,
+            sifts_until: Moment::ZERO,
             slice_edges: SLICE_EDGES,
             keys: KeyTags::default(),
             shedders: BTreeMap::new(),
@@ -237,10 +245,15 @@ impl Engine {
         }
         // Cached records come back at once, so going straight on would keep the thread for good.
         let (number, ends_at) = (id.reranking | LONG, reranking.ends_at());
+        let must_rest = reranking.must_rest() || id.reranking < LONG;
         let reranking = self.take_reranking(id.reranking);
         self.report_progress(view, reranking.baton(), now);
         self.keep_reranking(number, reranking);
-        self.resting.waiting.insert((self.keys.of(id.ticket), ends_at, number), ());
+        if must_rest {
+            self.resting.waiting.insert((self.keys.of(id.ticket), ends_at, number), ());
+        } else {
+            self.rerank(view, number, now);
+        }
     }
 
     /// Whether the host should call [`Self::resume_walk`], once it has served what else is waiting.
@@ -248,9 +261,10 @@ impl Engine {
         self.suspended.len() + self.resting.waiting.len() + self.sifting_here.len() > 0
     }
 
-    /// Whether a client waits for the next slice. Background work should then give way.
+    /// Whether a client waits for the next slice, or for the reads of a costly search. Background work
+    /// should then give way.
     pub fn is_walking_for_client(&self) -> bool {
-        self.suspended.next_for_client().is_some()
+        self.suspended.next_for_client().is_some() || !self.alarms.is_empty()
     }
 
     /// Runs one more slice of the most urgent suspended walk. `guard` is the host's guard against
@@ -272,6 +286,13 @@ impl Engine {
         }
         self.suspended.end_turn();
         self.resting.begin_turn();
+        let next = self.resting.peek().map(|((.., number), ())| self.rerankings[number].baton());
+        if next.is_some_and(|baton| baton.is_shadow) && self.suspended.next_for_client().is_some() {
+            if now < self.next_shadow_slice {
+                return;
+            }
+            self.next_shadow_slice = now + SHADOW_PAUSE;
+        }
         if let Some(((.., number), ())) = self.resting.pop() {
             if self.is_wanted(self.rerankings[&number].baton()) {
                 self.rerank(view, number, now);
@@ -475,7 +496,7 @@ impl Engine {
         } else if baton.report_hand_offs && server != self.me.server {
             self.tell_coordinator(view, &baton, News::HandedOff(server), now);
         }
-        // A baton is not charged for its waits in sockets, so a later holder may end too late.
+        // A baton's waits in sockets can only be guessed, so a later holder may end too late.
         if baton.coordinator != self.me
             && server != self.me.server
             && baton.has_hits_at_risk()
@@ -495,11 +516,16 @@ impl Engine {
         if baton.time_left.is_zero() {
             return;
         }
+        if let Some(server) = self.diversion(view, &baton, now) {
+            baton.mark_diverted_by(self.me.server);
+            return self.hand_off(view, baton, server, now);
+        }
         let collection = match self.accept(view, &baton, now) {
             Ok(collection) => collection.in_frame(),
             Err(error) => return self.reject(view, &baton, error, now),
         };
         let collection = &*collection;
+        baton.forget_diversions();
         // A hedge that has been accepted is an ordinary baton from now on.
         baton.is_spare = false;
         // This server cannot walk cells of a generation that it has yet to load.
@@ -516,6 +542,9 @@ impl Engine {
             let point = baton.point(&collection.layout);
             let holder = (self.me.server, self.shortlist_room, self.cache.as_deref());
             let shortlist = sifting::sift(&mut baton, collection, &point, holder, now);
+            if baton.has_tight_deadline() {
+                self.sifts_until = now + SIFTS_FOR;
+            }
             self.report_progress(view, &baton, now);
             return self.begin_rerank(view, baton, &point, shortlist, collection, now);
         }
@@ -532,6 +561,26 @@ impl Engine {
         let (key, number) = (self.keys.of(baton.ticket), self.next_walk);
         let walk = SlicedWalk { key, arrived: now, number, original: baton, saved: None };
         self.walk_slice(view, walk, None::<()>, now);
+    }
+
+    /// The server to which a baton should go instead, because another search is taking up this thread
+    /// and neither has time to wait for the other. The sender could not know that, since a thread tells
+    /// its backlog only to those that it sends to.
+    fn diversion(&self, view: &View, baton: &Baton, now: Moment) -> Option<ServerId> {
+        let is_taken = now < self.sifts_until
+            || self.suspended.next_for_client().is_some_and(Baton::has_tight_deadline);
+        let is_overloaded = self.queue_len + self.suspended.len() > MOST_WAITING_TO_DIVERT;
+        let will_walk = baton.resolution.is_none() && baton.sifting.is_none() && !baton.is_spare;
+        if !is_taken || is_overloaded || !will_walk || !baton.has_tight_deadline() {
+            return None;
+        }
+        let detector = &self.coordinator.detector;
+        let load_score = |server| {
+            let load = *view.loads.get(&server)?;
+            let is_ejected = detector.ejected(now).any(|ejected| ejected == server);
+            (!is_ejected).then(|| detector.load_score(server, load, now))
+        };
+        divert(baton, &view.collections.get(&baton.collection)?.layout, load_score, self.me.server)
     }
 
     /// Runs one slice of a walk. Most walks end in their first slice, and go on to read their

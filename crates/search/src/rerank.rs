@@ -23,8 +23,14 @@ use crate::view::CollectionView;
 
 /// The most reads that one reranking has out at once. Only these can outlive it.
 const BATCH: usize = 128;
-/// A reranking is long once it has asked for this many records.
+/// A shadow search's batch has no more components than this, since new searches wait for each.
+const SHADOW_COMPONENTS: usize = 1 << 15;
+/// A reranking is long once it has asked for this many records. A shadow search's always is.
 const LONG_READS: usize = 2 * BATCH;
+/// A long reranking gives its thread up once it has measured this many components, which take about
+/// as long as a slice of a walk. A record counts for at least `LEAST_WIDTH`.
+const COMPONENTS_PER_TURN: usize = 1 << 18;
+const LEAST_WIDTH: usize = 512;
 /// A long reranking's reads wait for those of any search that begins until this long after its
 /// deadline, which is all of them. Among long rerankings, the earliest deadline goes first.
 const LONG_READS_YIELD: Duration = Duration::from_secs(1);
@@ -47,6 +53,8 @@ pub(crate) struct Reranking {
     round: VecDeque<(PartitionId, RecordHandle)>,
     reads_asked: usize,
     reads_out: usize,
+    /// How many records had been asked for when it last gave its thread up.
+    rested_at: usize,
 }
 
 impl Reranking {
@@ -75,6 +83,7 @@ impl Reranking {
                 0
             },
             reads_out: 0,
+            rested_at: 0,
             baton,
         }
     }
@@ -84,7 +93,20 @@ impl Reranking {
     }
 
     pub fn is_long(&self) -> bool {
-        self.reads_asked >= LONG_READS
+        self.reads_asked >= LONG_READS || self.baton.is_shadow
+    }
+
+    /// Whether a long reranking has had its turn. If so, its next turn counts from now.
+    pub fn must_rest(&mut self) -> bool {
+        let records = self.reads_asked + BATCH - self.rested_at;
+        let components = records * self.baton.query.len().max(LEAST_WIDTH);
+        // A record that is examined for its fine score takes several times as long.
+        let is_slow = self.baton.finest.is_some();
+        let must_rest = components > COMPONENTS_PER_TURN || is_slow || self.baton.is_shadow;
+        if must_rest {
+            self.rested_at = self.reads_asked;
+        }
+        must_rest
     }
 
     /// When reading must end, so that the hits reach the coordinator in time.
@@ -119,7 +141,9 @@ impl Reranking {
             self.baton.result_set.partial |= !self.round.is_empty() || self.reads_out > 0;
             return Vec::new();
         }
-        self.reads_out = self.round.len().min(BATCH);
+        let for_shadow = SHADOW_COMPONENTS.div_ceil(self.baton.query.len()).min(BATCH);
+        let batch = if self.baton.is_shadow { for_shadow } else { BATCH };
+        self.reads_out = self.round.len().min(batch);
         self.reads_asked += self.reads_out;
         self.round.drain(..self.reads_out).collect()
     }

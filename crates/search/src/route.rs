@@ -16,6 +16,33 @@ const STAYING: f32 = 0.15;
 /// The penalty for a server that the baton avoids. It outweighs any difference in gain, and any
 /// ordinary difference in load score.
 const AVOIDED: f32 = 10.0;
+/// The most servers that pass one visit on.
+const MOST_DIVERSIONS: usize = 2;
+
+/// Chooses another replica to make the visit that `baton` has come here for. `load_score` is `None`
+/// for a server that is down or ejected.
+pub(crate) fn divert(
+    baton: &Baton,
+    layout: &RoutingLayout,
+    load_score: impl Fn(ServerId) -> Option<f32>,
+    me: ServerId,
+) -> Option<ServerId> {
+    let &(partition, _) = baton.gains.first()?;
+    let replicas = layout.servers_of(partition);
+    let diversions = replicas.iter().filter(|&&server| baton.was_diverted_by(server)).count();
+    if diversions >= MOST_DIVERSIONS || !replicas.contains(&me) || baton.was_diverted_by(me) {
+        return None;
+    }
+    let is_open = |server| {
+        server != me
+            && !baton.was_diverted_by(server)
+            && !baton.avoid.contains(&server)
+            && !baton.ruled_out.contains(&server)
+            && !baton.fruitless.contains(&(server, partition))
+    };
+    let preference = |server| load_score(server).filter(|_| is_open(server)).map(preference);
+    ServerGains::new(layout, &baton.gains).best_of(replicas, preference)
+}
 
 /// Chooses the server that should hold the baton next. If there is none, the walk is over, and this
 /// has marked the results as partial if they needed a partition that is out of reach. `load_score`

@@ -484,9 +484,7 @@ impl<'a> Walk<'a> {
         }
         let mut scores = self.local_graph.scan(slab_number);
         self.drop_surplus_equals(slab_number, &mut scores);
-        self.progress
-            .beam
-            .offer((0..scores.len()).map(|index| WalkVertex::new(slab_number, index)), &scores);
+        self.progress.beam.offer_slab(slab_number, &scores);
         self.admit();
         self.progress.scanned += scores.len();
         let scanned = &mut self.baton.result_set.trace.scanned;

@@ -91,6 +91,8 @@ async fn run(config: Config, build: &str) -> anyhow::Result<()> {
     }
     let memory = handle.memory.clone();
     std::thread::Builder::new().name("memory".into()).spawn(move || memory.keep_budget())?;
+    let (thread, its) = (std::thread::Builder::new().name("segments".into()), handle.clone());
+    thread.spawn(move || memory::expect_segments(&its))?;
     loop {
         tokio::select! {
             signal = stop_signals.next() => tracing::info!(signal, "shutting down"),

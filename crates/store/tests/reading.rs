@@ -100,6 +100,18 @@ fn whoever_has_waited_longest_is_read_for_first() {
 }
 
 #[test]
+fn more_reads_are_started_ahead_of_long_work() {
+    let (_directory, handles) = segment();
+    for mut reader in readers(&cache_of(0)) {
+        let rows = (0..5 * DEPTH).map(|block| block * BLOCK_ROWS);
+        rows.for_each(|row| reader.request(handles[row].clone(), Moment::ZERO, row));
+        reader.submit_ahead();
+        assert_eq!(reader.reads(), 4 * DEPTH as u64);
+        assert!(read(&mut reader, &handles, []).into_iter().all(|(row, id)| id == Ok(row as u64)));
+    }
+}
+
+#[test]
 fn a_block_that_two_want_is_read_as_soon_as_the_more_urgent_wants_it() {
     let (_directory, handles) = segment();
     let mut reader = Reader::new(cache_of(0), 1).unwrap();

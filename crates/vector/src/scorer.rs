@@ -105,11 +105,35 @@ impl Scorer {
 
     /// Appends to `scores` the estimates for `rows`. A row is `row_bytes` long and ends with its code.
     pub fn scan(&self, rows: &[u8], row_bytes: usize, scores: &mut Vec<f32>) {
+        self.scan_with(|_| self, rows, row_bytes, scores);
+    }
+
+    /// As [`Self::scan`], if the byte of each row at `anchor_at` is the index of its scorer.
+    pub fn scan_each(
+        scorers: &[Self],
+        anchor_at: usize,
+        rows: &[u8],
+        row_bytes: usize,
+        scores: &mut Vec<f32>,
+    ) {
+        let scorer = |start: usize| &scorers[usize::from(rows[start + anchor_at])];
+        scorers[0].scan_with(scorer, rows, row_bytes, scores);
+    }
+
+    /// `scorer` gives the scorer for the row that starts at a byte. It must be as long as this one.
+    #[inline(always)]
+    fn scan_with<'a>(
+        &self,
+        scorer: impl Fn(usize) -> &'a Self,
+        rows: &'a [u8],
+        row_bytes: usize,
+        scores: &mut Vec<f32>,
+    ) {
         let code_bytes = SCALAR_BYTES + self.weights.len() / 2;
         let coded = |at: usize| {
             let end = (at + 1) * row_bytes;
             prefetch_beyond(rows, end + SCAN_AHEAD_BYTES);
-            (self, &rows[end - code_bytes..end])
+            (scorer(end - row_bytes), &rows[end - code_bytes..end])
         };
         let known = scores.len();
         scores.resize(known + rows.len() / row_bytes, 0.0);

@@ -333,9 +333,11 @@ pub fn narrowed(distance: f64) -> f32 {
 
 /// The median size of the components that are not zero. It is infinite if there is none.
 fn usual_size(components: impl Iterator<Item = f32>) -> f64 {
-    let mut sizes: Components<f32> = components.map(f32::abs).filter(|&size| size > 0.0).collect();
-    let Some(last) = sizes.len().checked_sub(1) else { return f64::INFINITY };
-    f64::from(*sizes.select_nth_unstable_by(last / 2, f32::total_cmp).1)
+    // Sizes order as their bits do, and integers are selected several times as fast.
+    let mut sizes = Vec::from_iter(components.map(|x| x.abs().to_bits()));
+    let zeros = sizes.iter().filter(|&&size| size == 0).count();
+    let Some(last) = (sizes.len() - zeros).checked_sub(1) else { return f64::INFINITY };
+    f64::from(f32::from_bits(*sizes.select_nth_unstable(zeros + last / 2).1))
 }
 
 fn length(vector: &[f32]) -> f64 {

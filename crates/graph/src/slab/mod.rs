@@ -255,9 +255,7 @@ impl Slab {
         if self.has_clumps() {
             let scorers: Vec<_> =
                 self.anchors().map(|at| Scorer::new(scoring, point, at)).collect();
-            let rows = rows.chunks_exact(row_bytes);
-            let codes: Vec<_> = rows.map(|row| (row[ANCHOR_AT].into(), &row[CODE_AT..])).collect();
-            Scorer::score_each(&scorers, &codes, &mut scores);
+            Scorer::scan_each(&scorers, ANCHOR_AT, rows, row_bytes, &mut scores);
         } else {
             Scorer::new(scoring, point, self.main_anchor()).scan(rows, row_bytes, &mut scores);
         }

@@ -30,7 +30,7 @@ const SIGMA_SPREAD: f32 = 2.0;
 /// How many vertices a stub of a shortlist has, beyond twice those that are listed for their rank.
 const STUB: usize = 32;
 /// How many steps it takes to list a vertex and measure its distance, if its record is in memory.
-const STEPS_PER_LISTED: f32 = 0.5;
+const STEPS_PER_LISTED: f32 = 0.35;
 /// Vectors have a large common mean if this many arbitrary centroids all score within this share of the
 /// best vertex's score.
 const ARBITRARY_CELLS: usize = 4;

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
-use trellis_search::{Answer, Engine, EngineRequest, LinkingRequest};
+use trellis_search::{Answer, Engine, EngineRequest, LinkingRequest, Read};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::VectorIndex;
 use trellis_types::format::FormatVersion;
@@ -188,6 +188,89 @@ fn a_costly_walk_keeps_other_work_away_from_its_thread() {
     assert!(rig.engine(SERVER).backlog() > 10 && rig.engine(SERVER).is_walking_for_client());
     rig.finish(SERVER, ticket).unwrap();
     assert!(rig.engine(SERVER).backlog() == 0 && !rig.engine(SERVER).is_walking_for_client());
+}
+
+/// Begins three long walks through one of three servers that hold everything, while so many others are
+/// queued there. Returns how many visits each server then has.
+fn visits_of_three_long_walks(deadline: Duration, queued: usize) -> Vec<u64> {
+    let mut rig = rig_of(&UNIT);
+    rig.set_backlog(SERVER, queued);
+    rig.slice_time = Duration::from_millis(1);
+    let wide =
+        |row| EngineRequest { beam: Some(6000), deadline, ..request(&noise(row..row + 1), 10) };
+    let tickets = Vec::from_iter((20_000..20_003).map(|row| rig.begin(SERVER, wide(row))));
+    tickets.into_iter().for_each(|ticket| _ = rig.finish(SERVER, ticket).unwrap());
+    rig.engines.values().map(|engine| engine.work().visits).collect()
+}
+
+#[test]
+fn long_walks_spread_over_the_replicas_unless_they_have_time_or_are_overloaded() {
+    assert_eq!(visits_of_three_long_walks(DEADLINE, 0), [1, 1, 1]);
+    assert_eq!(visits_of_three_long_walks(Duration::from_secs(1), 0), [3, 0, 0]);
+    assert_eq!(visits_of_three_long_walks(DEADLINE, 10), [3, 0, 0]);
+}
+
+#[test]
+fn a_new_search_does_not_join_one_that_sifts() {
+    let mut rig = rig_of(&UNIT);
+    rig.stalled_reads = Some(Vec::new());
+    rig.begin(SERVER, zero(DEADLINE));
+    rig.deliver();
+    assert!(rig.stalled_reads.take().unwrap().iter().all(|&(server, ..)| server == SERVER));
+    let answer = rig.search_via(SERVER, request(&noise(20_000..20_001), 10)).unwrap();
+    assert!(!answer.partial && !answer.trace.servers.contains(&SERVER));
+}
+
+#[test]
+fn a_shadow_search_seldom_reads_between_the_slices_of_a_clients_walk() {
+    let (mut rig, query) = (lone_server(SCHEMA, &noise(0..16_000)), noise(20_000..20_001));
+    let patient = EngineRequest { deadline: Duration::from_secs(2), ..request(&query, 10) };
+    rig.stalled_reads = Some(Vec::new());
+    rig.begin(SERVER, EngineRequest { is_shadow: true, ..patient.clone() });
+    rig.deliver();
+    for (_, id, record) in rig.stalled_reads.replace(Vec::new()).unwrap() {
+        let (engine, record) = (rig.engines.get_mut(&SERVER).unwrap(), record.read().unwrap());
+        engine.handle_record(&rig.views[&SERVER], id, Read::Cached(record.as_record()), rig.now);
+    }
+    rig.begin(SERVER, EngineRequest { beam: Some(10_000), ..patient });
+    let mut has_read_after = |ms| {
+        rig.now += Duration::from_millis(ms);
+        rig.resume_walk(SERVER);
+        !rig.stalled_reads.as_ref().unwrap().is_empty()
+    };
+    assert_eq!([1, 1, 20].map(&mut has_read_after), [false, false, true]);
+}
+
+#[test]
+fn a_search_that_every_replica_is_too_busy_for_is_walked_by_the_last() {
+    let mut rig = rig_of(&UNIT);
+    let wide = EngineRequest { beam: Some(6000), ..request(&noise(20_000..20_001), 10) };
+    (1..=3).for_each(|via| _ = rig.begin(ServerId(via), wide.clone()));
+    let answer = rig.search_via(SERVER, wide).unwrap();
+    assert!(!answer.partial && answer.trace.handoffs() == 0 && visits(&rig) == 4);
+}
+
+#[test]
+fn a_costly_search_keeps_other_work_away_while_it_reads() {
+    let mut rig = lone_server(SCHEMA, &noise(0..16_000));
+    rig.stalled_reads = Some(Vec::new());
+    let wide = EngineRequest { beam: Some(2000), ..request(&noise(20_000..20_001), 10) };
+    rig.begin(SERVER, wide);
+    rig.deliver();
+    assert!(!rig.engine(SERVER).has_suspended_walk() && rig.engine(SERVER).is_walking_for_client());
+}
+
+#[test]
+fn a_long_reranking_reads_several_batches_in_a_turn() {
+    let mut rig = rig_of(&UNIT);
+    rig.begin(SERVER, EngineRequest { beam: Some(1000), ..zero(Duration::from_secs(600)) });
+    let mut most = 0;
+    while rig.engine(SERVER).has_suspended_walk() {
+        let before = rig.reads();
+        rig.resume_walk(SERVER);
+        most = most.max(rig.reads() - before);
+    }
+    assert_eq!(most, 512);
 }
 
 #[test]

@@ -51,7 +51,8 @@ pub enum BuildTask {
     Link { sizes: Vec<u32> },
     /// Assemble each partition, and hand it to its replicas.
     Write,
-    /// Answered with a [`WorkDone`].
+    /// Answered with a [`WorkDone`]. A server that has all of its replicas first preloads some of their
+    /// records, which counts as work.
     Report,
     /// Delivers records from another builder. They are in the message's body.
     Accept { payload: Payload, runs: Vec<(u32, u32)> },

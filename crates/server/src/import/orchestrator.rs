@@ -23,6 +23,8 @@ use crate::Handle;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const LATECOMER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the collection is kept from searches while its records are read into the caches.
+const PRELOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs one import, and sends the outcome to the importer. Afterwards the collection is either
@@ -112,6 +114,7 @@ impl Orchestrator {
         self.rows = rows;
         self.build().await?;
         self.watch(ImportStage::Replicating, reservation.served()).await?;
+        let _ = timeout(PRELOAD_TIMEOUT, self.preload()).await;
         reservation.publish().await?;
         tracing::info!(start.collection, rows, "imported");
         Ok(Imported { rows, partitions })
@@ -150,6 +153,17 @@ impl Orchestrator {
         self.run(ImportStage::Linking, BuildTask::Link { sizes: sealed.sizes }).await?;
         self.run(ImportStage::Writing, BuildTask::Write).await?;
         Ok(())
+    }
+
+    /// Waits until the workers have preloaded what their caches have room for. The first searches would
+    /// otherwise share the disks with that, and miss their deadlines. A failure only ends the wait.
+    async fn preload(&self) {
+        let mut done = 0;
+        while let Ok(now) = self.work_done().await
+            && now > done
+        {
+            done = now;
+        }
     }
 
     /// Has every worker do one stage, and returns their answers.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -31,9 +33,16 @@ const MIN_MEMORY_BYTES: usize = 16 << 20;
 const MIN_CELL_BYTES: usize = 32 << 20;
 /// How many requests from other builders are served at once. Each holds a thread and a buffer.
 const REQUESTS_AT_ONCE: usize = 8;
+/// How long a worker preloads records before it answers a request for a report.
+const PRELOAD_FOR: Duration = Duration::from_millis(200);
 
 pub struct Worker {
     handle: Arc<Handle>,
+    collection: CollectionId,
+    /// How many of the collection's partitions have a replica here.
+    replicas: usize,
+    /// How many chunks of their records the worker has read into the cache.
+    preloaded: AtomicU64,
     layout: Arc<WriteLayout>,
     builders: Arc<RemoteBuilders>,
     pool: ThreadPool,
@@ -96,6 +105,7 @@ impl Worker {
         if spec.placement.len() != layout.partitions.len() {
             return Err(Error::invalid("the plan is not that of this collection"));
         }
+        let replicas = spec.placement.iter().filter(|servers| servers.contains(&me)).count();
         let schema = layout.space.schema();
         let memory_bytes = memory_bytes(&handle);
         // Size the pool by the search threads and not by the cores, because servers that share a
@@ -126,6 +136,9 @@ impl Worker {
         let requests = Semaphore::new(REQUESTS_AT_ONCE);
         Ok(Arc::new(Self {
             handle,
+            collection,
+            replicas,
+            preloaded: AtomicU64::new(0),
             layout,
             builders,
             pool,
@@ -164,7 +177,10 @@ impl Worker {
                 self.stage(move |builder, peers| builder.link(&sizes, peers)).await.map(nothing)
             }
             BuildTask::Write => self.write().await.map(nothing),
-            BuildTask::Report => Ok(encode(&WorkDone(self.builders.builder.work_done()))),
+            BuildTask::Report => {
+                let preloaded = self.preload().await?;
+                Ok(encode(&WorkDone(self.builders.builder.work_done() + preloaded)))
+            }
             BuildTask::Accept { payload, runs } => {
                 let delivery = Delivery { payload, runs, bytes: body };
                 self.serve(move |builder| builder.accept(&delivery)).await.map(nothing)
@@ -197,6 +213,27 @@ impl Worker {
         }
         self.loan.lock().take();
         Ok(())
+    }
+
+    /// Once all of the replicas here have been loaded, reads some of their records into the cache.
+    /// Returns how many chunks have been read so far.
+    async fn preload(&self) -> Result<u64> {
+        let local = self.handle.view().collections.get(&self.collection).map(|c| c.local.clone());
+        if let Some(local) = local.filter(|local| local.len() >= self.replicas)
+            && self.loan.lock().is_none()
+        {
+            let memory = self.handle.memory.clone();
+            let preload = move || {
+                memory.fit_cache();
+                let records = local.values().map(|replica| replica.read().records.clone());
+                memory.cache.expect(&Vec::from_iter(records), 1.0);
+                let began = Instant::now();
+                let goes_on = |_: &u64| began.elapsed() < PRELOAD_FOR && memory.cache.preload();
+                Ok((0..).take_while(goes_on).count() as u64)
+            };
+            self.preloaded.fetch_add(on_pool(&self.pool, preload).await?, Ordering::Relaxed);
+        }
+        Ok(self.preloaded.load(Ordering::Relaxed))
     }
 
     async fn stage<T: Send + 'static>(

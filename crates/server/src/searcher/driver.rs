@@ -39,6 +39,11 @@ const LEAST_TIME: Duration = Duration::from_micros(500);
 /// Linking and shadow searches give way to clients' searches for this long, and then get at least
 /// one walk in each turn.
 const BACKGROUND_WAIT: Duration = Duration::from_millis(20);
+/// They give way for this long to a client's long walk, which has little time to lose. That is most
+/// of the default deadline.
+const BACKGROUND_WAIT_FOR_WALK: Duration = Duration::from_millis(40);
+/// A baton is charged no more than this for its time in a socket. After a pause, that is only a guess.
+const MOST_UNREAD: Duration = Duration::from_millis(3);
 const MAX_SLEEP: Duration = Duration::from_secs(60);
 
 /// A read's id, and whether it was the first to request its block from the disk. Later reads of the
@@ -59,6 +64,12 @@ pub(super) struct Driver {
     joined: Option<(Engine, Links, Spans)>,
     stalls: StallWatch,
     turn_ended: Moment,
+    /// How long the sockets have taken in the midst of the last turn.
+    flushing: Duration,
+    /// When the sockets were last served before the end of that turn.
+    sockets_served: Moment,
+    /// Whether replies or messages wait for the sockets to be served.
+    has_unsent: bool,
     /// The events that start a walk, each with its arrival time.
     queue: WalkQueue<(SearcherEvent, Mark)>,
     /// A separate queue for the walks of linking and of shadow searches. A bulk load sends as many
@@ -91,6 +102,9 @@ impl Driver {
             record_buffer: Vec::new(),
             joined: None,
             turn_ended: Moment::ZERO,
+            flushing: Duration::ZERO,
+            sockets_served: Moment::ZERO,
+            has_unsent: false,
             background_queue: VecDeque::new(),
             answers: FxHashMap::default(),
             linkings: FxHashMap::default(),
@@ -115,7 +129,7 @@ impl Driver {
             };
             take_events(&mut inbox, &mut events, is_idle.then_some(alarm)).await;
             self.outwait_date_jump().await;
-            let wake = self.turn(events.drain(..), due);
+            let wake = self.turn(events.drain(..), due).await;
             // Reset the timer only if it has fired or must fire sooner. Waking too early is
             // harmless.
             if wake < timer_at || timer.is_elapsed() {
@@ -141,14 +155,56 @@ impl Driver {
 
     /// Does one turn's work, and returns when the next is due if nothing else happens. `due` is
     /// when the timer was to fire.
-    fn turn(
+    async fn turn(
         &mut self,
         events: impl Iterator<Item = (SearcherEvent, Moment)>,
         due: Moment,
     ) -> Moment {
+        let unserved = self.turn_ended - std::mem::replace(&mut self.sockets_served, now());
+        self.has_unsent = false;
+        let busy = self.serve(events, unserved);
+        // Long walks get one slice in each turn, so they neither starve nor hold up the others.
+        let is_sliced = self.has_suspended_walk();
+        if is_sliced {
+            self.flush().await;
+            self.reader.submit_ahead();
+            self.resume_walk();
+        }
+        if self.is_background_due(now()) {
+            self.flush().await;
+            self.serve_background(if is_sliced {
+                Duration::ZERO
+            } else {
+                TURN.saturating_sub(busy)
+            });
+        }
+        self.end_turn(due)
+    }
+
+    /// Lets what is ready leave before work that may take milliseconds. No search is charged for the
+    /// time that its baton waits here.
+    async fn flush(&mut self) {
+        if std::mem::take(&mut self.has_unsent) {
+            let began = now();
+            tokio::task::yield_now().await;
+            self.sockets_served = now();
+            self.flushing += self.sockets_served - began;
+        }
+    }
+
+    /// Takes in a turn's events and finished reads, and starts clients' walks. Returns how long
+    /// those took. The sockets went `unserved` for so long at the end of the last turn.
+    fn serve(
+        &mut self,
+        events: impl Iterator<Item = (SearcherEvent, Moment)>,
+        unserved: Duration,
+    ) -> Duration {
         self.join();
         let view = self.shared.handle.view.load();
-        for (event, arrived) in events {
+        for (mut event, arrived) in events {
+            if let SearcherEvent::Message(message, 1..) = &mut event {
+                message.spend(time_unread(arrived, self.turn_ended, unserved));
+            }
             let arrived = self.stalls.mark(arrived);
             let (is_background, affordable) = match &event {
                 SearcherEvent::Search(request, _) => {
@@ -183,8 +239,9 @@ impl Driver {
         self.complete_reads(&view);
 
         let began = now();
-        let mut time = began;
-        while time - began < self.queue.turn(TURN, began - self.turn_ended)
+        let (mut time, away) =
+            (began, began - self.turn_ended + std::mem::take(&mut self.flushing));
+        while time - began < self.queue.turn(TURN, away)
             && let Some((key, (event, arrived))) = self.queue.pop()
         {
             self.handle(&view, event, Some(arrived));
@@ -192,28 +249,38 @@ impl Driver {
             let walk_began = std::mem::replace(&mut time, now());
             self.queue.charge(key, time - walk_began);
         }
-        // Long walks get one slice in each turn, so they neither starve nor hold up the others.
-        if self.has_suspended_walk() {
-            self.resume_walk(&view);
-            time = now();
-        }
+        self.reader.submit();
+        time - began
+    }
+
+    fn is_background_due(&self, now: Moment) -> bool {
         let is_walking =
             self.joined.as_ref().is_some_and(|(engine, ..)| engine.is_walking_for_client());
-        while let Some((event, arrived)) = self.background_queue.pop_front_if(|(_, arrived)| {
-            self.queue.is_empty() && !is_walking || time - arrived.at > BACKGROUND_WAIT
-        }) {
+        self.background_queue.front().is_some_and(|(_, arrived)| match self.queue.is_empty() {
+            true => !is_walking || now - arrived.at > BACKGROUND_WAIT_FOR_WALK,
+            false => now - arrived.at > BACKGROUND_WAIT,
+        })
+    }
+
+    /// Starts one background walk, and more while they are due and `time` lasts.
+    fn serve_background(&mut self, time: Duration) {
+        let (view, end) = (self.shared.handle.view.load(), now() + time);
+        while let Some((event, arrived)) = self.background_queue.pop_front() {
             self.background_quota.release(event.message_bytes());
             self.handle(&view, event, Some(arrived));
-            time = now();
-            if time - began >= TURN {
+            let now = now();
+            if now >= end || !self.is_background_due(now) {
                 break;
             }
         }
+    }
 
+    fn end_turn(&mut self, due: Moment) -> Moment {
+        let (view, time) = (self.shared.handle.view.load(), now());
         if let Some((engine, ..)) = &mut self.joined {
             engine.handle_timeout(&view, time);
         }
-        self.carry_out(&view);
+        self.carry_out(&view, time);
         self.reader.submit();
         self.turn_ended = time;
         let Some((engine, _, spans)) = &mut self.joined else { return Moment::NEVER };
@@ -239,14 +306,15 @@ impl Driver {
         self.joined.as_ref().is_some_and(|(engine, ..)| engine.has_suspended_walk())
     }
 
-    fn resume_walk(&mut self, view: &View) {
+    fn resume_walk(&mut self) {
+        let view = &self.shared.handle.view.load();
         let Some((engine, ..)) = &mut self.joined else { return };
         let gate_guard = self.shared.gate.enter();
         self.stalls.record_pass(&gate_guard);
         let now = now();
         engine.set_queue_len(self.queue.len());
         engine.resume_walk(view, gate_guard, now);
-        self.carry_out(view);
+        self.carry_out(view, now);
     }
 
     fn join(&mut self) {
@@ -336,7 +404,7 @@ impl Driver {
             }
         }
         drop(gate_guard);
-        self.carry_out(view);
+        self.carry_out(view, now);
     }
 
     fn complete_reads(&mut self, view: &View) {
@@ -356,15 +424,17 @@ impl Driver {
             };
             engine.handle_record(view, id, read, now);
         });
-        self.carry_out(view);
+        self.carry_out(view, now);
     }
 
-    fn carry_out(&mut self, view: &View) {
-        self.take_outputs();
+    /// `told` is the time that the engine was last given.
+    fn carry_out(&mut self, view: &View, told: Moment) {
+        self.take_outputs(told);
         while !self.wanted.is_empty() {
             // The walk that wants the records has taken time, which counts against its deadline.
-            self.look_up(view, clock::now());
-            self.take_outputs();
+            let now = now();
+            self.look_up(view, now);
+            self.take_outputs(now);
         }
     }
 
@@ -386,10 +456,18 @@ impl Driver {
         }
     }
 
-    fn take_outputs(&mut self) {
+    fn take_outputs(&mut self, told: Moment) {
         let Some((engine, links, spans)) = &mut self.joined else { return };
         let mark = || self.stalls.mark(now());
-        while let Some(output) = engine.poll_output() {
+        while let Some(mut output) = engine.poll_output() {
+            // A walk that has nothing to read hands on its baton without another look at the clock.
+            // A search that sifts makes its own estimate of that time.
+            if let Output::Send { message, .. } = &mut output
+                && message.begins_visit().is_some()
+                && !message.is_sifting()
+            {
+                message.spend(now() - told);
+            }
             match output {
                 Output::Send { to, message } if to == engine.endpoint() => {
                     if let Some(ticket) = message.ends_visit() {
@@ -402,6 +480,7 @@ impl Driver {
                         spans.depart(ticket, mark());
                     }
                     links.send(to, &message);
+                    self.has_unsent = true;
                 }
                 Output::Read { id, record } => {
                     self.shared.handle.memory.cache.prefetch(&record);
@@ -409,6 +488,7 @@ impl Driver {
                 }
                 Output::Answer { ticket, result } => {
                     spans.answer(ticket, &result, mark());
+                    self.has_unsent = true;
                     self.answers.remove(&ticket).expect("one answer for each search")(result);
                 }
                 Output::Neighbours { ticket, neighbours } => {
@@ -417,6 +497,13 @@ impl Driver {
             }
         }
     }
+}
+
+/// About how long a message lay in its socket before it was `read`, if the sockets had gone `unserved`
+/// until a turn `ended`. Only a long wait counts.
+fn time_unread(read: Moment, ended: Moment, unserved: Duration) -> Duration {
+    let has_waited = unserved > 2 * TURN && (ended..ended + TURN).contains(&read);
+    if has_waited { (unserved / 2).min(MOST_UNREAD) } else { Duration::ZERO }
 }
 
 /// Lets the thread's sockets be served, and takes the next turn's events. An idle driver gives an
@@ -456,6 +543,14 @@ mod tests {
     use tokio::io::AsyncReadExt;
 
     use super::*;
+
+    #[test]
+    fn a_baton_that_is_read_just_after_a_long_turn_is_charged_for_half_of_it() {
+        let (us, ended) = (Duration::from_micros, Moment::ZERO + Duration::from_secs(1));
+        let charge = |(after, unserved)| time_unread(ended + us(after), ended, us(unserved));
+        let charges = [(50, 4000), (50, 500), (5000, 4000), (50, 900_000)].map(charge);
+        assert_eq!(charges, [2000, 0, 0, 3000].map(us));
+    }
 
     #[tokio::test]
     async fn sockets_are_served_while_a_driver_keeps_sending_itself_events() {

@@ -24,7 +24,7 @@ use self::frames::Frames;
 pub(crate) use self::slots::Slots;
 use self::slots::{MAX_FRAMES, PageSlot};
 use crate::blob::CHUNK_BYTES;
-use crate::records::Segment;
+use crate::records::{Records, Segment};
 use crate::{PAGE_BYTES, Record, RecordHandle};
 
 /// Every page's heat is halved after this many misses for each frame. Counting misses and not time
@@ -42,7 +42,7 @@ pub struct BlockCache {
 struct CacheState {
     frames: Frames,
     budget_frames: usize,
-    /// The segments that searches have read from.
+    /// The segments that searches have read from, or are expected to.
     known: Vec<Known>,
     /// How many pages found no free frame: since the last `tend` (`crowded_out`), and since heat
     /// was last halved (`misses`).
@@ -54,6 +54,22 @@ struct Known {
     segment: Weak<Segment>,
     slots: Arc<Slots>,
     unloaded_blocks: Range<usize>,
+}
+
+impl CacheState {
+    fn note(&mut self, segment: &Arc<Segment>) {
+        if !segment.slots.is_known.swap(true, Relaxed) {
+            self.known.push(Known {
+                segment: Arc::downgrade(segment),
+                slots: segment.slots.clone(),
+                unloaded_blocks: 0..segment.blob.id().blocks() as usize,
+            });
+        }
+    }
+
+    fn known_pages(&self) -> usize {
+        self.known.iter().map(|known| known.slots.pages.len()).sum()
+    }
 }
 
 impl BlockCache {
@@ -98,17 +114,22 @@ impl BlockCache {
     /// Offers a block that a search has just read from the disk. The cache may keep it.
     pub(crate) fn offer(&self, handle: &RecordHandle, payload: &[u8]) {
         let Some(mut state) = self.state.try_lock() else { return };
-        let Segment { slots, blob, .. } = &*handle.segment;
-        if !slots.is_known.swap(true, Relaxed) {
-            state.known.push(Known {
-                segment: Arc::downgrade(&handle.segment),
-                slots: slots.clone(),
-                unloaded_blocks: 0..blob.id().blocks() as usize,
-            });
-        }
+        state.note(&handle.segment);
         for (page, bytes) in pages_of(handle.block as usize, payload) {
             state.crowded_out += usize::from(state.frames.free() == 0);
-            state.frames.admit(&self.arena, slots, page, bytes);
+            state.frames.admit(&self.arena, &handle.segment.slots, page, bytes);
+        }
+    }
+
+    /// Has records preloaded before any search has read them, if they all fit in this share of the
+    /// budget together with those that are known.
+    pub fn expect(&self, records: &[Records], share: f64) {
+        let mut state = self.state.lock();
+        let segments = records.iter().flat_map(Records::segments);
+        let new = segments.filter(|segment| !segment.slots.is_known.load(Relaxed));
+        let new_pages: usize = new.clone().map(|segment| segment.slots.pages.len()).sum();
+        if (state.known_pages() + new_pages) as f64 <= share * state.budget_frames as f64 {
+            new.for_each(|segment| state.note(segment));
         }
     }
 
@@ -186,9 +207,8 @@ impl BlockCache {
     fn next_to_preload(&self) -> Option<(Arc<Segment>, Range<usize>)> {
         let is_unloaded = |known: &Known| !known.unloaded_blocks.is_empty();
         let state = self.state.lock();
-        let pages: usize = state.known.iter().map(|known| known.slots.pages.len()).sum();
-        let is_due =
-            pages <= PRELOAD_IF_ONE_IN * state.budget_frames && state.known.iter().any(is_unloaded);
+        let is_due = state.known_pages() <= PRELOAD_IF_ONE_IN * state.budget_frames
+            && state.known.iter().any(is_unloaded);
         let has_room = state.frames.free() >= CHUNK_BYTES / PAGE_BYTES;
         drop(state);
         if !(is_due && (has_room || self.grow())) {

@@ -27,6 +27,9 @@ pub fn read_depth(threads: usize) -> usize {
     (READS_PER_DISK / threads.max(1)).clamp(3, 8)
 }
 
+/// A thread that will not look at its reads for a while keeps this many times as many in flight.
+const AHEAD: usize = 4;
+
 /// One read, which a backend owns until it has finished.
 struct BlockRead {
     handle: RecordHandle,
@@ -36,7 +39,7 @@ struct BlockRead {
 type Finished = (BlockRead, Result<()>);
 
 trait Backend: AsFd + Send {
-    /// Starts a read. No more may be in flight than the depth that the backend was made with.
+    /// Starts a read. A ring may have no more in flight than the depth that it was made with.
     fn start(&mut self, transfer: BlockRead);
     /// Hands what was started to the kernel.
     fn flush(&mut self);
@@ -79,7 +82,7 @@ pub struct Reader<T> {
 impl<T> Reader<T> {
     /// Keeps up to `depth` reads in flight, through io_uring unless the host forbids it.
     pub fn new(cache: Arc<BlockCache>, depth: usize) -> io::Result<Self> {
-        match Ring::new(depth) {
+        match Ring::new(AHEAD * depth) {
             Ok(ring) => Ok(Self::over(Box::new(ring), cache, depth)),
             Err(_) => Self::with_threads(cache, depth),
         }
@@ -135,7 +138,16 @@ impl<T> Reader<T> {
 
     /// Starts as many queued reads as the depth allows, in one system call.
     pub fn submit(&mut self) {
-        while self.in_flight < self.depth
+        self.submit_up_to(self.depth);
+    }
+
+    /// Starts more than that, to keep the disk busy while the thread does a long piece of work.
+    pub fn submit_ahead(&mut self) {
+        self.submit_up_to(AHEAD * self.depth);
+    }
+
+    fn submit_up_to(&mut self, depth: usize) {
+        while self.in_flight < depth
             && let Some((_, handle)) = self.queue.pop_first()
         {
             let mut buffer = self.spare_buffers.pop().unwrap_or_default();

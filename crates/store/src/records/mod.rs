@@ -156,6 +156,10 @@ impl Records {
         self.tail_bytes() + self.segments.iter().map(|s| s.memory_bytes()).sum::<usize>()
     }
 
+    pub(crate) fn segments(&self) -> &[Arc<Segment>] {
+        &self.segments
+    }
+
     fn segment(&self, number: u8) -> Option<&Arc<Segment>> {
         self.segments.iter().find(|segment| segment.entry.number == number)
     }

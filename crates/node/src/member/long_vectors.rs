@@ -40,6 +40,8 @@ const AT_ONCE: Duration = Duration::from_secs(10);
 /// For this long a list is not displaced by an earlier one from another replica. It must not be for
 /// good, since a revival can shorten the log.
 const KEEP_LATER_FOR: Duration = Duration::from_secs(1);
+/// A server's own copy of a lost partition's far groups may be old, so it first asks this many others.
+const ASKED_IN_VAIN: usize = 2;
 
 pub struct LongVectorLists {
     lists: BTreeMap<PartitionId, Arc<LongVectors>>,
@@ -65,6 +67,8 @@ pub struct LongVectorLists {
     attempts: usize,
     /// The same for the lists of far groups.
     rounds: usize,
+    /// How often in a row each such list has been asked for.
+    asked_for_groups: BTreeMap<PartitionId, usize>,
 }
 
 impl LongVectorLists {
@@ -85,6 +89,7 @@ impl LongVectorLists {
             ask_at: Moment::ZERO,
             attempts: 0,
             rounds: 0,
+            asked_for_groups: BTreeMap::new(),
         }
     }
 
@@ -127,19 +132,32 @@ impl LongVectorLists {
     }
 
     /// Nobody announces the far groups of a partition that is not serving, and a search needs them
-    /// to know that it is partial. So a server that has no list asks the others in turn.
+    /// to know that it is partial. So a server that has the list saves it, and one that has none asks
+    /// the others in turn. If the first few have none either, it takes its saved one or its replica's.
     fn ask_for_groups_of_silent(&mut self, cx: &mut MemberContext) {
-        let peers = Vec::from_iter(cx.liveness.live_peers());
-        if peers.is_empty() || cx.format < FormatVersion::SAFEGUARDS {
+        if cx.format < FormatVersion::SAFEGUARDS {
             return;
         }
         self.rounds += 1;
+        let peers = Vec::from_iter(cx.liveness.live_peers());
         let others = cx.collections.values().filter(|open| by_dot(open).next().is_none());
-        let partitions = others.flat_map(|open| open.layout.partitions.iter().copied());
-        let wanted = partitions.filter(|&id| !self.lists.contains_key(&id) && is_silent(cx, id));
-        for partition in Vec::from_iter(wanted) {
-            let want = Message::LongVectors(partition, LongVectorsMessage::Want);
-            cx.send(peers[self.rounds % peers.len()], want);
+        let asked = std::mem::take(&mut self.asked_for_groups);
+        for id in Vec::from_iter(others.flat_map(|open| open.layout.partitions.iter().copied())) {
+            if !is_silent(cx, id) {
+                self.lost.forget_groups(id);
+            } else if let Some(list) = self.lists.get(&id) {
+                self.lost.save_groups(id, list);
+            } else if asked.get(&id) >= Some(&ASKED_IN_VAIN)
+                && let Some(list) = self.lost.own_groups(cx, id)
+            {
+                self.keep(id, &list);
+            } else {
+                self.asked_for_groups.insert(id, asked.get(&id).map_or(1, |count| count + 1));
+                let want = Message::LongVectors(id, LongVectorsMessage::Want);
+                if let Some(&peer) = peers.get(self.rounds % peers.len().max(1)) {
+                    cx.send(peer, want);
+                }
+            }
         }
     }
 

@@ -34,7 +34,8 @@ const FILE: &str = "lost-lists";
 
 type Lists = Vec<Arc<LongVectors>>;
 
-/// What a server last saw of each partition that ranks by dot product.
+/// What a server last saw of each partition that ranks by dot product, and the far groups of the others
+/// that are lost.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedLists {
     cluster: ClusterId,
@@ -184,6 +185,23 @@ impl LostLists {
             self.record(id, Saved::Lost { lists: lists.clone(), servers });
         }
         Some(lists)
+    }
+
+    /// Saves the far groups of a lost partition that does not rank by dot product. Nobody vouches for those.
+    pub fn save_groups(&mut self, partition: PartitionId, list: &Arc<LongVectors>) {
+        self.record(partition, Saved::Lost { lists: vec![list.clone()], servers: Vec::new() });
+    }
+
+    pub fn forget_groups(&mut self, partition: PartitionId) {
+        self.is_unsaved |= self.own.partitions.remove(&partition).is_some();
+    }
+
+    /// Such a partition's saved list, or else that of this server's replica.
+    pub fn own_groups(&self, cx: &MemberContext, id: PartitionId) -> Option<Arc<LongVectors>> {
+        match self.own.partitions.get(&id) {
+            Some(Saved::Lost { lists, .. }) => lists.first().cloned(),
+            _ => final_list_of_replica(cx, id).cloned(),
+        }
     }
 
     fn record(&mut self, partition: PartitionId, seen: Saved) {

@@ -67,3 +67,36 @@ fn a_server_that_restarts_while_a_partition_is_lost_learns_its_far_groups_from_t
     cluster.run_for(3);
     assert_eq!(informed(&cluster, collection), 3);
 }
+
+/// Saves a far group on seven servers, and kills so many of its holders. The others run on for some
+/// `seconds`, and then all restart. Returns how many of them know of the group.
+fn informed_after_all_restart(lost: usize, seconds: u64) -> usize {
+    let all = ["a", "b", "c", "d", "e", "f", "g"];
+    let mut cluster = Cluster::of(&all);
+    let collection = cluster.create();
+    save_ordinary_vectors(&mut cluster, collection);
+    assert_eq!(cluster.write("a", collection, upsert(1000, 6.0)), WriteOutcome::Saved);
+    cluster.run_for(1);
+
+    let holds =
+        |address: &&str| !cluster.hosts[*address].view.collections[&collection].local.is_empty();
+    let (holders, others): (Vec<_>, Vec<_>) = all.into_iter().partition(holds);
+    holders[..lost].iter().for_each(|address| drop(cluster.kill(address)));
+    cluster.run_for(seconds);
+    let rest = holders[lost..].iter().chain(&others);
+    for (address, disk) in Vec::from_iter(rest.map(|address| (address, cluster.kill(address)))) {
+        cluster.start(address, config(address), disk);
+    }
+    cluster.run_for(5);
+    informed(&cluster, collection)
+}
+
+#[test]
+fn the_far_groups_of_a_lost_partition_are_known_after_all_servers_restart() {
+    assert_eq!(informed_after_all_restart(3, 3), 4);
+}
+
+#[test]
+fn a_lone_replica_tells_of_its_far_groups_after_a_power_cut() {
+    assert_eq!(informed_after_all_restart(2, 0), 5);
+}

@@ -234,6 +234,18 @@ Of 120 random collections of that kind, 14 had wrong full replies before the fir
 **Cost.** No format changes. Such searches now read those rows, so they can be partial. On ten collections of dense, sparse and uneven rows with
 thousands of copies, the codes scanned and the reads were the same as before.
 
+## Copies of a rounded query under cosine
+
+A sifting ended once it had `k` hits as near as the query's own vector, since nothing could be nearer. Under `cosine` in f16 that is false: rounding
+turns the query, and a vector of another length may be at a smaller angle. So with 2k + 16 copies of the rounded query, recall was 0.3 to 0.8 in full
+replies, in three dimensions or with tiny queries. The search now goes on, and passes over further copies. Tests: `copies_of_the_querys_rounded_vector_...`.
+
+That was found among 700 random collections of 28 new kinds, with up to 70 dimensions. They had scales by axis, by row or by component, a large value on any axis, large axes that
+cancel, common offsets, rays, lattices, nested clusters, counters and subnormals, alone or mixed, and were imported, upserted and linked, or a third deleted. Each had twelve kinds of
+query. No saved vector was missed. The other findings are under [What is left](#what-is-left).
+
+**Cost.** No format changes. Such a search also scans its six nearest cells, but for slabs that have only copies.
+
 ## What is left
 
 A search among vectors that share a large value still takes time in proportion to their number. Going by CPU times, it is partial
@@ -244,3 +256,6 @@ lack a saved vector among millions of equal points. Exporting and importing give
   neighbours', such as tenant 500,000. The code cannot then show that a point has its anchor's value. Those records are measured in place.
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.
 - Vectors that differ only in the last bits of a large component still count as tied, so hits among them can be 1e-7 of their distance from the best.
+  So do vectors whose distances f32 cannot tell apart for other reasons: a tight cluster seen from a thousand times its length away, or multiples of one vector under `cosine`.
+- Under `dot`, queries that one or two components dominate all have one direction, so a code errs alike for them all. If it hides a result, it does so every time.
+  In four of those 700 collections, one kind of query had 0.8 to 0.9 for that (`known_issue_w2_rows_are_ranked_...`).

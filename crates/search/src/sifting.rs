@@ -19,7 +19,7 @@ use trellis_graph::{SLAB_SLOTS, Slab};
 use trellis_routing::{RoutingLayout, add};
 use trellis_store::{BlockCache, RecordsInRam, Sought, VectorIndex};
 use trellis_types::format::FormatVersion;
-use trellis_types::{CellId, Metric, Moment, PartitionId, ServerId};
+use trellis_types::{CellId, Datatype, Metric, Moment, PartitionId, Schema, ServerId};
 use trellis_vector::{Apart, Scorer, Scoring, fingerprint, narrowed};
 
 use crate::baton::{Baton, MOST_NEAR_CELLS, Purpose};
@@ -233,16 +233,16 @@ pub(crate) fn narrow(
     let fine = sifting.fine_score(baton, layout);
     let is_dwarfed =
         |distance| lost_in_rounding(space.to_score(distance), fine, space.scoring(), 0.0).is_some();
-    let least = least_distance(baton, layout);
+    let least = if may_beat_own(layout) { 0.0 } else { own_distance(baton, layout) };
     let is_perfect = match &baton.result_set.hits.get(baton.k - 1..).unwrap_or_default() {
         [] => false,
         [kth, rest @ ..] if is_dwarfed(kth.hit.distance) => {
             // Until an upgrade is finalized, hits travel without the digits that order them.
             let is_tied = rest.first().is_some_and(|next| next.hit.distance == kth.hit.distance);
             baton.result_set.partial |= is_tied && kth.precise == 0.0;
-            kth.greatest_distance() <= least
+            is_as_near(kth, least, true)
         }
-        [kth, ..] => kth.hit.distance <= narrowed(least) && kth.precise <= least,
+        [kth, ..] => is_as_near(kth, least, false),
     };
     let radius = kth.map_or(f32::INFINITY, |kth| space.to_score(kth).abs().sqrt());
     let radius = 2.0 * radius + 4.0 * space.blur(&point) as f32;
@@ -323,8 +323,23 @@ pub(crate) fn unpack(baton: &mut Baton, layout: &RoutingLayout) {
     baton.sifting = Some(sifting);
 }
 
-/// No stored vector can be nearer to the query than this: the distance of the query's own.
-fn least_distance(baton: &Baton, layout: &RoutingLayout) -> f64 {
+/// Whether a hit is no farther than `distance`. If it is dwarfed, it is not enough that f32 shows no more.
+fn is_as_near(found: &VersionedHit, distance: f64, is_dwarfed: bool) -> bool {
+    match is_dwarfed {
+        true => found.greatest_distance() <= distance,
+        false => found.hit.distance <= narrowed(distance) && found.precise <= distance,
+    }
+}
+
+/// Whether a stored vector can be nearer to a query than the query's own. Rounding to f16 gives the
+/// nearest vector by distance, but one of another length may be at a smaller angle.
+fn may_beat_own(layout: &RoutingLayout) -> bool {
+    let Schema { metric, datatype, .. } = layout.space.schema();
+    metric == Metric::Cosine && datatype == Datatype::F16
+}
+
+/// The distance at which the query would find itself if it were saved.
+fn own_distance(baton: &Baton, layout: &RoutingLayout) -> f64 {
     let space = &layout.space;
     match space.schema().metric {
         Metric::Dot => f64::NEG_INFINITY,
@@ -357,12 +372,16 @@ pub(crate) fn sift(
     let (blur, fine) = (layout.space.blur(point), sifting.fine_score(baton, layout));
     let lost = lost_in_rounding(to_beat, fine, layout.space.scoring(), blur);
     let tie = if to_beat.is_finite() { TIE * to_beat.abs() } else { 0.0 };
+    let skips_own = kth.is_some_and(|kth| {
+        may_beat_own(layout) && is_as_near(kth, own_distance(baton, layout), lost.is_some())
+    });
     let mut batch = Batch {
         layout,
         point,
         blur,
         fine_if_dwarfed: lost.map(|_| fine),
         own: fingerprint(&baton.own_point(layout, point)),
+        skips_own,
         to_beat: to_beat + lost.unwrap_or(-tie),
         last_hit: kth.map_or(f64::INFINITY, VersionedHit::greatest_distance),
         cache,
@@ -408,7 +427,7 @@ pub(crate) fn sift(
         let is_large = || slabs.iter().map(|slab| slab.slots()).sum::<usize>() * width > LARGE_HOME;
         let gap = (index.records.least_length() - query_length).max(0.0);
         let is_in_reach = gap == 0.0 || gap * gap <= f64::from(batch.to_beat);
-        let is_wanted = is_in_reach && (!is_for_own || is_large());
+        let is_wanted = is_in_reach && (!is_for_own || is_large() && !batch.skips_own);
         let Some(slab) = slabs.get(number).filter(|_| is_wanted) else {
             sifting.cells.remove(at);
             continue;
@@ -470,6 +489,8 @@ struct Batch<'a> {
     fine_if_dwarfed: Option<f32>,
     /// The fingerprint of the query's own vector.
     own: u16,
+    /// Whether the hits are as near as that vector, so that more of its copies are of no use.
+    skips_own: bool,
     to_beat: f32,
     /// A record must be nearer than this to improve the results.
     last_hit: f64,
@@ -528,6 +549,9 @@ impl Batch<'_> {
         first: usize,
         doubt: Doubt,
     ) -> usize {
+        if self.skips_own && slab.without_fingerprint(self.own).next().is_none() {
+            return SLAB_SLOTS;
+        }
         let (space, slots) = (&self.layout.space, first.min(slab.slots())..slab.slots());
         let apart = Apart::new(space, self.point, slab.main_anchor());
         let is_covered =
@@ -568,7 +592,7 @@ impl Batch<'_> {
                 }
             };
             let is_wanted = match doubt {
-                _ if matches.next_if_eq(&at).is_some() => true,
+                _ if matches.next_if_eq(&at).is_some() => !self.skips_own,
                 Doubt::Everything => true,
                 Doubt::EachPointOnce if last_listed == Some(likeness(at, score)) => false,
                 _ => may_be_result(),

@@ -652,6 +652,28 @@ fn a_saved_vector_is_found_though_f16_has_rounded_it_by_more_than_all_others_dif
 }
 
 #[test]
+fn copies_of_the_querys_rounded_vector_hide_none_at_a_smaller_angle() {
+    let queries = rows_of(QUERIES, 1, |noise| noise.vector(16));
+    let scaled = |query: &[f32], by: f32| Vec::from_iter(query.iter().map(|x| x * by));
+    let multiples = |query| (0..20).map(move |nth| scaled(query, 1.0 + nth as f32 / 23.0));
+    let copies = queries.iter().flat_map(|query| vec![query.clone(); 60]);
+    let rows = Vec::from_iter(copies.chain(queries.iter().flat_map(|query| multiples(query))));
+    let mut collection =
+        Collection::new(&rows, Metric::Cosine, Datatype::F16, FormatVersion::NEWEST);
+    collection.assert_exact(&queries, "multiples");
+}
+
+#[test]
+fn copies_of_the_querys_rounded_vector_are_not_all_read() {
+    let query = Noise(1).vector(16);
+    let rows = [vec![query.clone(); 20_000], clustered(2000, 2, |_| Vec::new())].concat();
+    let Collection { mut rig, .. } =
+        Collection::new(&rows, Metric::Cosine, Datatype::F16, FormatVersion::NEWEST);
+    let Answer { partial, trace, .. } = rig.search(request(&query, 10)).unwrap();
+    assert!(!partial && trace.reads + trace.cache_hits < 200, "{trace:?}");
+}
+
+#[test]
 fn an_import_with_large_coordinates_reads_no_more_than_any_other() {
     for metric in [Metric::L2, Metric::Cosine] {
         let rows = rows_of(9000, 1, |noise| noise.tagged(&TIMES));
@@ -928,4 +950,23 @@ fn a_shadow_search_shows_what_wrong_codes_hide() {
     let Answer { hits, .. } =
         rig.search(EngineRequest { is_shadow: true, ..patient(&rows[0], 10) }).unwrap();
     assert!(recall(&usual.hits, &Vec::from_iter(hits.iter().map(|hit| hit.distance))) < 0.5);
+}
+
+#[test]
+#[should_panic(expected = "known issue W2")]
+fn known_issue_w2_rows_are_ranked_by_dot_product_though_their_large_components_cancel() {
+    let row = |noise: &mut Noise, sign: f32| {
+        let large = 1e14 * (1 + noise.below(4)) as f32;
+        [vec![large, sign * large], noise.vector(68)].concat()
+    };
+    let queries = rows_of(QUERIES, 0, |noise| row(noise, 1.0).iter().map(|x| -x).collect());
+    for seed in 1..9 {
+        let rows = rows_of(3000, seed, |noise| {
+            let sign = if noise.below(64) == 0 { -1.0 } else { 1.0 };
+            row(noise, sign)
+        });
+        let mut collection =
+            Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST);
+        collection.assert_recall(&queries, "known issue W2");
+    }
 }

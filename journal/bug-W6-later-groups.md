@@ -11,8 +11,8 @@ of them, and the collection is small: about 235,000 rows of 96 dimensions, or 78
 
 **Larger collections** at first seemed safe, since with several groups to a cell the stopping rule scans nearly everything. But where each cell
 is one tight group, the walk trusts the centroids. So each partition now lists its *far groups*, and every server has their codes, as it has
-those of [long vectors](long-vectors.md). They are the clumps whose squared distance from the centroid is 1.5 times the usual one, and lone
-vertices at ten times (`graph/src/far_groups.rs`). A walk ends by scanning the cells of those that may be results, or by sending the baton there.
+those of [long vectors](long-vectors.md). They are the groups whose squared distance from the centroid is 1.5 times the usual one, and
+[lone vertices](#small-groups) at three to ten times (`graph/src/far_groups.rs`). A walk ends by scanning the cells of those that may be results, or by sending the baton there.
 
 | In one process, ten servers, k = 10, the worst kind | Before | After |
 |---|---|---|
@@ -22,9 +22,8 @@ vertices at ten times (`graph/src/far_groups.rs`). A walk ends by scanning the c
 | ... ten times as wide, by dot product | 0.86 | 0.996 |
 | 600,000 ordinary rows, then 60 groups of 150 | 0.950 | 0.994 |
 
-A list follows the writes by 100 ms, or longer if many slabs have such groups. It holds a partition's farthest 256, or 64 of 1,024 dimensions.
+A list follows the writes by 100 ms, or longer if many slabs have such groups. It has room for 256, or 64 of 1,024 dimensions.
 Until an upgrade is finalized there are none.
-Lists are not saved, except under the dot product. So if all servers restart while a partition is lost, no search knows that it needs one of its far groups.
 
 **A group with a cell of its own** misleads the router too, and only a holder of that cell sees its samples. In `clumps-later`, searches beside one
 scored 0.91 at k = 10, once. So the lists also name the *tight cells*, with their radii, and the baton goes to a near one whose best vertices may be results.
@@ -59,13 +58,68 @@ The lists are a new field of format 4. A replica that takes writes looks at each
 ordinary data has few or none. The first case in the table went from 1.7 hand-offs to 2.1, and `heavy-tails` from 1.7 to 1.8.
 Measured for [the later fixes together](../docs/benchmarks.md#the-later-fixes), not for this one alone: a search of the stand-in takes about 5% more CPU.
 
-## When a list is full
-Groups that are merely many were all found: with 20,000 lone vertices among 280,000 rows, the stopping rule sees the danger for itself. But 15,000 that were
-much farther filled the lists, and 31 searches of 100 missed a nearer group. So if a list is full, a search scans that partition's cells, nearest first, up to the size
-of a small collection in all. It does so only if the query is twice as far from every centroid as is usual, in squared distance, and is not beside its results.
-At most 2 of 100 now miss (`later_groups_that_their_partitions_have_no_room_to_list_are_found`), and searches within the cells do no more. Those that scan take milliseconds, and
-are partial if such a partition is lost. Among 400,000 rows of log-normal length, the mean search went from 27,000 codes to 38,000. With heavy tails it did not change.
+## Small groups
 
-Any other search still leaves the unlisted groups to edges (`known_issue_w6_a_partition_lists_all_of_its_far_groups`). Under the dot product, a query's distance
-from the centroids says nothing. Two other ways were weighed and not built. Unbounded lists are sent to every server at each change, and scored by every holder. A bound from the
-groups' distances alone rules out next to nothing in many dimensions, so ordinary searches would scan too.
+The hardest queries are *blends*: 0.55 or 0.6 of a later group, and the rest an ordinary row. The group is nearer, but the walk begins beside the row and
+looks finished. The figures below are their recall in full replies, in one process with eight servers, at k = 10 unless it says otherwise.
+
+A group of under twelve gets no anchor, and was listed only at ten times the usual squared distance. In the stand-in, a random vector is at about twice.
+So the survey now seeks *twins* among a slab's outer vertices, by the signs of their codes, and lists them from 1.5 times on. A lone vertex is listed from
+three times on. Both limits rise towards ten as the partition's distances vary more, which keeps ordinary tails out.
+
+| 700,000 rows, then | Before | After |
+|---|---|---|
+| The stand-in, 50 groups of 10 | 0.77 | 0.98 |
+| Gaussian clusters, 50 groups of 10 | 0.75 | 1.0 |
+| ... 200 lone vectors, at k = 1 | 0.84 | 1.0 |
+
+**Tests.** `groups_that_are_too_small_for_an_anchor_...` in `search/tests/searches/later_groups.rs`, and the two of twins in `graph`.
+
+**Cost.** No format changes. A slab is read again by the next pass if it has taken an outer vertex, as up to a tenth of the stand-in's are. The stand-in's
+lists stay empty. Among 16 kinds of 40,000 rows under each metric, those with duplicates, few dimensions or uneven lengths listed up to 300 more in all. Steps, codes,
+reads, hand-offs and the share of partial replies beside a lost partition changed by under 0.1%. A large collection with many duplicates can now fill its lists,
+so that each holder scores 256 codes for each partition. That time was not measured.
+
+## When a list is full
+
+Groups that are merely many were all found: with 20,000 lone vertices among 280,000 rows, the stopping rule sees the danger for itself. But 15,000 that were
+much farther filled the lists, and 31 searches of 100 missed a nearer group. There are two mends.
+
+- **Lone vertices take no more than half of the room from groups.** Each kind lists its farthest. With 9,000 lone vectors among the stand-in's 700,000,
+  later groups went from 0.72 to 0.99.
+- **A search scans the cells of partitions whose lists are full,** nearest first, up to the size of a small collection in all. It does so only if the query is
+  twice as far from every centroid as is usual, in squared distance, and is not beside its results. Under the dot product, the query is first given the length of the
+  vectors near it. That took blends among 840,000 rows from 0.39 to 1.0.
+
+**Tests.** `later_groups_that_their_partitions_have_no_room_to_list_are_found`, `groups_that_full_lists_leave_out_...` and `lone_vertices_and_groups_...`.
+
+**Cost.** Searches that scan take milliseconds, and are partial if such a partition is lost. Among 400,000 rows of log-normal length, the mean search went from
+27,000 codes to 38,000 under L2. Under the dot product it rose by 2%. With heavy tails it did not change.
+
+## A restart while a partition is lost
+
+If all servers restarted, none had the lost partition's list, so searches for its groups were full without them. A server now saves that list when the
+partition falls silent, in the file that has those of [long vectors](bug-W15-stale-long-vectors.md). After a restart it asks two others, whose lists may be newer.
+Then it takes its saved one, or that of its own replica. Tests: `the_far_groups_of_a_lost_partition_...` and `a_lone_replica_tells_...` in `node`.
+
+**Cost.** No format changes. One small write at a loss, and one at the return. The list is missing for the first second or so after a restart of all.
+
+## What is left
+
+| Blends of | Recall | Expected failure |
+|---|---|---|
+| A group that the lists do not have yet, in the stand-in (under 0.1 among tight clusters) | 0.42 | `..._before_the_lists_have_it` |
+| A lone vector at about twice the usual squared distance in the stand-in, at k = 1 | 0.8 to 0.9 | `..._too_near_to_be_listed` |
+| A group that 8,000 farther pairs keep off the lists, if the query lies within a cell | 0.65 | `..._from_within_a_cell` |
+| A group that is kept off too, among 840,000 rows, if its cell is among the farthest from the query | 0.5 | `..._too_many_rows_have_full_lists` |
+
+Without a list, the group's own vectors with a tenth of noise were still found every time under L2. Plain blends passed the last case, since their group's cell is among the nearer ones.
+
+- **New groups.** Only the replicas know of one when it is saved. The ack could wait for all servers, as for a long vector. But while data drifts that is every write, and it needs
+  receipts that older builds do not send under L2.
+- **Lone vectors.** In the stand-in with 8,000 cells, 8% of the rows are beyond 1.5 times the usual distance and 0.3% beyond twice. So a lower limit would fill every list of a large
+  collection, and each holder would score them all.
+- **Saying partial** when cells of full partitions are left would also hit the long queries of log-normal data, whose lists are always full and whose recall is 0.999. Promise 7 forbids that.
+  Scanning for queries within a cell would hit nearly all of them.
+- **A coarser summary** does not exist for unrelated groups in many dimensions, and a bound from their distances alone rules out next to nothing. Unbounded lists would be sent to every server at each change.
+- **A power cut that takes all three replicas** leaves no list, since none is saved while its partition serves.

@@ -62,11 +62,11 @@ fn a_cell_that_is_tight_beside_its_partitions_others_is_listed_however_close_the
     assert_eq!([0, 3].map(|cell| listed.tight_radius(CellId(cell))), [None, Some(0.5)]);
 }
 
-/// A graph of one cell with 1,000 ordinary vertices, and groups of so many at these distances.
-fn with_groups(groups: &[(f32, usize)]) -> (FarGroups, Vec<Vec<f32>>) {
+/// A graph of one cell with groups of so many at these distances, after some `ordinary` vertices.
+fn with_groups(groups: &[(f32, usize)], ordinary: usize) -> (FarGroups, Vec<Vec<f32>>) {
     let (mut rng, mut graph) = (StdRng::seed_from_u64(1), Graph::new(DIM, 8));
     graph.open_cell(CELL, vec![0.0; DIM]);
-    (0..1000).for_each(|_| _ = graph.insert(CELL, &near(&[0.0; DIM], 1.0, &mut rng), 0));
+    (0..ordinary).for_each(|_| _ = graph.insert(CELL, &near(&[0.0; DIM], 1.0, &mut rng), 0));
     let add = |&(distance, size): &(f32, usize)| {
         let centre = near(&[0.0; DIM], distance, &mut rng);
         (0..size).for_each(|_| _ = graph.insert(CELL, &near(&centre, 0.1, &mut rng), 0));
@@ -83,7 +83,7 @@ fn is_listed(groups: &FarGroups, centre: &[f32]) -> bool {
 #[test]
 fn huge_vectors_hide_no_far_group() {
     for huge in [1, 100] {
-        let (groups, centres) = with_groups(&[(8.0, 5), (1e4, huge)]);
+        let (groups, centres) = with_groups(&[(8.0, 5), (1e4, huge)], 1000);
         assert!(is_listed(&groups, &centres[0]), "beside {huge}");
     }
 }
@@ -101,14 +101,39 @@ fn a_group_is_listed_though_it_has_most_of_its_partitions_vertices() {
 
 #[test]
 fn the_many_vertices_of_small_groups_hide_no_later_one() {
-    let (groups, centres) = with_groups(&[(20.0, 7); 42]);
+    let (groups, centres) = with_groups(&[(20.0, 7); 42], 1000);
     assert_eq!(groups.better_than(Scoring::L2, &centres[0], (f32::INFINITY, 0.0)).len(), 42);
     assert_eq!(groups.cell_if_full(), None);
 }
 
 #[test]
-#[should_panic(expected = "known issue W6")]
-fn known_issue_w6_a_partition_lists_all_of_its_far_groups() {
-    let (groups, centres) = with_groups(&[(20.0, 1); 300]);
-    assert!(centres.iter().all(|centre| is_listed(&groups, centre)), "known issue W6");
+fn a_few_twins_are_listed_where_one_vertex_could_be_of_the_ordinary_tail() {
+    let (groups, centres) = with_groups(&[(1.7, 2), (1.7, 8), (1.7, 1), (2.8, 1)], 1000);
+    let is_listed = |centre| !groups.better_than(Scoring::L2, centre, (15.0, 0.0)).is_empty();
+    let listed = Vec::from_iter(centres.iter().map(|centre| is_listed(centre)));
+    assert_eq!(listed, [true, true, false, true]);
+}
+
+#[test]
+fn a_twin_that_comes_after_a_pass_is_listed_by_the_next() {
+    let (mut rng, router) = (StdRng::seed_from_u64(1), Router::single(DIM));
+    let (mut graph, mut survey) = (Graph::new(DIM, 8), GroupSurvey::default());
+    graph.open_cell(CELL, vec![0.0; DIM]);
+    (0..1000).for_each(|_| _ = graph.insert(CELL, &near(&[0.0; DIM], 1.0, &mut rng), 0));
+    let centre = near(&[0.0; DIM], 1.7, &mut rng);
+    for is_empty in [true, false] {
+        let vertex = graph.insert(CELL, &near(&centre, 0.01, &mut rng), 0);
+        survey.look_at_vertex(&graph, vertex);
+        assert_eq!(survey.advance(&graph, &router, usize::MAX).unwrap().is_empty(), is_empty);
+    }
+}
+
+#[test]
+fn lone_vertices_and_groups_do_not_crowd_each_other_out_of_a_full_list() {
+    for (crowd, other) in [((20.0, 1), (8.0, 5)), ((20.0, 2), (8.0, 1))] {
+        let mut saved = vec![crowd; 300];
+        saved.push(other);
+        let (groups, centres) = with_groups(&saved, 6000);
+        assert!(groups.cell_if_full().is_some() && is_listed(&groups, &centres[300]), "{other:?}");
+    }
 }

@@ -10,15 +10,15 @@
 use std::sync::Arc;
 
 use trellis_graph::LongVectors;
-use trellis_routing::NearCell;
+use trellis_routing::{NearCell, SPREAD_NEAR_CELLS};
 use trellis_types::CellId;
-use trellis_vector::{Scoring, squared_distance};
+use trellis_vector::{Scoring, dot, squared_distance};
 
 use super::Walk;
 use crate::baton::MOST_NEAR_CELLS;
 use crate::budget::slots_per_step;
 use crate::local_graph::LockedReplicas;
-use crate::stopping::Evidence;
+use crate::stopping::{Evidence, SAMPLES_PER_SLAB};
 
 /// The most steps that the scan of a whole collection may take the time of, and the most slots.
 /// Short codes are quick to scan, but copies are slow to admit.
@@ -95,8 +95,7 @@ impl Walk<'_> {
     /// Marks the cells to scan for the groups that the lists may lack. Returns whether the walk has
     /// more to do.
     pub(super) fn scan_for_unlisted_groups(&mut self, lists: &[Arc<LongVectors>]) -> bool {
-        if self.local_graph.scoring() != Scoring::L2
-            || self.baton.effort.is_fixed
+        if self.baton.effort.is_fixed
             || std::mem::replace(&mut self.progress.has_weighed_groups, true)
         {
             return false;
@@ -115,7 +114,8 @@ impl Walk<'_> {
     fn homes_of_moving_groups(&self) -> Vec<CellId> {
         let layout = self.local_graph.layout();
         let is_searched = self.baton.generation == layout.version.generation;
-        let Some(former) = layout.former.as_ref().filter(|_| is_searched) else {
+        let is_l2 = self.local_graph.scoring() == Scoring::L2;
+        let Some(former) = layout.former.as_ref().filter(|_| is_searched && is_l2) else {
             return Vec::new();
         };
         let (beam, judged) = (&self.progress.beam, self.baton.judged());
@@ -140,29 +140,52 @@ impl Walk<'_> {
     /// The nearest cells of the partitions whose lists are full, as far as it is affordable to scan
     /// them. There are none if the query lies in a cell or beside its results, as an ordinary one does.
     fn cells_beyond(&self, lists: &[Arc<LongVectors>]) -> Vec<CellId> {
-        let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
+        let layout = self.local_graph.layout();
         let full = lists.iter().filter_map(|list| list.far_groups.cell_if_full());
         let full = Vec::from_iter(full.filter_map(|cell| layout.partition_of(cell)));
-        if full.is_empty() || self.is_beside_results() {
+        let is_l2 = self.local_graph.scoring() == Scoring::L2;
+        if full.is_empty() || is_l2 && self.is_beside_results() {
             return Vec::new();
         }
-        let (mut offsets, mut slots) = (Vec::new(), 0);
+        let (mut offsets, mut lengths, mut slots) = (Vec::new(), Vec::new(), 0);
         let slabs = self.examined_samples(SLABS_MEASURED);
         for (vertices, _) in &slabs {
             let slab = self.local_graph.local_slab(vertices[0]).slab;
-            let centroid = layout.router.centroid(slab.id().cell);
-            offsets.extend(vertices.map(|at| squared_distance(&slab.point(at.index()), centroid)));
+            for point in vertices.map(|vertex| slab.point(vertex.index())) {
+                offsets.push(squared_distance(&point, layout.router.centroid(slab.id().cell)));
+                lengths.push(dot(&point, &point));
+            }
             slots += slab.slots();
         }
-        offsets.sort_by(f32::total_cmp);
-        let usual = offsets.get(offsets.len() / 2);
-        if usual.is_none_or(|usual| self.baton.home_score() <= FAR_QUERY * usual) {
+        // The nearest slab alone gives the length that the query's own cluster has.
+        lengths.truncate(SAMPLES_PER_SLAB);
+        let Some((usual, length)) = median(offsets).zip(median(lengths)) else { return Vec::new() };
+        let query = match is_l2 {
+            true => Some((self.local_graph.point().to_vec(), self.baton.home_score())),
+            false => self.stretched_query(length),
+        };
+        let Some((point, _)) = query.filter(|&(_, offset)| offset > FAR_QUERY * usual) else {
             return Vec::new();
-        }
-        let nearest = layout.starting_router().nearest_widely(Scoring::L2, point, MOST_NEAR_CELLS);
+        };
+        let nearest = layout.starting_router().nearest_widely(Scoring::L2, &point, MOST_NEAR_CELLS);
         let is_full = |&cell: &_| layout.partition_of(cell).is_some_and(|id| full.contains(&id));
         let affordable = affordable_slots(point.len()) as usize * slabs.len() / slots;
         nearest.into_iter().map(|(cell, _)| cell).filter(is_full).take(affordable).collect()
+    }
+
+    /// Under the dot product only a query's direction counts. This gives its point this squared length, and
+    /// returns it with its squared distance from the nearest centroid. There is none if it has no
+    /// direction, or if the best vertex scores as well as one of that length beside it would.
+    fn stretched_query(&self, length: f32) -> Option<(Vec<f32>, f32)> {
+        let query = self.local_graph.point();
+        let own: f64 = query.iter().map(|&x| f64::from(x).powi(2)).sum();
+        let factor = Some((f64::from(length) / own).sqrt()).filter(|factor| factor.is_finite())?;
+        let stretch = |x: f32| (f64::from(x) * factor) as f32;
+        let point = Vec::from_iter(query.iter().copied().map(stretch));
+        let router = self.local_graph.layout().starting_router();
+        let nearest = router.nearest(Scoring::L2, &point, SPREAD_NEAR_CELLS);
+        let to_best = 2.0 * (length + stretch(self.progress.beam.score_at(1)));
+        (to_best >= BESIDE * nearest.last()?.1).then(|| (point, nearest[0].1))
     }
 
     fn is_beside_results(&self) -> bool {
@@ -242,4 +265,9 @@ impl Walk<'_> {
 /// How many slots a search may scan for the sake of groups.
 fn affordable_slots(dim: usize) -> f32 {
     (MOST_STEPS * slots_per_step(dim)).min(MOST_SLOTS)
+}
+
+fn median(mut values: Vec<f32>) -> Option<f32> {
+    values.sort_by(f32::total_cmp);
+    values.get(values.len() / 2).copied()
 }

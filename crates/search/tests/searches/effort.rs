@@ -188,7 +188,7 @@ fn tight_groups_that_came_after_the_cells_were_made_are_found() {
     assert!(share >= 0.98, "{share}");
 }
 
-fn tell_of_groups(rig: &mut Rig) {
+pub fn tell_of_groups(rig: &mut Rig) {
     let lists = Vec::from_iter(rig.layout.partitions.iter().map(|placement| {
         let (mut list, index) = (LongVectors::default(), replicas(rig, placement.id).next());
         list.far_groups = FarGroups::of(&index.unwrap().read().graph, &rig.layout.router);

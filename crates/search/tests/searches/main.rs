@@ -6,6 +6,7 @@ mod effort;
 mod faults;
 mod generations;
 mod keys;
+mod later_groups;
 mod magnitudes;
 mod overwrites;
 mod rig;

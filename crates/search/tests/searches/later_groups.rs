@@ -1,0 +1,167 @@
+//! Queries that blend a later group with an ordinary row. They are nearer to the group, but their
+//! walks begin beside the row, and nothing there leads to the group.
+
+use std::sync::LazyLock;
+
+use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
+use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
+use trellis_types::{Metric, Schema};
+use trellis_vector::dot;
+
+use crate::effort::{noise, perturbed, tell_of_groups};
+use crate::rig::{Rig, request};
+use crate::{SCHEMA, ids, insert, partition_of, replicas};
+
+const LATER: usize = 25;
+
+static STANDIN: LazyLock<Import> =
+    LazyLock::new(|| Import::new(Metric::Dot, Standin::new(1).rows(RowStream::BASE, 0..280_000)));
+
+struct Import {
+    schema: Schema,
+    rows: Vec<f32>,
+    built: BuiltCollection,
+}
+
+impl Import {
+    fn new(metric: Metric, rows: Vec<f32>) -> Self {
+        let schema = Schema { metric, ..SCHEMA };
+        let ids = Vec::from_iter(0..(rows.len() / DIM) as u64);
+        let built = build_in_process(&BuildOptions::new(schema, 8), &ids, &rows).unwrap();
+        Self { schema, rows, built }
+    }
+}
+
+struct Collection {
+    rig: Rig,
+    /// All rows, in the order of their ids.
+    rows: Vec<f32>,
+    /// Vectors like the imported rows, and the centres of the later groups.
+    ordinary: Vec<f32>,
+    later: Vec<f32>,
+}
+
+impl Collection {
+    /// So many tight `clusters` of 2,800 rows, which are about 2.83 long.
+    fn clustered(metric: Metric, clusters: u64) -> Self {
+        let centres = noise(0..clusters);
+        let rows = Vec::from_iter(centres.chunks(DIM).flat_map(|centre| centre.repeat(2800)));
+        Self::new(&Import::new(metric, perturbed(&rows, 0.03, 1000)), centres, 2.83)
+    }
+
+    fn standin() -> Self {
+        Self::new(&STANDIN, Standin::new(1).rows(RowStream::queries(0), 0..200), 1.0)
+    }
+
+    /// The later groups have this `length`, and have yet to be saved.
+    fn new(Import { schema, rows, built }: &Import, ordinary: Vec<f32>, length: f32) -> Self {
+        let indexes = Vec::from_iter(built.partitions.iter().map(|p| p.index().unwrap()));
+        let later = perturbed(&[0.0; LATER * DIM], length, 500);
+        Self { rig: Rig::new(*schema, &built.plan, &indexes), rows: rows.clone(), ordinary, later }
+    }
+
+    fn with_groups_of(mut self, size: usize) -> Self {
+        self.save(&perturbed(&self.later.repeat(size), 0.03, 1 << 20));
+        self
+    }
+
+    /// At worst no edge leads to a later row.
+    fn save(&mut self, rows: &[f32]) {
+        for (id, row) in ((self.rows.len() / DIM) as u64..).zip(rows.chunks(DIM)) {
+            let vertex = insert(&self.rig, id, 1, row);
+            let holders = replicas(&self.rig, partition_of(&self.rig, vertex.cell));
+            holders.for_each(|shared| assert!(shared.write().graph.link(vertex, &[])));
+        }
+        self.rows.extend(rows);
+    }
+
+    /// Saves pairs of rows that are farther from the centroids than the groups, and fill the lists.
+    fn crowd_the_lists(&mut self, count: usize) {
+        let length = dot(&self.later[..DIM], &self.later[..DIM]).sqrt();
+        self.save(&perturbed(&vec![0.0; count * DIM], 1.25 * length, 2 << 20).repeat(2));
+        tell_of_groups(&mut self.rig);
+    }
+
+    fn blends(&self) -> Vec<f32> {
+        let pairs = self.later.iter().cycle().zip(&self.ordinary);
+        pairs.map(|(later, ordinary)| 0.55 * later + 0.45 * ordinary).collect()
+    }
+
+    /// The recall of searches for `k`, all of which must be full.
+    fn recall(&mut self, queries: &[f32], k: usize) -> f32 {
+        let metric = self.rig.layout.space.schema().metric;
+        let truths = exact_neighbours(metric, DIM, &self.rows, queries, k);
+        let found = queries.chunks(DIM).zip(&truths).map(|(query, truth)| {
+            let answer = self.rig.search(request(query, k)).unwrap();
+            assert!(!answer.partial);
+            truth.iter().filter(|near| ids(&answer).contains(&near.id)).count()
+        });
+        found.sum::<usize>() as f32 / (k * truths.len()) as f32
+    }
+}
+
+#[test]
+fn groups_that_are_too_small_for_an_anchor_are_found_beside_wide_cells() {
+    let mut collection = Collection::standin().with_groups_of(10);
+    tell_of_groups(&mut collection.rig);
+    let recall = collection.recall(&collection.blends(), 10);
+    assert!(recall >= 0.95, "{recall}");
+}
+
+#[test]
+fn groups_that_full_lists_leave_out_are_found_under_the_dot_product() {
+    let mut collection = Collection::clustered(Metric::Dot, 100).with_groups_of(10);
+    collection.crowd_the_lists(8000);
+    let recall = collection.recall(&collection.blends(), 10);
+    assert!(recall >= 0.95, "{recall}");
+    // Searches among the first clusters do no more for it, however long their queries are.
+    for (row, length) in
+        collection.rows.chunks(DIM).step_by(2800).zip([0.01, 1.0, 100.0].repeat(30))
+    {
+        let query = Vec::from_iter(row.iter().map(|x| x * length));
+        let answer = collection.rig.search(request(&query, 10)).unwrap();
+        assert!(answer.trace.scanned < 10_000, "{:?}", answer.trace);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue W6")]
+fn known_issue_w6_a_group_is_found_before_the_lists_have_it() {
+    let mut collection = Collection::standin().with_groups_of(10);
+    let recall = collection.recall(&collection.blends(), 10);
+    assert!(recall >= 0.95, "known issue W6: {recall}");
+}
+
+#[test]
+#[should_panic(expected = "known issue W6")]
+fn known_issue_w6_a_group_is_found_though_too_many_rows_have_full_lists() {
+    let mut collection = Collection::clustered(Metric::L2, 300).with_groups_of(10);
+    collection.crowd_the_lists(12_000);
+    // These queries are far from the centroid of their group's cell, so it is the last in turn.
+    let mut queries = collection.blends();
+    for (query, group) in queries.chunks_mut(DIM).zip(collection.later.chunks(DIM).cycle()) {
+        let home = exact_neighbours(Metric::L2, DIM, &collection.ordinary, group, 1)[0][0].id;
+        let home = &collection.ordinary[home as usize * DIM..];
+        query.iter_mut().zip(home).for_each(|(x, home)| *x -= 0.35 * home);
+    }
+    let recall = collection.recall(&queries, 10);
+    assert!(recall >= 0.95, "known issue W6: {recall}");
+}
+
+#[test]
+#[should_panic(expected = "known issue W6")]
+fn known_issue_w6_a_group_that_a_full_list_leaves_out_is_found_from_within_a_cell() {
+    let mut collection = Collection::standin().with_groups_of(10);
+    collection.crowd_the_lists(8000);
+    let recall = collection.recall(&collection.blends(), 10);
+    assert!(recall >= 0.95, "known issue W6: {recall}");
+}
+
+#[test]
+#[should_panic(expected = "known issue W6")]
+fn known_issue_w6_a_lone_row_is_found_though_it_is_too_near_to_be_listed() {
+    let mut collection = Collection::standin().with_groups_of(1);
+    tell_of_groups(&mut collection.rig);
+    let recall = collection.recall(&collection.blends(), 1);
+    assert!(recall >= 0.95, "known issue W6: {recall}");
+}

@@ -242,9 +242,24 @@ replies, in three dimensions or with tiny queries. The search now goes on, and p
 
 That was found among 700 random collections of 28 new kinds, with up to 70 dimensions. They had scales by axis, by row or by component, a large value on any axis, large axes that
 cancel, common offsets, rays, lattices, nested clusters, counters and subnormals, alone or mixed, and were imported, upserted and linked, or a third deleted. Each had twelve kinds of
-query. No saved vector was missed. The other findings are under [What is left](#what-is-left).
+query. No saved vector was missed. The next section has the other wrong replies, but for [ties in f32](#what-is-left).
 
 **Cost.** No format changes. Such a search also scans its six nearest cells, but for slabs that have only copies.
+
+## Queries that one or two components dominate
+
+Under `dot`, such queries all have one direction, as when rows are ranked by a time. A code then errs alike for them all, and what it hides is missed every time.
+In four of those 700 collections, one kind of query had a recall of 0.8 to 0.9 in full replies. A query is now *dominated* if two components have 99% of its
+squared length (`search/src/walk/results.rs`), and that mends three causes.
+
+- Its margins were those for searches whose misses even out. They are now those of a query with a large common mean.
+- A long vector's code could score too badly for its error to be looked at. Each vertex is now judged by its own error.
+- A vertex that had been expanded was forgotten if luckier codes pushed it out of the beam. Those are now judged too.
+
+**Tests.** `rows_are_ranked_by_dot_product_though_...`, `a_long_row_is_found_by_dot_product_...` and `rows_are_ranked_by_dot_product_along_...`, one for each.
+
+**Cost.** No format changes. Dominated searches read more: up to 40% on average in those collections, and up to 4% on ten ordinary ones. In one or two dimensions,
+every query is dominated. Every walk keeps a list of those vertices.
 
 ## What is left
 
@@ -257,5 +272,3 @@ lack a saved vector among millions of equal points. Exporting and importing give
 - A new frame for an existing collection would mend the rest, but every code and home depends on the frame. That was not built.
 - Vectors that differ only in the last bits of a large component still count as tied, so hits among them can be 1e-7 of their distance from the best.
   So do vectors whose distances f32 cannot tell apart for other reasons: a tight cluster seen from a thousand times its length away, or multiples of one vector under `cosine`.
-- Under `dot`, queries that one or two components dominate all have one direction, so a code errs alike for them all. If it hides a result, it does so every time.
-  In four of those 700 collections, one kind of query had 0.8 to 0.9 for that (`known_issue_w2_rows_are_ranked_...`).

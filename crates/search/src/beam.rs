@@ -70,6 +70,8 @@ pub(crate) struct Beam {
     /// The pool: the score of each vertex in `pool_vertices`. A vertex that has moved into the beam
     /// keeps its entry, with an infinite score.
     pool_scores: Vec<f32>,
+    /// The vertices that were pushed out of the beam after they had been expanded. The pool lacks them.
+    pub spent: Vec<(WalkVertex, f32)>,
     pool_vertices: Vec<WalkVertex>,
     /// The cut at which the pool was last thinned. A scan adds nothing that is worse.
     thinned_at: f32,
@@ -101,6 +103,7 @@ impl Beam {
             cursor: 0,
             tombstones: BinaryHeap::new(),
             pool_scores: Vec::with_capacity(USUAL_POOL),
+            spent: Vec::new(),
             pool_vertices: Vec::with_capacity(USUAL_POOL),
             thinned_at: f32::INFINITY,
             considered: 0,
@@ -256,6 +259,8 @@ impl Beam {
             if let Some(vertex) = candidate.here().filter(|_| !candidate.expanded) {
                 self.pool_vertices.push(vertex);
                 self.pool_scores.push(candidate.score);
+            } else {
+                self.spent.extend(candidate.here().map(|vertex| (vertex, candidate.score)));
             }
         }
     }

@@ -35,6 +35,8 @@ const STEPS_PER_LISTED: f32 = 0.35;
 /// best vertex's score.
 const ARBITRARY_CELLS: usize = 4;
 const COMMON_SHARE: f32 = 0.25;
+/// A query is dominated if its two largest components have this share of its squared length.
+const DOMINANT_SHARE: f64 = 0.99;
 /// So many results then count as one trial.
 const RESULTS_PER_TRIAL: usize = 10;
 
@@ -55,8 +57,9 @@ impl Walk<'_> {
     }
 
     /// How many results the search's margins are set for, which is usually `k`. Under the dot product,
-    /// queries that share a large mean with the vectors all have nearly the same results, and a code
-    /// errs alike for them all. Its miss is then not made up for by other searches.
+    /// queries that share a large mean with the vectors all have nearly the same results, and so do
+    /// those that the same axes dominate. A code errs alike for them all. Its miss is then not made up
+    /// for by other searches.
     pub(super) fn trials(&self) -> usize {
         let (router, point) =
             (self.local_graph.layout().starting_router(), self.local_graph.point());
@@ -65,7 +68,8 @@ impl Walk<'_> {
             let cell = CellId((nth * router.cell_count() / ARBITRARY_CELLS) as u32);
             Scoring::Dot.score(point, router.centroid(cell)) - best < COMMON_SHARE * best.abs()
         };
-        match self.local_graph.scoring() == Scoring::Dot && (0..ARBITRARY_CELLS).all(is_as_good) {
+        let are_alike = || (0..ARBITRARY_CELLS).all(is_as_good) || is_dominated(&self.baton.query);
+        match self.local_graph.scoring() == Scoring::Dot && are_alike() {
             true => self.baton.k.div_ceil(RESULTS_PER_TRIAL),
             false => self.baton.k,
         }
@@ -160,6 +164,10 @@ impl Walk<'_> {
         let hidden = |(_, anchor)| space.hidden_score(self.local_graph.point(), anchor) as f32;
         let rounding = longest.map(hidden).filter(|&rounding| rounding > sigma);
         let hopeless = rounding.map_or(hopeless, |hidden| hopeless.max(raised + sigmas * hidden));
+        // A dominated query gives a long vector's code a large error, though its score may be small.
+        let is_dominated = is_dot && is_dominated(&self.baton.query);
+        let hopeless =
+            if is_dominated { hopeless.max(self.progress.beam.pool_cut()) } else { hopeless };
         // Each vertex is judged by its own error. One long vector among the best can have an error
         // so large that `limit` rules out nothing.
         let surely_listed = self.last_listed_vertex(count).min(limit);
@@ -172,9 +180,11 @@ impl Walk<'_> {
         let rest = found.split_off(listed);
         found.extend(rest.into_iter().filter(&mut may_be_result));
         let WalkProgress { beam, copies, .. } = &self.progress;
-        let pool = (beam.bound() < limit || has_clumps || rounding.is_some()).then(|| beam.pool());
+        let pool = (beam.bound() < limit || has_clumps || rounding.is_some() || is_dominated)
+            .then(|| beam.pool());
         let others = copies.all.iter().copied().chain(pool.into_iter().flatten());
-        let others = Vec::from_iter(others.filter(may_be_result));
+        let spent = beam.spent.iter().copied().filter(|_| is_dominated);
+        let others = Vec::from_iter(others.chain(spent).filter(may_be_result));
         found.extend(others.into_iter().filter(|&(at, _)| self.local_graph.state(at).is_live()));
         found
     }
@@ -292,4 +302,14 @@ impl Walk<'_> {
             Origin::Carried(position) => self.baton.beam[position as usize].address,
         }
     }
+}
+
+/// Whether two components have nearly all of a query's length.
+fn is_dominated(query: &[f32]) -> bool {
+    let (mut first, mut second, mut all) = (0f64, 0f64, 0.0);
+    for square in query.iter().map(|&x| f64::from(x).powi(2)) {
+        (first, second) = (first.max(square), second.max(first.min(square)));
+        all += square;
+    }
+    first + second > DOMINANT_SHARE * all
 }

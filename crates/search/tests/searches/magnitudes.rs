@@ -953,8 +953,7 @@ fn a_shadow_search_shows_what_wrong_codes_hide() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W2")]
-fn known_issue_w2_rows_are_ranked_by_dot_product_though_their_large_components_cancel() {
+fn rows_are_ranked_by_dot_product_though_their_large_components_cancel() {
     let row = |noise: &mut Noise, sign: f32| {
         let large = 1e14 * (1 + noise.below(4)) as f32;
         [vec![large, sign * large], noise.vector(68)].concat()
@@ -967,6 +966,35 @@ fn known_issue_w2_rows_are_ranked_by_dot_product_though_their_large_components_c
         });
         let mut collection =
             Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST);
-        collection.assert_recall(&queries, "known issue W2");
+        collection.assert_recall(&queries, "cancelling");
+    }
+}
+
+#[test]
+fn a_long_row_is_found_by_dot_product_though_a_dominated_query_makes_its_code_look_poor() {
+    let queries = rows_of(QUERIES, 0, |noise| vec![-1000.0, 1.0 + noise.vector(1)[0].abs()]);
+    for seed in 1..9 {
+        let rows =
+            rows_of(400, seed, |noise| noise.vector(2).iter().map(|x| (3.5 * x).exp()).collect());
+        let mut collection =
+            Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST);
+        collection.assert_exact(&queries, "skewed");
+    }
+}
+
+#[test]
+fn rows_are_ranked_by_dot_product_along_an_axis_on_which_others_are_huge() {
+    let along = |first: f32| [vec![first], vec![0.0; 15]].concat();
+    for seed in 1..30 {
+        let copied = rows_of(3, 1000 + seed, |noise| noise.vector(16));
+        let row = |noise: &mut Noise| match noise.below(20) {
+            0..10 => along(1e14),
+            10..17 => copied[noise.below(3)].iter().map(|x| 2.0 * x).collect(),
+            _ => noise.vector(16),
+        };
+        let rows = rows_of(400, seed, row);
+        let mut collection =
+            Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST);
+        collection.assert_exact(&[along(-1e14)], "huge");
     }
 }

@@ -14,9 +14,13 @@ learns that a placement has changed. Such a group has no other voter, so the rem
 The metadata's leader cannot have seen that, if it started after the other server died, or a partition moved to that server in its last second. But each
 partition's leader has its group's membership. So during a drain it reports the group, with its version of the metadata, and the report counts only at that version.
 
+**What a review broke.** A server was cut off while a partition's placement changed and changed back. It then led the partition, and reported what it had seen before.
+A dead server that had got a vote meanwhile was removed. So a server that misses a version of the metadata now forgets all that it has seen, and looks again.
+`a_dead_server_is_not_removed_on_the_word_of_a_leader_that_missed_its_getting_a_vote` fails without that.
+
 **Tests.** `a_dead_server_is_drained_while_another_of_its_zone_is_dead`, also with the metadata's leader among the dead, and
 `a_dead_server_is_drained_beside_another_after_the_rest_have_restarted`, which fails without the reports.
 `a_dead_server_is_not_removed_while_the_one_that_was_to_take_its_vote_is_down` fails if every dead voter is overlooked.
 
 **Cost.** Each server keeps a list of voters for each partition, and looks through them once a second. The report is a message of format 6, which each server sends
-once a second during a drain. Until that format is finalized, a leader that has not seen the voters itself waits as before.
+once a second during a drain. Until that format is finalized, a leader that has not seen the voters itself, or has forgotten them, waits as before.

@@ -26,8 +26,13 @@ impl KnownVoters {
     }
 }
 
-/// Forgets the groups whose placements have changed. Call it for every new version of the metadata.
-pub fn forget_changed(cx: &mut MemberContext) {
+/// Forgets the groups whose placements may have changed since version `former`. Call it for every new version
+/// of the metadata.
+pub fn forget_changed(cx: &mut MemberContext, former: u64) {
+    // A missed version may have had other placements. The metadata's leader skips only those of one save.
+    if cx.metadata.version > former + 1 && !cx.leads(METADATA_GROUP) {
+        cx.known_voters.0.clear();
+    }
     let is_current = |&group: &PartitionId| cx.known_voters.are(group, cx.metadata.voters(group));
     let current = BTreeSet::from_iter(cx.metadata.groups().filter(is_current));
     cx.known_voters.0.retain(|group, _| current.contains(group));

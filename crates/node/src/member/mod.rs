@@ -358,10 +358,10 @@ impl Member {
             // heartbeat would.
             servers.into_iter().filter(|&to| to != cx.me).for_each(|to| cx.messenger.greet(to));
         }
-        cx.metadata = metadata.clone();
+        let former = std::mem::replace(&mut cx.metadata, metadata.clone());
         cx.is_stale = true;
         metadata.groups().for_each(|group| cx.follow_placement(group));
-        known_voters::forget_changed(cx);
+        known_voters::forget_changed(cx, former.version);
         self.witnesses.require(cx);
         if metadata.has_removed(cx.me) {
             self.departure.begin(cx);

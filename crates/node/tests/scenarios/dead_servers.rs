@@ -150,3 +150,39 @@ fn a_dead_server_is_not_removed_while_the_one_that_was_to_take_its_vote_is_down(
     cluster.start(&heir, config(&heir), disk);
     cluster.until("it is removed", |cluster| cluster.metadata("b").has_removed(drained));
 }
+
+/// The partition's leader is cut off while a vote passes to another server, and the placement is put back.
+#[test]
+fn a_dead_server_is_not_removed_on_the_word_of_a_leader_that_missed_its_getting_a_vote() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    cluster.create();
+    let partition = *cluster.metadata("b").partitions.keys().next().unwrap();
+    let place = |cluster: &mut Cluster, to: [u32; 3]| {
+        let from = cluster.metadata("b").placement(partition).to_vec();
+        let place = MetadataCommand::Place { group: partition, from, to: to.map(ServerId).into() };
+        let reply = cluster.ask("b", Request::Change(place));
+        assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
+        cluster.run_for(5);
+    };
+    place(&mut cluster, [2, 3, 4]);
+    cluster.cuts = ["a", "b", "d", "e", "f"].iter().flat_map(|&s| [("c", s), (s, "c")]).collect();
+    cluster.run_for(3);
+    place(&mut cluster, [2, 3, 5]);
+    let disk = cluster.kill("e");
+    cluster.run_for(3);
+    place(&mut cluster, [2, 3, 4]);
+    cluster.cuts.clear();
+    cluster.run_for(10);
+    let (groups, _) = cluster.hosts["c"].node.inspect().unwrap();
+    assert_eq!(groups.leader(partition), Some(ServerId(2)));
+    let (.., voters) = groups.voter_sets().find(|&(group, ..)| group == partition).unwrap();
+    assert_eq!(voters, [[2, 3, 5].map(ServerId).into()]);
+
+    cluster.kill("f");
+    cluster.run_for(3);
+    let drained = cluster.begin_drain("f");
+    cluster.run_for(20);
+    assert!(!cluster.metadata("b").has_removed(drained));
+    cluster.start("e", config("e"), disk);
+    cluster.until("it is removed", |cluster| cluster.metadata("b").has_removed(drained));
+}

@@ -25,7 +25,8 @@ The first fix let the copy win only if the two had given an id different meaning
 `a_change_that_only_a_survivors_log_has_is_kept_if_it_follows_from_the_newest_copy` guards the other side.
 
 **What is left.** Format 3 counts no revivals and has no `Resume`, and older builds must be able to apply its log. So there the log still wins if its version is the higher.
-`changes_that_were_never_committed_do_not_outbid_a_copy_in_the_oldest_format` is the expected failure.
+`changes_that_were_never_committed_do_not_outbid_a_copy_in_the_oldest_format` is the expected failure. Declining to revive there is no way out. A survivor's log often
+ends in changes that it does not know to be committed, and the format cannot be raised while the metadata is down, so such a cluster would never come back.
 
 **Cost.** No format changes. A revived leader waits for its lease before it proposes `Resume`. A change that is in a survivor's log, but in no running server's copy, is undone if the
 log also begins a drop, or if the leader that proposes `Resume` has it only in a checkpoint. A voter keeps the versions that it has applied but not yet saved.

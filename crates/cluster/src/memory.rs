@@ -89,6 +89,17 @@ pub fn all_collections_bytes(metadata: &Metadata) -> u64 {
     metadata.collections.values().map(bytes).sum()
 }
 
+/// What each server has for replicas, if the partitions are charged these `sizes`.
+fn capacities(metadata: &Metadata, sizes: &BTreeMap<PartitionId, i64>) -> BTreeMap<ServerId, i64> {
+    let shapes = Vec::from_iter(metadata.partitions.iter().filter_map(|(id, partition)| {
+        let dim = metadata.collections.get(&partition.collection)?.schema.dim;
+        Some((dim, sizes.get(id).map_or(REPLICA_BYTES, |&size| size as u64)))
+    }));
+    let shared = signed(all_collections_bytes(metadata));
+    let capacity = |memory_bytes| signed(capacity_bytes(memory_bytes, &shapes)) - shared;
+    metadata.servers.iter().map(|(&id, server)| (id, capacity(server.memory_bytes))).collect()
+}
+
 /// The memory that each server has for replicas, and how much of it is spoken for.
 #[derive(Clone, Debug)]
 pub struct Room {
@@ -104,25 +115,30 @@ pub struct Room {
 
 impl Room {
     pub fn of(metadata: &Metadata, health: &impl ClusterHealth) -> Self {
-        let mut shapes = Vec::new();
         let (mut placed, mut lent, mut sizes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (&id, partition) in &metadata.partitions {
             let expected = Some(partition.expected_bytes).filter(|&bytes| bytes > 0);
             let size = health.replica_bytes(id).or(expected).map(signed);
             let charged = size.unwrap_or(0) + signed(REPLICA_BYTES);
             sizes.extend(size.map(|_| (id, charged)));
-            let collection = metadata.collections.get(&partition.collection);
-            shapes.extend(collection.map(|collection| (collection.schema.dim, charged as u64)));
             partition.holders().for_each(|server| *placed.entry(server).or_default() += charged);
             partition.read_replicas.iter().for_each(|&s| *lent.entry(s).or_default() += charged);
         }
-        let shared = signed(all_collections_bytes(metadata));
-        let capacity = (metadata.servers.iter()).map(|(&id, server)| {
-            (id, signed(capacity_bytes(server.memory_bytes, &shapes)) - shared)
-        });
         let down = metadata.servers.keys().filter(|&&server| health.down_for(server).is_some());
         let leaving = down.chain(&metadata.draining).copied().collect();
-        Self { capacity: capacity.collect(), placed, lent, leaving, sizes }
+        Self { capacity: capacities(metadata, &sizes), placed, lent, leaving, sizes }
+    }
+
+    /// The room that there would be if these partitions of an import had these sizes.
+    pub fn expecting(mut self, metadata: &Metadata, sizes: &[(PartitionId, u64)]) -> Self {
+        for &(id, bytes) in sizes {
+            let charged = signed(bytes) + signed(REPLICA_BYTES);
+            let former = self.sizes.insert(id, charged).unwrap_or(signed(REPLICA_BYTES));
+            for &server in metadata.placement(id) {
+                *self.placed.entry(server).or_default() += charged - former;
+            }
+        }
+        Self { capacity: capacities(metadata, &self.sizes), ..self }
     }
 
     /// What the server has left, which is negative if it has been given too much.

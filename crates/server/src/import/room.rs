@@ -2,10 +2,8 @@
 //! for one that does.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use trellis_api::{Error, ErrorCode, Result};
-use trellis_cluster::memory::REPLICA_BYTES;
 use trellis_cluster::{Metadata, MetadataCommand, REPLICAS};
 use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
@@ -52,14 +50,10 @@ pub async fn claim(handle: &Handle, sizes: Vec<(PartitionId, u64)>) -> Result<()
 
 async fn verify(handle: &Handle, sizes: &[(PartitionId, u64)]) -> Result<()> {
     let (room, metadata) = (handle.room().await?, handle.metadata()?);
-    let mut free = BTreeMap::new();
-    for &(id, bytes) in sizes {
-        let charged = room.size_bytes(id).map_or(0, |size| size - REPLICA_BYTES as i64);
-        for &server in metadata.placement(id) {
-            *free.entry(server).or_insert(room.free_bytes(server)) -= bytes as i64 - charged;
-        }
-    }
-    match free.into_iter().min_by_key(|&(_, free)| free) {
+    let room = room.expecting(&metadata, sizes);
+    let servers = sizes.iter().flat_map(|&(id, _)| metadata.placement(id));
+    let free = servers.map(|&server| (server, room.free_bytes(server)));
+    match free.min_by_key(|&(server, free)| (free, server)) {
         Some((server, free)) if free < 0 => Err(no_room(server, -free)),
         _ => Ok(()),
     }

@@ -15,7 +15,7 @@ use trellis_client::Client;
 use trellis_local::ClusterOptions;
 
 use self::load::{COLLECTION, Writer};
-use crate::harness::{BINARY, Cluster, SetOnDrop, Vectors, eventually, succeed, trellis};
+use crate::harness::{BINARY, Cluster, SetOnDrop, Vectors, eventually, fail, succeed, trellis};
 
 const SERVERS: usize = 4;
 const HALF: [usize; 2] = [0, 1];
@@ -76,6 +76,26 @@ fn the_recorded_build_is_upgraded_under_load_after_a_roll_back_half_way() {
     assert_eq!(cluster.check("mixed")["live"], 1000);
     cluster.check(COLLECTION);
     assert_all_was_readable(&cluster);
+}
+
+/// The oldest format cannot record an import's sizes. These rows fit only if the work on them takes no room.
+#[test]
+fn an_import_leaves_room_for_the_work_on_long_vectors_before_an_upgrade_is_finalized() {
+    const LONG_DIM: u32 = 4096;
+    const ROWS: u32 = 20_000;
+    let memory = Some(bytesize::ByteSize::mib(128));
+    let options = ClusterOptions { memory, ..ClusterOptions::new(recorded_build(), 1) };
+    let mut cluster = Cluster::up_as(options);
+    hold_format(&cluster, true);
+    cluster.kill_all().unwrap();
+    cluster.set_binary(Path::new(BINARY));
+    cluster.start().unwrap();
+
+    let path = cluster.path("long.fbin");
+    fs::write(&path, [ROWS, LONG_DIM].map(u32::to_le_bytes).concat()).unwrap();
+    let file = fs::OpenOptions::new().write(true).open(&path).unwrap();
+    file.set_len(8 + 4 * u64::from(ROWS * LONG_DIM)).unwrap();
+    fail(cluster.command("import", "c").arg(path), "would not fit in memory");
 }
 
 /// The program of the recorded commit, or the current one if none is recorded yet.

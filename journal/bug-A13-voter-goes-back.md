@@ -26,4 +26,6 @@ Who may vote for whom is still up to Raft. Nothing relies on a follower's refusi
 
 In the simulator, 3 of 400 further seeds failed a write before. None of 600, which include those, does now.
 
+A review had a former leader with the longest log go on standing while it could hear nobody. Giving way to it delayed no election on links of up to 150 ms, and at 200 ms it cost 0.3 s.
+
 **Cost.** The early retry can cut short an election that a third voter was about to decide, which then takes another round. No format changes.

@@ -24,6 +24,9 @@ The first fix let the copy win only if the two had given an id different meaning
 `a_server_whose_copy_contradicts_a_revived_log_is_not_ignored_whenever_it_returns`. The second and third also have a follower survive, and restart the survivors midway.
 `a_change_that_only_a_survivors_log_has_is_kept_if_it_follows_from_the_newest_copy` guards the other side.
 
+**A review** ran 3,000 random revivals, with restarts midway, a follower that was slow or cut off, and the loss of a second survivor. None hung, lost a create that a
+copy had, began a drop, or gave one version two meanings.
+
 **What is left.** Format 3 counts no revivals and has no `Resume`, and older builds must be able to apply its log. So there the log still wins if its version is the higher.
 `changes_that_were_never_committed_do_not_outbid_a_copy_in_the_oldest_format` is the expected failure. Declining to revive there is no way out. A survivor's log often
 ends in changes that it does not know to be committed, and the format cannot be raised while the metadata is down, so such a cluster would never come back.

@@ -152,7 +152,7 @@ Tests: `a_holder_does_not_scan_what_an_earlier_one_has`, `a_walk_that_is_far_fro
 its host. That the host then holds background work back has no test.
 
 ## Where the time went
-With all that, 0.5% to 3.6% of the costliest cases' searches were still cut short, on five servers of one thread with four searches at once. We logged every slice and
+With all that, 0.4% to 3.6% of the costliest cases' searches were still cut short, on five servers of one thread with four searches at once. We logged every slice and
 every turn of every thread, and followed each such search. Few needed over 25 ms of CPU. The rest of their time went on these, the largest first.
 
 - **They queued at one thread, while the threads were idle for 40% of the time.** A thread tells its backlog only to those that it sends to, and ignored its own. Now a thread that
@@ -170,7 +170,8 @@ every turn of every thread, and followed each such search. Few needed over 25 ms
 - **A baton was not charged for all of its time,** so a late holder replied after the coordinator had given up. A last slice that led to no read is now charged, and so is half of
   a long turn during which the baton lay in a socket.
 
-The stopping rule has not changed. In one process, 123 rows of 12 cases, seven of them of the set `unseen`, had the same recall as before to four places.
+The stopping rule has not changed. In one process, 123 rows of the costliest cases and of the set `unseen` had the same recall as before to four places.
+In two rows of `nested-shells`, one search in 500 became partial because its shortlist was cut. A shortlist may now be 40% longer for the time that is left.
 
 Tests: `long_walks_spread_over_the_replicas_unless_they_have_time_or_are_overloaded`, `a_new_search_does_not_join_one_that_sifts`, `a_long_scan_fills_the_pool_only_once_and_keeps_its_best`,
 `the_first_searches_after_an_import_find_its_records_in_the_cache`, `more_reads_are_started_ahead_of_long_work`, `a_costly_search_keeps_other_work_away_while_it_reads`,
@@ -190,6 +191,26 @@ The cost is that such a replica reads its vectors when it is loaded, if they tak
 search now use lengths that differ by up to 0.016%.
 
 ## What is left
-- A search that needs over 25 ms of CPU, or meets another at every replica, is still cut short. So are some whose records do not fit in the cache.
+Every case but `standin-10m` was imported into five servers of one thread, with their files in memory, and searched at once. One cluster at a time had ten cores
+to itself. **The host's other 22 cores were overloaded,** so it was not idle.
+
+| | Cases | Kinds | Least recall at any k | At k = 10: searches | Partial, and errors | At k of 1 and 100: searches | Partial, and errors |
+|---|---|---|---|---|---|---|---|
+| Nine of the costliest | 9 | 30 | 0.984 | 14,520 | 3, 0 | 29,040 | 12, 0 |
+| Others | 59 | 191 | 0.983 | 97,000 | 2, 0 | 194,000 | 6, 0 |
+| Others, with builds that had only most of the fixes | 49 | 162 | 0.978 | 81,000 | 0, 0 | 162,000 | 21, 0 |
+| Others, while the threads often waited for a core | 4 | 16 | 0.975 | 8,000 | 3, 4 | 16,000 | 2, 2 |
+
+Three cases of the last row were run again with the cores free, and had no partial reply and no error. Before these fixes, on the same cores, 54 of the 1,500 searches of
+`word-sums-with-copies` were cut short, 121 of 4,500 of `attention-keys`, 61 of 6,000 of `music-shingles` and 29 of 6,000 of `log-lines`. Now 0, 0, 2 and 6 were.
+With its files on a disk, `attention-keys` had none in 1,494. Only `log-lines` was also loaded by upserts, and had 1 in 3,000.
+
+- **Four kinds missed the bar at k = 10,** with one or two partial replies in 500: `mixed-spreads` new, `edited-sentences` two-topics, `rectified-1024` ordinary and
+  `fleet-metrics` new-fault. We traced `rectified-1024` twice more, and had 9 cut short in 6,000 and then none. In those that we followed, the same slices took up to eight times as
+  long as usual. We take that for the host, but have not shown it.
+- Eight rows had 3 to 6 searches in 500 that scored under 0.5, where `tests/hard` aims at 2.
+- A search that needs over 25 ms of CPU, or meets another at every replica, is cut short. With 16 at once, a quarter of those of `word-sums-with-copies` were, about as before.
+  A first holder that is too late still gives an error. Collections that do not fit in the cache were not measured.
+- Among dense clumps of few dimensions, as in `delivery-stops` at k = 100, one slice can take 20 ms.
 - A zero query is still partial if the lengths differ by over a millionth but too little for codes to tell, if a replica is too large to measure, or with over 1,024 cells
   (`known_issue_w3_a_query_that_is_almost_equally_far_from_all_vectors_is_answered_in_full`). A length for each record would take a new format.

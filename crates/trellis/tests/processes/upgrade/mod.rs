@@ -25,6 +25,8 @@ const IDS: u64 = 8000;
 const WRITERS: u64 = 4;
 /// How many writes must be saved while a server is down, and again once it is back.
 const WRITES_PER_STEP: u64 = 400;
+/// It is writes that make a checkpoint due, and not time. One takes about a quarter of these.
+const MOST_WRITES_PER_CHECKPOINT: u64 = 50_000;
 
 #[test]
 fn the_recorded_build_is_upgraded_under_load_after_a_roll_back_half_way() {
@@ -219,9 +221,11 @@ impl Operator<'_> {
         };
         let before = Vec::from_iter(servers.iter().map(|&server| (server, blobs(server))));
         // A checkpoint's old files are removed only once the log names its new ones.
-        self.until("checkpoints are saved", |_| {
-            before.iter().all(|(server, old)| !old.is_subset(&blobs(*server)))
-        });
+        let most = self.saved.load(Relaxed) + MOST_WRITES_PER_CHECKPOINT;
+        while before.iter().any(|(server, old)| old.is_subset(&blobs(*server))) {
+            assert!(self.saved.load(Relaxed) < most, "no checkpoint is saved");
+            self.await_writes();
+        }
     }
 
     fn until(&self, what: &str, is_so: impl Fn(&Cluster) -> bool) {

@@ -73,7 +73,7 @@ fn an_assistant_sends_half_of_the_searches_and_all_are_counted() {
 }
 
 /// Runs searches, and freezes a process for two seconds once they reach the second server. Returns
-/// the report. Only a search that takes half a second is slow, so a busy machine makes no bursts.
+/// the report. Only a search that takes half a second is slow, so a busy machine makes few bursts.
 fn report_of_a_freeze(cluster: &Cluster, victim: impl Fn(&Child) -> u32) -> Value {
     let load = "--rate 300 --inserts 0 --deletes 0 --warm-up 0 --seconds 8 --p99-ms 500";
     let run = bench(cluster, &format!("run {load}")).stdout(Stdio::piped()).spawn().unwrap();
@@ -87,9 +87,14 @@ fn report_of_a_freeze(cluster: &Cluster, victim: impl Fn(&Child) -> u32) -> Valu
     serde_json::from_slice(&run.wait_with_output().unwrap().stdout).unwrap()
 }
 
+/// A starved machine makes bursts of its own, which may be larger. So this passes over those that
+/// are put down to a lack of cores, and checks that the one it takes had a stall as long as the freeze.
 fn cause_of_the_largest_burst(report: &Value) -> &Value {
     let bursts = report["bursts"]["each"].as_array().unwrap().iter();
-    &bursts.max_by_key(|burst| burst["searches"].as_u64()).expect("a burst")["cause"]
+    let bursts = bursts.filter(|burst| burst["cause"]["kind"] != "no_core");
+    let largest = bursts.max_by_key(|burst| burst["searches"].as_u64()).expect("a burst");
+    assert!(largest["stall_ms"].as_f64() > Some(1500.0), "{report}");
+    &largest["cause"]
 }
 
 #[test]

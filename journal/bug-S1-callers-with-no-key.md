@@ -62,6 +62,10 @@ could not send. So a server that cannot answer every hello must delay or refuse 
 newest first would turn the delay into refusals. `known_issue_s1_a_flood_holds_up_no_client_at_its_own_address` shows it. All crowds share the second queue. And in
 the last two rows connections came faster than the thread could accept them, so the kernel dropped some of everybody's, which are sent again after a second or more.
 
+A client whose address has not yet shown a key is in the same line as a flood from many addresses, and is displaced as often. Of its calls, each from a new address,
+31 of 56 failed as closed connections, and 35 of 60 at cc1b5db4. One handshake that gets through makes its address familiar.
+`known_issue_s1_hellos_from_everywhere_displace_no_client_at_a_new_address` shows it.
+
 **Keys at one address.** At the limit on connections, the server closed one from the address that had the most. So a read-only key could have the idle
 connections of another key at its address closed. It now takes one from the pair of address and key that has the most. That was not
 enough: a flood with an address for each connection never has the most, and closed a working client's instead. So a key with under half of an equal

@@ -347,6 +347,15 @@ async fn known_issue_s1_a_flood_holds_up_no_client_at_its_own_address() {
 }
 
 #[test]
+#[should_panic(expected = "known issue S1")]
+fn known_issue_s1_hellos_from_everywhere_displace_no_client_at_a_new_address() {
+    let (connections, everywhere) = (secured(400), |number: u32| number.wrapping_mul(0x9e37_79b1));
+    let client = stranger(&connections, 7, Stage::Queued);
+    let _flood = strangers(&connections, everywhere, Stage::Queued);
+    assert!(!client.connection.is_closing(), "known issue S1: it shares the flood's line");
+}
+
+#[test]
 fn a_flood_with_one_key_spares_the_idle_connections_of_another_key_at_its_address() {
     let connections = secured(100);
     let idle_with = |key| {

@@ -145,4 +145,36 @@ The load average was 60 to 145 on 22 cores, and the builds were not flooded at t
 | Requests for the threads' times, which delay large replies | 1.8 s | 0.1 s |
 
 Floods of batches of 10,000 searches, of two million tiny fields and of names sent twice failed no call with either build. [S1's page](bug-S1-callers-with-no-key.md) has the floods of hellos.
-With 48 read-only keys at once, some of the client's searches were still late or shed with both builds. Whoever found these mended them, so **nobody else has attacked those mends**.
+With 48 read-only keys at once, some of the client's searches were still late or shed with both builds. Whoever found these mended them.
+
+## A sixth time
+
+Somebody who wrote none of the fixes attacked 18799344, which has those mends, on the same cluster and with the same limit. The client also wrote an id through one server and
+at once read it through another. After each flood, both keys asked every server for large replies, a listing and a lookup, which a leaked charge or a stuck queue
+would have refused. Descriptors were counted too. The load average was 36 to 93 on 22 cores.
+
+| Aim | New floods |
+|---|---|
+| Batches that start in slices | Large and padded ones that are left unread or dropped half way; a hundred such streams on a connection; lookups on streams that are never read |
+| The keys' turns at a directory | Gets and listings that are reset; gets of absent ids, and of the ids that the client writes; gets, listings and batches together |
+| The other threads | Large bodies that are abandoned as they are parsed |
+| The lines of hellos | Pulses; silent sockets and half hellos from a crowd; more crowds than have places; a key shown from 5,000 addresses |
+
+| Run | Floods | The client's calls | Failed | Peak resident size | Searches at the default deadline that were partial or errors |
+|---|---|---|---|---|---|
+| The new floods, for 5 s | 20 | 13,150 | 0 | 136 MiB | 11 of 3,034 |
+| The worst earlier ones, for 4 s | 42 | 30,654 | 0 | 193 MiB | 9 of 6,437 |
+| For 30 s | 6 | 19,833 | 0 | 135 MiB | 8 of 4,509 |
+| On servers of 210 MiB with twelve more collections, and a limit of 370 | 14 | 7,459 | 0 | 192 MiB | 30 of 1,760 |
+| At 94c0effc, which changes how searches are spread | 10 | 7,993 | 0 | 187 MiB | 3 of 1,916 |
+
+The searches that count as calls allowed 2 s. With no flood no call failed, and 2 of 1,022 searches at the default deadline did. In the worst flood 7% of those did.
+
+**No server died,** with no key or with one read-only key. No read missed the write before it, and nothing was refused once a flood had ended. With a server paused for 4 s,
+a few upserts were `unknown`, as many as with no flood.
+
+**The client was served throughout on its open connections,** within 1.3 s. On new ones it was not always, and both cases are the known issue [S1](bug-S1-callers-with-no-key.md):
+
+- Hellos from its own address delayed them by up to 4.3 s in a flood of 4 s, and by 14 s in one of 30 s. None failed.
+- In a further run, the client also made each call from an address that it had never used. Hellos with no key from thousands of addresses had **31 of 56 of those calls fail** as closed
+  connections. Hellos from one address, or from 160 that had shown the read-only key, failed none.

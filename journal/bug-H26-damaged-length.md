@@ -11,5 +11,9 @@ A checksum of the length would notice at once, but the framing must not change.
 
 **Tests.** `a_damaged_length_ends_a_connection_that_slow_frames_do_not`, for each kind of connection.
 
+Somebody who did not write the fix put three servers behind proxies while they took upserts. At 30 KB/s for 70 s, with and without back-pressure, no frame was overdue, nor
+when a receiver was paused for 40 s. At 2 KB/s, and when the proxies stopped for 40 s within a frame, links were closed and dialled again. Each time
+writes were saved again within 2 s of the fault's end, and none that had been saved was missing.
+
 **Cost.** No format changes. A link that needs over 30 s for one message now loses it. No heartbeat could pass meanwhile, so that link already counted as down.
 A damaged link is still deaf for those 30 s, and is gone round like a broken one.

@@ -303,6 +303,25 @@ fn writes_resume_within_the_grace_period_when_the_relay_round_a_healed_link_turn
 }
 
 #[test]
+fn a_link_that_is_broken_in_one_direction_is_gone_round_though_the_only_relay_is_far_away() {
+    let fault = |world: &mut World, victim: usize| {
+        world.network.slow = Some(((victim + 2) % 3, Duration::from_millis(20)));
+        world.run_for(GRACE);
+        world.network.cuts.insert((victim, (victim + 1) % 3));
+        Vec::new()
+    };
+    let run = |world: &mut World, victim: usize| {
+        world.run_for(GRACE);
+        for _ in 0..50 {
+            assert_eq!(world.machines[victim].process.as_ref().unwrap().view.relays.len(), 1);
+            world.run_for(Duration::from_millis(100));
+        }
+    };
+    let trial = Trial { servers: 3, has_old_builds: false, run, ..Trial::of(fault) };
+    (0..3).into_par_iter().for_each(|seed| drop(hold(seed, trial)));
+}
+
+#[test]
 #[should_panic(expected = "known issue A1")]
 fn known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period() {
     let run = |world: &mut World, victim: usize| {

@@ -28,6 +28,9 @@ const PROBE_IS_LATE: Duration = TICK.saturating_mul(5).checked_div(2).unwrap();
 /// A lossy link is better than a dead relay, so it is gone round only through a server that was
 /// heard this lately. That is sooner than the link's two ends would take each other to have paused.
 const RELAY_HEARD_WITHIN: Duration = TICK.saturating_mul(2);
+/// A peer stops listing a lossy link within this time of finding that only slow servers could relay.
+/// If it goes on, the link may be broken in that direction alone, and a slow relay is better than none.
+const UNLISTED_WITHIN: Duration = TICK.saturating_mul(3);
 
 /// How long a peer may be silent and still count as heard.
 fn silence(peers: usize) -> Duration {
@@ -60,6 +63,8 @@ struct PeerRoute {
     only_relayed_for: Duration,
     /// Until then a silence of the link is not held against it, since one of its ends was away.
     excused_until: Moment,
+    /// For how long its direct messages have kept listing this server, while that used no relay.
+    listed_me_for: Duration,
     /// Until when this end finds the link lossy.
     lossy_until: Moment,
     /// The servers that the peer last reported that it does not hear.
@@ -96,6 +101,11 @@ impl RelayRoutes {
         unheard.clone_into(&mut peer.unheard);
         let gap = now - std::mem::replace(&mut peer.heard_at, now);
         if is_direct {
+            if !unheard.contains(&self.me) {
+                peer.listed_me_for = Duration::ZERO;
+            } else if !self.relays.contains_key(&from) {
+                peer.listed_me_for += (now - peer.heard_directly_at).min(TICK);
+            }
             (peer.direct_until, peer.heard_directly_at) = (until, now);
             peer.only_relayed_for = Duration::ZERO;
         } else if peer.only_relayed_for <= PROBE_IS_LATE {
@@ -157,14 +167,15 @@ impl RelayRoutes {
         };
         let relay_for = |to| {
             let fit = self.peers.keys().copied().filter(|&relay| is_fit(relay, to));
-            let PeerRoute { lossy_until, direct_until, .. } = self.peers[&to];
+            let PeerRoute { lossy_until, direct_until, listed_me_for, .. } = self.peers[&to];
             let is_delayed = |relay: &_| self.delayed.contains(relay);
             let relay = if now < lossy_until.min(direct_until) {
                 let is_heard =
                     |relay: &_| now < self.peers[relay].heard_directly_at + RELAY_HEARD_WITHIN;
+                let is_of_use = |relay: &_| !is_delayed(relay) || listed_me_for >= UNLISTED_WITHIN;
                 // The present relay is kept, or one that is heard rarely would come and go.
-                let prompt = fit.filter(|relay| is_heard(relay) && !is_delayed(relay));
-                prompt.min_by_key(|&relay| self.relay_for(to) != Some(relay))
+                fit.filter(|relay| is_heard(relay) && is_of_use(relay))
+                    .min_by_key(|relay| (is_delayed(relay), self.relay_for(to) != Some(*relay)))
             } else {
                 fit.min_by_key(is_delayed).or_else(|| last_resort(to))
             };
@@ -316,6 +327,19 @@ mod tests {
             }
             assert_eq!([LOSSY, broken].map(|to| routes.relay_for(to)), expected);
             assert_eq!(routes.unheard().contains(&LOSSY), expected[0].is_some());
+        }
+    }
+
+    #[test]
+    fn a_slow_server_relays_to_a_peer_that_is_heard_but_keeps_listing_this_one() {
+        for (listed_ticks, ticks, expected) in [(2, 2, None), (20, 20, Some(RELAY)), (20, 21, None)]
+        {
+            let routes = after(ticks, |routes, tick, now| {
+                routes.delayed.insert(RELAY);
+                routes.hear(RELAY, &[], true, now);
+                routes.hear(LOSSY, if tick <= listed_ticks { &[ME] } else { &[] }, true, now);
+            });
+            assert_eq!(routes.relay_for(LOSSY), expected, "after {ticks} ticks");
         }
     }
 

@@ -149,6 +149,14 @@ The simulator stages both a freeze and a short cut, each 4 s before a server tur
 On five real servers and a busy host, amid seven freezes, writes resumed within 2.78 s of seven `slow` faults before, and within 1.66 s after. That is one run of each.
 The cost is that a lossy link is not gone round through a server whose trips take 30 ms more than twice the quickest peer's, even if it is merely far away.
 
+**A link broken in one direction** was then not gone round at all, if every relay was slow or far away. Its sender still heard the peer, and so took it for a lossy one.
+Among three simulated servers, with 50 ms added to the third's messages, 97% of searches failed, where 26% had before. Now a slow server relays if the peer goes on listing
+the sender for 0.3 s (`a_link_that_is_broken_in_one_direction_is_gone_round_though_the_only_relay_is_far_away`), and 28% fail. Without that wait, writes took over 2 s to resume in 6 of
+80 seeds of the cut among three. With it none does.
+
+Two faults at once still cost more than either. If a lossy link's only relay is 20 ms away, 58% of written items fail, where 33% did through that relay. And a server that keeps pausing
+is not passed over as the relay for a broken link, so 4% fail, as before. These runs had deadlines of 0.4 and 3 s, and four seeds each.
+
 **A slow server while most keep stalling.** It was done without only after 2.5 s, so writes were disturbed for 2.8 to 3.7 s. Now that takes 1.2 s, and with trips of up to 0.4 s they resume after 1.5 to 1.9 s
 (`a_server_that_becomes_slow_just_after_all_have_kept_stalling_is_done_without_in_time`, `a_server_that_becomes_far_slower_than_the_stalls_of_all_is_done_without_in_time`).
 With 0.8 s, `servers_that_are_slow_in_turn_soon_stop_deposing_each_other` had 20 elections. For the cost, three servers each paused at random, in bursts, for 80 minutes in all.

@@ -87,5 +87,6 @@ connections, which does no searches. Remembering hellos takes up to about half a
 
 Every handshake waits for at least two rounds of that thread's tasks. If more clients connect at one moment than strangers have places, from addresses that are
 no crowds, some are turned away although their addresses have shown a key. The kernel can hold 4,096 more connections. The port is bound with `SO_REUSEPORT`, so
-a program of the same user that asks for that can bind it too, though no other server can. Where the kernel refuses the filter, the server warns, and a flood can
-displace the clients at its address.
+a program of the same user that asks for that can bind it too, though no other server can. The filter gives that program no connection, unless it binds
+a narrower address than the server's, whose connections it then gets. Where the kernel refuses the filter, the server warns, a flood can displace the clients at its address,
+and such a program gets a share of all connections.

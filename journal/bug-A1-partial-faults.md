@@ -160,7 +160,7 @@ is not passed over as the relay for a broken link, so 4% fail, as before. These 
 **A slow server while most keep stalling.** It was done without only after 2.5 s, so writes were disturbed for 2.8 to 3.7 s. Now that takes 1.2 s, and with trips of up to 0.4 s they resume after 1.5 to 1.9 s
 (`a_server_that_becomes_slow_just_after_all_have_kept_stalling_is_done_without_in_time`, `a_server_that_becomes_far_slower_than_the_stalls_of_all_is_done_without_in_time`).
 With 0.8 s, `servers_that_are_slow_in_turn_soon_stop_deposing_each_other` had 20 elections. For the cost, three servers each paused at random, in bursts, for 80 minutes in all.
-With pauses of up to 0.45 s there were 20 elections before and 21 after, and with up to 0.7 s, 5 and 17.
+With pauses of up to 0.45 s there were 20 elections before and 21 after, and with up to 0.7 s, 5 and 17. Three that are slow in turn for 1.3 to 2 s each had none, and now have two in three turns.
 
 **Attack on the refusal.** Five servers took small batches and batches of 2,000 while the syncs of two, three or all were held for 3 to 12 s. None of 9,549
 refused writes took effect, and no saved insert was lost. In the run that recorded reasons, no write was refused for want of a majority unless the stall lasted

@@ -26,35 +26,63 @@ have been reassigned during the poll. No clock is involved.
 
 **Cost.** `count_is_current` is false for as long as a generation reassigns vectors. The version in a report is new in format 4.
 
-## A machine that is paused with its clock: narrowed, and still open
-It wakes with a lease that its own clock says is good, while the others have waited it out and saved a delete. Leases use `CLOCK_BOOTTIME`, which
-counts through a stopped process and a suspended machine, but not through every pause of a virtual machine or a restored container.
+## A machine that is paused with its clock
+**Cause.** It wakes with a lease that its own clock says is good, while the others have waited it out and saved a delete. Leases use `CLOCK_BOOTTIME`, which
+counts through a stopped process and a suspended machine, but not through every pause of a virtual machine or a restored container. Nothing on
+that machine differs from a run with no pause, so every answer has to hear from another server.
 
-**Fix.** The server now heeds the two signs that it can get. Neither can lengthen a lease or shorten a grant.
-- *A peer's clock.* A heartbeat's echo says when one of this server's arrived there. If a later heartbeat shows that far more time has passed for the peer
-  since then than has passed here, the server drops all its grants (`Peers::shows_clock_stopped`). Delays cannot feign that. So stale answers end
-  with the first heartbeat from any peer.
-- *The date.* If it gains 40 ms on the clock, searches use no lease that was asked for before (`server/src/searcher/date_watch.rs`). Each search thread
-  looks before each turn, so a machine that is told the time as it wakes gives no stale search at all, even if it is cut off. A date that was merely
-  set looks the same, and must not show. So grantors are asked to answer at once, and searches wait for that, for up to 20 ms.
+**Fix.** A grantor stops waiting for a holder only when its own clock passes the end of the grant. So a grant now says when that is, and a lease counts
+only once it is *confirmed*: enough grantors to make a majority have read their clocks after the request began, and had not got so far
+(`types/src/grantors.rs`). Only readings of one clock are compared. Any peer's clock would show that one machine was paused, but not that two were
+paused together. A grantor's is right however many were.
 
-A client's or a baton's time was not used. It would have to be compared with this server's, and then a wrong date would stop searches.
+| Answer | How it is confirmed |
+|---|---|
+| A search | Each holder probes grantors of the replicas that it has read, while it reads their records. No hit leaves it before they answer (`search/src/lease_checks.rs`). |
+| A count | Each server's reply to the status poll has its clock, so no message is added. |
+| A description, or a refusal by the schema | The replica's lease must have been renewed since the lookup came. |
+| A get or a list of a sealed collection | By a Raft read, as all other gets and lists were already. |
 
-**Tests.** `a_server_that_was_paused_with_its_clock_stops_answering_once_it_hears_a_peer`, `a_lease_that_is_in_doubt_is_renewed_in_one_round_trip`, and the
-two in `date_watch.rs`. No real virtual machine was paused.
+A voter of three needs one of the other two, and a read replica needs two. One or two voters need nobody, since nothing settles without each of them,
+unless they have logged a change of members.
 
-**Cost.** One byte in each group's heartbeat, in format 4, and three readings of a clock in each turn of a search thread. Before the upgrade is
-finalized a grant takes up to 100 ms, so if all servers' dates jump ahead at once, searches can be partial for that long.
+A probe names no partition, so one answer serves all that two servers share. It also serves all visits that began before it was sent, and the baton keeps the
+reading for later visits. Probes pass between search threads, so they need no turn of a control thread. After 3 ms the other grantors are asked too. A visit that cannot
+be confirmed is abandoned, and the search goes on elsewhere, is partial, or fails at its deadline.
 
-**False alarms.** Somebody else looked for these. A heartbeat raised none in the tests of consensus, unless it was garbled, nor in 35 of the simulator's
-tests, whose clocks drift by 4% either way and which restart servers. Nor did it on four real servers on an overloaded host, while one was stopped for up to
-1.75 s at a time. While all their dates jumped ahead 11 times, all of 13,303 searches were full. The audit's part `clocks` had no breach and no miss.
+Two earlier signs still end a woken server's leases, and are all that protects it before format 6:
+- *A peer's clock.* If a heartbeat shows that far more time has passed for the peer than here, the server drops all its grants (`Peers::shows_clock_stopped`).
+- *The date.* If it gains 40 ms on the clock, searches use no lease that was asked for before (`server/src/searcher/date_watch.rs`). A date that was merely
+  set looks the same, so grantors are asked to answer at once, and searches wait for that, for up to 20 ms.
 
-**What is left.** If all of its clocks stood still and no heartbeat has reached it, nothing on that machine differs from a run with no pause. So no
-rule that answers from local state alone can be right in both runs. Every search would have to hear from a majority of each partition that it uses, or
-writes would have to wait for a silent replica without limit, so that one dead server would stop them.
+Neither raised a false alarm under drift, restarts, or stops of up to 1.75 s. While all dates jumped ahead 11 times, all of 13,303 searches were full.
 
-So with leases, promise 3 conflicts with promise 8: a dead server and a paused one look the same to the others, who must go on saving deletes without it.
+**Tests.** `sim/src/paused_machines.rs` wakes one machine, two together, and a read replica with a voter, while they are cut off from the rest. `planted/trusted-clock.patch`
+takes the fix out. In two seeds of five, a random run's stalls stop the clock too. The tests of consensus check after every event that a replica whose
+grantors would confirm it is up to date. The sealed collection has no test with a pause.
 
-Without leases it does not, and so a fix is possible, at a price. It was built and measured earlier ([read-leases.md](read-leases.md#against-a-quorum-barrier)). It took 1.6 times
-the CPU, and missed the rated load. It was not tried again. `known_issue_w9_...` shows the stale answer.
+One of three real processes was also stopped and cut off, with its clock and its date held back by a patch of its vDSO. At cc1b5db it then returned a
+deleted vector in a full reply, described a dropped collection with a current count, and refused a query by that collection's schema. Now each is an error.
+No real virtual machine was paused.
+
+**Cost.** Format 6, and a round trip in each visit. cc1b5db and the fix ran side by side, under `trellis bench run` with no writes, two search threads to a server, on 22 cores
+that other work kept at a load average of about 130. CPU is that of all servers, for each search. Each figure is a run of 6 s.
+
+| | | Before | After |
+|---|---|---|---|
+| 3 servers, 200,000 vectors, 500 a second | CPU, µs | 950, 834, 941 | 854, 832, 975 |
+| | Packets for each search | 0.2 | 1.7 to 2.0 |
+| The same, 48 in flight | CPU, µs | 628, 638 | 731, 657 |
+| 10 servers, 600,000 vectors, 1.4 hand-offs, 500 a second | CPU, µs | 2,054, 2,032, 2,178 | 1,994, 2,187, 2,695 |
+| | Packets for each search | 5.2 | 13 to 18 |
+| The same, 120 in flight | CPU, µs | 1,948, 2,370 | 2,414, 3,233 |
+
+That host was too busy to time a search. In earlier and calmer runs, before a busy thread spaced its probes out, CPU rose by about a tenth on both clusters. But p50 went from 2.0 to between 2.4 and 3.3 ms
+on three servers, and from about 24 to 46 ms on ten, since a visit waits until other processes get a core.
+
+A server that hears none of a partition's other voters now stops answering for it at once, and not up to a second later. So a search also waits while
+those that are left all stall. A description takes a round trip.
+
+**What is left.** A coordinator measures a search's age by its own clock. If it is paused in the middle of a search, the search can outlast a forwarding pointer
+unnoticed, and lose an id that was overwritten during the pause. Its reply comes over a second late, unless pointers are being crowded out, and has no stale hit.
+`known_issue_w9_...` shows it. A fix seems possible, and has not been tried: the last holder would need the search's start by its own clock.

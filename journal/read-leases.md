@@ -94,7 +94,8 @@ groups, and so resume only 0.3 s sooner. What it does have is that it trusts no 
 ## What is assumed
 - No server's clock runs more than 10% faster than another's. Offsets do not matter, since no two clocks are compared.
 - The clock counts through pauses. `CLOCK_BOOTTIME` does so for a stopped process and a suspended machine. **A virtual
-  machine whose clock is stopped with it breaks this**, and may answer stale for up to one lease after it wakes, [unless it notices](bug-W9-admitted.md).
+  machine whose clock is stopped with it breaks this**, so from format 6 on the grantors [confirm a lease](bug-W9-admitted.md#a-machine-that-is-paused-with-its-clock)
+  before any answer rests on it. That puts a round trip on each visit's path after all.
 - The host reads the clock *after* it receives a request for a grant, and checks the lease *before* it reads the index.
 - A disk that has gone back in time is noticed: see [old-disks.md](old-disks.md).
 

@@ -24,12 +24,16 @@
 //!    majorities before and after a change share a voter, and only when the last change has settled.
 //! 7. A holder may give its grants back, but only those of its own boot. It does so when it stops,
 //!    or when a grantor **recalls** them. It then asks that grantor as if it were a new boot.
+//!
+//! Rule 1 trusts the holder's clock, which may stand still while its machine is paused. So a grant
+//! also says when it ends by the grantor's clock, and the host has [`Grantors`] confirm it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trellis_types::Moment;
+use trellis_types::format::Since;
 use trellis_types::timing::{GRANT, LEASE};
+use trellis_types::{ClockReading, Grantors, Moment, Quorum, ServerId};
 
 use crate::membership::{MemberId, Membership};
 use crate::witness::BootId;
@@ -45,6 +49,9 @@ pub(crate) struct Stamp {
 pub(crate) struct Grant {
     pub asked: Stamp,
     pub floor: u64,
+    /// When it ends, by the grantor's clock.
+    #[serde(with = "Since::<6>")]
+    pub ends: Option<Stamp>,
 }
 
 /// The floor of a grant that its grantor wants back. No holder reaches it, so a build that knows
@@ -136,7 +143,7 @@ impl Leases {
             }
             last => (None, last.map_or(Moment::ZERO, |last| last.until)),
         };
-        let grant = Grant { asked, floor: floor.unwrap_or(self.floor()) };
+        let grant = Grant { asked, floor: floor.unwrap_or(self.floor()), ends: None };
         self.given.insert(holder, Given { grant, until: now + GRANT, others_until });
         floor.is_none()
     }
@@ -157,6 +164,10 @@ impl Leases {
         // The floor is capped because it may come from inherited entries that have since been
         // replaced. The holder might then never reach it.
         Some(Grant { floor: grant.floor.min(self.floor()), ..grant })
+    }
+
+    pub fn granted_until(&self, holder: MemberId) -> Option<Moment> {
+        Some(self.given.get(&holder)?.until)
     }
 
     pub fn handle_grant(&mut self, grantor: MemberId, grant: Grant, boot_id: BootId) {
@@ -191,6 +202,26 @@ impl Leases {
             Some(grant) if self.applied >= grant.floor => grant.asked.at + LEASE,
             _ => Moment::ZERO,
         })
+    }
+
+    /// Who must confirm the lease: enough voters to make a majority. A grant from before format 6
+    /// does not say when it ends, and is taken on trust.
+    pub fn grantors(&self, membership: &Membership, now: Moment) -> Grantors {
+        let quorum = |servers: BTreeSet<ServerId>| {
+            let (mut needed, mut ends) = (servers.len() / 2 + 1, Vec::new());
+            for voter in membership.voters().filter(|voter| servers.contains(&voter.server)) {
+                let is_good = |g: &&Grant| self.applied >= g.floor && now < g.asked.at + LEASE;
+                match self.held.get(&voter).filter(is_good).map(|grant| grant.ends) {
+                    Some(Some(Stamp { boot_id, at })) => {
+                        ends.push(ClockReading { server: voter.server, boot: boot_id.0, at })
+                    }
+                    None if voter != self.me => {}
+                    _ => needed = needed.saturating_sub(1),
+                }
+            }
+            (needed > 0).then_some(Quorum { needed, ends })
+        };
+        Grantors(membership.voter_sets().into_iter().filter_map(quorum).collect())
     }
 
     pub fn report(&self, membership: &Membership) -> LeaseReport {

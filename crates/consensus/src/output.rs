@@ -1,9 +1,11 @@
 //! What [`Groups`](crate::Groups) asks of its host, and the values that the two exchange.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_types::format::{Since, Unreadable};
-use trellis_types::{Moment, ServerId};
+use trellis_types::{Grantors, Moment, ServerId};
 
 use crate::GroupId;
 use crate::membership::{GroupMember, MemberId, Membership};
@@ -48,8 +50,8 @@ pub enum GroupEvent {
     /// At the leader: this read and all earlier ones may be answered from the present state.
     Readable { read: ReadId },
     /// The replica may answer searches until this moment. It replaces the last one, and may be
-    /// earlier.
-    Lease { until: Moment },
+    /// earlier. An answer is certain to be up to date only once the `grantors` have confirmed it.
+    Lease { until: Moment, grantors: Arc<Grantors> },
     /// Take a checkpoint, unless one is under way. Repeated every second while it is needed.
     /// `is_awaited` is set if a member cannot catch up until the checkpoint has been taken.
     CheckpointWanted { is_awaited: bool },

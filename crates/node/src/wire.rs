@@ -17,7 +17,9 @@ use trellis_graph::{Frame, LongVectors};
 use trellis_replica::{GrowthProgress, ReplicaFigures};
 use trellis_store::BlobId;
 use trellis_types::format::{self, Format, FormatVersion, Since};
-use trellis_types::{CollectionId, LayoutVersion, Moment, PartitionId, ServerId};
+use trellis_types::{
+    ClockReading, CollectionId, Grantors, LayoutVersion, Moment, PartitionId, ServerId,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Channel, Config, Output};
@@ -323,6 +325,9 @@ pub struct ServerSummary {
     pub replicas: Vec<ReplicaSummary>,
     /// What the server has been unable to decode, or has refused to, as warnings for an operator.
     pub unreadable: Vec<String>,
+    /// The server's clock as it answered, which confirms the leases that it has granted.
+    #[serde(with = "Since::<6>")]
+    pub clock: Option<ClockReading>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -339,6 +344,9 @@ pub struct ReplicaSummary {
     /// The layout version that the replica has applied.
     #[serde(with = "Since::<4>")]
     pub layout_version: LayoutVersion,
+    /// Who must confirm that it serves.
+    #[serde(with = "Since::<6>")]
+    pub grantors: Grantors,
 }
 
 pub fn encode(value: &impl Format) -> Bytes {

@@ -154,7 +154,9 @@ impl Replica {
 
     pub fn step_down(&mut self, cx: &mut WriteContext) {
         self.state.index.set_leads(false);
-        self.custodian = None;
+        if let Some(custodian) = self.custodian.take() {
+            custodian.abdicate(cx);
+        }
         if let Some(leader) = self.leader.take() {
             leader.abdicate(cx);
         }

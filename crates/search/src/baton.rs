@@ -2,15 +2,19 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::RwLockReadGuard;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use trellis_graph::SLAB_SLOTS;
 use trellis_routing::{NearCell, RoutingLayout, SPREAD_NEAR_CELLS, add};
-use trellis_store::VectorIndex;
+use trellis_store::{SharedIndex, VectorIndex};
 use trellis_types::format::Since;
-use trellis_types::{Address, CellId, CollectionId, Datatype, MAX_K, PartitionId, ServerId};
+use trellis_types::{
+    Address, CellId, ClockReading, CollectionId, Datatype, Grantors, MAX_K, PartitionId, ServerId,
+};
 use trellis_vector::Scoring;
 
 use crate::effort::{Effort, FEWEST_JUDGED, MAX_BEAM};
@@ -129,6 +133,15 @@ pub(crate) struct Baton {
     /// looked through it. The search is not complete without them.
     #[serde(with = "Since::<4>")]
     pub misplaced: BTreeMap<PartitionId, bool>,
+    /// Readings of servers' clocks that were taken after the search began. They confirm leases.
+    #[serde(with = "Since::<6>")]
+    pub clock_readings: Vec<ClockReading>,
+    /// The grantors of the replicas that the present holder has just read.
+    #[serde(skip)]
+    pub leases_used: Vec<Arc<Grantors>>,
+    /// The number of the [check](crate::lease_checks) for which the present visit must wait.
+    #[serde(skip)]
+    pub lease_check: Option<u64>,
     /// The least [fine score](trellis_vector::Space::fine_score_of) of the records that the present
     /// holder has measured. It is kept only where scores may be tied by a large coordinate.
     #[serde(skip)]
@@ -437,6 +450,19 @@ impl Baton {
     pub fn mark_scanned(&mut self, partition: PartitionId) {
         if !self.fruitless.contains(&(ANY_SERVER, partition)) {
             self.fruitless.push((ANY_SERVER, partition));
+        }
+    }
+
+    /// Locks a replica whose lease has been checked, and notes that the visit relies on that lease.
+    pub fn read<'a>(&mut self, replica: &'a SharedIndex) -> RwLockReadGuard<'a, VectorIndex> {
+        self.rely_on(replica.grantors());
+        replica.read()
+    }
+
+    /// A linking search need not be up to date.
+    pub fn rely_on(&mut self, grantors: Arc<Grantors>) {
+        if self.purpose == Purpose::Hits && !self.leases_used.contains(&grantors) {
+            self.leases_used.push(grantors);
         }
     }
 

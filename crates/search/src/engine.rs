@@ -3,8 +3,9 @@
 //!
 //! Start at [`Engine::search`]. From there a baton goes round one loop: `pass` chooses its next
 //! holder, `hold` and `walk_slice` walk that holder's part of the graph, `rerank` reads
-//! the best vertices' records, and `pass` chooses again. When no server is worth a hand-off,
-//! `answer` replies on the coordinator's thread.
+//! the best vertices' records, `leave` waits until the leases that were used are confirmed, and
+//! `pass` chooses again. When no server is worth a hand-off, `answer` replies on the coordinator's
+//! thread.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,12 +16,13 @@ use std::time::Duration;
 use trellis_routing::{OWN_PAUSE, RoutingLayout};
 use trellis_store::BlockCache;
 use trellis_types::format::FormatVersion;
-use trellis_types::{Moment, ServerId};
+use trellis_types::{ClockReading, Moment, ServerId};
 
 use crate::baton::{Baton, Purpose};
 use crate::coordinator::{Coordinator, MIN_HEDGE_DELAY, Overdue};
 use crate::gain;
 use crate::io::{Output, Read, RecordReadId, WorkCounts};
+use crate::lease_checks::{Checked, LeaseChecks, keep_earliest};
 use crate::local_graph::Scratch;
 use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
 use crate::provisional::{self, BatonStep};
@@ -84,6 +86,7 @@ pub struct Engine {
     /// They are kept here only while the cluster's format has no room for their place in a message.
     sifting_here: VecDeque<(Moment, Box<Baton>)>,
     suspended: Suspended,
+    lease_checks: LeaseChecks,
     next_walk: u64,
     next_shadow_slice: Moment,
     /// Until when the thread counts as taken by a search that sifts with a tight deadline.
@@ -127,6 +130,7 @@ impl Engine {
             paused: VecDeque::new(),
             sifting_here: VecDeque::new(),
             suspended: Suspended::default(),
+            lease_checks: LeaseChecks::new(me.server, first_ticket),
             next_walk: 0,
             next_shadow_slice: Moment::ZERO,
             sifts_until: Moment::ZERO,
@@ -220,7 +224,12 @@ impl Engine {
         if let Some(to) = message.forward_to.take() {
             return self.outputs.push_back(Output::Send { to, message });
         }
-        if message.sender != self.me.server && view.loads.contains_key(&message.sender) {
+        // A server that answers probes may still be unable to finish a visit.
+        let is_of_search = matches!(message.body, MessageBody::Baton(_) | MessageBody::News { .. });
+        if is_of_search
+            && message.sender != self.me.server
+            && view.loads.contains_key(&message.sender)
+        {
             self.coordinator.detector.hear(message.sender, message.backlog, now);
         }
         match message.body {
@@ -229,6 +238,14 @@ impl Engine {
                 self.coordinator.record_progress(ticket, to, now)
             }
             MessageBody::News { ticket, news } => self.handle_news(ticket, news, now),
+            MessageBody::Probe { from, round } => {
+                let reading = self.read_clock(view, now);
+                self.send(view, from, MessageBody::Reading { round, reading });
+            }
+            MessageBody::Reading { round, reading } => {
+                self.lease_checks.handle_reading(round, reading, now);
+                self.leave_if_decided(view, now);
+            }
         }
     }
 
@@ -305,6 +322,7 @@ impl Engine {
     /// The connection to `server` has broken, so batons that it held are unlikely to come back.
     pub fn handle_peer_lost(&mut self, view: &View, server: ServerId, now: Moment) {
         self.coordinator.record_lost(server, now);
+        self.lease_checks.handle_peer_lost(server, now);
         self.handle_timeout(view, now);
     }
 
@@ -316,6 +334,13 @@ impl Engine {
         while let Some(&(_, number)) = self.alarms.first().filter(|&&(alarm, _)| alarm <= now) {
             self.rerank(view, number, now);
         }
+        // Probes wait until now, so that all the walks of the host's turn share them.
+        let (round, servers) = self.lease_checks.poll_round(view, self.queue_len > 0, now);
+        for server in servers {
+            let to = ThreadId { server, thread: self.me.thread };
+            self.send(view, to, MessageBody::Probe { from: self.me, round });
+        }
+        self.leave_if_decided(view, now);
         if now - self.coordinator.next_alarm() > OWN_PAUSE {
             self.behind_until = now + BEHIND_FOR;
         }
@@ -401,7 +426,7 @@ impl Engine {
     pub fn poll_timeout(&self) -> Moment {
         let resume = self.paused.front().map_or(Moment::NEVER, |&(since, _)| since + PAUSE);
         let end_reads = self.alarms.first().map_or(Moment::NEVER, |&(alarm, _)| alarm);
-        self.coordinator.next_alarm().min(resume).min(end_reads)
+        self.coordinator.next_alarm().min(self.lease_checks.next_alarm()).min(resume).min(end_reads)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -441,6 +466,11 @@ impl Engine {
                         return self.sifting_here.push_back((now, baton));
                     }
                     sifting::pack_for_older_builds(&mut baton, &collection.layout);
+                }
+                // A vector that is being reassigned must be in its new home by the time that it is
+                // missed in the old, so it is not enough to have what was saved before the search.
+                if server != self.me.server && !collection.layout.version.is_stable() {
+                    baton.clock_readings.clear();
                 }
                 if server == self.me.server && local == LocalVisit::AtOnce {
                     self.hold(view, baton, now);
@@ -490,7 +520,11 @@ impl Engine {
 
     /// Sends the baton to `server`, and lets its coordinator know if the coordinator is tracking
     /// it.
-    fn hand_off(&mut self, view: &View, baton: Box<Baton>, server: ServerId, now: Moment) {
+    fn hand_off(&mut self, view: &View, mut baton: Box<Baton>, server: ServerId, now: Moment) {
+        // This may spare the next holder a probe.
+        if baton.purpose == Purpose::Hits && view.format >= FormatVersion::FINAL_SAFEGUARDS {
+            keep_earliest(&mut baton.clock_readings, self.read_clock(view, now));
+        }
         if baton.coordinator == self.me {
             self.coordinator.record_departure(&baton, server);
         } else if baton.report_hand_offs && server != self.me.server {
@@ -647,6 +681,7 @@ impl Engine {
                     return self.reject(view, &baton, SearchError::Overloaded, now);
                 }
                 self.report_progress(view, &baton, now);
+                self.lease_checks.add(&mut baton, sliced.deadline(), now);
                 let (collection, scratch) = (collection.into_owned(), take(&mut self.scratch));
                 sliced.saved = Some(Box::new(SavedWalk { baton, collection, scratch, progress }));
                 self.suspended.push(sliced);
@@ -669,6 +704,8 @@ impl Engine {
         if !baton.searched.is_empty() && servers.last() != Some(&self.me.server) {
             servers.push(self.me.server);
         }
+        let deadline = now + baton.time_left;
+        self.lease_checks.add(&mut baton, deadline, now);
         self.next_reranking += 1;
         let reranking = Reranking::new(baton, point, shortlist, collection, now);
         let number = self.next_reranking | if reranking.is_long() { LONG } else { 0 };
@@ -721,7 +758,10 @@ impl Engine {
         now: Moment,
     ) -> Result<&'v CollectionView, SearchError> {
         let key = self.keys.of(baton.ticket);
-        let held = self.rerankings.len() + self.paused.len() + self.suspended.len();
+        let held = self.rerankings.len()
+            + self.paused.len()
+            + self.suspended.len()
+            + self.lease_checks.waiting().len();
         if !has_room(held, MAX_SEARCHES, |count| self.held_for(key).nth(count).is_some())
             || baton.is_spare && self.is_behind(now)
             || baton.is_new_search() && !self.admits(key, baton.time_left, now)
@@ -733,10 +773,12 @@ impl Engine {
         collection.ok_or(SearchError::UnknownCollection)
     }
 
-    /// The batons of a key's searches that wait here for a slice, for records, or to ask again.
+    /// The batons of a key's searches that wait here for a slice, for records, for probes, or to ask
+    /// again.
     fn held_for(&self, key: KeyTag) -> impl Iterator<Item = &Baton> {
         let paused = self.paused.iter().map(|(_, baton)| &**baton);
         let others = self.rerankings.values().map(Reranking::baton).chain(paused);
+        let others = others.chain(self.lease_checks.waiting());
         let suspended = self.suspended.of(key).map(|walk| &*walk.original);
         suspended.chain(others.filter(move |baton| self.keys.of(baton.ticket) == key))
     }
@@ -772,9 +814,29 @@ impl Engine {
         let baton = reranking.end(now);
         if has_failed_read {
             self.tell_coordinator(view, &baton, News::Abandoned(self.me.server), now);
-        } else {
-            self.pass(view, baton, LocalVisit::Queued, now);
+        } else if let Some(checked) = self.lease_checks.end_visit(baton, now) {
+            self.leave(view, checked, now);
         }
+    }
+
+    /// Ends a visit. This is the only way by which its hits leave this server.
+    fn leave(&mut self, view: &View, checked: Checked, now: Moment) {
+        match checked {
+            Checked::Confirmed(baton) => self.pass(view, baton, LocalVisit::Queued, now),
+            Checked::Unconfirmed(baton) => {
+                self.tell_coordinator(view, &baton, News::Abandoned(self.me.server), now)
+            }
+        }
+    }
+
+    fn leave_if_decided(&mut self, view: &View, now: Moment) {
+        while let Some(checked) = self.lease_checks.poll_decided() {
+            self.leave(view, checked, now);
+        }
+    }
+
+    fn read_clock(&self, view: &View, now: Moment) -> ClockReading {
+        ClockReading { server: self.me.server, boot: view.boot_id, at: now }
     }
 
     fn tell_coordinator(&mut self, view: &View, baton: &Baton, news: News, now: Moment) {

@@ -227,7 +227,7 @@ pub(crate) fn follow(
         let Some((partition, replica)) = collection.leased(forwarded_hit.to.cell, now) else {
             continue;
         };
-        let index = replica.read();
+        let index = baton.read(replica);
         if index.last_removal >= forwarded_hit.there_by {
             forwarded_hit.lookup = None;
             if let Some(record) = index.locate(forwarded_hit.to) {

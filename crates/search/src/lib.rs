@@ -16,6 +16,7 @@
 //! | The walk stops when its expected misses fit its allowance. | `stopping`, `effort` |
 //! | A costly search gives up its margin, and ends in time to reply. | `budget` |
 //! | The holder reads its best vertices' records. | `rerank`, `shortlist`, `result_set` |
+//! | It makes sure of the leases that it has used. | `lease_checks` |
 //! | The baton is handed off, or the results go to the coordinator. | `gain`, `route` |
 //! | Seldom, codes cannot rank the results, and records are read instead. | `sifting` |
 //! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `forwarded_hit` |
@@ -32,6 +33,7 @@ mod engine;
 mod forwarded_hit;
 mod gain;
 mod io;
+mod lease_checks;
 mod local_graph;
 mod message;
 mod neighbours;

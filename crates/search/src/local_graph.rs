@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use trellis_graph::{SLAB_SLOTS, Slab, SlabId, SlotState};
 use trellis_routing::RoutingLayout;
 use trellis_store::{Located, SharedIndex, VectorIndex};
-use trellis_types::{Address, CellId, Moment, PartitionId};
+use trellis_types::{Address, CellId, Grantors, Moment, PartitionId};
 use trellis_vector::{Scorer, Scoring, dot, prefetch};
 
 use crate::numbering::SlabNumbering;
@@ -27,7 +27,7 @@ pub(crate) struct LockedReplicas<'a>(Vec<LockedReplica<'a>>);
 struct LockedReplica<'a> {
     partition: PartitionId,
     shared: &'a SharedIndex,
-    guard: OnceCell<RwLockReadGuard<'a, VectorIndex>>,
+    guard: OnceCell<(Arc<Grantors>, RwLockReadGuard<'a, VectorIndex>)>,
 }
 
 impl<'a> LockedReplicas<'a> {
@@ -50,7 +50,12 @@ impl<'a> LockedReplicas<'a> {
 
     pub fn get(&self, partition: PartitionId) -> Option<&VectorIndex> {
         let replica = self.0.iter().find(|replica| replica.partition == partition)?;
-        Some(replica.guard.get_or_init(|| replica.shared.read()))
+        Some(&replica.guard.get_or_init(|| (replica.shared.grantors(), replica.shared.read())).1)
+    }
+
+    /// Unlocks the replicas, and returns the grantors of those that were read.
+    pub fn into_grantors(self) -> impl Iterator<Item = Arc<Grantors>> {
+        self.0.into_iter().filter_map(|replica| Some(replica.guard.into_inner()?.0))
     }
 }
 

@@ -1,10 +1,11 @@
-//! What search threads send each other: batons, and holders' reports to coordinators.
+//! What search threads send each other: batons, holders' reports to coordinators, and probes of
+//! clocks.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::ServerId;
 use trellis_types::format::Format;
+use trellis_types::{ClockReading, ServerId};
 
 use crate::baton::Baton;
 use crate::request::SearchError;
@@ -50,7 +51,19 @@ impl Format for SearchMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum MessageBody {
     Baton(Box<Baton>),
-    News { ticket: SearchTicket, news: News },
+    News {
+        ticket: SearchTicket,
+        news: News,
+    },
+    /// Asks for a reading of the receiver's clock. New in format 6, as is the answer.
+    Probe {
+        from: ThreadId,
+        round: u64,
+    },
+    Reading {
+        round: u64,
+        reading: ClockReading,
+    },
 }
 
 /// What a holder tells a baton's coordinator.
@@ -59,8 +72,8 @@ pub(crate) enum News {
     /// The baton has gone on to this server. Only a tracking coordinator is told. A holder that
     /// names itself says that it is at work on a long visit, and tells any coordinator.
     HandedOff(ServerId),
-    /// This server has given the baton up, because it could not read a record, is a generation
-    /// behind, or does not have the collection.
+    /// This server has given the baton up, because it could not read a record, could not make sure
+    /// of a lease, is a generation behind, or does not have the collection.
     Abandoned(ServerId),
     Finished(Result<ResultSet, SearchError>),
     /// A costly or late search is going on to another holder with these hits. They are the reply if it
@@ -96,10 +109,12 @@ impl SearchMessage {
         Some((baton.ticket, baton.coordinator))
     }
 
+    /// A probe and its answer are for no one search, and have the default ticket.
     pub fn ticket(&self) -> SearchTicket {
         match &self.body {
             MessageBody::Baton(baton) => baton.ticket,
             MessageBody::News { ticket, .. } => *ticket,
+            MessageBody::Probe { .. } | MessageBody::Reading { .. } => SearchTicket::default(),
         }
     }
 
@@ -109,6 +124,7 @@ impl SearchMessage {
             MessageBody::Baton(baton) => Some(baton.ticket),
             MessageBody::News { news: News::HandedOff(_) | News::FoundSoFar(_), .. } => None,
             MessageBody::News { ticket, .. } => Some(*ticket),
+            MessageBody::Probe { .. } | MessageBody::Reading { .. } => None,
         }
     }
 

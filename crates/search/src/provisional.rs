@@ -269,7 +269,7 @@ pub(crate) fn resolve(
             baton.pending_hits.push(pending_hit);
             continue;
         };
-        let index = replica.read();
+        let index = baton.read(replica);
         let occupant = index.locate(pending_hit.replaces);
         // An empty slot proves that this replica has removed the old vertex. An occupied slot
         // proves nothing until its record has been read, because the replica may be behind.

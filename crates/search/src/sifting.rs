@@ -402,7 +402,7 @@ pub(crate) fn sift(
             at += 1;
             continue;
         };
-        let index = replica.read();
+        let index = baton.read(replica);
         // The replica may have sent vectors to cells that are not on the list.
         if index.generation > layout.version.generation {
             at += 1;

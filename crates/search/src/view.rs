@@ -18,6 +18,8 @@ use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId};
 pub struct View {
     /// The cluster's format version. No message may use anything newer.
     pub format: FormatVersion,
+    /// This server's boot id, which names its clock.
+    pub boot_id: u64,
     /// Includes collections that are still being imported, which clients cannot name yet.
     pub collections: BTreeMap<CollectionId, CollectionView>,
     /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.

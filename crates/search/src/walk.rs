@@ -162,11 +162,24 @@ pub(crate) fn walk(
     point: &[f32],
     collection: &CollectionView,
     progress: Option<WalkProgress>,
-    Tools { scratch, slice_edges, time_left, is_last, shortlist_room, mut recorder }: Tools,
+    tools: Tools,
     now: Moment,
 ) -> Walked {
-    let layout = &collection.layout;
     let replicas = LockedReplicas::leased(collection, now);
+    let walked = walk_over(&replicas, baton, point, collection, progress, tools);
+    replicas.into_grantors().for_each(|grantors| baton.rely_on(grantors));
+    walked
+}
+
+fn walk_over(
+    replicas: &LockedReplicas,
+    baton: &mut Baton,
+    point: &[f32],
+    collection: &CollectionView,
+    progress: Option<WalkProgress>,
+    Tools { scratch, slice_edges, time_left, is_last, shortlist_room, mut recorder }: Tools,
+) -> Walked {
+    let layout = &collection.layout;
     let index_of = |partition| replicas.get(partition);
     if progress.is_none() {
         scratch.clear();
@@ -179,7 +192,7 @@ pub(crate) fn walk(
     // A walk that has found nothing yet gets a whole slice, however late it is.
     let slice_edges = if is_last && progress.is_some() { 1 } else { slice_edges };
     let mut walk = Walk::resume(baton, local_graph, progress, slice_edges, time_left);
-    let assessment = match walk.explore(&replicas, collection, &mut recorder) {
+    let assessment = match walk.explore(replicas, collection, &mut recorder) {
         Ok(assessment) => assessment,
         Err(OutOfSlice) if is_last => {
             // The work since the last assessment may have been enough.

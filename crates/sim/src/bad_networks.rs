@@ -95,6 +95,7 @@ fn record(
         growth: None,
         slice_edges: None,
         life_cycle_gap: None,
+        stalls_stop_clocks: false,
         ..drawn
     };
     let mut world = World::of(scenario, rng);

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use trellis_graph::Graph;
-use trellis_types::{Address, Moment, PartitionId, Schema};
+use trellis_types::{Address, Grantors, Moment, PartitionId, Schema};
 use trellis_vector::Space;
 
 use crate::checkpoint::SavedLayers;
@@ -67,6 +67,7 @@ pub struct SharedIndex {
     index: RwLock<VectorIndex>,
     gate: Arc<dyn Gate>,
     lease_until_nanos: AtomicU64,
+    grantors: Mutex<Arc<Grantors>>,
     /// Searches do not trust a lease that ends by this time.
     doubted_until_nanos: AtomicU64,
     settled: AtomicU64,
@@ -91,6 +92,7 @@ impl SharedIndex {
             index: RwLock::new(index),
             gate: Arc::new(NoGate),
             lease_until_nanos: AtomicU64::new(0),
+            grantors: Mutex::default(),
             doubted_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
             leads: AtomicBool::new(false),
@@ -197,6 +199,17 @@ impl SharedIndex {
     /// than the request.
     pub fn lease_until(&self) -> Moment {
         Moment::from_nanos(self.lease_until_nanos.load(Ordering::SeqCst))
+    }
+
+    /// Who can confirm the lease, in case this machine's clock has stood still. Take them after
+    /// checking the lease, and before reading the index.
+    pub fn grantors(&self) -> Arc<Grantors> {
+        self.grantors.lock().clone()
+    }
+
+    /// Call this before [`Self::set_lease_until`].
+    pub fn set_grantors(&self, grantors: Arc<Grantors>) {
+        *self.grantors.lock() = grantors;
     }
 
     /// Whether a search that began by `now` may read the index.

@@ -2,6 +2,7 @@
 //! settings, and the encoding of files and messages.
 
 pub mod format;
+mod grantors;
 mod ids;
 mod layout_version;
 pub mod misfit;
@@ -9,6 +10,7 @@ mod schema;
 mod time;
 pub mod timing;
 
+pub use grantors::{ClockReading, Grantors, Quorum};
 pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
 pub use layout_version::{LayoutVersion, Phase};
 pub use schema::{Datatype, MAX_DIM, MAX_K, Metric, Schema};

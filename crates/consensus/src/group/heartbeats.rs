@@ -357,7 +357,7 @@ impl Group {
                 sender_role,
                 log_end: self.log_end(),
                 asked: asks.then_some(Stamp { boot_id: self.alias_for(to), at: now }),
-                grant: self.grant_or_recall(to),
+                grant: self.grant_or_recall(to, effects.format),
                 report: self.leases.report(&self.membership),
                 is_urgent,
             };
@@ -422,7 +422,7 @@ impl Group {
         }
         let alias = self.alias_for(from);
         match heartbeat.grant.filter(|grant| grant.asked.boot_id == alias) {
-            Some(Grant { floor: RECALLED, .. }) => self.give_back(from, effects),
+            Some(Grant { floor: RECALLED, .. }) => self.give_back(from, now, effects),
             Some(grant) if Some(grant.asked.at) > effects.clock_stopped_at => {
                 self.leases.handle_grant(from, grant, alias)
             }
@@ -441,18 +441,22 @@ impl Group {
 
     /// The grant that `holder` has from this replica, recalled if the holder has stayed slow. One
     /// that is slow only for a moment, as servers on a busy host are, keeps its lease.
-    fn grant_or_recall(&self, holder: MemberId) -> Option<Grant> {
-        let grant = self.leases.grant_for(holder)?;
+    fn grant_or_recall(&self, holder: MemberId, format: FormatVersion) -> Option<Grant> {
+        let until = self.leases.granted_until(holder);
+        let until = until.filter(|_| format >= FormatVersion::FINAL_SAFEGUARDS);
+        let ends = until.map(|at| Stamp { boot_id: self.boot_id, at });
+        let grant = Grant { ends, ..self.leases.grant_for(holder)? };
         let is_recalled = self.timers.slow_ticks.get(&holder.server) >= Some(&LAG_TICKS);
         Some(if is_recalled { Grant { floor: RECALLED, ..grant } } else { grant })
     }
 
     /// Gives a recalled grant back. It stops counting before the grantor is told.
-    fn give_back(&mut self, grantor: MemberId, effects: &mut Effects) {
+    fn give_back(&mut self, grantor: MemberId, now: Moment, effects: &mut Effects) {
         let alias = self.alias_for(grantor);
         *self.timers.given_back.entry(grantor).or_default() += 1;
         self.leases.drop_held_from(grantor);
         let until = self.leases.lease_until(&self.membership).min(self.published_lease);
+        self.revise_grantors(now);
         self.publish_lease(until, effects);
         self.send(grantor, GroupMessage::Release(alias), effects);
     }

@@ -20,10 +20,11 @@ mod tail;
 mod vote_guard;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use raft::eraftpb::{self, Message, MessageType};
 use raft::{RaftState, RawNode, StateRole};
-use trellis_types::{Moment, ServerId};
+use trellis_types::{Grantors, Moment, ServerId};
 
 use self::checkpoints::SavedCheckpoint;
 use self::heartbeats::Timers;
@@ -75,6 +76,8 @@ pub(crate) struct Group {
     /// How many more bytes of entries this replica takes from a leader, if that is limited.
     pub allowance_bytes: Option<u64>,
     published_lease: Moment,
+    /// Those of the published lease.
+    grantors: Arc<Grantors>,
     timers: Timers,
     /// Present from a restart until the group has a leader.
     vote_guard: Option<VoteGuard>,
@@ -155,6 +158,7 @@ impl Group {
             wants_lease: true,
             allowance_bytes: None,
             published_lease: Moment::ZERO,
+            grantors: Arc::default(),
             timers: Timers::default(),
             vote_guard: None,
             leadership: None,
@@ -192,7 +196,7 @@ impl Group {
     /// Tells the host that this replica has been removed.
     pub fn dissolve(self, why: Removal, effects: &mut Effects) {
         let group = self.id;
-        effects.tell(group, GroupEvent::Lease { until: Moment::ZERO });
+        effects.tell(group, GroupEvent::Lease { until: Moment::ZERO, grantors: self.grantors });
         if self.leadership.is_some_and(|leadership| leadership.announced) {
             effects.tell(group, GroupEvent::Deposed);
         }
@@ -245,7 +249,26 @@ impl Group {
 
     fn publish_lease(&mut self, until: Moment, effects: &mut Effects) {
         self.published_lease = until;
-        effects.tell(self.id, GroupEvent::Lease { until });
+        effects.tell(self.id, GroupEvent::Lease { until, grantors: self.grantors.clone() });
+    }
+
+    /// Returns whether they have changed, and so must be published.
+    fn revise_grantors(&mut self, now: Moment) -> bool {
+        // Two voters settle nothing without each other, and change no membership unless both have
+        // logged that. So neither can be left behind, whatever the clocks do.
+        let is_indispensable = self.membership.voters().count() <= 2
+            && self.membership.is_voter(self.me)
+            && !self.membership.is_joint()
+            && !self.has_unapplied_membership();
+        let grantors = match is_indispensable {
+            true => Grantors::default(),
+            false => self.leases.grantors(&self.membership, now),
+        };
+        let is_new = grantors != *self.grantors;
+        if is_new {
+            self.grantors = Arc::new(grantors);
+        }
+        is_new
     }
 
     /// Becomes a follower in the present term, with no leader.
@@ -449,7 +472,7 @@ impl Group {
         self.lead(effects);
 
         let until = self.leases.lease_until(&self.membership);
-        if admitted && until != self.published_lease {
+        if admitted && (self.revise_grantors(now) || until != self.published_lease) {
             self.publish_lease(until, effects);
         }
         if awake {

@@ -7,6 +7,7 @@ use trellis_types::timing::{TICK, TICKS_PER_SECOND};
 use trellis_types::{Moment, ServerId};
 
 use super::{Admission, Groups};
+use crate::GroupId;
 use crate::group::{Group, MAX_HELD_MESSAGES, RevivalTerms};
 use crate::lease::Stamp;
 use crate::log::LogRecord;
@@ -109,6 +110,11 @@ impl Groups {
     /// Has every lease renewed within a round trip, because the host doubts those that it has.
     pub fn renew_leases(&mut self) {
         self.groups.values_mut().for_each(Group::renew_lease);
+    }
+
+    /// Has one group's lease renewed within a round trip.
+    pub fn renew_lease(&mut self, group: GroupId) {
+        self.groups.get_mut(&group).into_iter().for_each(Group::renew_lease);
     }
 
     /// `incarnation` is that of the witness, or `None` if its own disk is old.

@@ -538,6 +538,11 @@ impl Groups {
         self.incarnation
     }
 
+    /// Names the clock by which this server's grants end.
+    pub fn boot_id(&self) -> u64 {
+        self.boot_id.0
+    }
+
     /// Whether this server takes part in its groups. After a restart it first asks its peers
     /// whether its disk is old.
     pub fn is_admitted(&self) -> bool {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_types::{Moment, ServerId};
+use trellis_types::{Grantors, Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Config, GroupId, Groups, Recovery};
@@ -38,6 +38,7 @@ impl State {
 pub struct Replica {
     pub state: State,
     pub lease_until: Moment,
+    pub grantors: Grantors,
     pub overruled_from: Option<u64>,
     /// The term, if it leads.
     pub leading: Option<u64>,

@@ -6,13 +6,16 @@
 //! - The metadata's leader makes a Raft read, and names a version that the copy must reach.
 //! - A replica with a lease proves that its collection still has its name, since a name is freed
 //!   only after every lease has ended (see `drops`). This needs no majority of the metadata.
+//!   The lease must have been renewed since the lookup came. An older one may have run out while the
+//!   machine was paused with its clock.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_consensus::ReadId;
-use trellis_types::{CollectionId, Moment, ServerId};
+use trellis_types::timing::LEASE;
+use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use super::MemberContext;
 use crate::wire::{Message, MetadataMessage};
@@ -21,6 +24,8 @@ use crate::{Error, Reply, RequestId};
 /// Bounds both this server's lookups and the Raft reads that it makes for others. It is well below
 /// the number of requests that a server takes at once, so that stuck lookups leave room for writes.
 const MAX_LOOKUPS: usize = 1024;
+/// A lease proves that the asker's copy is right about a name, so any version will do.
+const ANY_VERSION: u64 = 0;
 const UNCONFIRMED: &str = "this server cannot make sure which collections exist, because it is \
                            cut off or the metadata has no majority; try again, or try another";
 
@@ -31,6 +36,9 @@ pub struct Lookups {
     waiting: BTreeMap<u64, MetadataLookup>,
     /// As the metadata's leader: the reads under way, each with who asked and the lookup's number.
     reads: VecDeque<(ReadId, ServerId, u64)>,
+    /// As a replica: the lookups that wait for its lease to be renewed, by asker and number, each
+    /// with the partition and the time when it came.
+    renewals: BTreeMap<(ServerId, u64), (PartitionId, Moment)>,
 }
 
 struct MetadataLookup {
@@ -44,7 +52,8 @@ struct MetadataLookup {
 /// The side of the server that asks.
 impl Lookups {
     pub fn new(seed: u64) -> Self {
-        Self { next_number: seed, waiting: BTreeMap::new(), reads: VecDeque::new() }
+        let (waiting, reads, renewals) = Default::default();
+        Self { next_number: seed, waiting, reads, renewals }
     }
 
     pub fn next_timeout(&self) -> Moment {
@@ -59,7 +68,8 @@ impl Lookups {
         timeout: Duration,
     ) {
         let collection = known_as(cx, name.as_deref());
-        if collection.is_some_and(|collection| holds_lease_in(cx, collection)) {
+        let leased = leased_partition(cx, collection);
+        if leased.is_some_and(|partition| needs_no_grantor(cx, partition)) {
             return cx.reply(id, Reply::Metadata(cx.metadata.clone()));
         }
         if self.waiting.len() >= MAX_LOOKUPS {
@@ -70,7 +80,10 @@ impl Lookups {
         let lookup =
             MetadataLookup { request: id, name, deadline: cx.now + timeout, version: None };
         self.waiting.insert(number, lookup);
-        self.ask(cx, number, collection);
+        match leased {
+            Some(_) => self.handle_confirm(cx, cx.me, number, collection),
+            None => self.ask(cx, number, collection),
+        }
     }
 
     /// Repeats the unconfirmed lookups, since a message may have been lost, the leader replaced, or
@@ -130,15 +143,34 @@ impl Lookups {
         lookup: u64,
         collection: Option<CollectionId>,
     ) {
-        if collection.is_some_and(|collection| holds_lease_in(cx, collection)) {
-            // The lease proves that the asker's copy is right about this name, so any version will
-            // do.
-            confirm(cx, from, lookup, 0);
-        } else if self.reads.len() < MAX_LOOKUPS
+        match leased_partition(cx, collection) {
+            Some(partition) if needs_no_grantor(cx, partition) => {
+                return confirm(cx, from, lookup, ANY_VERSION);
+            }
+            Some(partition) if self.renewals.len() < MAX_LOOKUPS => {
+                self.renewals.entry((from, lookup)).or_insert((partition, cx.now));
+                cx.groups.renew_lease(partition);
+            }
+            _ => {}
+        }
+        if self.reads.len() < MAX_LOOKUPS
             && let Ok(read) = cx.groups.read(METADATA_GROUP)
         {
             self.reads.push_back((read, from, lookup));
         }
+    }
+
+    /// Confirms the lookups for which a lease has been renewed, and forgets those whose lease has
+    /// ended.
+    pub fn confirm_renewed(&mut self, cx: &mut MemberContext) {
+        self.renewals.retain(|&(asker, lookup), &mut (partition, since)| {
+            let index = cx.partitions.index(partition);
+            let is_renewed = index.is_some_and(|index| index.lease_until() >= since + LEASE);
+            if is_renewed {
+                confirm(cx, asker, lookup, ANY_VERSION);
+            }
+            !is_renewed && cx.has_lease(partition)
+        });
     }
 
     /// Confirms the lookups whose Raft reads, up to `read`, have completed. `version` is the newest
@@ -164,6 +196,10 @@ fn known_as(cx: &MemberContext, name: Option<&str>) -> Option<CollectionId> {
     Some(cx.metadata.published_as(name?)?.0)
 }
 
-fn holds_lease_in(cx: &MemberContext, collection: CollectionId) -> bool {
-    cx.metadata.partitions_of(collection).any(|partition| cx.has_lease(partition))
+fn leased_partition(cx: &MemberContext, collection: Option<CollectionId>) -> Option<PartitionId> {
+    cx.metadata.partitions_of(collection?).find(|&partition| cx.has_lease(partition))
+}
+
+fn needs_no_grantor(cx: &MemberContext, partition: PartitionId) -> bool {
+    cx.partitions.index(partition).is_some_and(|index| index.grantors().are_confirmed_by(&[]))
 }

@@ -194,6 +194,7 @@ impl Member {
         self.cx.groups.handle_tick(now);
         self.drain_groups();
         self.replicas.replay(&mut self.cx);
+        self.lookups.confirm_renewed(&mut self.cx);
         if is_tick || self.needs_refresh() {
             self.refresh();
         }

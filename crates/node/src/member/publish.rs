@@ -38,7 +38,8 @@ impl Published {
         let collections =
             cx.collections.iter().map(|(&id, open)| (id, searchable(cx, open, long))).collect();
         let relays = cx.messenger.relay_routes.relays().clone();
-        self.set_view(cx, View { format: cx.format, collections, loads: loads(cx), relays });
+        let (format, boot_id) = (cx.format, cx.groups.boot_id());
+        self.set_view(cx, View { format, boot_id, collections, loads: loads(cx), relays });
     }
 
     pub fn update_loads(&mut self, cx: &mut MemberContext) {

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
-use trellis_types::PartitionId;
 use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LEASE, LONGEST_ELECTION};
+use trellis_types::{ClockReading, Grantors, PartitionId};
 
 use super::Member;
 use super::collections::Open;
@@ -75,6 +75,8 @@ impl Member {
         let served = cx.collections.iter().filter(|(_, open)| {
             open.layout.partitions.iter().all(is_served) && self.has_long_vectors(open)
         });
+        let is_confirmable = cx.format >= FormatVersion::FINAL_SAFEGUARDS;
+        let clock = ClockReading { server: cx.me, boot: cx.groups.boot_id(), at: cx.now };
         let replica = |&partition| {
             let status = cx.groups.status(partition)?;
             let blobs = self.replicas.all().get(&partition).map(|r| r.checkpoints.blobs());
@@ -89,6 +91,10 @@ impl Member {
                 layout_version: (cx.partitions.layout_version(partition))
                     .filter(|_| cx.format >= FormatVersion::SAFEGUARDS)
                     .unwrap_or_default(),
+                grantors: match cx.partitions.index(partition) {
+                    Some(index) if is_confirmable => Grantors::clone(&index.grantors()),
+                    _ => Grantors::default(),
+                },
             })
         };
         ServerSummary {
@@ -97,6 +103,7 @@ impl Member {
             served: served.map(|(&id, _)| id).collect(),
             replicas: cx.metadata.partitions.keys().filter_map(replica).collect(),
             unreadable: [cx.unreadables.warnings(cx.now), self.gossip.warnings(cx)].concat(),
+            clock: is_confirmable.then_some(clock),
         }
     }
 

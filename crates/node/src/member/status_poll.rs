@@ -64,6 +64,11 @@ impl StatusPolls {
     pub fn answer(&mut self, cx: &mut MemberContext, status_poll: StatusPoll, own: ServerSummary) {
         let StatusPoll { requests, mut summaries, .. } = status_poll;
         summaries.insert(cx.me, own);
+        // A server that was paused with its clock believes in leases that have run out.
+        let clocks = Vec::from_iter(summaries.values().filter_map(|summary| summary.clock));
+        for replica in summaries.values_mut().flat_map(|summary| &mut summary.replicas) {
+            replica.serves &= replica.grantors.are_confirmed_by(&clocks);
+        }
         let mut status = status(cx, &summaries, &self.counts);
         let is_behind = lacks_partitions_of(cx, &summaries);
         let moving = may_have_moved(cx, &summaries);

@@ -8,11 +8,11 @@
 //! A sealed partition refuses writes. It answers gets and lists from a [`Relisting`], so that the
 //! collection can be exported, and discards the vectors that those no longer return.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_consensus::{Groups, Refounded};
+use trellis_consensus::{Groups, ReadId, Refounded};
 use trellis_store::Result;
 use trellis_types::{Moment, PartitionId};
 
@@ -20,7 +20,7 @@ use super::Proposals;
 use super::relisting::{Holdings, RecordPage, Relisting, Verdict, WantedRecords};
 use crate::Refusal;
 use crate::context::WriteContext;
-use crate::message::{Action, ItemRequest, ItemResponse, ReplicaMessage};
+use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, ReplicaMessage};
 use crate::state::{PartitionCommand, PartitionState, Position, Seal};
 
 /// How often a question to another partition is repeated until it is answered.
@@ -76,6 +76,10 @@ pub(crate) struct Custodian {
     ask_at: Moment,
     complain_at: Moment,
     relisting: Relisting,
+    /// Responses to gets and lists. They go to `confirming` when a Raft read is started for them, and
+    /// are sent when it completes.
+    unconfirmed: Vec<(ItemTicket, ItemResponse)>,
+    confirming: VecDeque<(ReadId, ItemTicket, ItemResponse)>,
 }
 
 impl Custodian {
@@ -95,6 +99,8 @@ impl Custodian {
             ask_at: Moment::ZERO,
             complain_at: cx.now + COMPLAIN_EVERY,
             relisting: Relisting::new(cx),
+            unconfirmed: Vec::new(),
+            confirming: VecDeque::new(),
         }
     }
 
@@ -153,18 +159,47 @@ impl Custodian {
         }
     }
 
-    pub fn handle_request(&self, cx: &mut WriteContext, state: &PartitionState, item: ItemRequest) {
+    pub fn handle_request(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        item: ItemRequest,
+    ) {
         let response = match item.action {
             _ if !state.is_sealed() => ItemResponse::NotTaken,
             Action::Upsert(_) | Action::Reassign(..) | Action::Delete => {
                 ItemResponse::Refused(Refusal::Sealed)
             }
-            // Nothing changes any more, but the collection may have been dropped.
             _ if cx.now >= state.index.lease_until() => ItemResponse::NotTaken,
-            Action::Locate => self.relisting.locate(state, item.id),
-            Action::List { from, shares } => self.relisting.list(state, from, shares),
+            // Nothing changes any more, but the collection may have been dropped. The lease does not
+            // rule that out, since this machine may have been paused with its clock.
+            Action::Locate => {
+                return self.confirm(cx, item.ticket, self.relisting.locate(state, item.id));
+            }
+            Action::List { from, shares } => {
+                return self.confirm(cx, item.ticket, self.relisting.list(state, from, shares));
+            }
         };
         cx.respond(item.ticket, response);
+    }
+
+    fn confirm(&mut self, cx: &mut WriteContext, ticket: ItemTicket, response: ItemResponse) {
+        self.unconfirmed.push((ticket, response));
+        cx.resume_soon();
+    }
+
+    pub fn handle_readable(&mut self, cx: &mut WriteContext, read: ReadId) {
+        while let Some((_, ticket, response)) = self.confirming.pop_front_if(|c| c.0 <= read) {
+            cx.respond(ticket, response);
+        }
+    }
+
+    /// Sends the requests that are still unanswered back to their gateways.
+    pub fn abdicate(self, cx: &mut WriteContext) {
+        let confirming = self.confirming.into_iter().map(|(_, ticket, _)| ticket);
+        for ticket in self.unconfirmed.into_iter().map(|(ticket, _)| ticket).chain(confirming) {
+            cx.respond(ticket, ItemResponse::NotTaken);
+        }
     }
 
     pub fn handle_read(
@@ -178,6 +213,12 @@ impl Custodian {
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, groups: &mut Groups, state: &PartitionState) {
+        for (ticket, response) in self.unconfirmed.drain(..) {
+            match groups.read(state.partition) {
+                Ok(read) => self.confirming.push_back((read, ticket, response)),
+                Err(_) => cx.respond(ticket, ItemResponse::NotTaken),
+            }
+        }
         let is_due = cx.due(self.ask_at);
         if is_due {
             self.ask_at = cx.now + ASK_EVERY;

@@ -13,7 +13,7 @@ use trellis_graph::LongVectors;
 use trellis_search::LinkCandidate;
 use trellis_store::{Gate, SharedIndex};
 use trellis_types::format::{FormatVersion, Unreadable};
-use trellis_types::{CollectionId, LayoutVersion, Moment, PartitionId, ServerId, misfit};
+use trellis_types::{CollectionId, Grantors, LayoutVersion, Moment, PartitionId, ServerId, misfit};
 
 use crate::check::Check;
 use crate::context::WriteContext;
@@ -249,9 +249,16 @@ impl Partitions {
     }
 
     /// Lets searches read the replica until then. `revivals` is how often its group has been revived.
-    pub fn handle_lease(&mut self, partition: PartitionId, until: Moment, revivals: u32) {
+    pub fn handle_lease(
+        &mut self,
+        partition: PartitionId,
+        until: Moment,
+        grantors: Arc<Grantors>,
+        revivals: u32,
+    ) {
         if let Some(replica) = self.replicas.get_mut(&partition) {
             replica.set_revivals(revivals);
+            replica.state.index.set_grantors(grantors);
             replica.state.index.set_lease_until(until);
         }
     }
@@ -369,6 +376,9 @@ impl Partitions {
             (Some(leader), _, event) => leader.handle(&mut self.cx, state, event),
             (_, Some(custodian), LeaderEvent::Request(request, _)) => {
                 custodian.handle_request(&mut self.cx, state, request)
+            }
+            (_, Some(custodian), LeaderEvent::Readable(read)) => {
+                custodian.handle_readable(&mut self.cx, read)
             }
             (None, custodian, _) => return custodian.is_some(),
         }

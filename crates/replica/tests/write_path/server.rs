@@ -159,7 +159,7 @@ impl Server {
                     self.partitions.apply(group, index, &data, now).unwrap();
                 }
                 Group(group, Leading { .. }) => self.partitions.handle_leading(group, 0, now),
-                Group(group, Lease { until }) => {
+                Group(group, Lease { until, .. }) => {
                     self.partitions.index(group).inspect(|index| index.set_lease_until(until));
                 }
                 Group(group, CheckpointWanted { .. }) => wanted.push(group),

@@ -6,7 +6,9 @@ use std::time::Duration;
 use trellis_search::{Answer, EngineRequest};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::{ForwardingPointer, Provisional, SharedIndex};
-use trellis_types::{Address, Metric, Moment, PartitionId, ServerId};
+use trellis_types::{
+    Address, ClockReading, Grantors, Metric, Moment, PartitionId, Quorum, ServerId,
+};
 use trellis_vector::fingerprint;
 
 use crate::rig::{COLLECTION, Rig, request};
@@ -209,23 +211,47 @@ fn a_search_whose_forwarding_pointer_is_crowded_out_has_the_id_or_is_partial() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W9")]
-fn known_issue_w9_a_machine_that_was_paused_with_its_clock_returns_no_deleted_vector() {
-    let mut rig = rig_of(&BUILT);
-    let (vector, lease) = (&QUERIES[..DIM], Moment::ZERO + Duration::from_secs(1));
-    let (address, home) = (insert(&rig, ROWS, 1, vector), home_partition(&rig, vector));
-    // The others wait out its lease by their own clocks, and save a delete. Its clock stands still.
-    let paused = rig.layout.servers_of(home)[0];
-    for server in rig.layout.servers_of(home) {
-        let replica = &rig.views[server].collections[&COLLECTION].local[&home];
-        match *server == paused {
-            true => replica.set_lease_until(lease),
-            false => assert!(replica.write().graph.tombstone(address)),
+fn a_machine_that_was_paused_with_its_clock_returns_no_deleted_vector() {
+    for is_cut_off in [false, true] {
+        let mut rig = rig_of(&BUILT);
+        let (vector, second) = (&QUERIES[..DIM], Duration::from_secs(1));
+        let (address, home) = (insert(&rig, ROWS, 1, vector), home_partition(&rig, vector));
+        // The others wait out its lease by their own clocks, and save a delete. Its clock stands still.
+        let (&paused, others) = rig.layout.servers_of(home).split_first().unwrap();
+        let replica = |server| &rig.views[server].collections[&COLLECTION].local[&home];
+        let end = |&server| ClockReading { server, boot: 0, at: rig.now + second };
+        let quorum = Quorum { needed: 1, ends: others.iter().map(end).collect() };
+        replica(&paused).set_grantors(Arc::new(Grantors(vec![quorum])));
+        others.iter().for_each(|other| assert!(replica(other).write().graph.tombstone(address)));
+        rig.now += 2 * second;
+        replica(&paused).set_lease_until(rig.now + second);
+        if is_cut_off {
+            rig.views.get_mut(&paused).unwrap().loads.retain(|&server, _| server == paused);
+            rig.frozen.extend(others);
         }
+        let answer = rig.search_via(paused, request(vector, 1)).unwrap();
+        assert!(!ids(&answer).contains(&ROWS));
+        assert_eq!(answer.partial, is_cut_off);
     }
-    rig.views.get_mut(&paused).unwrap().loads.retain(|&server, _| server == paused);
-    let answer = rig.search_via(paused, request(vector, 1)).unwrap();
-    assert!(!ids(&answer).contains(&ROWS), "known issue W9");
+}
+
+#[test]
+#[should_panic(expected = "known issue W9")]
+fn known_issue_w9_a_search_that_is_paused_with_its_coordinator_loses_no_overwritten_id() {
+    for (query, first, old) in searches_of_two_places() {
+        let mut rig = rig_of(&BUILT);
+        let (address, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
+        let ticket = rig.begin(first, request(query, 10));
+        overwrite(&rig, ROWS, 2, address, query);
+        // The baton has yet to leave. Four seconds pass, but not by the coordinator's clock.
+        rig.stopped_clock = Some((first, rig.now));
+        for _ in 0..2 {
+            rig.now += Duration::from_secs(2);
+            replicas(&rig, old_home).for_each(|shared| shared.forwarding_pointers.date(rig.now));
+        }
+        let answer = rig.finish(first, ticket).unwrap();
+        assert!(answer.partial || answer.hits[0].id == ROWS, "known issue W9");
+    }
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub struct Rig {
     pub layout: RoutingLayout,
     pub views: BTreeMap<ServerId, View>,
     pub now: Moment,
+    /// This server takes its messages to arrive at this time.
+    pub stopped_clock: Option<(ServerId, Moment)>,
     /// These servers silently drop every message.
     pub frozen: BTreeSet<ServerId>,
     /// These servers fail every read.
@@ -102,6 +104,7 @@ impl Rig {
             engines: servers.iter().map(engine).collect(),
             layout,
             now: Moment::ZERO,
+            stopped_clock: None,
             frozen: BTreeSet::new(),
             unreadable: BTreeSet::new(),
             slice_time: Duration::ZERO,
@@ -245,7 +248,9 @@ impl Rig {
             while let Some((server, mut message)) = self.in_flight.pop_front() {
                 message.spend(self.queue_time);
                 let engine = self.engines.get_mut(&server).expect("a server");
-                engine.handle_message(&self.views[&server], message, self.now);
+                let stopped = self.stopped_clock.filter(|&(paused, _)| paused == server);
+                let now = stopped.map_or(self.now, |(_, at)| at);
+                engine.handle_message(&self.views[&server], message, now);
                 self.carry_out(server);
             }
             let walking = self.engines.iter().find(|(_, engine)| engine.has_suspended_walk());

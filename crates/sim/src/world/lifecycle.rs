@@ -104,6 +104,8 @@ impl World {
 
     pub(super) fn end_process(&mut self, server: usize) {
         let process = self.machines[server].process.take().expect("the server is running");
+        let now = self.now();
+        self.machines[server].clock.go_on(now);
         process.operations.into_iter().for_each(|lost| self.respond(lost, Response::Lost));
         self.break_connections(server, process.searcher.map(|searcher| searcher.server));
     }
@@ -129,8 +131,15 @@ impl World {
 
     /// Stalls all or part of a process, or with `None` resumes it.
     pub fn set_stall(&mut self, server: usize, stall: Option<Stall>) {
-        let Some(process) = &mut self.machines[server].process else { return };
+        let now = self.now();
+        let Machine { process: Some(process), clock, .. } = &mut self.machines[server] else {
+            return;
+        };
         process.stall = stall;
+        match stall {
+            Some(Stall::Everything) if self.scenario.stalls_stop_clocks => clock.stop(now),
+            _ => clock.go_on(now),
+        }
         if stall.is_some_and(|stall| stall != Stall::Disk) {
             for &operation in &process.operations {
                 self.history.operations[operation].stalled = true;

@@ -1,12 +1,14 @@
 //! A simulated server: a disk, a clock, and perhaps a running process.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_node::{ApiView, Job, LinkingTicket, Node};
 use trellis_search::{Engine, SearchTicket, View};
 use trellis_store::MemoryDisk;
+use trellis_types::timing::GRANT;
 use trellis_types::{Moment, ServerId};
 
 use super::event_queue::ServerEvent;
@@ -46,16 +48,39 @@ pub struct Clock {
     origin: Moment,
     booted: Time,
     rate: f64,
+    /// When the clock last began to stand still, and when it went on again.
+    pause: Option<Range<Time>>,
 }
 
 impl Clock {
     pub fn boot(now: Time, rng: &mut SeededRng) -> Self {
         let origin = Moment::ZERO + Duration::from_secs(1) + rng.up_to(Duration::from_secs(30));
-        Self { origin, booted: now, rate: 1.0 + rng.pick(&[-MAX_DRIFT, 0.0001, MAX_DRIFT]) }
+        let rate = 1.0 + rng.pick(&[-MAX_DRIFT, 0.0001, MAX_DRIFT]);
+        Self { origin, booted: now, rate, pause: None }
     }
 
     pub fn read(&self, now: Time) -> Moment {
-        self.origin + (now - self.booted).mul_f64(self.rate)
+        self.origin + (self.stopped_at().unwrap_or(now) - self.booted).mul_f64(self.rate)
+    }
+
+    pub fn stop(&mut self, now: Time) {
+        self.pause = Some(self.stopped_at().unwrap_or(now)..Time::MAX);
+    }
+
+    pub fn go_on(&mut self, now: Time) {
+        if let Some(stopped_at) = self.stopped_at() {
+            self.booted += now - stopped_at;
+            self.pause = Some(stopped_at..now);
+        }
+    }
+
+    /// Whether a lease may look good by this clock, although it has run out.
+    pub fn misleads(&self, now: Time) -> bool {
+        self.pause.as_ref().is_some_and(|pause| now < pause.end.saturating_add(GRANT))
+    }
+
+    fn stopped_at(&self) -> Option<Time> {
+        self.pause.as_ref().filter(|pause| pause.end == Time::MAX).map(|pause| pause.start)
     }
 
     /// The true time until the clock has passed `moment`.

@@ -183,7 +183,7 @@ impl World {
             let collection =
                 process.as_ref().and_then(|p| p.view.collections.get(&self.workload.collection));
             for (&partition, index) in collection.iter().flat_map(|collection| &collection.local) {
-                if clock.read(self.now()) < index.lease_until() {
+                if clock.read(self.now()) < index.lease_until() && !clock.misleads(self.now()) {
                     let api_view = process.as_ref().and_then(|p| p.api_view.as_ref());
                     let reads =
                         |s: &Arc<ApiView>| s.metadata.read_replicas(partition).contains(&s.server);

@@ -34,7 +34,8 @@ impl FormatVersion {
     /// Adds the mark that tells two histories of one cluster apart.
     pub const FURTHER_SAFEGUARDS: Self = Self(5);
 
-    /// Adds the report of which groups have reached their placements.
+    /// Adds the report of which groups have reached their placements, and what confirms a lease by
+    /// its grantors' clocks.
     pub const FINAL_SAFEGUARDS: Self = Self(6);
 
     pub const NEWEST: Self = Self::FINAL_SAFEGUARDS;

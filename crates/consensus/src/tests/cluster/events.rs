@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use trellis_types::ServerId;
+use trellis_types::{ClockReading, Moment, ServerId};
 
 use super::{Cluster, DELAY, History, Server, ms};
 use crate::tests::host::{Process, State};
@@ -187,7 +187,10 @@ impl Cluster {
                     self.counts.reads += 1;
                 }
             }
-            GroupEvent::Lease { until } => self.process(server).replica(group).lease_until = until,
+            GroupEvent::Lease { until, grantors } => {
+                let replica = self.process(server).replica(group);
+                (replica.lease_until, replica.grantors) = (until, (*grantors).clone());
+            }
             GroupEvent::Fetch { snapshot, .. } => {
                 self.schedule(self.fetch_time, server, Event::Fetched(snapshot));
             }
@@ -223,14 +226,32 @@ impl Cluster {
     }
 
     /// Checks that every replica with a lease has applied all that is settled. Frozen servers count
-    /// too, since their search threads may be the first to wake.
+    /// too, since their search threads may be the first to wake. So does a replica whose grantors
+    /// would confirm its lease, whatever its own clock says.
     fn check_leases(&self) {
         for (&group, history) in &self.histories {
             let settled = history.entry_at(history.settled);
-            let is_checked = |&s: &usize| self.answers_for(s, group) && !self.servers[s].is_misled;
+            let is_checked = |&s: &usize| {
+                self.answers_for(s, group) && !self.servers[s].is_misled
+                    || self.would_be_confirmed(s, group)
+            };
             for server in (0..self.servers.len()).filter(is_checked) {
                 self.assert_fresh(server, group, settled);
             }
         }
+    }
+
+    fn would_be_confirmed(&self, server: usize, group: GroupId) -> bool {
+        let read_clock = |other: usize| {
+            let boot = self.servers[other].process.as_ref()?.groups.boot_id();
+            Some(ClockReading { server: ServerId(other as u32), boot, at: self.clock(other) })
+        };
+        let clocks = || Vec::from_iter((0..self.servers.len()).filter_map(read_clock));
+        let replica = self.servers[server].process.as_ref().and_then(|p| p.replicas.get(&group));
+        replica.is_some_and(|replica| {
+            replica.lease_until > Moment::ZERO
+                && !replica.grantors.0.is_empty()
+                && replica.grantors.are_confirmed_by(&clocks())
+        })
     }
 }

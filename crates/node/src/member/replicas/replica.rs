@@ -3,12 +3,13 @@
 
 use std::collections::VecDeque;
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_consensus::{Checkpoint, GroupEvent};
 use trellis_types::format::Unreadable;
-use trellis_types::{Moment, PartitionId};
+use trellis_types::{Grantors, Moment, PartitionId};
 
 use super::checkpoints::Checkpoints;
 use super::repair::Damage;
@@ -29,6 +30,7 @@ pub struct LocalReplica {
     leads: bool,
     settled: u64,
     lease_until: Moment,
+    grantors: Arc<Grantors>,
     /// The latest expiry of any lease that the replica has held.
     last_leased: Moment,
 }
@@ -86,11 +88,11 @@ impl LocalReplica {
             }
             GroupEvent::Deposed => (self.leads, self.settled) = (false, 0),
             GroupEvent::Settled { index } => self.settled = index,
-            GroupEvent::Lease { until } => {
-                self.lease_until = until;
+            GroupEvent::Lease { until, grantors } => {
+                (self.lease_until, self.grantors) = (until, grantors);
                 self.last_leased = self.last_leased.max(until);
                 if is_current {
-                    cx.partitions.handle_lease(id, until, cx.groups.revivals(id));
+                    self.pass_on_lease(cx);
                 }
             }
             GroupEvent::CheckpointWanted { is_awaited } => {
@@ -99,6 +101,11 @@ impl LocalReplica {
             GroupEvent::CheckpointSaved { index } => self.checkpoints.handle_saved(index),
             _ => {}
         }
+    }
+
+    fn pass_on_lease(&self, cx: &mut MemberContext) {
+        let revivals = cx.groups.revivals(self.id);
+        cx.partitions.handle_lease(self.id, self.lease_until, self.grantors.clone(), revivals);
     }
 
     pub(super) fn begin_replay_after(&mut self, index: u64) {
@@ -119,7 +126,7 @@ impl LocalReplica {
             self.presence = Presence::Current;
             self.forget_backlog();
             cx.is_stale = true;
-            cx.partitions.handle_lease(self.id, self.lease_until, cx.groups.revivals(self.id));
+            self.pass_on_lease(cx);
             if self.leads {
                 cx.partitions.handle_leading(self.id, cx.groups.revivals(self.id), cx.now);
                 cx.partitions.handle_event(self.id, &GroupEvent::Settled { index: self.settled });

@@ -1,0 +1,160 @@
+//! Machines that are paused together with their clocks, and wake with leases that look good.
+//!
+//! Random runs have such pauses too. Here the machines wake while they are cut off from the others,
+//! so that nothing tells them what has happened.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use trellis_cluster::MetadataCommand;
+use trellis_node::{Reply, Request};
+
+use crate::checks;
+use crate::history::{ClientCall, Response};
+use crate::rng::SeededRng;
+use crate::run::wait_until_whole;
+use crate::scenario::Scenario;
+use crate::world::{Stall, World};
+
+const SEEDS: u64 = 8;
+const PAUSE: Duration = Duration::from_secs(4);
+
+fn busy_world(seed: u64, servers: usize) -> World {
+    let mut rng = SeededRng::new(seed);
+    let scenario = Scenario {
+        servers,
+        partitions: 4,
+        imported: 150,
+        request_gap: Duration::from_millis(5),
+        network_delay: Duration::from_micros(200),
+        disk_delay: Duration::from_millis(1),
+        rebuild_after: Duration::from_secs(300),
+        stalls_stop_clocks: true,
+        upgrades: false,
+        growth: None,
+        life_cycle_gap: None,
+        ..Scenario::draw(seed, &mut rng)
+    };
+    let mut world = World::of(scenario, rng);
+    (0..servers).try_for_each(|server| world.start(server)).unwrap();
+    wait_until_whole(&mut world).unwrap();
+    world.create_lasting_collection().unwrap();
+    wait_until_whole(&mut world).unwrap();
+    world.start_clients();
+    world.run_for(Duration::from_secs(1));
+    world
+}
+
+/// Pauses machines, and cuts them off from the others but not from each other.
+fn pause(world: &mut World, paused: &[usize]) {
+    for other in (0..world.scenario.servers).filter(|other| !paused.contains(other)) {
+        world.network.cuts.extend(paused.iter().flat_map(|&one| [(one, other), (other, one)]));
+    }
+    paused.iter().for_each(|&server| world.set_stall(server, Some(Stall::Everything)));
+}
+
+fn wake(world: &mut World, paused: &[usize]) {
+    paused.iter().for_each(|&server| world.set_stall(server, None));
+}
+
+fn assert_safe(mut world: World) {
+    world.run_for(Duration::from_secs(2));
+    checks::safety(&world.history, world.workload.collection, world.scenario.schema.metric)
+        .unwrap();
+}
+
+fn pause_and_check(mut world: World, paused: &[usize]) {
+    pause(&mut world, paused);
+    world.run_for(PAUSE);
+    wake(&mut world, paused);
+    assert_safe(world);
+}
+
+#[test]
+fn a_machine_that_wakes_cut_off_gives_no_stale_hit() {
+    (0..SEEDS).into_par_iter().for_each(|seed| {
+        pause_and_check(busy_world(seed, 3), &[seed as usize % 3]);
+    });
+}
+
+#[test]
+fn two_machines_that_were_paused_together_do_not_vouch_for_each_other() {
+    (0..SEEDS).into_par_iter().for_each(|seed| {
+        pause_and_check(busy_world(seed, 7), &[seed as usize % 7, (seed as usize + 3) % 7]);
+    });
+}
+
+#[test]
+fn a_read_replica_and_a_voter_that_were_paused_together_give_no_stale_hit() {
+    (0..SEEDS).into_par_iter().for_each(|seed| {
+        let mut world = busy_world(seed, 4);
+        let known = world.api_view(0).unwrap();
+        let (reader, metadata) = (known.server, known.metadata.clone());
+        for (&id, _) in metadata.partitions.iter().filter(|(_, p)| !p.placement.contains(&reader)) {
+            world.ask(0, Request::Change(MetadataCommand::AddReadReplica(id, reader))).unwrap();
+        }
+        world.run_for(Duration::from_secs(3));
+        assert!(world.read_replicas_seen > 0);
+        pause_and_check(world, &[0, 1 + seed as usize % 3]);
+    });
+}
+
+#[test]
+fn a_machine_that_wakes_cut_off_calls_no_count_current() {
+    let mut world = busy_world(1, 3);
+    let are_current = |world: &mut World| match world.ask(0, Request::Status).unwrap() {
+        Reply::Status(status) => {
+            Vec::from_iter(status.partitions.iter().map(|p| p.count_is_current))
+        }
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(are_current(&mut world), [true; 4]);
+    pause(&mut world, &[0]);
+    world.run_for(PAUSE);
+    wake(&mut world, &[0]);
+    assert_eq!(are_current(&mut world), [false; 4]);
+}
+
+#[test]
+fn a_machine_that_wakes_cut_off_does_not_describe_a_dropped_collection() {
+    let mut world = busy_world(1, 3);
+    world.workload.is_running = false;
+    world.run_for(Duration::from_secs(4));
+    let id = world.workload.collection;
+    let name = world.api_view(0).unwrap().metadata.collections[&id].name.to_string();
+    let lookup = || Request::Lookup { name: Some(name.clone()), timeout: PAUSE };
+    assert!(matches!(world.ask(0, lookup()), Ok(Reply::Metadata(_))));
+
+    pause(&mut world, &[0]);
+    world.run_for(PAUSE);
+    world.tell(1, Request::Change(MetadataCommand::Drop(id)));
+    world.run_for(PAUSE);
+    assert!(world.api_view(1).unwrap().metadata.collection_named(&name).is_none());
+    wake(&mut world, &[0]);
+    assert!(matches!(world.ask(0, lookup()), Ok(Reply::Failed(_))));
+}
+
+/// Every server has every partition, so no baton need go to the frozen one.
+#[test]
+fn searches_stay_full_from_the_moment_that_a_grantor_freezes() {
+    for frozen in [1, 2] {
+        let mut world = busy_world(2, 3);
+        // A search may have to wait for an overwrite that the frozen server holds up.
+        world.workload.is_running = false;
+        world.run_for(Duration::from_secs(4));
+        world.set_stall(frozen, Some(Stall::Everything));
+        let first = world.history.operations.len();
+        for _ in 0..400 {
+            let vector = vec![1.0; world.scenario.schema.dim];
+            world.call_about(world.workload.collection, ClientCall::Search { vector, k: 5 });
+            world.run_for(Duration::from_millis(5));
+        }
+        world.run_for(Duration::from_millis(100));
+        let searches = world.history.operations[first..].iter().filter(|search| search.server == 0);
+        let responses = Vec::from_iter(searches.map(|search| search.response().unwrap().1));
+        assert!(responses.len() > 10);
+        for response in responses {
+            assert!(matches!(response, Response::Hits(hits) if !hits.partial), "{response:?}");
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! How to make sure of a read lease without trusting its holder's clock.
+//!
+//! A machine may be paused together with its clock, and wake with a lease that looks good. But a
+//! grantor stops waiting for a holder only when its *own* clock has passed the end of the grant. So
+//! if that clock was read after a request began, and had not got so far, the grant still stood.
+//! Only readings of one clock are compared, so this holds however many machines were paused.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Moment, ServerId};
+
+/// A moment by one server's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub server: ServerId,
+    /// The server's boot id. The clock may begin again in another boot.
+    pub boot: u64,
+    pub at: Moment,
+}
+
+impl ClockReading {
+    pub fn is_of_same_clock(&self, other: &Self) -> bool {
+        (self.server, self.boot) == (other.server, other.boot)
+    }
+}
+
+/// Whose clocks can confirm a replica's lease. There is a quorum for each set of voters, so two in a
+/// joint configuration, and none if the lease depends on no other server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grantors(pub Vec<Quorum>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    /// How many of the grants must be confirmed.
+    pub needed: usize,
+    /// When each grant ends, by its grantor's clock.
+    pub ends: Vec<ClockReading>,
+}
+
+impl Grantors {
+    /// Whether the replica had every write that was acknowledged before the first of these
+    /// readings was taken.
+    pub fn are_confirmed_by(&self, readings: &[ClockReading]) -> bool {
+        self.0.iter().all(|quorum| quorum.shortfall(readings) == 0)
+    }
+}
+
+impl Quorum {
+    /// The grantors whose grants these readings do not confirm.
+    pub fn unconfirmed(&self, readings: &[ClockReading]) -> impl Iterator<Item = ServerId> {
+        let stood = |end: &ClockReading| {
+            readings.iter().any(|reading| reading.is_of_same_clock(end) && reading.at < end.at)
+        };
+        self.ends.iter().filter(move |end| !stood(end)).map(|end| end.server)
+    }
+
+    /// How many more grants must be confirmed.
+    pub fn shortfall(&self, readings: &[ClockReading]) -> usize {
+        self.needed.saturating_sub(self.ends.len() - self.unconfirmed(readings).count())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn reading(server: u32, boot: u64, nanos: u64) -> ClockReading {
+        ClockReading { server: ServerId(server), boot, at: Moment::from_nanos(nanos) }
+    }
+
+    #[test]
+    fn only_an_earlier_reading_of_the_grantors_own_clock_confirms_a_grant() {
+        let ends = vec![reading(1, 7, 100), reading(2, 8, 900)];
+        let [one, both] = [1, 2].map(|needed| Quorum { needed, ends: ends.clone() });
+        let (voter, joint) = (Grantors(vec![one.clone()]), Grantors(vec![one, both]));
+        assert!(voter.are_confirmed_by(&[reading(1, 7, 99)]));
+        for useless in [reading(1, 7, 100), reading(1, 8, 99), reading(3, 7, 99)] {
+            assert!(!voter.are_confirmed_by(&[useless]));
+        }
+        assert!(!joint.are_confirmed_by(&[reading(1, 7, 98), reading(1, 7, 99)]));
+        assert!(joint.are_confirmed_by(&[reading(1, 7, 99), reading(2, 8, 899)]));
+        assert!(Grantors::default().are_confirmed_by(&[]));
+    }
+}

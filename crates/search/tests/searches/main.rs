@@ -7,6 +7,7 @@ mod faults;
 mod generations;
 mod keys;
 mod later_groups;
+mod leases;
 mod magnitudes;
 mod overwrites;
 mod rig;

@@ -59,7 +59,8 @@ Neither raised a false alarm under drift, restarts, or stops of up to 1.75 s. Wh
 
 **Tests.** `sim/src/paused_machines.rs` wakes one machine, two together, and a read replica with a voter, while they are cut off from the rest. `planted/trusted-clock.patch`
 takes the fix out. In two seeds of five, a random run's stalls stop the clock too. The tests of consensus check after every event that a replica whose
-grantors would confirm it is up to date. The sealed collection has no test with a pause.
+grantors would confirm it is up to date. `search/tests/searches/leases.rs` searches with grantors that are frozen, down or restarted. The sealed collection has
+no test with a pause. A grant's floor is now checked for the lease and again for its grantors, so `planted/grant-without-floor.patch` has to take out both.
 
 One of three real processes was also stopped and cut off, with its clock and its date held back by a patch of its vDSO. At cc1b5db it then returned a
 deleted vector in a full reply, described a dropped collection with a current count, and refused a query by that collection's schema. Now each is an error.
@@ -80,9 +81,17 @@ that other work kept at a load average of about 130. CPU is that of all servers,
 That host was too busy to time a search. In earlier and calmer runs, before a busy thread spaced its probes out, CPU rose by about a tenth on both clusters. But p50 went from 2.0 to between 2.4 and 3.3 ms
 on three servers, and from about 24 to 46 ms on ten, since a visit waits until other processes get a core.
 
+The two builds also ran side by side at a load average of 60 to 85. Under the audit's single faults on three servers, p50 rose from 2.9 to 4.3 ms, and late replies
+outside the grace period from 1 in 3,936 to 13 in 3,811. Four servers with 1, 2, 3 and 5 threads were offered several times what they could do. They gave 400 to 560 full
+replies a second before, and 170 to 260 after. Shedding does not count the wait for a probe. None of this has been measured on a quiet host.
+
 A server that hears none of a partition's other voters now stops answering for it at once, and not up to a second later. So a search also waits while
-those that are left all stall. A description takes a round trip.
+those that are left all stall. The same happens for up to a second if its link to one is cut while it reaches the other by way of that one. A description takes a round trip.
 
 **What is left.** A coordinator measures a search's age by its own clock. If it is paused in the middle of a search, the search can outlast a forwarding pointer
 unnoticed, and lose an id that was overwritten during the pause. Its reply comes over a second late, unless pointers are being crowded out, and has no stale hit.
-`known_issue_w9_...` shows it. A fix seems possible, and has not been tried: the last holder would need the search's start by its own clock.
+`known_issue_w9_...` shows it. Two fixes were thought through, and neither has been built:
+- The last holder compares its pointers with the search's start by its own clock. But the coordinator knows that clock only from a heartbeat, which between distant servers is
+  half a second old or more. Pointers last a second at most, so many healthy searches would be partial.
+- Each later holder probes a server whose reading is in the baton, to learn how much time has passed. That adds a probe to every hand-off, makes the search depend on that one server,
+  and misses a pause before the first reading.

@@ -245,6 +245,7 @@ cancel, common offsets, rays, lattices, nested clusters, counters and subnormals
 query. No saved vector was missed. The next section has the other wrong replies, but for [ties in f32](#what-is-left).
 
 **Cost.** No format changes. Such a search also scans its six nearest cells, but for slabs that have only copies.
+With 2,000 vectors of 60 copies each, it went from 1,500 codes and no hand-off to 9,700 and two. One in ten was partial while a partition without its results was lost, where none had been.
 
 ## Queries that one or two components dominate
 

@@ -77,8 +77,10 @@ three times on. Both limits rise towards ten as the partition's distances vary m
 
 **Cost.** No format changes. A slab is read again by the next pass if it has taken an outer vertex, as up to a tenth of the stand-in's are. The stand-in's
 lists stay empty. Among 16 kinds of 40,000 rows under each metric, those with duplicates, few dimensions or uneven lengths listed up to 300 more in all. Steps, codes,
-reads, hand-offs and the share of partial replies beside a lost partition changed by under 0.1%. A large collection with many duplicates can now fill its lists,
-so that each holder scores 256 codes for each partition. That time was not measured.
+reads, hand-offs and the share of partial replies beside a lost partition changed by under 0.1%. Nor did they on `edited-sentences`, `word-sums-with-copies` or `log-lines`, where no list is full.
+A large collection with many duplicates can now fill its lists, so that each holder scores 256 codes for each partition. With 40 partitions, that is 650 KB on each server and
+about 0.25 ms of CPU for a search. In one with 600,000 rows, all in pairs and a twentieth far out, the mean search went from 31,000 codes to 41,000. Of the searches with no result in a lost
+partition, 6% were partial, where 3% had been.
 
 ## When a list is full
 
@@ -95,6 +97,27 @@ much farther filled the lists, and 31 searches of 100 missed a nearer group. The
 
 **Cost.** Searches that scan take milliseconds, and are partial if such a partition is lost. Among 400,000 rows of log-normal length, the mean search went from
 27,000 codes to 38,000 under L2. Under the dot product it rose by 2%. With heavy tails it did not change.
+
+## Scattered rows under the dot product
+
+Rows that belong to no cluster get cells of their own, if they are many. They are usual in those cells, so no list has them. Their centroids are short, so under `dot` the router
+ranks them behind half of the tight cells. But a query that is unlike every cluster has most of its results there. Under L2 and cosine those centroids are the nearest, and nothing was missed.
+
+Such a query now also scans the cells with short centroids among the 16 that are nearest to it by distance (`limit_of_wide_cells`). It does not if the best centroids differ in length,
+since a short one may then be a cluster of short vectors. Without that condition, ordinary searches among such clusters scored 80% more codes.
+
+| Unit rows in tight clusters, and random queries at k = 10 | Before | After | Codes |
+|---|---|---|---|
+| 400,000, of which 3% are scattered | 0.57 | 1.0 | 192,000 to 269,000 |
+| 300,000, 15% | 0.79 | 0.999 | 216,000 to 272,000 |
+| 900,000, 10% | 0.17 | 0.98 | 42,000 to 374,000 |
+
+Three such collections with rows of unequal length had 0.998 or more before and after.
+
+**Test.** `scattered_rows_beside_tight_clusters_...`, which scores 0.82 without it.
+
+**Cost.** No format changes. Such searches need those cells' partitions, and are partial if one is lost. Other searches by `dot` decode 32 samples and ask the router once more at each holder.
+Their work did not change on the stand-in, `document-chunks` or `recommendations`, and by under 0.2% on `log-lines`.
 
 ## A restart while a partition is lost
 
@@ -115,11 +138,19 @@ Then it takes its saved one, or that of its own replica. Tests: `the_far_groups_
 
 Without a list, the group's own vectors with a tenth of noise were still found every time under L2. Plain blends passed the last case, since their group's cell is among the nearer ones.
 
-- **New groups.** Only the replicas know of one when it is saved. The ack could wait for all servers, as for a long vector. But while data drifts that is every write, and it needs
-  receipts that older builds do not send under L2.
-- **Lone vectors.** In the stand-in with 8,000 cells, 8% of the rows are beyond 1.5 times the usual distance and 0.3% beyond twice. So a lower limit would fill every list of a large
-  collection, and each holder would score them all.
-- **Saying partial** when cells of full partitions are left would also hit the long queries of log-normal data, whose lists are always full and whose recall is 0.999. Promise 7 forbids that.
-  Scanning for queries within a cell would hit nearly all of them.
+Each of these was built, and none was kept. The ordinary searches were made in one process with ten servers. "Beside a loss" is the share that was partial although the lost partition had none of their results.
+
+| Case | Attempt | Its recall | Ordinary searches |
+|---|---|---|---|
+| New group, lone vector | Scan beyond the lists in every partition, once the query is farther from the centroids than is usual | 1.0 | The stand-in's 700,000 rows: 105,000 codes for 8,800, and 22% beside a loss for 13% |
+| Lone vector | Give a list's spare room to the farthest vertices beyond 1.5 times | 0.99 | The same: 520 KB of lists for none, and over a third more CPU. That grows with the partitions |
+| Within a cell | Scan full partitions from the usual distance on, and not from twice that | 1.0 | `photos-zipf`: 39,000 codes for 23,000. 1.5 million rows of log-normal length: 20% beside a loss for 14% |
+| Within a cell, too many rows | Lists with 16 times the room | 0.89, 0.98 | Not measured. It only moves the limit, and each holder scores every listed code |
+| Too many rows | Scan all cells of full partitions | 0.997 | The log-normal rows: 257,000 codes for 76,000, and up to the whole collection for one search |
+| Too many rows | Say partial if cells are left | All partial | 16% of those searches were partial with all servers up, though their recall was 0.998. Promise 7 allows 0.1% |
+
+The scans are also bounded by the size of a small collection, so in a larger one they would mend only a part.
+
+- **Holding a new group's ack** until all servers have the list was not built. While data drifts that is every write, and it needs receipts that older builds do not send under L2.
 - **A coarser summary** does not exist for unrelated groups in many dimensions, and a bound from their distances alone rules out next to nothing. Unbounded lists would be sent to every server at each change.
 - **A power cut that takes all three replicas** leaves no list, since none is saved while its partition serves.

@@ -49,6 +49,8 @@ const SAME_GROUP: f32 = 0.4;
 /// the samples on so many of its nearest slabs.
 const FAR_QUERY: f32 = 2.0;
 const SLABS_MEASURED: usize = 4;
+/// A centroid is short if its squared length is under this share of another's.
+const SHORT: f32 = 0.5;
 
 impl Walk<'_> {
     /// Marks the cell of the best far group that may be among the results as one to scan. Returns
@@ -138,13 +140,15 @@ impl Walk<'_> {
     }
 
     /// The nearest cells of the partitions whose lists are full, as far as it is affordable to scan
-    /// them. There are none if the query lies in a cell or beside its results, as an ordinary one does.
+    /// them, and the nearest [wide ones](Self::limit_of_wide_cells). There are none if the query lies in a
+    /// cell or beside its results, as an ordinary one does.
     fn cells_beyond(&self, lists: &[Arc<LongVectors>]) -> Vec<CellId> {
         let layout = self.local_graph.layout();
         let full = lists.iter().filter_map(|list| list.far_groups.cell_if_full());
         let full = Vec::from_iter(full.filter_map(|cell| layout.partition_of(cell)));
         let is_l2 = self.local_graph.scoring() == Scoring::L2;
-        if full.is_empty() || is_l2 && self.is_beside_results() {
+        let wide = self.limit_of_wide_cells();
+        if full.is_empty() && wide.is_none() || is_l2 && self.is_beside_results() {
             return Vec::new();
         }
         let (mut offsets, mut lengths, mut slots) = (Vec::new(), Vec::new(), 0);
@@ -170,7 +174,31 @@ impl Walk<'_> {
         let nearest = layout.starting_router().nearest_widely(Scoring::L2, &point, MOST_NEAR_CELLS);
         let is_full = |&cell: &_| layout.partition_of(cell).is_some_and(|id| full.contains(&id));
         let affordable = affordable_slots(point.len()) as usize * slabs.len() / slots;
-        nearest.into_iter().map(|(cell, _)| cell).filter(is_full).take(affordable).collect()
+        let is_wide = |&cell: &_| Some(self.centroid_length(cell)) < wide;
+        let cells = nearest.into_iter().map(|(cell, _)| cell);
+        let wide = cells.clone().take(SPREAD_NEAR_CELLS).filter(is_wide);
+        wide.chain(cells.filter(is_full).take(affordable)).collect()
+    }
+
+    /// Under the dot product, a cell of scattered vectors has a short centroid. So the router ranks it
+    /// behind many tight cells, though its best vectors beat theirs. If the nearest centroids are about
+    /// equally long, this is the squared length under which a centroid is taken for that of such a cell.
+    fn limit_of_wide_cells(&self) -> Option<f32> {
+        if self.local_graph.scoring() != Scoring::Dot {
+            return None;
+        }
+        let nearest = self.baton.near_cells.iter().take(SPREAD_NEAR_CELLS).map(|near| near.cell);
+        let known = nearest.filter(|&cell| self.local_graph.layout().partition_of(cell).is_some());
+        let mut lengths = Vec::from_iter(known.map(|cell| self.centroid_length(cell)));
+        lengths.sort_by(f32::total_cmp);
+        let (&longest, &usual) = lengths.last().zip(lengths.get(lengths.len() / 4))?;
+        (usual >= SHORT * longest).then_some(SHORT * usual)
+    }
+
+    /// The squared length of a cell's centroid.
+    fn centroid_length(&self, cell: CellId) -> f32 {
+        let centroid = self.local_graph.layout().router.centroid(cell);
+        dot(centroid, centroid)
     }
 
     /// Under the dot product only a query's direction counts. This gives its point this squared length, and

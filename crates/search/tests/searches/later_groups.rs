@@ -125,6 +125,20 @@ fn groups_that_full_lists_leave_out_are_found_under_the_dot_product() {
 }
 
 #[test]
+fn scattered_rows_beside_tight_clusters_are_found_under_the_dot_product() {
+    let clusters = perturbed(&noise(0..250).repeat(1700), 0.4, 1000);
+    let mut rows = [clusters, noise(1 << 20..(1 << 20) + 15_000)].concat();
+    for row in rows.chunks_mut(DIM) {
+        let length = dot(row, row).sqrt();
+        row.iter_mut().for_each(|x| *x /= length);
+    }
+    let mut collection = Collection::new(&Import::new(Metric::Dot, rows), Vec::new(), 1.0);
+    tell_of_groups(&mut collection.rig);
+    let recall = collection.recall(&noise(2 << 20..(2 << 20) + 100), 10);
+    assert!(recall >= 0.95, "{recall}");
+}
+
+#[test]
 #[should_panic(expected = "known issue W6")]
 fn known_issue_w6_a_group_is_found_before_the_lists_have_it() {
     let mut collection = Collection::standin().with_groups_of(10);

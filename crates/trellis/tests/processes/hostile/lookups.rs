@@ -28,29 +28,31 @@ fn one_of_three() -> Cluster {
     cluster
 }
 
-fn stream(message: &[u8], count: usize) -> (Cluster, TcpStream) {
+fn stream(messages: &[&[u8]]) -> (Cluster, TcpStream) {
     let cluster = one_of_three();
-    let socket = call(&cluster, "SearchStream", message, count);
+    let socket = call(&cluster, "SearchStream", messages);
     (cluster, socket)
 }
 
-/// Sends `count` messages in one call.
-fn call(cluster: &Cluster, method: &str, message: &[u8], count: usize) -> TcpStream {
+/// Sends the messages in one call.
+fn call(cluster: &Cluster, method: &str, messages: &[&[u8]]) -> TcpStream {
     let mut socket = TcpStream::connect(cluster.url(0).trim_start_matches("http://")).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.set_write_timeout(Some(PATIENCE)).unwrap();
-    let framed = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
-    let length = count * framed.len();
+    let length: usize = messages.iter().map(|message| 5 + message.len()).sum();
     let head =
         format!("POST /trellis.v1.Trellis/{method} HTTP/1.1\r\nContent-Type: application/grpc");
     write!(socket, "{head}\r\nContent-Length: {length}\r\n\r\n").unwrap();
-    (0..count).for_each(|_| socket.write_all(&framed).unwrap());
+    for message in messages {
+        let framed = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
+        socket.write_all(&framed).unwrap();
+    }
     socket
 }
 
 #[test]
 fn a_batch_that_waits_for_a_lookup_is_charged_for_the_room_that_its_name_keeps() {
-    let (cluster, _socket) = stream(&[&replaced_name(), BATCH].concat(), 300);
+    let (cluster, _socket) = stream(&[&[&replaced_name(), BATCH].concat()[..]; 300]);
     let peak_mib = peak_mib(&cluster);
     assert!(peak_mib < 150, "the server took {peak_mib} MiB");
 }
@@ -60,7 +62,7 @@ fn a_get_that_waits_does_not_keep_the_room_of_a_replaced_name() {
     // The name `c`, and the id 1.
     let (cluster, get) = (one_of_three(), [&replaced_name()[..], b"\x0a\x01c\x10\x01"].concat());
     let before_mib = peak_mib(&cluster);
-    let sockets = [(); 120].map(|()| call(&cluster, "Get", &get, 1));
+    let sockets = [(); 120].map(|()| call(&cluster, "Get", &[&get]));
     sockets.iter().for_each(|socket| assert_eq!(status_of(socket), 200));
     let taken_mib = peak_mib(&cluster) - before_mib;
     assert!(taken_mib < 70, "they took {taken_mib} MiB");
@@ -70,14 +72,17 @@ fn a_get_that_waits_does_not_keep_the_room_of_a_replaced_name() {
 fn a_batch_that_waits_for_a_lookup_does_not_keep_its_padding() {
     // An unknown field of 1 MiB.
     let padded = [BATCH, b"\x4a\x80\x80\x40", &vec![1; 1 << 20]].concat();
-    let (cluster, _socket) = stream(&padded, 300);
+    let (cluster, _socket) = stream(&[&padded[..]; 300]);
     let peak_mib = peak_mib(&cluster);
     assert!(peak_mib < 150, "the server took {peak_mib} MiB");
 }
 
 #[test]
 fn tiny_batches_are_charged_for_their_lookups() {
-    let (_cluster, socket) = stream(BATCH, 2000);
+    // A stream ends if its buffer must grow while memory is short. So the first batch, with 64 KiB
+    // of padding, makes room for all the rest to arrive at once.
+    let padded = [BATCH, b"\x4a\x80\x80\x04", &vec![1; 64 << 10]].concat();
+    let (_cluster, socket) = stream(&[&[&padded[..]][..], &[BATCH; 2000]].concat());
     let lines = BufReader::new(socket).split(b'\n').map(|line| line.unwrap());
     let mut lines = lines.map(|line| line.escape_ascii().to_string());
     let refusal = lines.find(|line| line.contains("requests")).unwrap();

@@ -13,6 +13,7 @@ With [the turns of S8](bug-S8-false-overload.md), the first flood then took the 
 length was charged. Gets had the same flaw, since their charge is replaced once they are parsed: 120 that waited for a partition held 128 MiB on a server of 64. Now a lookup
 is charged for the room, and the other calls give it up.
 
-**Tests.** `hostile::lookups` in the tests of processes.
+**Tests.** `hostile::lookups` in the tests of processes. `tiny_batches_are_charged_for_their_lookups` once failed with a broken pipe. Its batches had arrived in
+one burst, so the stream's buffer had to grow while memory was short, and the server rightly ended the call. The test now has the buffer grow first.
 
 **Cost.** One copy of each vector that waits for a lookup.

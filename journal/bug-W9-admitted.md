@@ -66,24 +66,13 @@ One of three real processes was also stopped and cut off, with its clock and its
 deleted vector in a full reply, described a dropped collection with a current count, and refused a query by that collection's schema. Now each is an error.
 No real virtual machine was paused.
 
-**Cost.** Format 6, and a round trip in each visit. cc1b5db and the fix ran side by side, under `trellis bench run` with no writes, two search threads to a server, on 22 cores
-that other work kept at a load average of about 130. CPU is that of all servers, for each search. Each figure is a run of 6 s.
+**Cost.** Format 6, and a round trip in each visit. [On an idle host](../docs/benchmarks.md#confirming-leases) a search takes about a quarter more CPU and 1 ms longer, and a cluster answers
+a quarter to a third fewer flat out. Ten servers that held 20,000 a second now fail 0.2% to 1.1% of them. The quorum barrier that was
+[built earlier](read-leases.md#against-a-quorum-barrier) took 1.6 times the CPU.
 
-| | | Before | After |
-|---|---|---|---|
-| 3 servers, 200,000 vectors, 500 a second | CPU, µs | 950, 834, 941 | 854, 832, 975 |
-| | Packets for each search | 0.2 | 1.7 to 2.0 |
-| The same, 48 in flight | CPU, µs | 628, 638 | 731, 657 |
-| 10 servers, 600,000 vectors, 1.4 hand-offs, 500 a second | CPU, µs | 2,054, 2,032, 2,178 | 1,994, 2,187, 2,695 |
-| | Packets for each search | 5.2 | 13 to 18 |
-| The same, 120 in flight | CPU, µs | 1,948, 2,370 | 2,414, 3,233 |
-
-That host was too busy to time a search. In earlier and calmer runs, before a busy thread spaced its probes out, CPU rose by about a tenth on both clusters. But p50 went from 2.0 to between 2.4 and 3.3 ms
-on three servers, and from about 24 to 46 ms on ten, since a visit waits until other processes get a core.
-
-The two builds also ran side by side at a load average of 60 to 85. Under the audit's single faults on three servers, p50 rose from 2.9 to 4.3 ms, and late replies
-outside the grace period from 1 in 3,936 to 13 in 3,811. Four servers with 1, 2, 3 and 5 threads were offered several times what they could do. They gave 400 to 560 full
-replies a second before, and 170 to 260 after. Shedding does not count the wait for a probe. None of this has been measured on a quiet host.
+On a crowded host it costs more, since a visit waits until other processes get a core. At a load average of 60 to 85, under the audit's single faults on three servers, late replies
+outside the grace period rose from 1 in 3,936 to 13 in 3,811. Four overloaded servers there gave 170 to 260 full replies a second, and 400 to 560 before.
+Shedding does not count the wait for a probe.
 
 A server that hears none of a partition's other voters now stops answering for it at once, and not up to a second later. So a search also waits while
 those that are left all stall. The same happens for up to a second if its link to one is cut while it reaches the other by way of that one. A description takes a round trip.

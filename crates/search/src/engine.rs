@@ -30,7 +30,7 @@ use crate::request::{EngineRequest, LinkingRequest, SearchError};
 use crate::rerank::Reranking;
 use crate::result_set::ResultSet;
 use crate::route::{divert, next_stop};
-use crate::shares::{KeyTag, KeyTags, Rota, has_room};
+use crate::shares::{KeyTag, KeyTags, Place, Rota, has_room};
 use crate::shedding::Shedder;
 use crate::shortlist::{MAX_LISTED, Shortlist};
 use crate::sifting;
@@ -61,6 +61,9 @@ const SHADOW_PAUSE: Duration = Duration::from_millis(20);
 const SHADOW_SLICES: usize = 4;
 /// A thread with more walks waiting passes no visit on. In an overload it would only wait twice.
 const MOST_WAITING_TO_DIVERT: usize = 3;
+/// Nor is a baton passed on that has less time left. It could expire behind a slice at the other
+/// replica, and here it has one slice at once.
+const LEAST_TIME_TO_DIVERT: Duration = Duration::from_millis(10);
 /// For this long after a batch, a search that sifts is expected to come back for another.
 const SIFTS_FOR: Duration = Duration::from_millis(5);
 
@@ -303,14 +306,13 @@ impl Engine {
         }
         self.suspended.end_turn();
         self.resting.begin_turn();
-        let next = self.resting.peek().map(|((.., number), ())| self.rerankings[number].baton());
-        if next.is_some_and(|baton| baton.is_shadow) && self.suspended.next_for_client().is_some() {
-            if now < self.next_shadow_slice {
-                return;
+        let is_walking = self.suspended.next_for_client().is_some();
+        let gives_way = |number| is_walking && self.rerankings[&number].baton().is_shadow;
+        let may_read = |&(.., number): &Place| now >= self.next_shadow_slice || !gives_way(number);
+        if let Some(((.., number), ())) = self.resting.pop_first_that(may_read) {
+            if gives_way(number) {
+                self.next_shadow_slice = now + SHADOW_PAUSE;
             }
-            self.next_shadow_slice = now + SHADOW_PAUSE;
-        }
-        if let Some(((.., number), ())) = self.resting.pop() {
             if self.is_wanted(self.rerankings[&number].baton()) {
                 self.rerank(view, number, now);
             } else {
@@ -605,7 +607,8 @@ impl Engine {
             || self.suspended.next_for_client().is_some_and(Baton::has_tight_deadline);
         let is_overloaded = self.queue_len + self.suspended.len() > MOST_WAITING_TO_DIVERT;
         let will_walk = baton.resolution.is_none() && baton.sifting.is_none() && !baton.is_spare;
-        if !is_taken || is_overloaded || !will_walk || !baton.has_tight_deadline() {
+        let gains_by_it = baton.has_tight_deadline() && baton.time_left >= LEAST_TIME_TO_DIVERT;
+        if !is_taken || is_overloaded || !will_walk || !gains_by_it {
             return None;
         }
         let detector = &self.coordinator.detector;

@@ -98,7 +98,12 @@ impl<T> Rota<T> {
     }
 
     pub fn pop(&mut self) -> Option<(Place, T)> {
-        let place = *self.peek()?.0;
+        self.pop_first_that(|_| true)
+    }
+
+    /// As [`Self::pop`], but passes over the work that is not ready.
+    pub fn pop_first_that(&mut self, is_ready: impl Fn(&Place) -> bool) -> Option<(Place, T)> {
+        let place = self.of(self.key).map(|(&place, _)| place).find(is_ready)?;
         self.waiting.remove_entry(&place)
     }
 

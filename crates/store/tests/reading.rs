@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use trellis_graph::Graph;
 use trellis_store::{
     Blobs, BlockCache, Error, Located, Manifest, OwnedRecord, PAGE_BYTES, Pages, Reader, RealDisk,
-    RecordHandle, Result, SegmentWriter, VectorIndex,
+    RecordHandle, Records, Result, SegmentWriter, VectorIndex,
 };
 use trellis_types::{Datatype, Metric, Moment, PartitionId, Schema};
 
@@ -27,6 +27,11 @@ fn vector(dim: usize, id: u64) -> Vec<u8> {
 
 /// A segment in which each record's id is its row.
 fn segment_of(dim: usize, rows: usize) -> (TempDir, Vec<RecordHandle>) {
+    let (directory, _, handles) = records_of(dim, rows);
+    (directory, handles)
+}
+
+fn records_of(dim: usize, rows: usize) -> (TempDir, Records, Vec<RecordHandle>) {
     let schema = Schema { dim, metric: Metric::L2, datatype: Datatype::F32 };
     let directory = tempfile::tempdir().unwrap();
     let blobs = Blobs::new(Arc::new(RealDisk::open(directory.path()).unwrap()), PartitionId(1));
@@ -39,7 +44,8 @@ fn segment_of(dim: usize, rows: usize) -> (TempDir, Vec<RecordHandle>) {
         Some(Located::Disk(handle)) => handle,
         _ => panic!("place {place} is not on disk"),
     };
-    (directory, places.into_iter().map(handle).collect())
+    let handles = places.into_iter().map(handle).collect();
+    (directory, records, handles)
 }
 
 fn segment() -> (TempDir, Vec<RecordHandle>) {
@@ -232,6 +238,34 @@ fn a_segment_that_fits_is_preloaded_into_the_frames_of_one_that_is_gone() {
             assert_eq!(cached, Some(OwnedRecord { id, version: 0, vector: vector(dim, id) }));
         }
     }
+}
+
+#[test]
+fn expected_records_are_preloaded_only_if_they_fit_in_their_share() {
+    let (_directory, records, handles) = records_of(96, SMALL_CACHE_BLOCKS * BLOCK_ROWS);
+    let misses_with = |share| {
+        let cache = cache_of(2 * SMALL_CACHE_BYTES);
+        cache.expect(std::slice::from_ref(&records), share);
+        while cache.preload() {}
+        handles.iter().filter(|handle| cached_id(&cache, handle).is_none()).count()
+    };
+    assert_eq!([0.4, 0.6].map(misses_with), [handles.len(), 0]);
+}
+
+#[test]
+fn expected_records_that_were_evicted_are_preloaded_again_for_their_first_search() {
+    let (_directory, records, handles) = records_of(96, ROWS);
+    let cache = cache_of(SMALL_CACHE_BYTES);
+    cache.expect(&[records], 1.0);
+    let reloads = || {
+        while cache.preload() {}
+        // An import borrows all of the cache's memory.
+        [0, SMALL_CACHE_BYTES].into_iter().for_each(|bytes| cache.set_budget(bytes));
+        misses(&cache, &handles, 0..1);
+        while cache.preload() {}
+        cached_id(&cache, &handles[ROWS - 1]).is_some()
+    };
+    assert_eq!([reloads(), reloads()], [true, false]);
 }
 
 #[test]

@@ -222,17 +222,66 @@ fn a_new_search_does_not_join_one_that_sifts() {
 }
 
 #[test]
-fn a_shadow_search_seldom_reads_between_the_slices_of_a_clients_walk() {
-    let (mut rig, query) = (lone_server(SCHEMA, &noise(0..16_000)), noise(20_000..20_001));
-    let patient = EngineRequest { deadline: Duration::from_secs(2), ..request(&query, 10) };
+fn a_search_with_little_time_left_is_not_passed_on() {
+    let mut rig = rig_of(&UNIT);
+    let query = noise(20_000..20_001);
+    rig.begin(SERVER, EngineRequest { beam: Some(6000), ..request(&query, 10) });
+    rig.queue_time = Duration::from_millis(3);
+    let deadline = Duration::from_millis(3);
+    let brief = EngineRequest { beam: Some(16), deadline, ..request(&query, 10) };
+    assert_eq!(rig.search_via(SERVER, brief).unwrap().hits.len(), 10);
+}
+
+#[test]
+fn a_search_that_is_passed_on_to_a_frozen_server_is_answered_in_full() {
+    let (mut rig, query) = (rig_of(&UNIT), noise(20_000..20_001));
+    rig.frozen.extend([2, 3].map(ServerId));
+    rig.begin(SERVER, EngineRequest { beam: Some(6000), ..request(&query, 10) });
+    let answer = rig.search_via(SERVER, request(&query, 10)).unwrap();
+    assert!(!answer.partial && answer.hits.len() == 10 && rig.bytes_sent > 0, "{answer:?}");
+}
+
+/// A lone server with stalled reads, on which a shadow search of `query` waits to read its second batch.
+fn with_resting_shadow(query: &[f32]) -> Rig {
+    let (mut rig, deadline) = (lone_server(SCHEMA, &noise(0..16_000)), Duration::from_secs(2));
     rig.stalled_reads = Some(Vec::new());
-    rig.begin(SERVER, EngineRequest { is_shadow: true, ..patient.clone() });
+    rig.begin(SERVER, EngineRequest { is_shadow: true, deadline, ..request(query, 10) });
     rig.deliver();
+    answer_stalled_reads(&mut rig);
+    rig
+}
+
+/// Answers the reads that wait, and runs no slice.
+fn answer_stalled_reads(rig: &mut Rig) {
     for (_, id, record) in rig.stalled_reads.replace(Vec::new()).unwrap() {
         let (engine, record) = (rig.engines.get_mut(&SERVER).unwrap(), record.read().unwrap());
         engine.handle_record(&rig.views[&SERVER], id, Read::Cached(record.as_record()), rig.now);
     }
-    rig.begin(SERVER, EngineRequest { beam: Some(10_000), ..patient });
+}
+
+#[test]
+fn a_shadow_search_that_gives_way_holds_up_no_clients_reads() {
+    let query = noise(20_000..20_001);
+    let mut rig = with_resting_shadow(&query);
+    let patient =
+        |k, seconds| EngineRequest { deadline: Duration::from_secs(seconds), ..request(&query, k) };
+    let ticket = rig.begin(SERVER, EngineRequest { beam: Some(1000), ..patient(1000, 3) });
+    // Long walks with more time keep one suspended throughout.
+    (0..4).for_each(|_| {
+        _ = rig.begin(SERVER, EngineRequest { beam: Some(10_000), ..patient(10, 9) })
+    });
+    while rig.engine(SERVER).is_walking_for_client() && !rig.is_answered(SERVER, ticket) {
+        rig.resume_walk(SERVER);
+        answer_stalled_reads(&mut rig);
+    }
+    assert!(rig.engine(SERVER).backlog() >= 4, "it waited for the other walks to end");
+}
+
+#[test]
+fn a_shadow_search_seldom_reads_between_the_slices_of_a_clients_walk() {
+    let (query, deadline) = (noise(20_000..20_001), Duration::from_secs(2));
+    let mut rig = with_resting_shadow(&query);
+    rig.begin(SERVER, EngineRequest { beam: Some(10_000), deadline, ..request(&query, 10) });
     let mut has_read_after = |ms| {
         rig.now += Duration::from_millis(ms);
         rig.resume_walk(SERVER);

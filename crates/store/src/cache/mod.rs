@@ -67,6 +67,19 @@ impl CacheState {
         }
     }
 
+    /// A search's first miss in a segment has it preloaded, even if it has been once. An import may
+    /// have emptied the cache since the segment was expected.
+    fn note_miss(&mut self, segment: &Arc<Segment>) {
+        self.note(segment);
+        if !segment.slots.was_missed.swap(true, Relaxed)
+            && let Some(known) =
+                self.known.iter_mut().rfind(|known| Arc::ptr_eq(&known.slots, &segment.slots))
+            && known.unloaded_blocks.is_empty()
+        {
+            known.unloaded_blocks.start = 0;
+        }
+    }
+
     fn known_pages(&self) -> usize {
         self.known.iter().map(|known| known.slots.pages.len()).sum()
     }
@@ -114,7 +127,7 @@ impl BlockCache {
     /// Offers a block that a search has just read from the disk. The cache may keep it.
     pub(crate) fn offer(&self, handle: &RecordHandle, payload: &[u8]) {
         let Some(mut state) = self.state.try_lock() else { return };
-        state.note(&handle.segment);
+        state.note_miss(&handle.segment);
         for (page, bytes) in pages_of(handle.block as usize, payload) {
             state.crowded_out += usize::from(state.frames.free() == 0);
             state.frames.admit(&self.arena, &handle.segment.slots, page, bytes);

@@ -51,12 +51,14 @@ pub(crate) struct Slots {
     pub(super) pages: Box<[PageSlot]>,
     /// Whether the segment is in the cache's list of known segments.
     pub(super) is_known: AtomicBool,
+    /// Whether a search has had to read any of it from the disk.
+    pub(super) was_missed: AtomicBool,
 }
 
 impl Slots {
     pub fn new(pages: usize) -> Self {
         let pages = std::iter::repeat_with(PageSlot::default).take(pages).collect();
-        Self { pages, is_known: AtomicBool::new(false) }
+        Self { pages, is_known: AtomicBool::new(false), was_missed: AtomicBool::new(false) }
     }
 
     pub fn is_cached(&self, page: usize) -> bool {

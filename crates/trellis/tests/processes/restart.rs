@@ -1,6 +1,7 @@
 //! A rolling restart, as its clients see it.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::future::join_all;
 use trellis_client::{Client, Outcome, Point, SearchRequest};
@@ -48,4 +49,20 @@ fn a_rolling_restart_under_load_fails_no_search_and_no_write() {
         }
     });
     assert_eq!(cluster.check("c")["live"], ROWS);
+}
+
+#[test]
+fn a_restarted_server_preloads_its_records_unasked() {
+    let (mut cluster, vectors) = (Cluster::up(1), Vectors::base(ROWS, 96));
+    cluster.import("c", &vectors, &[]);
+    // Only a search can tell, and it would start the preloading. So each try restarts, and waits longer.
+    let mut wait = Duration::from_millis(250);
+    eventually("a first search finds the cache warm", || {
+        cluster.stop(0).unwrap();
+        cluster.start().unwrap();
+        wait *= 2;
+        std::thread::sleep(wait);
+        let trace = &cluster.http(0).search("c", vectors.row(0), 10)["trace"];
+        trace["reads"] == 0 && trace["cache_hits"] != 0
+    });
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+use serde_json::json;
 use trellis_client::{Client, Outcome, Point, SearchRequest};
 
 use crate::harness::{Cluster, PATIENT_MS, Vectors, eventually};
@@ -143,4 +144,27 @@ impl Drop for SetOnDrop<'_> {
     fn drop(&mut self) {
         self.0.store(true, Ordering::Relaxed);
     }
+}
+
+#[test]
+fn upserts_are_linked_although_every_thread_always_has_a_clients_long_walk() {
+    let (cluster, vectors) = (Cluster::up(1), Vectors::base(IMPORTED, DIM));
+    cluster.import("c", &vectors, &[]);
+    let (is_over, searches) = (AtomicBool::new(false), AtomicUsize::new(0));
+    let search = || {
+        let http = cluster.http(0);
+        let wide = json!({"vector": vectors.row(0), "beam": 4096, "deadline_ms": PATIENT_MS});
+        while !is_over.load(Ordering::Relaxed) {
+            http.post("c", "search", wide.clone()).ok();
+            searches.fetch_add(1, Ordering::Relaxed);
+        }
+    };
+    std::thread::scope(|scope| {
+        let _over = SetOnDrop(&is_over);
+        (0..12).for_each(|_| _ = scope.spawn(search));
+        eventually("the searches are under way", || searches.load(Ordering::Relaxed) > 12);
+        let added = Vectors::queries(20, DIM);
+        cluster.http(0).save("c", added.rows().map(|(row, vector)| (IMPORTED + row, vector)));
+        assert_eq!(cluster.check("c")["live"], IMPORTED + 20);
+    });
 }

@@ -157,7 +157,7 @@ every turn of every thread, and followed each such search. Few needed over 25 ms
 
 - **They queued at one thread, while the threads were idle for 40% of the time.** A thread tells its backlog only to those that it sends to, and ignored its own. Now a thread that
   has a long walk, or a search that sifts, passes a new visit on to another replica (`Engine::diversion`). That is done at most twice for a visit, only if both searches have
-  deadlines of up to 200 ms, and not in an overload. The baton notes it in a form that older builds ignore.
+  deadlines of up to 200 ms, if the new one has 10 ms left, and not in an overload. The baton notes it in a form that older builds ignore.
 - **A long scan spent a third of its time thinning its pool,** again and again, into fresh memory. It now thins it in place, and then keeps worse codes out. A slab with clumps
   is scanned in one pass.
 - **The cache was cold.** A thread takes in its reads once a turn, so beside a long walk 128 reads took 16 slices. It now keeps four times as many in flight during a slice.
@@ -176,7 +176,19 @@ In two rows of `nested-shells`, one search in 500 became partial because its sho
 Tests: `long_walks_spread_over_the_replicas_unless_they_have_time_or_are_overloaded`, `a_new_search_does_not_join_one_that_sifts`, `a_long_scan_fills_the_pool_only_once_and_keeps_its_best`,
 `the_first_searches_after_an_import_find_its_records_in_the_cache`, `more_reads_are_started_ahead_of_long_work`, `a_costly_search_keeps_other_work_away_while_it_reads`,
 `a_shadow_search_seldom_reads_between_the_slices_of_a_clients_walk`, `a_long_reranking_reads_several_batches_in_a_turn` and
-`a_baton_that_is_read_just_after_a_long_turn_is_charged_for_half_of_it`. The order of work within a turn, the charge for a last slice, and preloading unasked have no test of their own.
+`a_baton_that_is_read_just_after_a_long_turn_is_charged_for_half_of_it`. On real servers, `a_restarted_server_preloads_its_records_unasked` and
+`upserts_are_linked_although_every_thread_always_has_a_clients_long_walk`. That replies leave before a slice, and the charge for a last slice, have no test of their own.
+
+**Trying to break it** found three faults, which are mended.
+- A search with a few milliseconds left was passed on too, and expired at the other replica. It now stays (`a_search_with_little_time_left_is_not_passed_on`).
+- A shadow search that gave way also held up the long rerankings of clients whose deadlines were later than its own, for up to 2 s. They now pass it
+  (`a_shadow_search_that_gives_way_holds_up_no_clients_reads`).
+- A segment was preloaded only once, and an import empties the cache. So of two collections that were imported in turn, the first stayed cold. A segment is now preloaded
+  again at a search's first miss in it (`expected_records_that_were_evicted_are_preloaded_again_for_their_first_search`). Those first searches are still cold.
+
+Under steady long walks, 1,000 upserts a second were linked, and `check` ended. Servers of 256 MiB that preloaded 100 MB peaked at 207 MiB. An import succeeded when a server was
+killed as its preloading began, or 5 s later if it was frozen, and among servers of e9ff9b4 and of cc1b5db4. In scans of 300,000 rows with ties, near copies or long vectors under `dot`,
+recall at k of 10 and 1,000 was as at cc1b5db4.
 
 **Cost.** An import takes up to 5 s longer. A server with memory to spare reads each segment once after it writes or loads it, and its cache grows without searches, to half of its
 budget. Linking may wait 40 ms where it waited 20. A visit may take two more messages. Throughput was not measured again.

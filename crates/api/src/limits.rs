@@ -107,8 +107,9 @@ fn for_each_field(
             return Ok(count);
         }
         let Ok((tag, kind)) = decode_key(&mut message) else { return Ok(count) };
-        if kind == WireType::StartGroup {
-            return Err(Error::invalid("send no groups, which proto3 does not have"));
+        // A group is not skipped, so that its fields are counted too.
+        if matches!(kind, WireType::StartGroup | WireType::EndGroup) {
+            continue;
         }
         let field = message;
         if skip_field(kind, tag, &mut message, DecodeContext::default()).is_err() {

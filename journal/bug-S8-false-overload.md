@@ -56,6 +56,7 @@ A read-only key could still keep another waiting elsewhere. [The last attacks](a
 - **Large messages** queued for four other threads in one line. Only four of a key's now queue at a time.
 - **A batch of searches** was started in one go. A stream now yields after about 250 searches, also once their collection has been looked up. Decoding is still done
   at once, but two million fields could hide in one search, or in a group. Now a batch's searches have at most 100,000, and the fields of groups are counted.
+  A damaged search is refused, since the decoder would follow a group past its end.
 - **Dozens of keys** filled each reserve. What a key may hold of one now shrinks with what is left of it, so keys that flood together stop short of its end.
 
 Statuses needed nothing, since all that wait are answered by one poll.

@@ -87,35 +87,39 @@ pub fn fields_of_searches(batch: &[u8]) -> Result<usize> {
     let mut inner = 0;
     let outer = for_each_field(batch, 2 * MAX_BATCH, |tag, mut field| {
         if tag == SEARCH_TAG && prost::encoding::decode_varint(&mut field).is_ok() {
-            inner += for_each_field(field, MOST_INNER - inner, |_, _| Ok(()))?;
+            // The decoder would follow a group past the end of its search, to uncounted fields.
+            let count = for_each_field(field, MOST_INNER - inner, |_, _| Ok(()))?;
+            inner += count.ok_or_else(|| Error::invalid("a search is not valid protobuf"))?;
         }
         Ok(())
     })?;
-    Ok(outer + inner)
+    Ok(outer.unwrap_or(0) + inner)
 }
 
-/// Visits each field's tag and what follows its key, and returns how many there are.
+/// Visits each field's tag and what follows its key, and returns how many there are, or `None` if
+/// the message is damaged. The fields of groups are counted, but not visited.
 fn for_each_field(
     mut message: &[u8],
     most: usize,
     mut visit: impl FnMut(u32, &[u8]) -> Result<()>,
-) -> Result<usize> {
+) -> Result<Option<usize>> {
     use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
+    let mut open_groups = 0;
     for count in 0..=most {
-        // Stop at the end of the message, or at damage, which the decoder will report.
         if message.is_empty() {
-            return Ok(count);
+            return Ok((open_groups == 0).then_some(count));
         }
-        let Ok((tag, kind)) = decode_key(&mut message) else { return Ok(count) };
-        // A group is not skipped, so that its fields are counted too.
-        if matches!(kind, WireType::StartGroup | WireType::EndGroup) {
-            continue;
-        }
+        let Ok((tag, kind)) = decode_key(&mut message) else { return Ok(None) };
         let field = message;
-        if skip_field(kind, tag, &mut message, DecodeContext::default()).is_err() {
-            return Ok(count);
+        if kind == WireType::StartGroup {
+            open_groups += 1;
+        } else if kind == WireType::EndGroup && open_groups > 0 {
+            open_groups -= 1;
+        } else if skip_field(kind, tag, &mut message, DecodeContext::default()).is_err() {
+            return Ok(None);
+        } else if open_groups == 0 {
+            visit(tag, &field[..field.len() - message.len()])?;
         }
-        visit(tag, &field[..field.len() - message.len()])?;
     }
     Err(Error::invalid(format!("a list has too many items; send at most {MAX_BATCH} in one call")))
 }
@@ -191,6 +195,18 @@ mod tests {
         let tags = b"\x08\x01".repeat(1 << 20);
         assert!(fields_of_searches(&[b"\x12\x80\x80\x80\x01", &tags[..]].concat()).is_err());
         assert!(fields(&[b"\x4b", &tags[..], b"\x4c"].concat()).is_err());
+    }
+
+    #[test]
+    fn a_group_may_not_run_past_the_end_of_its_search() {
+        // A search that ends in a group, and one that ends in the key of a group.
+        assert!(fields_of_searches(b"\x12\x02\x4b\x08").is_err());
+        assert!(fields_of_searches(b"\x12\x01\x4b").is_err());
+        assert!(fields_of_searches(b"\x12\x01\xcb").is_err());
+        // A whole group in a search, and one beside it whose field has the tag of a search.
+        let valid = b"\x12\x04\x4b\x08\x01\x4c\x4b\x12\x01\xcb\x4c";
+        assert!(SearchBatch::decode(&valid[..]).is_ok());
+        assert_eq!(fields_of_searches(valid).unwrap(), 7);
     }
 
     #[test]

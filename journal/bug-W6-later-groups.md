@@ -103,7 +103,7 @@ much farther filled the lists, and 31 searches of 100 missed a nearer group. The
 Rows that belong to no cluster get cells of their own, if they are many. They are usual in those cells, so no list has them. Their centroids are short, so under `dot` the router
 ranks them behind half of the tight cells. But a query that is unlike every cluster has most of its results there. Under L2 and cosine those centroids are the nearest, and nothing was missed.
 
-Such a query now also scans the cells with short centroids among the 16 that are nearest to it by distance (`limit_of_wide_cells`). It does not if the best centroids differ in length,
+Such a query now also scans the cells with short centroids among the 16 that are nearest to it by distance (`Shell`). It does not if the best centroids differ in length,
 since a short one may then be a cluster of short vectors. Without that condition, ordinary searches among such clusters scored 80% more codes.
 
 | Unit rows in tight clusters, and random queries at k = 10 | Before | After | Codes |
@@ -114,10 +114,16 @@ since a short one may then be a cluster of short vectors. Without that condition
 
 Three such collections with rows of unequal length had 0.998 or more before and after.
 
-**Test.** `scattered_rows_beside_tight_clusters_...`, which scores 0.82 without it.
+**What an attack broke.** If all rows have a common offset, no centroid is short. With 440,000 unit rows and an offset 1, 1.5 or 3 long, random queries had 0.78, 0.71 and 0.67, and
+with the last, sums of two ordinary queries had 0.51. So lengths are now also measured from the mean of the best centroids, and those cases have 0.98 or more.
+The same rows without an offset had 0.98 or more under L2 and cosine, and under `dot` if the scattered ones were upserted.
+With 890,000 rows and an offset of 1.5, random queries rose from 0.65 to 0.998, but sums of two only from 0.91 to 0.94. The cause of that rest was not found, and it has no test.
+
+**Tests.** `scattered_rows_beside_tight_clusters_...` and `scattered_rows_are_found_..._an_offset`, which score 0.82 and 0.71 without their fixes.
 
 **Cost.** No format changes. Such searches need those cells' partitions, and are partial if one is lost. Other searches by `dot` decode 32 samples and ask the router once more at each holder.
-Their work did not change on the stand-in, `document-chunks` or `recommendations`, and by under 0.2% on `log-lines`.
+Their work did not change on the stand-in, `document-chunks` or `recommendations`, and by under 0.2% on `log-lines`. On 280,000 rows of log-normal length, with an offset or
+with no negative component, it changed by under 2% for any kind of query. Where tight clusters do have scattered rows beside them, noisy queries and sums of two score up to 80% more codes.
 
 ## A restart while a partition is lost
 

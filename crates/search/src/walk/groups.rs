@@ -49,8 +49,28 @@ const SAME_GROUP: f32 = 0.4;
 /// the samples on so many of its nearest slabs.
 const FAR_QUERY: f32 = 2.0;
 const SLABS_MEASURED: usize = 4;
-/// A centroid is short if its squared length is under this share of another's.
-const SHORT: f32 = 0.5;
+/// A centroid is inside a [`Shell`] if its squared distance from the centre is under this share of another's.
+const INSIDE: f32 = 0.5;
+
+/// Under the dot product, the best centroids are those of tight cells, which may lie on a sphere. A cell of
+/// scattered vectors has its centroid well inside. So the router ranks it behind many tight cells, though
+/// its best vectors beat theirs.
+struct Shell {
+    centre: Vec<f32>,
+    squared_radius: f32,
+}
+
+impl Shell {
+    /// There is none unless most of the `centroids` are about as far from `centre` as the farthest.
+    fn around(centre: Vec<f32>, centroids: &[&[f32]]) -> Option<Self> {
+        let mut distances =
+            Vec::from_iter(centroids.iter().map(|at| squared_distance(at, &centre)));
+        distances.sort_by(f32::total_cmp);
+        let (&farthest, &usual) = distances.last().zip(distances.get(distances.len() / 4))?;
+        let is_even = usual.is_normal() && usual >= INSIDE * farthest;
+        is_even.then_some(Self { centre, squared_radius: usual })
+    }
+}
 
 impl Walk<'_> {
     /// Marks the cell of the best far group that may be among the results as one to scan. Returns
@@ -140,15 +160,15 @@ impl Walk<'_> {
     }
 
     /// The nearest cells of the partitions whose lists are full, as far as it is affordable to scan
-    /// them, and the nearest [wide ones](Self::limit_of_wide_cells). There are none if the query lies in a
+    /// them, and the nearest ones inside a [`Shell`]. There are none if the query lies in a
     /// cell or beside its results, as an ordinary one does.
     fn cells_beyond(&self, lists: &[Arc<LongVectors>]) -> Vec<CellId> {
         let layout = self.local_graph.layout();
         let full = lists.iter().filter_map(|list| list.far_groups.cell_if_full());
         let full = Vec::from_iter(full.filter_map(|cell| layout.partition_of(cell)));
         let is_l2 = self.local_graph.scoring() == Scoring::L2;
-        let wide = self.limit_of_wide_cells();
-        if full.is_empty() && wide.is_none() || is_l2 && self.is_beside_results() {
+        let shells = self.shells();
+        if full.is_empty() && shells.is_empty() || is_l2 && self.is_beside_results() {
             return Vec::new();
         }
         let (mut offsets, mut lengths, mut slots) = (Vec::new(), Vec::new(), 0);
@@ -171,34 +191,49 @@ impl Walk<'_> {
         let Some((point, _)) = query.filter(|&(_, offset)| offset > FAR_QUERY * usual) else {
             return Vec::new();
         };
-        let nearest = layout.starting_router().nearest_widely(Scoring::L2, &point, MOST_NEAR_CELLS);
-        let is_full = |&cell: &_| layout.partition_of(cell).is_some_and(|id| full.contains(&id));
-        let affordable = affordable_slots(point.len()) as usize * slabs.len() / slots;
-        let is_wide = |&cell: &_| Some(self.centroid_length(cell)) < wide;
-        let cells = nearest.into_iter().map(|(cell, _)| cell);
-        let wide = cells.clone().take(SPREAD_NEAR_CELLS).filter(is_wide);
-        wide.chain(cells.filter(is_full).take(affordable)).collect()
-    }
-
-    /// Under the dot product, a cell of scattered vectors has a short centroid. So the router ranks it
-    /// behind many tight cells, though its best vectors beat theirs. If the nearest centroids are about
-    /// equally long, this is the squared length under which a centroid is taken for that of such a cell.
-    fn limit_of_wide_cells(&self) -> Option<f32> {
-        if self.local_graph.scoring() != Scoring::Dot {
-            return None;
+        let mut cells =
+            Vec::from_iter(shells.iter().flat_map(|at| self.cells_inside(at, &point, length)));
+        if !full.is_empty() {
+            let is_full =
+                |&cell: &_| layout.partition_of(cell).is_some_and(|id| full.contains(&id));
+            let affordable = affordable_slots(point.len()) as usize * slabs.len() / slots;
+            cells.extend(self.cells_by_distance(&point).filter(is_full).take(affordable));
         }
-        let nearest = self.baton.near_cells.iter().take(SPREAD_NEAR_CELLS).map(|near| near.cell);
-        let known = nearest.filter(|&cell| self.local_graph.layout().partition_of(cell).is_some());
-        let mut lengths = Vec::from_iter(known.map(|cell| self.centroid_length(cell)));
-        lengths.sort_by(f32::total_cmp);
-        let (&longest, &usual) = lengths.last().zip(lengths.get(lengths.len() / 4))?;
-        (usual >= SHORT * longest).then_some(SHORT * usual)
+        cells
     }
 
-    /// The squared length of a cell's centroid.
-    fn centroid_length(&self, cell: CellId) -> f32 {
-        let centroid = self.local_graph.layout().router.centroid(cell);
-        dot(centroid, centroid)
+    /// The shells of the best centroids: around the origin, and around their mean, since the vectors may
+    /// have a common offset.
+    fn shells(&self) -> Vec<Shell> {
+        if self.local_graph.scoring() != Scoring::Dot {
+            return Vec::new();
+        }
+        let layout = self.local_graph.layout();
+        let best = self.baton.near_cells.iter().take(SPREAD_NEAR_CELLS).map(|near| near.cell);
+        let known = best.filter(|&cell| layout.partition_of(cell).is_some());
+        let centroids = Vec::from_iter(known.map(|cell| layout.router.centroid(cell)));
+        let origin = vec![0.0; layout.router.dim()];
+        let mut mean = origin.clone();
+        for centroid in &centroids {
+            mean.iter_mut().zip(*centroid).for_each(|(sum, x)| *sum += x / centroids.len() as f32);
+        }
+        [origin, mean].into_iter().filter_map(|centre| Shell::around(centre, &centroids)).collect()
+    }
+
+    /// The cells inside `shell`, among the nearest to its point in this `direction` of this squared `length`.
+    fn cells_inside(&self, shell: &Shell, direction: &[f32], length: f32) -> Vec<CellId> {
+        let Shell { centre, squared_radius } = shell;
+        let factor = (squared_radius / length).sqrt();
+        let point = Vec::from_iter(centre.iter().zip(direction).map(|(at, x)| at + factor * x));
+        let router = &self.local_graph.layout().router;
+        let is_inside =
+            |&cell: &_| squared_distance(router.centroid(cell), centre) < INSIDE * squared_radius;
+        self.cells_by_distance(&point).take(SPREAD_NEAR_CELLS).filter(is_inside).collect()
+    }
+
+    fn cells_by_distance(&self, point: &[f32]) -> impl Iterator<Item = CellId> + use<> {
+        let router = self.local_graph.layout().starting_router();
+        router.nearest_widely(Scoring::L2, point, MOST_NEAR_CELLS).into_iter().map(|(cell, _)| cell)
     }
 
     /// Under the dot product only a query's direction counts. This gives its point this squared length, and

@@ -369,6 +369,17 @@ fn known_issue_w3_a_query_that_is_almost_equally_far_from_all_vectors_is_answere
 }
 
 #[test]
+#[should_panic(expected = "known issue W3")]
+fn known_issue_w3_a_query_that_ties_most_sparse_rows_at_zero_is_answered_in_full() {
+    let rows = Vec::from_iter(noise(0..16_000).iter().map(|x| (x - 0.45).max(0.0)));
+    let mut rig = lone_server(Schema { metric: Metric::Dot, ..SCHEMA }, &rows);
+    rig.read_time = Duration::from_micros(20);
+    let mut query = [0.0; DIM];
+    query[3] = -1.0;
+    assert!(!rig.search(request(&query, 10)).unwrap().partial, "known issue W3");
+}
+
+#[test]
 fn a_search_whose_later_reads_never_come_back_replies_with_its_first_hits() {
     let mut rig = rig_of(&UNIT);
     rig.frozen.extend([ServerId(2), ServerId(3)]);

@@ -124,17 +124,28 @@ fn groups_that_full_lists_leave_out_are_found_under_the_dot_product() {
     }
 }
 
-#[test]
-fn scattered_rows_beside_tight_clusters_are_found_under_the_dot_product() {
+/// The recall of random queries among unit rows, which have `offset` added to each component.
+fn recall_of_scattered_rows(offset: f32) -> f32 {
     let clusters = perturbed(&noise(0..250).repeat(1700), 0.4, 1000);
     let mut rows = [clusters, noise(1 << 20..(1 << 20) + 15_000)].concat();
     for row in rows.chunks_mut(DIM) {
         let length = dot(row, row).sqrt();
-        row.iter_mut().for_each(|x| *x /= length);
+        row.iter_mut().for_each(|x| *x = *x / length + offset);
     }
     let mut collection = Collection::new(&Import::new(Metric::Dot, rows), Vec::new(), 1.0);
     tell_of_groups(&mut collection.rig);
-    let recall = collection.recall(&noise(2 << 20..(2 << 20) + 100), 10);
+    collection.recall(&noise(2 << 20..(2 << 20) + 100), 10)
+}
+
+#[test]
+fn scattered_rows_beside_tight_clusters_are_found_under_the_dot_product() {
+    let recall = recall_of_scattered_rows(0.0);
+    assert!(recall >= 0.95, "{recall}");
+}
+
+#[test]
+fn scattered_rows_are_found_under_the_dot_product_though_all_rows_have_an_offset() {
+    let recall = recall_of_scattered_rows(1.5 / (DIM as f32).sqrt());
     assert!(recall >= 0.95, "{recall}");
 }
 

@@ -82,16 +82,17 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Bugs
 An audit of commit e9ff9b4 gave each bug an id: L for lost data, W for a wrong answer, H for a crash or a hang, S for security and A for
-availability. Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The README's
+availability. Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A fix whose
+page names no format changed none. The README's
 [known issues](../README.md#known-issues) are what is still open.
 
-- [bug-L1-old-disk.md](bug-L1-old-disk.md): an old disk lost saved writes.
+- [bug-L1-old-disk.md](bug-L1-old-disk.md): an old disk lost saved writes (open for a disk from a cluster of one, and for a false `--without-witness`).
 - [bug-L2-revival-that-missed-writes.md](bug-L2-revival-that-missed-writes.md): reviving a replica that had missed writes lost new writes and crashed servers.
 - [bug-L3-revival-during-a-rebuild.md](bug-L3-revival-during-a-rebuild.md): `--revive` did nothing during a rebuild.
 - [bug-L4-second-cluster.md](bug-L4-second-cluster.md): an emptied server founded a second cluster.
 - [bug-L5-another-cluster.md](bug-L5-another-cluster.md): nobody checked which cluster answered.
 - [bug-L6-stale-block.md](bug-L6-stale-block.md): a stale block passed its checksum.
-- [bug-L7-forged-log-batch.md](bug-L7-forged-log-batch.md): chosen vectors forged a batch of the log.
+- [bug-L7-forged-log-batch.md](bug-L7-forged-log-batch.md): chosen vectors forged a batch of the log (open for an older build's log, at the first start).
 - [bug-L8-locked-file.md](bug-L8-locked-file.md): a locked file was taken for a missing one.
 - [bug-L9-import-bit-flip.md](bug-L9-import-bit-flip.md): one flipped bit between import builders.
 - [bug-L10-started-copy.md](bug-L10-started-copy.md): starting a copy of a data directory made the cluster give up sound replicas.
@@ -103,8 +104,8 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-L15-matching-counts.md](bug-L15-matching-counts.md): a revived partition took another history for its own.
 - [bug-L16-unsettled-entry.md](bug-L16-unsettled-entry.md): a rollback could undo a write that a search had seen, if it was never acknowledged.
 - [bug-L17-abandoned-changes.md](bug-L17-abandoned-changes.md): changes that were never committed outbid the newest copy of the metadata at a revival (open in format 3).
-- [bug-W1-unsettled-outbox.md](bug-W1-unsettled-outbox.md): outbox messages left before their entry had settled.
-- [bug-W2-large-coordinates.md](bug-W2-large-coordinates.md): a large coordinate, or only tiny ones, hid saved vectors.
+- [bug-W1-unsettled-outbox.md](bug-W1-unsettled-outbox.md): outbox messages left before their entry had settled, which is also a part of L13.
+- [bug-W2-large-coordinates.md](bug-W2-large-coordinates.md): a large coordinate, or only tiny ones, hid saved vectors (open: some such searches are partial).
 - [bug-W3-deadline.md](bug-W3-deadline.md): hard searches missed the default deadline (open).
 - [bug-W4-rounded-query.md](bug-W4-rounded-query.md): an f16 collection walked towards the rounded query.
 - [bug-W5-dot-product.md](bug-W5-dot-product.md): three kinds of data missed the target under the dot product.
@@ -150,20 +151,20 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 - [bug-H24-dead-server-keeps-its-vote.md](bug-H24-dead-server-keeps-its-vote.md): one lost disk stopped the metadata beside a long-dead server.
 - [bug-H25-ctrl-c-closes-the-client.md](bug-H25-ctrl-c-closes-the-client.md): Ctrl-C could leave the blocking Python client closed.
 - [bug-H26-damaged-length.md](bug-H26-damaged-length.md): one damaged byte left a link between servers deaf.
-- [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down.
+- [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down (open for new connections in a flood of hellos).
 - [bug-S2-costly-searches.md](bug-S2-costly-searches.md): one search could harm all others.
 - [bug-S3-round-the-budget.md](bug-S3-round-the-budget.md): ways round the memory budget.
 - [bug-S4-certificates.md](bug-S4-certificates.md): certificates that were trusted too far, or expired unannounced.
 - [bug-S5-limits-as-stated.md](bug-S5-limits-as-stated.md): limits that did not hold as stated.
 - [bug-S6-largest-get.md](bug-S6-largest-get.md): the largest requests took a small server past its memory.
 - [bug-S7-one-key-holds-the-budget.md](bug-S7-one-key-holds-the-budget.md): a read-only key held both request budgets.
-- [bug-S8-false-overload.md](bug-S8-false-overload.md): one key's searches had other keys' calls refused.
+- [bug-S8-false-overload.md](bug-S8-false-overload.md): one key's searches had other keys' calls refused (open for dozens of keys at once).
 - [bug-S9-sifting-holds-the-thread.md](bug-S9-sifting-holds-the-thread.md): a search that sifts kept other clients waiting.
 - [bug-S10-uncharged-lookups.md](bug-S10-uncharged-lookups.md): streamed searches held memory that nothing was charged for.
 - [bug-S11-one-key-takes-every-permit.md](bug-S11-one-key-takes-every-permit.md): one key's gets had another's refused.
 - [bug-A1-partial-faults.md](bug-A1-partial-faults.md): partial faults were worse than dead servers.
 - [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.
-- [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search was partial after a restart of all with one partition lost
+- [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search was partial after a restart of all with one partition lost (open in four cases).
 - [bug-A4-reach-of-a-lost-partition.md](bug-A4-reach-of-a-lost-partition.md): a lost partition reaches far (open).
 - [bug-A5-scaling.md](bug-A5-scaling.md): twenty servers do not reliably carry 1.7 times the searches of ten (open).
 - [bug-A6-tail-latency.md](bug-A6-tail-latency.md): p99 is over 15 ms well below the promised load (open).

@@ -1,4 +1,4 @@
-# L1: an old disk lost saved writes
+# L1: an old disk lost saved writes (open in two cases)
 
 **How it showed.** C is away while A and B save writes. A stops, and B returns with its volume rolled back. B waited 0.8 s for A, and
 then made a majority with C: 100 of 100 saved writes were lost, and a delete came back. A recognised copy did the same after its group

@@ -4,6 +4,8 @@
 `deadline_exceeded` and `internal`. The Rust client reported a create, a drop or a setting whose connection broke as `Unavailable`, which
 means that nothing was done.
 
+**Cause.** The client made no difference between a change that it could not send and one whose connection broke after it was sent.
+
 **Fix.** The comment now says what docs/api.md does. The client reports such a change as `DeadlineExceeded`, whose outcome is unknown
 (`Failure::of_change`), and likewise an import whose connection breaks after its last row. The server does the same when `Configure` fails
 after it has changed a setting.

@@ -1,4 +1,4 @@
-# L7: chosen vectors forged a batch of the log
+# L7: chosen vectors forged a batch of the log (open for an older build's log)
 
 **How it showed.** A client sent only valid upserts. After a clean restart all three servers found their logs damaged and erased
 them, and every collection was gone.

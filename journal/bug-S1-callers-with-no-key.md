@@ -1,4 +1,4 @@
-# S1: a caller with no key took a secured server down
+# S1: a caller with no key took a secured server down (open for floods of hellos)
 
 **How it showed.** With no key and no TLS, 5.5 MiB of HTTP/2 took a server of 256 MiB to 1,424. Refusals that were never read filled both
 request budgets, and 40 of 40 keyed upserts were refused. Idle sockets from many addresses made the server close a working client's.

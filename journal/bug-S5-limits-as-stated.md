@@ -1,6 +1,6 @@
 # S5: limits that did not hold as stated
 
-| Stated | What happened | Fix |
+| Stated | How it showed, and its cause | Fix |
 |---|---|---|
 | No body is read without a key | `/healthz` read one | A caller with no key has no body read, on any route. |
 | Headers get 30 s from their first byte | Not those of a second request, if they began in the first one's packet or came by HTTP/2 | `connections/framing.rs` follows the bytes, and tells when headers begin and end. |

@@ -1,4 +1,4 @@
-# S8: one key's searches had other keys' calls refused
+# S8: one key's searches had other keys' calls refused (open for dozens of keys)
 
 **How it showed.** A read-only key sent 400 searches a second, each with 1 µs left. A fifth of another key's upserts were refused, although the server was idle.
 A key that really overloaded a server, or sent searches of 2 ms or large bursts, had half of the other's upserts refused, and many of its searches.

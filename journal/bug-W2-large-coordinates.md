@@ -1,4 +1,4 @@
-# W2: a large coordinate, or only tiny ones, hid saved vectors
+# W2: a large coordinate, or only tiny ones, hid saved vectors (open: some such searches are partial)
 
 **How it showed.** With a Unix time beside a unit vector, 296 of 300 searches for a saved vector lacked it, and recall was 0.016, all in
 full replies. Below about 1e-21, replies were out of order.

@@ -114,7 +114,7 @@ Every difference is smaller than the spread. On three servers, a stream took 115
 64 in flight, and 147 and 145 with 16. Those runs were too noisy to say whether the first pair differs.
 
 ## Not done
-- Processor time is not shared out between clients. A reader that overloads a server with searches still has some writes refused.
+- Processor time is shared out [between keys](bug-S8-false-overload.md), but not between clients that have the same one.
 - Only a search's coordinator charges for it, and a search whose client has left runs on until it ends or its deadline passes.
 - Without TLS, anyone who speaks the servers' protocol correctly is taken for a server, and may send messages of 64 MiB.
 - The memory budget is exceeded if the data leaves less than the smallest pools, or than one upsert of the largest size.

@@ -63,7 +63,7 @@ control threads' time in waking up. Most of that was `perf` itself, switching it
 The rest is flat, with one exception. mimalloc goes round a page's blocks in turn, and four fifths of its time went on one load,
 of a block that had left the cache. A few spares of each size in front of it (bea5c7b) took allocation from 11.5% of the control threads to about 7%.
 
-**A write p99 of 25 ms is still missed at Pinfold's rate of writes.** With 5,000 inserts, 2,500 deletes and 1,000 searches a second on 10 servers and
+**A write p99 of 25 ms is still missed at the promised rate of writes.** With 5,000 inserts, 2,500 deletes and 1,000 searches a second on 10 servers and
 all 32 cores, for 20 s, the p50 was 14 ms and the p99 43 ms. Each control thread was then 54% busy, and no function had more than 6% of that. A batch of ten
 passes through nearly every server, so it waits for the longest turn of any. Fewer turns for each write is what is left to try: a follower that
 is sent an entry which the leader has already synced could apply it and report at once, and spare the round that settles it.

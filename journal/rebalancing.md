@@ -203,5 +203,3 @@ host have not been timed again.
 - Voters do not move for load. A hot region gets extra replicas instead ([hot-regions.md](hot-regions.md)).
 - A drain cannot be taken back. It waits, with no limit, while another server is down or its receiver is full, or if a failure
   since it began has left it no way to keep the spread over zones. `status` says so.
-- The metadata's voters are the first five servers, whatever their zones.
-- `trellis cluster start` still tries to start a server that was removed, and fails until its directory is emptied.

@@ -10,7 +10,7 @@ time and nothing else. [old-disks.md](old-disks.md) says how a lost memory is no
 | A bad block or a missing blob | It refetches the blob from a peer that has the same one. If none has, it starts the replica again from a peer's checkpoint. It never stops voting. |
 | A failed write or sync of the log | It gives up its leases, ends open writes as unknown, and reads its disk again as after a crash, each second until that works. A second sync could succeed without having written anything. |
 | Little free space | Upserts are refused, it shortens its log ([H1](bug-H1-pinned-log.md)), and it passes its leaderships to servers with room. |
-| Replicas that leave under a tenth of `--memory`, and under 256 MiB | New vectors are refused. Deletes and searches go on. |
+| Replicas that reach [their limit](../docs/operations.md#when-memory-runs-short) of memory | New vectors are refused. Deletes and searches go on. |
 | Silence for `--rebuild-after-s` | Its replicas are rebuilt elsewhere, one at a time for each receiver. If it returns, it deletes its own once all the others serve, and is given a share again. |
 | SIGTERM | It passes its leaderships on, finishes the writes that it has taken, and waits 0.8 s for clients to turn away. Then it gives its leases back. |
 
@@ -83,9 +83,8 @@ kills of one, two and all servers, pauses, wipes, old copies, and scribbles on l
 empty view, and said so; now it says that it is unavailable.
 
 ## Not done
-- A group that has lost two of its three disks for good stays down. No command forces the last replica to carry on.
+- A group that has lost two of its three disks for good stays down until an operator [revives it](../docs/operations.md#when-two-of-a-partitions-disks-are-lost).
 - Two servers are no safer than one: either's loss stops both.
 - A replica whose graph is damaged on disk cannot be loaded, and then cannot help a damaged peer
   ([bug-L13-three-damaged-replicas.md](bug-L13-three-damaged-replicas.md)).
 - A disk with under 1 MiB free refuses deletes too, since they take room in the log. Deleting a collection still works.
-- An import does not check beforehand that its graph will fit in `--memory`.

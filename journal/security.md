@@ -42,7 +42,7 @@ searches alone. `scripts/measure --tls` measures the rated load.
 RustSec database of 21 August 2026, it found one, which `deny.toml` explains.
 
 ## Not done
-- Keys and certificates are read only at the start. Nothing warns that a certificate is ending, and none can be revoked.
+- Keys and certificates are read only at the start. So [revoking one](bug-S4-certificates.md) takes a rolling restart.
 - Connections for batons have no limit of their own, once they have named the cluster.
 - The fuzzers run without TLS, and so does the fault audit unless it is given `-tls`.
 - The commands of `docs/operations.md` were run in network namespaces, with stand-ins for `ssh` and `systemctl`. The unit's

@@ -114,7 +114,8 @@ instead of the seeds. It has seen each test pass without the bug, and fail with 
 
 Four more have directed tests, because so few seeds reach them that a catch would depend on luck: `no-forwarding-pointers`,
 `repeated-message`, `stale-homes` and `unconfirmed-read`. Seeds 0 to 39 caught each of the other 33 at 28a1cac or soon after. So
-`SEEDS=40 scripts/planted-bugs` is a quick first pass. It spares most of the run with no bug planted.
+`SEEDS=40 scripts/planted-bugs` is a quick first pass. It spares most of the run with no bug planted. Since then `follower-acks-early` has been given a
+directed test too, and `trusted-clock` was added with one. That makes 43 bugs, of which 11 name a test.
 
 ## Where the test was wrong
 The checks of what clients are told have only been added to. Three things about availability were changed after they failed, and a

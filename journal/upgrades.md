@@ -70,7 +70,7 @@ What a command *does* is a format too. One test replays a recorded log of a part
 same for the metadata. The recorded log has no change of generation in it, so `Advance` and `HandOver` are pinned only as bytes.
 
 ## Testing it
-There is only one version so far, so the simulator and the node's scenarios give servers ranges that differ. Each of these planted bugs is
+There was only one version at first, so the simulator and the node's scenarios give servers ranges that differ. Each of these planted bugs is
 caught by the check `FormatWaitsForAll`:
 
 | Bug | First seed |

@@ -1,7 +1,7 @@
 # What limits the main job now
 
-The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There is a limit for each setting. The first section is about the present code. The others
-were measured at 48edeca or before, and their limits are still there behind it.
+The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There is a limit for each setting. The first section is about the stopping rule, as it was
+at 86a021a. [Confirming leases](../docs/benchmarks.md#confirming-leases) has since added to a search's cost. The others were measured at 48edeca or before, and their limits are still there behind it.
 
 ## The stopping rule
 A search of the stand-in at 10M took 337 µs of the servers' CPU at 48edeca, and 954 with the first fit of [the stopping rule](stopping.md). The second fit takes 16% less than the first

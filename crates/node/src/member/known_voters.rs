@@ -5,9 +5,10 @@
 //! the group's leader can see that, so it tells the metadata's.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
@@ -27,13 +28,21 @@ impl KnownVoters {
 }
 
 /// Forgets the groups whose placements may have changed since version `former`. Call it for every new version
-/// of the metadata.
-pub fn forget_changed(cx: &mut MemberContext, former: u64) {
-    // A missed version may have had other placements. The metadata's leader skips only those of one save.
-    if cx.metadata.version > former + 1 && !cx.leads(METADATA_GROUP) {
+/// of the metadata, with the earlier ones that this server's log has `passed` through.
+pub fn forget_changed(cx: &mut MemberContext, former: u64, passed: &[Arc<Metadata>]) {
+    // A skipped version may have had other placements. The metadata's leader often saves several as
+    // one, so it looks at each, if it has them all.
+    let versions = former + 1..cx.metadata.version;
+    let is_skipped = |state: &&Arc<Metadata>| versions.contains(&state.version);
+    let skipped = Vec::from_iter(passed.iter().filter(is_skipped));
+    let has_all = skipped.iter().map(|state| state.version).eq(versions.clone());
+    if !(versions.is_empty() || has_all && cx.leads(METADATA_GROUP)) {
         cx.known_voters.0.clear();
     }
-    let is_current = |&group: &PartitionId| cx.known_voters.are(group, cx.metadata.voters(group));
+    let is_current = |&group: &PartitionId| {
+        let mut states = skipped.iter().copied().chain([&cx.metadata]);
+        states.all(|state| cx.known_voters.are(group, state.voters(group)))
+    };
     let current = BTreeSet::from_iter(cx.metadata.groups().filter(is_current));
     cx.known_voters.0.retain(|group, _| current.contains(group));
 }

@@ -98,6 +98,10 @@ impl MetadataVoter {
         Some(self.registry.as_ref()?.metadata().clone())
     }
 
+    pub fn passed(&self) -> &[Arc<Metadata>] {
+        &self.passed
+    }
+
     /// Applies an entry of the log. Returns who proposed it, and what the leader is to tell them.
     pub fn apply(
         &mut self,

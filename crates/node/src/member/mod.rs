@@ -362,7 +362,7 @@ impl Member {
         let former = std::mem::replace(&mut cx.metadata, metadata.clone());
         cx.is_stale = true;
         metadata.groups().for_each(|group| cx.follow_placement(group));
-        known_voters::forget_changed(cx, former.version);
+        known_voters::forget_changed(cx, former.version, self.metadata_voter.passed());
         self.witnesses.require(cx);
         if metadata.has_removed(cx.me) {
             self.departure.begin(cx);

@@ -16,8 +16,11 @@ partition's leader has its group's membership. So during a drain it reports the 
 
 **What a review broke.** A server was cut off while a partition's placement changed and changed back. It then led the partition, and reported what it had seen before.
 A dead server that had got a vote meanwhile was removed. So a server that misses a version of the metadata now forgets all that it has seen, and looks again.
-`a_dead_server_is_not_removed_on_the_word_of_a_leader_that_missed_its_getting_a_vote` fails without that. The metadata's leader does not forget. By reading, a voter
-that is elected before it has saved such a change and its undoing could keep what it had seen. That has not been reproduced.
+`a_dead_server_is_not_removed_on_the_word_of_a_leader_that_missed_its_getting_a_vote` fails without that.
+
+The metadata's leader was excepted, since it often saves several versions as one. But one slow save could hold both a change and its undoing, whether it led
+all along or was elected meanwhile. So it now looks at the placements of each version that it skips, and forgets all if its log has not passed through one of them.
+`a_dead_server_is_not_removed_by_a_leader_that_saved_its_vote_and_the_undoing_at_once` fails in both cases without that.
 
 **Tests.** `a_dead_server_is_drained_while_another_of_its_zone_is_dead`, also with the metadata's leader among the dead, and
 `a_dead_server_is_drained_beside_another_after_the_rest_have_restarted`, which fails without the reports.

@@ -40,6 +40,8 @@ pub struct Cluster {
     pub hung_log: Option<&'static str>,
     /// A server whose checkpoints, and other jobs in the background, do not end.
     pub hung_background: Option<&'static str>,
+    /// A server whose quick jobs, such as saving the metadata, do not end.
+    pub hung_quick: Option<&'static str>,
     /// The jobs that have hung, each with its server.
     pub hung_jobs: Vec<(String, Job)>,
     /// How many log syncs the servers have finished.
@@ -127,6 +129,7 @@ impl Cluster {
 
     pub fn resume_disks(&mut self) {
         (self.hung_disk, self.hung_log, self.hung_background) = (None, None, None);
+        self.hung_quick = None;
         for (address, job) in std::mem::take(&mut self.hung_jobs) {
             self.give(&address, Input::Done(job.run()));
         }
@@ -173,6 +176,7 @@ impl Cluster {
                         if hangs(self.hung_disk)
                             || is_sync && hangs(self.hung_log)
                             || job.lane() == Lane::Slow && hangs(self.hung_background)
+                            || job.lane() == Lane::Quick && hangs(self.hung_quick)
                         {
                             self.hung_jobs.push((address.clone(), job));
                         } else {

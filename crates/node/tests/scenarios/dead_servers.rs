@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::{MetadataCommand, Settings};
+use trellis_cluster::{METADATA_GROUP, MetadataCommand, Settings};
 use trellis_node::{Config, Reply, Request, WriteOutcome};
-use trellis_types::ServerId;
+use trellis_types::{PartitionId, ServerId};
 
 use crate::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
 
@@ -51,6 +51,30 @@ impl Cluster {
         let reply = self.ask("b", Request::Change(MetadataCommand::Drain(server)));
         assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
         server
+    }
+
+    fn place(&mut self, group: PartitionId, to: [u32; 3]) {
+        let from = self.metadata("b").placement(group).to_vec();
+        let place = MetadataCommand::Place { group, from, to: to.map(ServerId).into() };
+        let reply = self.ask("b", Request::Change(place));
+        assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
+        self.run_for(5);
+    }
+
+    /// Restarts each leader of the metadata until the server at `address` is elected.
+    fn elect(&mut self, address: &str) {
+        for _ in 0..20 {
+            let leader = self.hosts[address].node.inspect().unwrap().0.leader(METADATA_GROUP);
+            let leader = self.metadata(address).servers[&leader.unwrap()].endpoint.to_string();
+            if leader == address {
+                return;
+            }
+            let disk = self.kill(&leader);
+            self.run_for(3);
+            self.start(&leader, config(&leader), disk);
+            self.run_for(3);
+        }
+        panic!("{address} was not elected");
     }
 
     fn drain(&mut self, address: &str) {
@@ -157,20 +181,13 @@ fn a_dead_server_is_not_removed_on_the_word_of_a_leader_that_missed_its_getting_
     let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
     cluster.create();
     let partition = *cluster.metadata("b").partitions.keys().next().unwrap();
-    let place = |cluster: &mut Cluster, to: [u32; 3]| {
-        let from = cluster.metadata("b").placement(partition).to_vec();
-        let place = MetadataCommand::Place { group: partition, from, to: to.map(ServerId).into() };
-        let reply = cluster.ask("b", Request::Change(place));
-        assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
-        cluster.run_for(5);
-    };
-    place(&mut cluster, [2, 3, 4]);
+    cluster.place(partition, [2, 3, 4]);
     cluster.cuts = ["a", "b", "d", "e", "f"].iter().flat_map(|&s| [("c", s), (s, "c")]).collect();
     cluster.run_for(3);
-    place(&mut cluster, [2, 3, 5]);
+    cluster.place(partition, [2, 3, 5]);
     let disk = cluster.kill("e");
     cluster.run_for(3);
-    place(&mut cluster, [2, 3, 4]);
+    cluster.place(partition, [2, 3, 4]);
     cluster.cuts.clear();
     cluster.run_for(10);
     let (groups, _) = cluster.hosts["c"].node.inspect().unwrap();
@@ -185,4 +202,37 @@ fn a_dead_server_is_not_removed_on_the_word_of_a_leader_that_missed_its_getting_
     assert!(!cluster.metadata("b").has_removed(drained));
     cluster.start("e", config("e"), disk);
     cluster.until("it is removed", |cluster| cluster.metadata("b").has_removed(drained));
+}
+
+/// A voter of the metadata takes so long over one save that its next has both a change and its undoing.
+#[test]
+fn a_dead_server_is_not_removed_by_a_leader_that_saved_its_vote_and_the_undoing_at_once() {
+    // It is elected during the save, or leads all along.
+    for first_leader in ["b", "a"] {
+        let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+        cluster.create();
+        cluster.elect(first_leader);
+        let partition = *cluster.metadata("b").partitions.keys().next().unwrap();
+        cluster.place(partition, [2, 3, 4]);
+        cluster.hung_quick = Some("a");
+        cluster.place(partition, [3, 2, 4]);
+        cluster.place(partition, [2, 3, 5]);
+        let disk = cluster.kill("e");
+        cluster.run_for(3);
+        cluster.place(partition, [2, 3, 4]);
+        cluster.elect("a");
+        cluster.resume_disks();
+        cluster.run_for(3);
+        let (groups, _) = cluster.hosts["c"].node.inspect().unwrap();
+        let (.., voters) = groups.voter_sets().find(|&(group, ..)| group == partition).unwrap();
+        assert_eq!(voters, [[2, 3, 5].map(ServerId).into()]);
+
+        cluster.kill("f");
+        cluster.run_for(3);
+        let drained = cluster.begin_drain("f");
+        cluster.run_for(20);
+        assert!(!cluster.metadata("b").has_removed(drained), "{first_leader}");
+        cluster.start("e", config("e"), disk);
+        cluster.until("it is removed", |cluster| cluster.metadata("b").has_removed(drained));
+    }
 }

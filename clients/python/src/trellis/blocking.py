@@ -3,11 +3,11 @@ so the rules of failover are written once, and it works inside a notebook's loop
 
 import asyncio
 import atexit
+import contextlib
 import functools
 import os
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
-from concurrent.futures import Future
 from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
@@ -18,58 +18,109 @@ Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
 Callbacks = SimpleQueue[Callable[[], object] | None]
 
+CLOSED_DURING_CALL = "the client was closed during the call; its outcome is unknown"
+REENTERED = "the client cannot be used from within one of its own calls"
+
 
 class LoopThread:
+    """A caller may be interrupted at any step, so it shares no lock with the loop's thread. That
+    rules out `concurrent.futures.Future`, whose lock Ctrl-C can leave held."""
+
     def __init__(self) -> None:
         self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="trellis", daemon=True)
+        self._thread = threading.Thread(target=self._serve, name="trellis", daemon=True)
         # Held while a call is handed to the loop, so that none is handed to one that is stopping.
         # It is re-entrant because a signal's handler may close the client.
         self._lock = threading.RLock()
         self._is_stopping = False
+        self._finishing: asyncio.Task[None] | None = None
         self._pid = os.getpid()
         self._thread.start()
 
     def run(self, call: Coroutine[Any, Any, Result], callbacks: Callbacks | None = None) -> Result:
         """Waits for `call`, and meanwhile runs what it puts in `callbacks`."""
-        callbacks = callbacks or SimpleQueue()
-        future = self._submit(call, is_last=False)
-        if future is None:
-            raise RuntimeError("the client is closed, or belongs to another process")
-        try:
-            future.add_done_callback(lambda _: callbacks.put(None))
-            while callback := callbacks.get():
-                callback()
-            if future.cancelled():
-                raise RuntimeError("the client was closed during the call; its outcome is unknown")
-            return future.result()
-        finally:
-            # After Ctrl-C, an upload must not go on in the background.
-            future.cancel()
+        queue = callbacks or SimpleQueue()
+        task: asyncio.Task[Result] | None = None
+        results: list[Result] = []
+        errors: list[BaseException] = []
 
-    def stop(self, clean_up: Callable[[], Awaitable[None]] | None = None) -> None:
-        """Ends every call, and then the thread. Only the first to ask does so."""
-        if future := self._submit(self._finish(clean_up), is_last=True):
-            try:
-                future.result()
-            finally:
-                self._loop.call_soon_threadsafe(self._loop.stop)
-                self._thread.join()
-                self._loop.close()
+        def start() -> None:
+            nonlocal task
+            task = self._loop.create_task(call)
+            task.add_done_callback(end)
 
-    def _submit(self, call: Coroutine[Any, Any, Result], is_last: bool) -> Future[Result] | None:
+        def end(done: asyncio.Task[Result]) -> None:
+            # The task is freed on this thread, since Python ignores Ctrl-C while it frees one.
+            nonlocal task
+            task = None
+            if done.cancelled():
+                errors.append(RuntimeError(CLOSED_DURING_CALL))
+            elif (error := done.exception()) is not None:
+                errors.append(error)
+            else:
+                results.append(done.result())
+            queue.put(None)
+
         if threading.current_thread() is self._thread:
             call.close()
-            raise RuntimeError("the client cannot be used from within one of its own calls")
+            raise RuntimeError(REENTERED)
+        try:
+            if self._submit(start):
+                while callback := queue.get():
+                    callback()
+        except BaseException:
+            # After Ctrl-C, an upload must not go on in the background.
+            self._submit(lambda: task and task.cancel())
+            raise
+        if results:
+            return results.pop()
+        if errors:
+            raise errors.pop()
+        call.close()
+        raise RuntimeError("the client is closed, or belongs to another process")
+
+    def stop(self, clean_up: Callable[[], Awaitable[None]] | None = None) -> None:
+        """Ends every call, and then the thread. Only the first to ask waits for that."""
+
+        def start() -> None:
+            if self._finishing is None:
+                self._finishing = self._loop.create_task(self._finish(clean_up))
+                self._finishing.add_done_callback(lambda _: self._loop.stop())
+
+        if threading.current_thread() is self._thread:
+            raise RuntimeError(REENTERED)
+        if self._is_forked():
+            return
+        with self._lock:
+            is_first, self._is_stopping = not self._is_stopping, True
+        # The first may have been interrupted here. If it was not, the loop may be closed by now.
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(start)
+        if is_first:
+            self._thread.join()
+            if self._finishing:
+                self._finishing.result()
+
+    def _serve(self) -> None:
+        self._loop.run_forever()
+        self._loop.close()
+
+    def _is_forked(self) -> bool:
         # A fork leaves the thread behind, and perhaps the lock held. `Thread.is_alive` would not do
         # here: if Ctrl-C interrupts it, it says for ever after that the thread has ended.
-        if os.getpid() == self._pid:
-            with self._lock:
-                if not self._is_stopping:
-                    self._is_stopping = is_last
-                    return asyncio.run_coroutine_threadsafe(call, self._loop)
-        call.close()
-        return None
+        return os.getpid() != self._pid
+
+    def _submit(self, callback: Callable[[], object]) -> bool:
+        """Has the loop run `callback`. Returns false if it never will, or has ended since."""
+        if self._is_forked():
+            return False
+        with self._lock:
+            if self._is_stopping:
+                return False
+            # A signal's handler may close the loop at any step of this.
+            with contextlib.suppress(RuntimeError):
+                self._loop.call_soon_threadsafe(callback)
+            return not self._loop.is_closed()
 
     async def _finish(self, clean_up: Callable[[], Awaitable[None]] | None) -> None:
         while calls := asyncio.all_tasks() - {asyncio.current_task()}:

@@ -149,7 +149,7 @@ page names no format changed none. The README's
 - [bug-H22-other-names.md](bug-H22-other-names.md): a new cluster never formed if `join` had other names for its servers.
 - [bug-H23-drain-beside-a-long-dead-server.md](bug-H23-drain-beside-a-long-dead-server.md): a drain never ended beside a long-dead server.
 - [bug-H24-dead-server-keeps-its-vote.md](bug-H24-dead-server-keeps-its-vote.md): one lost disk stopped the metadata beside a long-dead server.
-- [bug-H25-ctrl-c-closes-the-client.md](bug-H25-ctrl-c-closes-the-client.md): Ctrl-C could leave the blocking Python client closed.
+- [bug-H25-ctrl-c-closes-the-client.md](bug-H25-ctrl-c-closes-the-client.md): Ctrl-C could leave the blocking Python client closed, or hung.
 - [bug-H26-damaged-length.md](bug-H26-damaged-length.md): one damaged byte left a link between servers deaf.
 - [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down (open for new connections in a flood of hellos).
 - [bug-S2-costly-searches.md](bug-S2-costly-searches.md): one search could harm all others.

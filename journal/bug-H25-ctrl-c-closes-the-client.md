@@ -1,4 +1,4 @@
-# H25: Ctrl-C could leave the blocking Python client closed
+# H25: Ctrl-C could leave the blocking Python client closed, or hung
 
 **How it showed.** A loop of searches was interrupted 600 times, at moments a microsecond apart. After one of them every call raised "the client is
 closed", although nobody had closed it.
@@ -10,4 +10,11 @@ the thread as ended for good.
 
 **Test.** `test_ctrl_c_at_any_step_of_starting_a_call_leaves_the_client_open` failed without the fix.
 
-**Cost.** None.
+**What a review broke.** Ctrl-C a few steps later made every further call hang. In a tight loop of calls, that took under 50 real signals. The caller and the loop's
+thread shared a `concurrent.futures.Future`, whose lock stays held if an exception comes just as it has been taken. A signal's handler that closed the client could
+hang too, and Ctrl-C in `close` could leave other threads' calls waiting for ever.
+
+So the two threads now share no lock. An outcome comes back through a `SimpleQueue`, which is safe to interrupt, and the loop's thread ends by itself once it has
+been asked to. The same loop then took 30,000 signals. Four tests in `tests/test_client.py` act at each step of a call or of `close` (see `at_step`), and all hung before.
+
+**Cost.** None is known. The change was not timed.

@@ -130,7 +130,7 @@ def test_calls_that_race_with_close_all_end(cluster):
 def test_ctrl_c_at_any_step_of_starting_a_call_leaves_the_client_open(client):
     def interrupt(frame, event, _):
         nonlocal steps_left
-        if frame.f_code is asyncio.run_coroutine_threadsafe.__code__:
+        if frame.f_code is asyncio.BaseEventLoop.call_soon_threadsafe.__code__:
             sys.setprofile(None)
         elif event == "c_return" and (steps_left := steps_left - 1) < 0:
             raise KeyboardInterrupt
@@ -143,6 +143,118 @@ def test_ctrl_c_at_any_step_of_starting_a_call_leaves_the_client_open(client):
             break
         client.collections()
     assert step > 0
+
+
+def at_step(step, handler, call):
+    """Makes `call`, and runs `handler` at the `step`th place where Python would run a signal's.
+    Returns whether the call got that far."""
+
+    def count(_frame, event, _):
+        nonlocal step
+        if event in ("call", "c_return") and (step := step - 1) == -1:
+            handler()
+
+    with contextlib.suppress(KeyboardInterrupt):
+        try:
+            sys.setprofile(count)
+            call()
+        finally:
+            sys.setprofile(None)
+    return step < 0
+
+
+def ctrl_c():
+    raise KeyboardInterrupt
+
+
+@pytest.fixture
+def new_client(cluster):
+    """Makes clients that are not closed at exit, where one that hangs would hang the tests."""
+
+    def new_client():
+        client = cluster.client()
+        atexit.unregister(client.close)
+        return client
+
+    return new_client
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_ctrl_c_at_any_step_of_a_call_ends_it_and_leaves_the_client_working(new_client):
+    client = new_client()
+    for step in itertools.count():
+        was_interrupted = at_step(step, ctrl_c, client.collections)
+        assert all_end(client.collections, client.collections), step
+        if not was_interrupted:
+            break
+    client.close()
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_no_call_goes_on_in_the_background_after_ctrl_c(new_client, monkeypatch):
+    client, running = new_client(), set()
+
+    async def read(*_):
+        running.add(step)
+        try:
+            await asyncio.sleep(0.2)
+            raise KeyError
+        finally:
+            running.discard(step)
+
+    async def count_others():
+        for _ in range(10):
+            await asyncio.sleep(0)
+        others.append(len(running))
+
+    monkeypatch.setattr(Servers, "read", read)
+    others = []
+    with pytest.raises(KeyError):
+        for step in itertools.count():
+            at_step(step, ctrl_c, client.collections)
+            assert all_end(lambda: client._thread.run(count_others())), step
+    assert not any(others)
+    client.close()
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_ctrl_c_at_any_step_of_closing_leaves_no_other_call_waiting(new_client, monkeypatch):
+    has_begun = threading.Semaphore(0)
+
+    async def read(*_):
+        has_begun.release()
+        await asyncio.Event().wait()
+
+    def wait(client):
+        with pytest.raises(RuntimeError, match="closed"):
+            client.collections()
+
+    def close(client, step):
+        has_begun.acquire()
+        were_interrupted.append(at_step(step, ctrl_c, client.close))
+        client.close()
+
+    were_interrupted = []
+    while all(were_interrupted):
+        client, step = new_client(), len(were_interrupted)
+        with monkeypatch.context() as patch:
+            patch.setattr(Servers, "read", read)
+            calls = functools.partial(wait, client), functools.partial(close, client, step)
+            assert all_end(*calls), step
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_a_signals_handler_may_close_the_client_at_any_step_of_a_call(new_client):
+    def use(client, step):
+        try:
+            were_closed.append(at_step(step, client.close, client.collections))
+        except RuntimeError as error:
+            were_closed.append("closed" in str(error))
+        client.close()
+
+    were_closed = []
+    while all(were_closed):
+        assert all_end(functools.partial(use, new_client(), len(were_closed))), len(were_closed)
 
 
 def test_an_id_that_repeats_across_batches_ends_with_its_last_vector(client):

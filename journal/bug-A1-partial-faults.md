@@ -124,6 +124,8 @@ of time is late if its thread then waits longer than that for a core. That is th
   `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`. Only that leader can say whether they are void.
 - Under `dot`, each leader waits once in 10 s for a slow server to learn of a long vector, for 0.4 s: `known_issue_a1_a_slow_server_holds_up_no_long_vector_after_the_grace_period`.
   Writes with a deadline that short then end unknown. Not waiting would widen [W15](bug-W15-stale-long-vectors.md), which gives wrong answers.
+- A lossy link whose only relay is slow or far away is used as it is, which is worse than if it were broken ([below](#a-lossy-link-whose-only-relay-is-slow)):
+  `known_issue_a1_a_lossy_link_is_no_worse_than_a_broken_one_if_the_only_relay_is_far_away`.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
 
 **A slow server got sound ones blamed.** In [the audit at 45f256a](../docs/audit.md#the-targets-for-time-at-45f256a), server 0 became slow 4 s after server 3 had woken from a freeze.
@@ -184,3 +186,19 @@ that was frozen or cut off for about a second takes no searches for 4 s after, o
 On a busy host several servers can now be excluded at once, where before that needed 2.5 s of slowness. A lossy link's traffic takes
 one more trip, for up to 18 s after it has healed. A write with a longer time-out than 5 s no longer waits out a longer stall of two disks.
 None of these was measured. Writes that wait for hung disks are refused after three quarters of their time-out, where they might have been saved in the last quarter.
+
+## A lossy link whose only relay is slow
+
+Passing over slow relays made this case worse, and two mends were tried. These are the shares of written items that failed at the link's two ends, among three simulated
+servers, with 15% loss and deadlines of 0.4 and 3 s. Each is from four seeds, and rounded. "Healed" is from 4 to 16 s after the end of 12 s of loss.
+
+| | Relay 20 ms away | Healed | 50 ms away | 150 ms away | Healed |
+|---|---|---|---|---|---|
+| As it is | 55% | 8% | 71% | 88% | none |
+| Through any relay, as before | 33% | not run | 58% | 90% | not run |
+| Through a slow one, once the link has been found lossy for 2.5 s without it | 38% | 38% | 61% | 89% | 90% |
+| Directly, and a copy of all but heartbeats and votes through the slow one | 37% | 35% | 60% | 86% | none |
+
+Neither was kept. A third of the items fail even through the nearest of these relays, as they do if the link is broken, and through the farthest nothing is gained.
+Meanwhile a detour outlasts the loss by up to 18 s, so both mends failed more writes after the link had healed. Copies also double the traffic, and have every
+answer sent twice. Nor was the rule against slow relays undone: without it, one slow server stalled writes for up to 6 s soon after any short cut, while this case needs two lasting faults at once.

@@ -322,6 +322,38 @@ fn a_link_that_is_broken_in_one_direction_is_gone_round_though_the_only_relay_is
     (0..3).into_par_iter().for_each(|seed| drop(hold(seed, trial)));
 }
 
+/// Moves the third of three servers 20 ms away from the victim and the next, and returns it.
+fn move_the_relay_away(world: &mut World, victim: usize) -> Vec<usize> {
+    let relay = (victim + 2) % 3;
+    world.network.slow = Some((relay, Duration::from_millis(20)));
+    world.run_for(GRACE);
+    vec![relay]
+}
+
+/// Many writes miss their deadlines through such a relay too, so a broken link is the measure.
+#[test]
+#[should_panic(expected = "known issue A1")]
+fn known_issue_a1_a_lossy_link_is_no_worse_than_a_broken_one_if_the_only_relay_is_far_away() {
+    let percent_failed = |run| {
+        let trial = Trial::of(move_the_relay_away);
+        let (_, writes) =
+            tally(Trial { servers: 3, has_old_builds: false, seeds: 4, run, ..trial });
+        100 * writes.failed / writes.sent
+    };
+    let lossy = percent_failed(|world, victim| {
+        lose_between(world, victim, (victim + 1) % 3);
+        world.run_for(FAULT_LASTS);
+    });
+    let broken = percent_failed(|world, victim| {
+        world.network.cuts.extend([(victim, (victim + 1) % 3), ((victim + 1) % 3, victim)]);
+        world.run_for(FAULT_LASTS);
+    });
+    assert!(
+        lossy <= broken + 10,
+        "known issue A1: {lossy}% of written items failed, not {broken}%"
+    );
+}
+
 #[test]
 #[should_panic(expected = "known issue A1")]
 fn known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period() {

@@ -119,7 +119,8 @@ of time is late if its thread then waits longer than that for a core. That is th
   `known_issue_a1_writes_that_a_lossy_zone_stalls_end_within_the_grace_period`. In those that we traced, loss was found late by chance, or a write was on its way to or from the old
   leader when TCP stalled for over a second. It cannot be sent to the new leader, since it might then take effect twice. If the connection is closed instead, it ends unknown at its deadline.
 - While most servers keep stalling, one whose trips are not twice as long as those stalls is not found slow, or only at times. With stalls of 0.2 s and trips of 0.3 s, writes take 0.5 s:
-  `known_issue_a1_a_server_that_is_little_slower_than_the_stalls_of_all_holds_up_writes`. With trips of 0.6 to 0.8 s, the recall ends only after 2.0 to 2.2 s.
+  `known_issue_a1_a_server_that_is_little_slower_than_the_stalls_of_all_holds_up_writes`. With trips of 0.4 to 0.8 s, the last write that is held up can end after 2.1 to 2.4 s:
+  `known_issue_a1_writes_that_a_very_slow_server_holds_up_amid_stalls_end_within_the_grace_period`.
 - Writes that a leader holds as it becomes very slow still wait for a trip to it and back:
   `known_issue_a1_a_write_that_a_leader_holds_as_it_turns_slow_ends_within_the_grace_period`. Only that leader can say whether they are void.
 - Under `dot`, each leader waits once in 10 s for a slow server to learn of a long vector, for 0.4 s: `known_issue_a1_a_slow_server_holds_up_no_long_vector_after_the_grace_period`.

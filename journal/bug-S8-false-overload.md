@@ -66,7 +66,8 @@ those in `permits.rs` and `limits.rs`.
 
 **What is left** is a known issue. Replies may overdraw a budget, since their memory is taken already. Dozens of keys that leave theirs unread take the reserve that way,
 until their connections are closed, as `known_issue_s8_dozens_of_keys_whose_unread_replies_fill_a_pool_leave_room_for_another` shows. So can keys that take it one after
-another. Giving each key half of an equal share, whatever the others hold, was tried. It let them all together pass the budget by a further half, and was taken out.
+another (`known_issue_s8_dozens_of_keys_that_fill_a_pool_one_after_another_leave_room_for_another`).
+Giving each key half of an equal share, whatever the others hold, was tried. It let them all together pass the budget by a further half, and was taken out.
 
 Clients that share a key share its fate, and so do two keys with the same tag, which is one pair in 65,536.
 

@@ -186,22 +186,28 @@ fn a_server_that_becomes_slow_just_after_all_have_kept_stalling_is_done_without_
     }
 }
 
-/// Makes a server slow while all go on stalling, and returns the slowest write after the grace period.
-fn slowest_write_amid_stalls(victim: usize, delay: Duration) -> Duration {
+/// Makes a server slow while all go on stalling, and returns how long after that each write began,
+/// and how long it took.
+fn writes_amid_stalls(victim: usize, delay: Duration) -> Vec<(Duration, Duration)> {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.run_for(ms(1000));
     stutter(&mut cluster, &[0, 1, 2], ms(9000));
     cluster.servers[victim].link_delay = delay;
-    let (grace_ends, mut slowest) = (cluster.now + GRACE, Duration::ZERO);
+    let (began, mut writes) = (cluster.now, Vec::new());
     for server in (0..3).cycle().take(12) {
         let next_stall = cluster.now + ms(500);
         cluster.freeze(server, ms(200));
         while cluster.now < next_stall {
-            let (is_counted, took) = (cluster.now >= grace_ends, cluster.write());
-            slowest = if is_counted { slowest.max(took) } else { slowest };
+            writes.push((cluster.now - began, cluster.write()));
         }
     }
-    slowest
+    writes
+}
+
+/// The slowest of those writes that began after the grace period.
+fn slowest_write_amid_stalls(victim: usize, delay: Duration) -> Duration {
+    let writes = writes_amid_stalls(victim, delay).into_iter();
+    writes.filter(|&(began, _)| began >= GRACE).map(|(_, took)| took).max().unwrap()
 }
 
 #[test]
@@ -218,6 +224,17 @@ fn a_server_that_becomes_far_slower_than_the_stalls_of_all_is_done_without_in_ti
 fn known_issue_a1_a_server_that_is_little_slower_than_the_stalls_of_all_holds_up_writes() {
     let took = (0..3).map(|victim| slowest_write_amid_stalls(victim, ms(150))).max().unwrap();
     assert!(took < ms(400), "known issue A1: a write took {took:?} after the grace period");
+}
+
+/// Recalling such a server's grants takes a trip to it and back.
+#[test]
+#[should_panic(expected = "known issue A1")]
+fn known_issue_a1_writes_that_a_very_slow_server_holds_up_amid_stalls_end_within_the_grace_period()
+{
+    let writes = (0..3).flat_map(|victim| writes_amid_stalls(victim, ms(400)));
+    let held_up = writes.filter(|&(_, took)| took >= ms(400));
+    let resumed = held_up.map(|(began, took)| began + took).max().unwrap_or_default();
+    assert!(resumed <= GRACE, "known issue A1: writes resumed after {resumed:?}");
 }
 
 #[test]

@@ -434,8 +434,9 @@ fn a_key_that_fills_a_pool_leaves_other_keys_a_reserve_which_has_an_end() {
     assert!(others.len() <= hoard.len() / 8, "{} MiB more were granted", others.len());
 }
 
-/// Whether a key can have 1 MiB of a pool, once 48 others have taken turns to `take` all they can.
-fn has_room_beside_dozens(take: impl Fn(&mut Charge, usize) -> bool) -> bool {
+/// Whether a key can have 1 MiB of a pool, once 48 others have tried to `take` all they can, in
+/// turns of `run` charges each.
+fn has_room_beside_dozens(run: usize, take: impl Fn(&mut Charge, usize) -> bool) -> bool {
     let connections = secured(400);
     let with_key = |key| {
         let permit = stranger(&connections, 1, Stage::Secured);
@@ -444,7 +445,8 @@ fn has_room_beside_dozens(take: impl Fn(&mut Charge, usize) -> bool) -> bool {
     };
     let callers = Vec::from_iter((1..=48).map(with_key));
     let mut flood = Vec::new();
-    for permit in callers.iter().cycle().take(48 * 1000) {
+    let turns = callers.iter().flat_map(|permit| std::iter::repeat_n(permit, run));
+    for permit in turns.cycle().take(48 * 1000) {
         let mut held = Charge::new(permit.connection.clone(), Side::Reads);
         flood.extend(take(&mut held, 16 << 10).then_some(held));
     }
@@ -453,12 +455,19 @@ fn has_room_beside_dozens(take: impl Fn(&mut Charge, usize) -> bool) -> bool {
 
 #[test]
 fn dozens_of_keys_whose_requests_fill_a_pool_leave_room_for_another() {
-    assert!(has_room_beside_dozens(|charge, bytes| charge.resize(bytes).is_ok()));
+    assert!(has_room_beside_dozens(1, |charge, bytes| charge.resize(bytes).is_ok()));
 }
 
 #[test]
 #[should_panic(expected = "known issue S8")]
 fn known_issue_s8_dozens_of_keys_whose_unread_replies_fill_a_pool_leave_room_for_another() {
-    let has_room = has_room_beside_dozens(|charge, bytes| charge.resize_or_close(bytes).is_ok());
+    let has_room = has_room_beside_dozens(1, |charge, bytes| charge.resize_or_close(bytes).is_ok());
     assert!(has_room, "known issue S8: they have overdrawn the pool");
+}
+
+#[test]
+#[should_panic(expected = "known issue S8")]
+fn known_issue_s8_dozens_of_keys_that_fill_a_pool_one_after_another_leave_room_for_another() {
+    let has_room = has_room_beside_dozens(1000, |charge, bytes| charge.resize(bytes).is_ok());
+    assert!(has_room, "known issue S8: each has taken a part of what was left of the reserve");
 }

@@ -37,6 +37,8 @@ struct Proposal {
     /// How many revivals there had been, if the group has been without a leader since this was sent. The
     /// next revival may undo the command, and its outcome would be remembered all the same.
     stranded_after: Option<u32>,
+    /// Whether this is a create that waits for others to end. See [`sizes::must_wait`].
+    is_held: bool,
     deadline: Moment,
     /// The outcome, and the version of the metadata that includes it.
     decided: Option<(CommandOutcome, u64)>,
@@ -53,10 +55,7 @@ impl MetadataChanges {
 
     pub fn create(&mut self, cx: &mut MemberContext, id: RequestId, settings: Settings) {
         let placement = planner::place_new(&cx.metadata, cx);
-        let pending = self.proposals.values().filter_map(|proposal| match &proposal.command {
-            MetadataCommand::Create { settings, placement, .. } => Some((settings, &placement[..])),
-            _ => None,
-        });
+        let pending = self.proposals.values().filter_map(Proposal::creation);
         let admitted = sizes::admit_collection(cx, (&settings, &placement), pending);
         match admitted.and_then(|()| origin(cx, &placement, Bytes::new())) {
             Ok(origin) => {
@@ -103,13 +102,47 @@ impl MetadataChanges {
         self.next_ticket.number = ticket.number.wrapping_add(1);
         let deadline = cx.now + CHANGE_TIMEOUT;
         let (sent_at, stranded_after) = (None, None);
-        let proposal =
-            Proposal { command, request, sent_at, stranded_after, deadline, decided: None };
+        let is_held = matches!(&command, MetadataCommand::Create { settings, .. }
+            if cx.metadata.collection_named(&settings.name).is_none());
+        let proposal = Proposal {
+            command,
+            request,
+            sent_at,
+            stranded_after,
+            is_held,
+            deadline,
+            decided: None,
+        };
         if self.proposals.len() >= MAX_PROPOSALS {
             return proposal.reply(cx, Reply::Failed(Error::Overloaded));
         }
         self.proposals.insert(ticket, proposal);
+        self.release_creates(cx);
         self.send_due(cx);
+    }
+
+    /// Lets the held creates go ahead in turn, or refuses those whose room others have taken
+    /// meanwhile. Returns whether any went ahead.
+    fn release_creates(&mut self, cx: &mut MemberContext) -> bool {
+        let mut has_released = false;
+        while let Some((&ticket, next)) = self.proposals.iter().find(|(_, p)| p.is_held) {
+            let new = next.creation().expect("only creates are held");
+            let under_way = self.proposals.values().filter(|p| !p.is_held);
+            let under_way = under_way.filter_map(Proposal::creation);
+            if sizes::must_wait(cx, new.0, under_way.clone().map(|(settings, _)| settings)) {
+                break;
+            }
+            let admitted = sizes::admit_collection(cx, new, under_way);
+            let next = self.proposals.remove(&ticket).expect("it was just found");
+            match admitted {
+                Ok(()) => {
+                    self.proposals.insert(ticket, Proposal { is_held: false, ..next });
+                    has_released = true;
+                }
+                Err(error) => next.reply(cx, Reply::Failed(error)),
+            }
+        }
+        has_released
     }
 
     /// Proposes a command that no client asked for, unless the same one is pending. A failure is
@@ -173,6 +206,7 @@ impl MetadataChanges {
             self.propose_unasked(cx, closed);
         }
         self.fail_overdue(cx, cx.now);
+        self.release_creates(cx);
         self.send_due(cx);
     }
 
@@ -193,6 +227,9 @@ impl MetadataChanges {
                 (_, Some(_)) => {
                     Error::TimedOut(format!("the change may yet take effect; {advice}"))
                 }
+                _ if proposal.is_held && cx.groups.leader(METADATA_GROUP).is_some() => {
+                    Error::Overloaded
+                }
                 (_, None) => Error::Unavailable(advice),
             };
             proposal.reply(cx, Reply::Failed(error));
@@ -208,7 +245,7 @@ impl MetadataChanges {
         };
         for (&ticket, proposal) in &mut self.proposals {
             let is_due = proposal.sent_at.is_none_or(|at| cx.now >= at + REPEAT_AFTER);
-            if is_due && proposal.decided.is_none() {
+            if is_due && !proposal.is_held && proposal.decided.is_none() {
                 proposal.sent_at = Some(cx.now);
                 let propose = MetadataMessage::Propose(ticket, proposal.command.clone());
                 cx.send(leader, Message::Metadata(propose));
@@ -233,6 +270,9 @@ impl MetadataChanges {
             };
             proposal.reply(cx, reply);
         }
+        if self.release_creates(cx) {
+            self.send_due(cx);
+        }
     }
 
     /// Aborts this server's imports whose importers have gone, including those of its earlier
@@ -249,6 +289,14 @@ impl MetadataChanges {
 }
 
 impl Proposal {
+    /// The settings and the placement, if this creates a collection.
+    fn creation(&self) -> Option<(&Settings, &[ServerId])> {
+        match &self.command {
+            MetadataCommand::Create { settings, placement, .. } => Some((settings, placement)),
+            _ => None,
+        }
+    }
+
     /// Whether the proposal has been decided, and `metadata` includes it.
     fn is_shown(&self, metadata: &Metadata) -> bool {
         self.decided.is_some_and(|(_, version)| version <= metadata.version)

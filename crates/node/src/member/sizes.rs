@@ -14,6 +14,9 @@ use trellis_types::{PartitionId, ServerId};
 use super::MemberContext;
 use crate::Error;
 
+/// The creates that all servers have under way may take a server's memory divided by this.
+const CREATING_DIVISOR: u64 = 32;
+
 #[derive(Default)]
 pub struct PartitionSizes {
     /// The largest size that was reported in the last round. A partition whose servers have all
@@ -78,6 +81,21 @@ pub fn admit_collection<'a>(
         }
     }
     Ok(())
+}
+
+/// Whether a create must wait for those that this server has `under_way`. Other servers cannot see
+/// them, and may give the same room away. So each has only a small share under way, or else one.
+pub fn must_wait<'a>(
+    cx: &MemberContext,
+    new: &'a Settings,
+    under_way: impl Iterator<Item = &'a Settings>,
+) -> bool {
+    let bytes = |settings: &Settings| collection_bytes(settings.schema.dim, 1) + REPLICA_BYTES;
+    let servers = &cx.metadata.servers;
+    let least_bytes = servers.values().map(|server| server.memory_bytes).min().unwrap_or(0);
+    let share_bytes = least_bytes / CREATING_DIVISOR / servers.len().max(1) as u64;
+    let taken_bytes: u64 = under_way.map(bytes).sum();
+    taken_bytes > 0 && taken_bytes + bytes(new) > share_bytes
 }
 
 pub fn admit_drain(cx: &MemberContext, drained: ServerId) -> Result<(), Error> {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use trellis_cluster::{MetadataCommand, Settings};
 use trellis_node::{
-    Config, Growth, Node, Operation, Reply, Request, Write, WriteOutcome, WritePathReply,
+    Config, Growth, Input, Node, Operation, Reply, Request, RequestId, Write, WriteOutcome,
+    WritePathReply,
 };
 use trellis_replica::ReplicaFigures;
 use trellis_types::{CollectionId, PartitionId, Schema, ServerId};
@@ -273,6 +274,32 @@ fn a_collection_that_does_not_fit_is_refused_until_another_is_dropped() {
         cluster.ask("a", Request::Change(MetadataCommand::Drop(collection)));
     }
     create(&mut cluster, 100).unwrap();
+}
+
+#[test]
+fn creates_that_reach_all_servers_at_once_take_little_more_than_there_is_room_for() {
+    const SERVERS: [&str; 3] = ["a", "b", "c"];
+    const EACH: usize = 60;
+    let made = |servers: &[&str]| {
+        let (mut cluster, _) = loaded(&[2 * MIB; 3], 0);
+        for (number, address) in (0..).zip(servers.repeat(EACH)) {
+            let create = Request::Create(Settings { name: format!("new{number}"), ..settings() });
+            cluster.give(address, Input::Request(RequestId(u64::MAX - number), create));
+        }
+        cluster.until("all reply", |cluster| cluster.replies.len() == EACH * servers.len());
+        let is_made = |reply: &&Reply| match reply {
+            Reply::Failed(error) if error.to_string().contains("no memory for another") => false,
+            Reply::Changed { .. } => true,
+            other => panic!("{other:?}"),
+        };
+        let made = cluster.replies.values().filter(is_made).count();
+        cluster.run_for(2);
+        assert_eq!(cluster.metadata("a").collections.len(), made, "a refused one was made");
+        made
+    };
+    let (fitting, made) = (made(&SERVERS[..1]), made(&SERVERS));
+    assert!((10..EACH).contains(&fitting), "{fitting} fit");
+    assert!((fitting..fitting + SERVERS.len()).contains(&made), "{made} where {fitting} fit");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A builder is driven from the network, so nothing that it is told may make it panic.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use rand::rngs::SmallRng;
@@ -81,4 +82,45 @@ fn a_cell_is_refused_if_its_different_rows_do_not_fit_however_many_equal_ones_do
     assert!(matches!(seal(&different, 100 << 10), Err(Error::CellTooLarge(_))));
     seal(&different, 1 << 20).unwrap();
     seal(&different[..200].repeat(10), 100 << 10).unwrap();
+}
+
+/// A builder that is alone, and notes how many codes it fetches for pruning between two sends.
+struct Watched {
+    alone: Alone,
+    held_bytes: AtomicUsize,
+    peak_bytes: AtomicUsize,
+}
+
+impl BuilderPeers for Watched {
+    fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()> {
+        self.peak_bytes.fetch_max(self.held_bytes.swap(0, Ordering::Relaxed), Ordering::Relaxed);
+        self.alone.deliver(server, delivery)
+    }
+
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Bytes> {
+        let codes = self.alone.fetch(server, wanted)?;
+        if wanted.iter().all(|wanted| wanted.slots.is_some()) {
+            self.held_bytes.fetch_add(codes.len(), Ordering::Relaxed);
+        }
+        Ok(codes)
+    }
+}
+
+/// Among evenly spread long vectors, one cell's candidates are most of the collection.
+#[test]
+fn linking_holds_few_codes_at_once_however_many_candidates_a_cell_has() {
+    const MEMORY_BYTES: usize = 1 << 20;
+    let (mut rng, schema) = (SmallRng::seed_from_u64(1), Schema { dim: 512, ..SCHEMA });
+    let ids: Vec<u64> = (0..3000).collect();
+    let vectors: Vec<f32> = (0..ids.len() * schema.dim).map(|_| rng.random()).collect();
+    let (shape, servers) = (Shape { cells: 8, partitions: 2 }, [(ServerId(1), None)]);
+    let plan = Arc::new(Plan::new(schema, shape, &ids, &vectors, &servers).unwrap());
+    let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+    let alone = Alone(Builder::new(ServerId(1), schema, plan, &disk, MEMORY_BYTES).unwrap());
+    let watched = Watched { alone, held_bytes: 0.into(), peak_bytes: 0.into() };
+    let builder = &watched.alone.0;
+    builder.route(&ids, &vectors, &watched).unwrap();
+    builder.link(&builder.seal(&watched).unwrap().sizes, &watched).unwrap();
+    let peak_bytes = watched.peak_bytes.into_inner();
+    assert!((1..MEMORY_BYTES / 4).contains(&peak_bytes), "it held {peak_bytes} bytes of codes");
 }

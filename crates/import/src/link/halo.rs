@@ -1,5 +1,5 @@
-//! The halo of a group of cells: the codes of exactly those vertices, from any partition, that the
-//! cells' vertices have as candidates. Those vertices are the halo's *members*.
+//! The halo of a group of vertices: the codes of exactly those vertices, from any partition, that
+//! the group's have as candidates. Those vertices are the halo's *members*.
 
 use trellis_types::CellId;
 use trellis_vector::prefetch;

@@ -13,6 +13,7 @@ mod visit_plan;
 
 use std::array::from_fn;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -71,7 +72,7 @@ impl Builder {
             let batches = (vertices * vertex_bytes).div_ceil(self.memory_bytes * 2 / 5 + 1).max(1);
             for cells in build.cells.chunks(build.cells.len().div_ceil(batches).max(1)) {
                 let sources = linker.find_candidates(cells)?;
-                linker.choose_edges(build, sources)?;
+                linker.choose_edges(build, &sources)?;
             }
         }
         Ok(())
@@ -147,26 +148,33 @@ impl Linker<'_> {
         });
     }
 
-    /// Prunes the cells' candidates into edges, in groups of cells whose candidates' codes fit in
-    /// memory.
-    fn choose_edges(&self, build: &PartitionBuild, mut sources: Vec<SourceCell>) -> Result<()> {
+    /// Prunes the cells' candidates into edges, in groups of vertices whose candidates' codes fit in
+    /// memory. A group may end within a cell, since one cell's candidates can be most of the collection.
+    fn choose_edges(&self, build: &PartitionBuild, sources: &[SourceCell]) -> Result<()> {
         let room = self.builder.memory_bytes / 5 / self.code_bytes();
-        while !sources.is_empty() {
+        let vertices = sources.iter().flat_map(|source| {
+            self.numbering.of(source.cell).enumerate().map(move |(slot, own)| (source, slot, own))
+        });
+        let mut vertices = vertices.peekable();
+        while vertices.peek().is_some() {
             let mut members = Members::new(self.numbering.total());
-            let mut group = Vec::new();
+            let mut group = Vec::<(&SourceCell, Range<usize>)>::new();
             while members.count() <= room
-                && let Some(source) = sources.pop()
+                && let Some((source, slot, own)) = vertices.next()
             {
-                for (slot, own) in self.numbering.of(source.cell).enumerate() {
-                    members.insert(own);
-                    source.candidates.near(slot).for_each(|number| members.insert(number));
-                    source.candidates.far(slot).for_each(|number| members.insert(number));
+                members.insert(own);
+                source.candidates.near(slot).for_each(|number| members.insert(number));
+                source.candidates.far(slot).for_each(|number| members.insert(number));
+                match group.last_mut() {
+                    Some((last, slots)) if last.cell == source.cell => slots.end += 1,
+                    _ => group.push((source, slot..slot + 1)),
                 }
-                group.push(source);
             }
             let halo = Halo::fetch(self, members)?;
             for sources in group.chunks(CELLS_PER_SEND) {
-                let prune = |source| self.prune_cell(build, source, &halo);
+                let prune = |(source, slots): &(&SourceCell, _)| {
+                    self.prune_cell(build, source, slots, &halo)
+                };
                 let offers = sources.par_iter().with_max_len(1).map(prune);
                 let mut offers = offers.collect::<Result<Vec<_>>>()?.concat();
                 offers.par_sort_unstable_by_key(|&(cell, _)| cell);
@@ -177,11 +185,12 @@ impl Linker<'_> {
         Ok(())
     }
 
-    /// Chooses and spools a cell's edges, and returns the offers of back-edges.
+    /// Chooses and spools the edges of a cell's next `slots`, and returns the offers of back-edges.
     fn prune_cell(
         &self,
         build: &PartitionBuild,
         source: &SourceCell,
+        slots: &Range<usize>,
         halo: &Halo,
     ) -> Result<Vec<(CellId, BackEdgeOffer)>> {
         let mut all_edges = Vec::<Edges>::new();
@@ -189,7 +198,7 @@ impl Linker<'_> {
         let mut columns = Columns::new(self.builder.plan.router.dim());
         let scoring = self.builder.space.scoring();
         let (mut point, mut points) = (Vec::new(), Vec::new());
-        for (slot, own) in self.numbering.of(source.cell).enumerate() {
+        for (slot, own) in slots.clone().zip(self.numbering.of(source.cell).skip(slots.start)) {
             halo.decode(&[own], &mut point);
             let mut choose = |numbers: Vec<u32>, most: usize| -> Vec<u32> {
                 halo.decode(&numbers, &mut points);

@@ -126,7 +126,7 @@ page names no format changed none. The README's
 - [bug-H2-metadata-majority.md](bug-H2-metadata-majority.md): the metadata lost its majority for good.
 - [bug-H3-full-memory.md](bug-H3-full-memory.md): full memory was a deadlock.
 - [bug-H4-placement-ignores-memory.md](bug-H4-placement-ignores-memory.md): placement ignored memory.
-- [bug-H5-unbounded-traffic.md](bug-H5-unbounded-traffic.md): traffic between servers had no bound in bytes.
+- [bug-H5-unbounded-traffic.md](bug-H5-unbounded-traffic.md): traffic between servers had no bound in bytes (open for links of about 2 Mbit/s or less).
 - [bug-H6-linking-collapses.md](bug-H6-linking-collapses.md): linking collapsed when a new collection first spread over many servers.
 - [bug-H7-copies-of-snapshots.md](bug-H7-copies-of-snapshots.md): copies of snapshots filled disks, or never ended.
 - [bug-H8-imports-and-creates-ignore-memory.md](bug-H8-imports-and-creates-ignore-memory.md): imports and creates ignored `--memory`.

@@ -37,8 +37,21 @@ and drops a message that has waited 10 s or is too long for its receiver.
 The batons that wait for the search threads may take a 32nd of the memory, or 2 MiB for each thread, and those of linking as much again
 (`server/src/searcher/quota.rs`). One more is dropped, and its coordinator sends another copy. Only the arithmetic of that has a test.
 
-**What is left.** A heartbeat cannot overtake a log entry that has begun to leave, and that can be 256 KiB, so links of a few Mbit/s can still
-lose leaders under a burst. The back-off for blobs and samples has no test of its own.
+**What is left.** A heartbeat cannot overtake a log entry that has begun to leave, and that can be 256 KiB, so very slow links can still
+lose leaders under a burst. That costs time, and the cluster recovers by itself. In virtual time, each of three servers was sent 200 vectors of 2,048
+floats at once. The links dropped what had waited 10 s, as the real queue does. Each figure is from one run.
+
+| Each link | The burst | Small writes are saved again | If the burst is sent ten times |
+|---|---|---|---|
+| 8 Mbit/s | saved in 7 s | at once | |
+| 4 Mbit/s | saved in 22 s | at once | |
+| 2 Mbit/s | fails | 72 s after it | 24 of 600 are saved, and small writes 48 s after the last |
+| 1 Mbit/s | fails | 90 s after it | none is saved, and small writes 350 s after the last |
+
+Sent afterwards in batches of ten, all the rest were saved without a failure. No fix was tried: entries would have to be smaller, or be sent in pieces.
+`known_issue_h5_writes_are_saved_soon_after_a_burst_on_very_slow_links` shows the delay, and fails outright if the cluster does not recover.
+
+The back-off for blobs and samples has no test of its own.
 
 **Tests.** `a_follower_whose_disk_has_hung_is_sent_what_it_lacks_about_once_and_in_small_packets` and
 `a_burst_on_slow_links_is_saved_and_read_back_with_little_queued_or_sent_twice` each fail without their windows.

@@ -81,3 +81,28 @@ fn a_burst_on_slow_links_is_saved_and_read_back_with_little_queued_or_sent_twice
     }
     assert_frugal(&mut cluster, 3 * EACH as usize * 3 / 2);
 }
+
+/// At 2 Mbit/s an entry holds up the heartbeats for as long as a lease lasts.
+#[test]
+#[should_panic(expected = "known issue H5")]
+fn known_issue_h5_writes_are_saved_soon_after_a_burst_on_very_slow_links() {
+    const EACH: u64 = 200;
+    let (mut cluster, collection) = spread_collection();
+    cluster.link_bytes_per_s = Some(256 << 10);
+    let ids = |number| 1000 + EACH * number..1000 + EACH * (number + 1);
+    let ask =
+        |ids, seconds| Request::Operate(collection, upserts(ids), Duration::from_secs(seconds));
+    ask_all(&mut cluster, |number| ask(ids(number), 30));
+
+    let ended = cluster.now;
+    let is_saved = |reply| {
+        matches!(reply, Reply::Operated(WritePathReply::Written(items))
+            if items.iter().all(|item| item.outcome == WriteOutcome::Saved))
+    };
+    while !is_saved(cluster.ask("a", ask(0..10, 5))) {
+        assert!(cluster.now - ended < Duration::from_secs(300), "it never recovers");
+        cluster.run_for(5);
+    }
+    let took = cluster.now - ended;
+    assert!(took < Duration::from_secs(10), "known issue H5: writes failed for {took:?}");
+}

@@ -6,9 +6,10 @@ new place before the overwrite, and reached the old one after that, lost the id 
 
 **Fix.** A replica notes the time of the latest removal that has no pointer: when it drops one, and when it loads a checkpoint. A search
 that is older than that is partial. A baton is not charged for time on the network, so the holder also reports how far back its pointers
-go, and the coordinator compares that with the search's age by its own clock.
+go, and the coordinator compares that with the search's age by its own clock. That age counts from the search's start, and not from its latest hedge.
 
-**Test.** `a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial`. `a_search_whose_forwarding_pointer_is_crowded_out_...` tests overflow.
+**Test.** `a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial`. `a_search_whose_forwarding_pointer_is_crowded_out_...` tests overflow, and
+`a_hedge_does_not_make_a_search_...` a hedge.
 Loading a checkpoint is not tested.
 
 **Cost.** A search that takes over a second while ids are overwritten is partial, even if none of them was near it. So is one that began
@@ -77,10 +78,30 @@ Shedding does not count the wait for a probe.
 A server that hears none of a partition's other voters now stops answering for it at once, and not up to a second later. So a search also waits while
 those that are left all stall. The same happens for up to a second if its link to one is cut while it reaches the other by way of that one. A description takes a round trip.
 
-**What is left.** A coordinator measures a search's age by its own clock. If it is paused in the middle of a search, the search can outlast a forwarding pointer
-unnoticed, and lose an id that was overwritten during the pause. Its reply comes over a second late, unless pointers are being crowded out, and has no stale hit.
-`known_issue_w9_...` shows it. Two fixes were thought through, and neither has been built:
-- The last holder compares its pointers with the search's start by its own clock. But the coordinator knows that clock only from a heartbeat, which between distant servers is
-  half a second old or more. Pointers last a second at most, so many healthy searches would be partial.
-- Each later holder probes a server whose reading is in the baton, to learn how much time has passed. That adds a probe to every hand-off, makes the search depend on that one server,
-  and misses a pause before the first reading.
+## A search whose coordinator is paused
+**Cause.** A coordinator measures a search's age by its own clock. If it is paused with that clock, the search can outlast a forwarding pointer
+unnoticed, and lose an id that was overwritten during the pause.
+
+**Fix.** Each later holder works out the search's start by its own clock (`search/src/peer_clocks.rs`). The baton already had a reading of the coordinator's clock,
+which is now taken when the search begins. And the echo in each heartbeat says what that clock read when a heartbeat of the holder's arrived. The holder takes the
+last such trips from *before* the reading, and adds the time that has passed since by the coordinator's clock. A pause after the trip can only make the search seem
+older. Silence does not, so it does not matter that distant servers seldom exchange heartbeats. The best of four trips is used, in case some were delayed.
+
+A search that is older than a pointer that has gone is partial, as before. One whose pointers are all still there follows them, and is full.
+
+**Tests.** `a_search_that_is_paused_with_its_coordinator_loses_no_overwritten_id` pauses it for 1.15 s to ten minutes, during its reads or after them, with and without
+a heartbeat before the baton. `a_search_whose_coordinator_is_paused_at_any_hand_off_...` tries every coordinator. `a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial`
+does it in the simulator, with real heartbeats. No real process was paused for this. That a second visit looks at older pointers after a pause has no test of its own.
+
+**Cost.** No message and no format. A server keeps up to 600 trips, of 16 bytes, for each peer. A search seems older by a heartbeat's time on the way, which matters only
+just after a replica was loaded or its pointers were crowded out. While ids are overwritten, searches that a machine begins just after it wakes can be partial until its next heartbeat.
+In 200 random runs, with 2,180 faults and 422,987 searches, the new rule marked 175 batons partial. By its estimate 166 of them were over 1.1 s old.
+
+**What is left.** In these cases only the coordinator's own measure counts. The tests `known_issue_w9_...` show the first two.
+- The holder has no trip from before the search, because it restarted during the pause, or because the search is older than all 600. To call all such searches
+  partial would hit healthy ones whenever a server has just started.
+- The collection's cells are changing. A hand-off then drops the baton's readings, because they would confirm leases too early. Keeping the start apart needs a new format.
+- Format 6 is not finalized, so the baton has no readings.
+
+The estimate also allows for drift only over the search's age, and not over the time since the trips. A coordinator whose clock is 10% fast can so hide up to 50 ms of a pause,
+or 250 ms from a distant server, and more in a cluster of over 60 or after lost heartbeats. Allowing for that would make healthy searches partial after each move of a replica.

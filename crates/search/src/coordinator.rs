@@ -54,6 +54,7 @@ struct CoordinatedSearch {
     /// The hits that another holder has reported, if they took more work than any before.
     found: Option<Box<ResultSet>>,
     holder: ServerId,
+    admitted: Moment,
     /// When the newest baton was started.
     started: Moment,
     restarts: u32,
@@ -107,6 +108,7 @@ impl Coordinator {
             baton: baton.clone(),
             found: None,
             holder: self.me,
+            admitted: now,
             started: now,
             restarts: 0,
             batons_out: 1,
@@ -181,7 +183,7 @@ impl Coordinator {
         let search = self.searches.remove(&ticket)?;
         self.alarms.remove(&(search.alarm, ticket));
         if let Ok(result_set) = outcome {
-            let age = despite_drift(now - search.started);
+            let age = despite_drift(now - search.admitted);
             result_set.partial |=
                 result_set.pointers_go_back_ms.is_some_and(|ms| u128::from(ms) <= age.as_millis());
         }

@@ -441,6 +441,8 @@ impl Engine {
     }
 
     fn start(&mut self, view: &View, mut baton: Baton, now: Moment) {
+        // From this reading, holders can tell the search's age even if this clock stops.
+        self.add_clock_reading(view, &mut baton, now);
         self.coordinator.admit(&mut baton, view, now);
         self.pass(view, Box::new(baton), LocalVisit::AtOnce, now);
     }
@@ -524,9 +526,7 @@ impl Engine {
     /// it.
     fn hand_off(&mut self, view: &View, mut baton: Box<Baton>, server: ServerId, now: Moment) {
         // This may spare the next holder a probe.
-        if baton.purpose == Purpose::Hits && view.format >= FormatVersion::FINAL_SAFEGUARDS {
-            keep_earliest(&mut baton.clock_readings, self.read_clock(view, now));
-        }
+        self.add_clock_reading(view, &mut baton, now);
         if baton.coordinator == self.me {
             self.coordinator.record_departure(&baton, server);
         } else if baton.report_hand_offs && server != self.me.server {
@@ -710,7 +710,7 @@ impl Engine {
         let deadline = now + baton.time_left;
         self.lease_checks.add(&mut baton, deadline, now);
         self.next_reranking += 1;
-        let reranking = Reranking::new(baton, point, shortlist, collection, now);
+        let reranking = Reranking::new(baton, point, shortlist, collection, &view.peer_clocks, now);
         let number = self.next_reranking | if reranking.is_long() { LONG } else { 0 };
         self.keep_reranking(number, reranking);
         self.rerank(view, number, now);
@@ -840,6 +840,12 @@ impl Engine {
 
     fn read_clock(&self, view: &View, now: Moment) -> ClockReading {
         ClockReading { server: self.me.server, boot: view.boot_id, at: now }
+    }
+
+    fn add_clock_reading(&self, view: &View, baton: &mut Baton, now: Moment) {
+        if baton.purpose == Purpose::Hits && view.format >= FormatVersion::FINAL_SAFEGUARDS {
+            keep_earliest(&mut baton.clock_readings, self.read_clock(view, now));
+        }
     }
 
     fn tell_coordinator(&mut self, view: &View, baton: &Baton, news: News, now: Moment) {

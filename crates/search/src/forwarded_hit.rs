@@ -13,10 +13,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
 use trellis_store::{ForwardingPointer, ForwardingPointers, SharedIndex};
+use trellis_types::timing::despite_drift;
 use trellis_types::{Address, Moment, ServerId};
 use trellis_vector::Space;
 
 use crate::baton::{Baton, Purpose};
+use crate::peer_clocks::PeerClocks;
 use crate::provisional::ReplicaLookup;
 use crate::shortlist::Shortlist;
 use crate::view::{CollectionView, View};
@@ -85,6 +87,8 @@ pub(crate) struct PointerSources {
     query_point: Vec<f32>,
     /// Whether no earlier visit has looked anywhere.
     is_first: bool,
+    /// When the search began by this server's clock, if that is known and this is a later visit.
+    began: Option<Moment>,
 }
 
 impl PointerSources {
@@ -93,6 +97,7 @@ impl PointerSources {
     pub fn after_walk(
         baton: &mut Baton,
         collection: &CollectionView,
+        clocks: &PeerClocks,
         point: &[f32],
         now: Moment,
     ) -> Option<Self> {
@@ -101,18 +106,21 @@ impl PointerSources {
         }
         let seen_before =
             std::mem::replace(&mut baton.forwarded_hits.partitions_seen, baton.searched.len());
+        let is_first = seen_before == 0;
+        let start = baton.clock_readings.iter().find(|at| at.server == baton.coordinator.server);
+        let began = start.filter(|_| !is_first).and_then(|start| clocks.earliest(start));
+        // A search outlives its lifetime if its coordinator is paused with its clock.
+        let lifetime = baton.lifetime.max(age_since(began, now));
         let span_of = |partition| match baton.searched.iter().position(|&id| id == partition) {
             // An id may have been overwritten again by the time that its forwarded hit is followed.
             _ if baton.resolution.is_some() => Some(Duration::MAX),
             // An earlier holder has been through this partition's older forwarding pointers.
-            Some(position) if position < seen_before && !baton.is_second_try => {
-                Some(baton.lifetime)
-            }
+            Some(position) if position < seen_before && !baton.is_second_try => Some(lifetime),
             Some(_) => Some(Duration::MAX),
             None => None,
         };
         let may_matter = |pointers: &ForwardingPointers| {
-            let is_recent = |until| now - until < baton.lifetime;
+            let is_recent = |until| now - until < lifetime;
             !pointers.is_empty() || pointers.forgotten_until().is_some_and(is_recent)
         };
         let replicas =
@@ -122,7 +130,8 @@ impl PointerSources {
         (!replicas.is_empty()).then(|| Self {
             replicas,
             query_point: point.to_vec(),
-            is_first: seen_before == 0,
+            is_first,
+            began,
         })
     }
 
@@ -177,13 +186,18 @@ impl PointerSources {
         let used = self.replicas.iter().filter(|(at, _)| at.has_had_lease());
         let forgotten = used.map(|(at, _)| at.forwarding_pointers.forgotten_until());
         let Some(memory) = forgotten.flatten().max().map(|until| now - until) else { return };
-        baton.result_set.partial |= memory <= baton.age();
+        baton.result_set.partial |= memory <= baton.age().max(age_since(self.began, now));
         // A baton is not charged for its time on the network, so only its coordinator knows its age.
         if !self.is_first && memory < baton.lifetime {
             let known = baton.result_set.pointers_go_back_ms.get_or_insert(u32::MAX);
             *known = memory.as_millis().min((*known).into()) as u32;
         }
     }
+}
+
+/// How old a search may be that began at about `began`. Zero if that is not known.
+fn age_since(began: Option<Moment>, now: Moment) -> Duration {
+    began.map_or(Duration::ZERO, |began| despite_drift(now - began))
 }
 
 /// Gives up the forwarded hits that are no longer worth following. Marks the results as partial if

@@ -16,6 +16,7 @@ use trellis_vector::Space;
 use crate::baton::Baton;
 use crate::forwarded_hit::PointerSources;
 use crate::io::Read;
+use crate::peer_clocks::PeerClocks;
 use crate::provisional::{self, ProvisionalFilter};
 use crate::shortlist::{self, Shortlist};
 use crate::sifting::Sifting;
@@ -64,6 +65,7 @@ impl Reranking {
         point: &[f32],
         shortlist: Shortlist,
         collection: &CollectionView,
+        clocks: &PeerClocks,
         now: Moment,
     ) -> Self {
         let is_usual = shortlist.len() <= shortlist::usual_length(baton.k);
@@ -75,7 +77,7 @@ impl Reranking {
             space: collection.layout.space.clone(),
             shortlist,
             filter: ProvisionalFilter::after_walk(&baton, collection, point),
-            pointer_sources: PointerSources::after_walk(&mut baton, collection, point, now),
+            pointer_sources: PointerSources::after_walk(&mut baton, collection, clocks, point, now),
             round: VecDeque::new(),
             reads_asked: if baton.sifting.as_ref().is_some_and(Sifting::has_read) {
                 LONG_READS

@@ -10,6 +10,8 @@ use trellis_store::SharedIndex;
 use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId};
 
+use crate::peer_clocks::PeerClocks;
+
 /// The cluster as one server sees it.
 ///
 /// A stale view costs time but never a right answer, because a replica is searched only while its
@@ -26,6 +28,8 @@ pub struct View {
     pub loads: BTreeMap<ServerId, f32>,
     /// For each server that is up but that this one has no link to, a server that reaches both.
     pub relays: BTreeMap<ServerId, ServerId>,
+    /// Like the replicas, these change without a new view.
+    pub peer_clocks: Arc<PeerClocks>,
 }
 
 #[derive(Clone)]

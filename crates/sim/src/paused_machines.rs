@@ -134,6 +134,38 @@ fn a_machine_that_wakes_cut_off_does_not_describe_a_dropped_collection() {
     assert!(matches!(world.ask(0, lookup()), Ok(Reply::Failed(_))));
 }
 
+/// Ids are overwritten in every partition during the pause, and their pointers expire.
+#[test]
+fn a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial() {
+    let handed_off = (0..SEEDS).into_par_iter().map(|seed| {
+        let mut world = busy_world(seed, 7);
+        let first = world.history.operations.len();
+        for _ in 0..100 {
+            let vector = vec![1.0; world.scenario.schema.dim];
+            world.call_about(world.workload.collection, ClientCall::Search { vector, k: 100 });
+        }
+        let (searches, paused) = (first..world.history.operations.len(), seed as usize % 7);
+        let coordinator = world.api_view(paused).unwrap().server;
+        // The coordinator is still reading the records of its own visit.
+        world.run_for(Duration::from_micros(50));
+        world.set_stall(paused, Some(Stall::Everything));
+        world.run_for(2 * PAUSE);
+        wake(&mut world, &[paused]);
+        world.run_for(Duration::from_secs(1));
+        let mut handed_off = 0;
+        for search in world.history.operations[searches].iter().filter(|s| s.server == paused) {
+            if let Some((_, Response::Hits(answer))) = search.response()
+                && matches!(answer.trace.servers[..], [holder, _, ..] if holder == coordinator)
+            {
+                assert!(answer.partial, "seed {seed}: {:?}", answer.trace);
+                handed_off += 1;
+            }
+        }
+        handed_off
+    });
+    assert!(handed_off.sum::<usize>() > 10);
+}
+
 /// Every server has every partition, so no baton need go to the frozen one.
 #[test]
 fn searches_stay_full_from_the_moment_that_a_grantor_freezes() {

@@ -7,7 +7,7 @@ use trellis_search::{Answer, EngineRequest};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::{ForwardingPointer, Provisional, SharedIndex};
 use trellis_types::{
-    Address, ClockReading, Grantors, Metric, Moment, PartitionId, Quorum, ServerId,
+    Address, ClockReading, Grantors, Metric, Moment, PartitionId, Phase, Quorum, ServerId,
 };
 use trellis_vector::fingerprint;
 
@@ -235,22 +235,158 @@ fn a_machine_that_was_paused_with_its_clock_returns_no_deleted_vector() {
     }
 }
 
+/// Lets time pass, and pointers expire.
+fn wait(rig: &mut Rig, partition: PartitionId, span: Duration) {
+    for step in [Duration::ZERO, span] {
+        rig.now += step;
+        replicas(rig, partition).for_each(|shared| shared.forwarding_pointers.date(rig.now));
+    }
+}
+
+/// A coordinator that is its search's first holder is paused with its clock, and an id is overwritten.
+#[derive(Clone, Copy, Debug)]
+struct Pause {
+    length: Duration,
+    /// Otherwise the baton is about to leave.
+    is_during_reads: bool,
+    /// Whether the next holder has had a heartbeat from before the search, and one from after the pause.
+    is_heard_before: bool,
+    is_heard_after: bool,
+    are_cells_changing: bool,
+}
+
+const PAUSE: Pause = Pause {
+    length: Duration::from_secs(4),
+    is_during_reads: false,
+    is_heard_before: true,
+    is_heard_after: false,
+    are_cells_changing: false,
+};
+
+impl Pause {
+    fn answers(self, searches: &[(&[f32], ServerId, &[f32])]) -> Vec<Answer> {
+        let moment = Duration::from_millis(1);
+        let answer = |&(query, first, old): &(&[f32], ServerId, &[f32])| {
+            let mut rig = rig_of(&BUILT);
+            let (address, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
+            for view in rig.views.values_mut().filter(|_| self.are_cells_changing) {
+                view.collections.get_mut(&COLLECTION).unwrap().layout.version.phase =
+                    Phase::Switched;
+            }
+            if self.is_heard_before {
+                rig.exchange_heartbeats();
+            }
+            rig.now += Duration::from_millis(500);
+            rig.stalled_reads = self.is_during_reads.then(Vec::new);
+            let (began, ticket) = (rig.now, rig.begin(first, request(query, 10)));
+            overwrite(&rig, ROWS, 2, address, query);
+            wait(&mut rig, old_home, self.length);
+            rig.stopped_clock = Some((first, began + moment));
+            if self.is_heard_after {
+                rig.exchange_heartbeats();
+            }
+            rig.stopped_clock = Some((first, began + 2 * moment));
+            let reads = rig.stalled_reads.take().unwrap_or_default();
+            rig.answer_reads(reads);
+            rig.finish(first, ticket).unwrap()
+        };
+        searches.iter().map(answer).collect()
+    }
+
+    fn loses_no_id(self, searches: &[(&[f32], ServerId, &[f32])]) -> bool {
+        self.answers(searches).iter().all(|answer| answer.partial || answer.hits[0].id == ROWS)
+    }
+}
+
+#[test]
+fn a_search_that_is_paused_with_its_coordinator_loses_no_overwritten_id() {
+    let searches = searches_of_two_places();
+    for length in [1150, 4000, 600_000].map(Duration::from_millis) {
+        for is_during_reads in [false, true] {
+            for is_heard_after in [false, true] {
+                let pause = Pause { length, is_during_reads, is_heard_after, ..PAUSE };
+                assert!(pause.loses_no_id(&searches), "{pause:?}");
+            }
+        }
+    }
+}
+
+/// The baton is on the network meanwhile.
+#[test]
+fn a_search_whose_coordinator_is_paused_at_any_hand_off_loses_no_overwritten_id() {
+    let servers = Vec::from_iter(rig_of(&BUILT).views.into_keys());
+    for (query, _, old) in searches_of_two_places().into_iter().take(5) {
+        for (&via, delivered) in servers.iter().flat_map(|via| (0..3).map(move |n| (via, n))) {
+            for length in [PAUSE.length / 5, PAUSE.length] {
+                let mut rig = rig_of(&BUILT);
+                let (address, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
+                rig.exchange_heartbeats();
+                rig.now += Duration::from_millis(50);
+                let ticket = rig.begin(via, request(query, 10));
+                for _ in 0..delivered {
+                    rig.deliver_next();
+                }
+                overwrite(&rig, ROWS, 2, address, query);
+                rig.stopped_clock = Some((via, rig.now));
+                wait(&mut rig, old_home, length);
+                // The coordinator's own pointers would not age while its clock stands still.
+                if !rig.layout.servers_of(old_home).contains(&via) {
+                    let answer = rig.finish(via, ticket).unwrap();
+                    assert!(answer.partial || ids(&answer).contains(&ROWS), "{via} {delivered}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_search_whose_coordinator_is_paused_for_less_than_a_pointer_lasts_is_full() {
+    for answer in (Pause { length: PAUSE.length / 5, ..PAUSE }).answers(&searches_of_two_places()) {
+        assert_eq!((answer.partial, answer.hits[0].id), (false, ROWS));
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue W9")]
-fn known_issue_w9_a_search_that_is_paused_with_its_coordinator_loses_no_overwritten_id() {
+fn known_issue_w9_a_holder_that_restarted_during_the_pause_loses_no_overwritten_id() {
+    let pause = Pause { is_heard_before: false, is_heard_after: true, ..PAUSE };
+    assert!(pause.loses_no_id(&searches_of_two_places()), "known issue W9");
+}
+
+#[test]
+#[should_panic(expected = "known issue W9")]
+fn known_issue_w9_a_pause_while_cells_are_changing_loses_no_overwritten_id() {
+    let pause =
+        Pause { are_cells_changing: true, is_during_reads: true, is_heard_after: true, ..PAUSE };
+    assert!(pause.loses_no_id(&searches_of_two_places()), "known issue W9");
+}
+
+#[test]
+fn a_coordinator_that_has_long_been_silent_has_full_searches_though_pointers_have_just_gone() {
+    for (query, first, old) in searches_of_two_places() {
+        let mut rig = rig_of(&BUILT);
+        rig.exchange_heartbeats();
+        rig.now += Duration::from_secs(30);
+        replicas(&rig, home_partition(&rig, old))
+            .for_each(|shared| shared.forwarding_pointers.forget_until(rig.now));
+        rig.now += Duration::from_millis(1);
+        assert!(!rig.search_via(first, request(query, 10)).unwrap().partial);
+    }
+}
+
+#[test]
+fn a_hedge_does_not_make_a_search_that_has_outlasted_a_forwarding_pointer_seem_young() {
     for (query, first, old) in searches_of_two_places() {
         let mut rig = rig_of(&BUILT);
         let (address, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
-        let ticket = rig.begin(first, request(query, 10));
+        let patient = EngineRequest { deadline: Duration::from_secs(20), ..request(query, 10) };
+        rig.now += Duration::from_millis(1);
+        let ticket = rig.begin(first, patient);
         overwrite(&rig, ROWS, 2, address, query);
-        // The baton has yet to leave. Four seconds pass, but not by the coordinator's clock.
-        rig.stopped_clock = Some((first, rig.now));
-        for _ in 0..2 {
-            rig.now += Duration::from_secs(2);
-            replicas(&rig, old_home).for_each(|shared| shared.forwarding_pointers.date(rig.now));
-        }
+        wait(&mut rig, old_home, Duration::from_secs(4));
+        rig.fire_timers();
         let answer = rig.finish(first, ticket).unwrap();
-        assert!(answer.partial || answer.hits[0].id == ROWS, "known issue W9");
+        assert!(answer.partial || answer.hits[0].id == ROWS, "{answer:?}");
     }
 }
 

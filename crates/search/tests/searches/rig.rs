@@ -12,7 +12,7 @@ use trellis_search::{
 };
 use trellis_store::{RecordHandle, SharedIndex, VectorIndex};
 use trellis_types::format;
-use trellis_types::{CollectionId, Moment, PartitionId, Schema, ServerId};
+use trellis_types::{ClockReading, CollectionId, Moment, PartitionId, Schema, ServerId};
 
 pub const COLLECTION: CollectionId = CollectionId(1);
 
@@ -20,7 +20,7 @@ pub struct Rig {
     pub layout: RoutingLayout,
     pub views: BTreeMap<ServerId, View>,
     pub now: Moment,
-    /// This server takes its messages to arrive at this time.
+    /// This server takes its messages and its records to arrive at this time.
     pub stopped_clock: Option<(ServerId, Moment)>,
     /// These servers silently drop every message.
     pub frozen: BTreeSet<ServerId>,
@@ -197,13 +197,24 @@ impl Rig {
     /// Completes reads that were stalled, and all that follows from them.
     pub fn answer_reads(&mut self, reads: Vec<(ServerId, RecordReadId, RecordHandle)>) {
         for (server, id, record) in reads {
+            let now = self.clock_of(server);
             let (engine, record) =
                 (self.engines.get_mut(&server).expect("a server"), record.read().unwrap());
             let read = Read::Fetched(record.as_record());
-            engine.handle_record(&self.views[&server], id, read, self.now);
+            engine.handle_record(&self.views[&server], id, read, now);
             self.carry_out(server);
         }
         self.deliver();
+    }
+
+    /// Lets every server learn what the others' clocks read.
+    pub fn exchange_heartbeats(&self) {
+        for (&sender, view) in &self.views {
+            for &server in self.views.keys().filter(|&&server| server != sender) {
+                let arrived = ClockReading { server, boot: 0, at: self.clock_of(server) };
+                view.peer_clocks.record_trip(self.clock_of(sender), arrived);
+            }
+        }
     }
 
     pub fn reads(&self) -> u64 {
@@ -245,18 +256,22 @@ impl Rig {
     /// Delivers every message, and finishes every walk.
     pub fn deliver(&mut self) {
         loop {
-            while let Some((server, mut message)) = self.in_flight.pop_front() {
-                message.spend(self.queue_time);
-                let engine = self.engines.get_mut(&server).expect("a server");
-                let stopped = self.stopped_clock.filter(|&(paused, _)| paused == server);
-                let now = stopped.map_or(self.now, |(_, at)| at);
-                engine.handle_message(&self.views[&server], message, now);
-                self.carry_out(server);
-            }
+            while self.deliver_next() {}
             let walking = self.engines.iter().find(|(_, engine)| engine.has_suspended_walk());
             let Some((&server, _)) = walking else { return };
             self.resume_walk(server);
         }
+    }
+
+    /// Delivers the oldest message, if there is one.
+    pub fn deliver_next(&mut self) -> bool {
+        let Some((server, mut message)) = self.in_flight.pop_front() else { return false };
+        message.spend(self.queue_time);
+        let now = self.clock_of(server);
+        let engine = self.engines.get_mut(&server).expect("a server");
+        engine.handle_message(&self.views[&server], message, now);
+        self.carry_out(server);
+        true
     }
 
     pub fn resume_walk(&mut self, server: ServerId) {
@@ -270,7 +285,7 @@ impl Rig {
         }
     }
 
-    fn fire_timers(&mut self) {
+    pub fn fire_timers(&mut self) {
         for server in Vec::from_iter(self.views.keys().copied()) {
             let engine = self.engines.get_mut(&server).expect("a server");
             engine.handle_timeout(&self.views[&server], self.now);
@@ -278,7 +293,16 @@ impl Rig {
         }
     }
 
+    fn stopped_at(&self, server: ServerId) -> Option<Moment> {
+        self.stopped_clock.filter(|&(paused, _)| paused == server).map(|(_, at)| at)
+    }
+
+    fn clock_of(&self, server: ServerId) -> Moment {
+        self.stopped_at(server).unwrap_or(self.now)
+    }
+
     fn carry_out(&mut self, server: ServerId) {
+        let stopped_at = self.stopped_at(server);
         let engine = self.engines.get_mut(&server).expect("a server");
         let view = &self.views[&server];
         while let Some(output) = engine.poll_output() {
@@ -299,7 +323,8 @@ impl Rig {
                 Output::Read { id, record } => {
                     let record = record.read().unwrap();
                     self.now += self.read_time;
-                    engine.handle_record(view, id, Read::Fetched(record.as_record()), self.now);
+                    let now = stopped_at.unwrap_or(self.now);
+                    engine.handle_record(view, id, Read::Fetched(record.as_record()), now);
                 }
                 Output::Answer { ticket, result } => {
                     let earlier = self.answers.insert((server, ticket), result);

@@ -253,6 +253,8 @@ struct Pause {
     is_heard_before: bool,
     is_heard_after: bool,
     are_cells_changing: bool,
+    /// Whether the other servers' clocks stood still too, shortly before the search.
+    were_others_paused: bool,
 }
 
 const PAUSE: Pause = Pause {
@@ -261,6 +263,7 @@ const PAUSE: Pause = Pause {
     is_heard_before: true,
     is_heard_after: false,
     are_cells_changing: false,
+    were_others_paused: false,
 };
 
 impl Pause {
@@ -272,6 +275,13 @@ impl Pause {
             for view in rig.views.values_mut().filter(|_| self.are_cells_changing) {
                 view.collections.get_mut(&COLLECTION).unwrap().layout.version.phase =
                     Phase::Switched;
+            }
+            if self.were_others_paused {
+                // The coordinator's clock gains on theirs after this heartbeat.
+                rig.stopped_clock = Some((first, rig.now));
+                rig.now += self.length;
+                rig.exchange_heartbeats();
+                rig.stopped_clock = None;
             }
             if self.is_heard_before {
                 rig.exchange_heartbeats();
@@ -358,6 +368,13 @@ fn known_issue_w9_a_holder_that_restarted_during_the_pause_loses_no_overwritten_
 fn known_issue_w9_a_pause_while_cells_are_changing_loses_no_overwritten_id() {
     let pause =
         Pause { are_cells_changing: true, is_during_reads: true, is_heard_after: true, ..PAUSE };
+    assert!(pause.loses_no_id(&searches_of_two_places()), "known issue W9");
+}
+
+#[test]
+#[should_panic(expected = "known issue W9")]
+fn known_issue_w9_a_holder_that_had_just_been_paused_itself_loses_no_overwritten_id() {
+    let pause = Pause { were_others_paused: true, ..PAUSE };
     assert!(pause.loses_no_id(&searches_of_two_places()), "known issue W9");
 }
 

@@ -114,7 +114,7 @@ page names no format changed none. The README's
 - [bug-W7-shadow-codes.md](bug-W7-shadow-codes.md): the shadow search shared the blind spots of what it checked.
 - [bug-W8-padding.md](bug-W8-padding.md): `search_many` padded with a legal id.
 - [bug-W8-parquet-misread.md](bug-W8-parquet-misread.md): Parquet files were misread silently.
-- [bug-W9-admitted.md](bug-W9-admitted.md): three wrong answers that the documents admitted.
+- [bug-W9-admitted.md](bug-W9-admitted.md): three wrong answers that the documents admitted (open for some searches on a machine that is paused with its clock).
 - [bug-W10-searches-after-a-revival.md](bug-W10-searches-after-a-revival.md): searches of a read-only collection contradicted its gets.
 - [bug-W11-returned-disk.md](bug-W11-returned-disk.md): a lost disk that came back gave stale answers.
 - [bug-W12-edges-after-a-long-outage.md](bug-W12-edges-after-a-long-outage.md): a partition that returns after a long outage stores dangling edges for a moment, though none is followed (open).
@@ -162,7 +162,7 @@ page names no format changed none. The README's
 - [bug-S9-sifting-holds-the-thread.md](bug-S9-sifting-holds-the-thread.md): a search that sifts kept other clients waiting.
 - [bug-S10-uncharged-lookups.md](bug-S10-uncharged-lookups.md): streamed searches held memory that nothing was charged for.
 - [bug-S11-one-key-takes-every-permit.md](bug-S11-one-key-takes-every-permit.md): one key's gets had another's refused.
-- [bug-A1-partial-faults.md](bug-A1-partial-faults.md): partial faults were worse than dead servers.
+- [bug-A1-partial-faults.md](bug-A1-partial-faults.md): partial faults were worse than dead servers (open for some slow servers and lossy links).
 - [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.
 - [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search was partial after a restart of all with one partition lost (open in four cases).
 - [bug-A4-reach-of-a-lost-partition.md](bug-A4-reach-of-a-lost-partition.md): a lost partition reaches far (open).

@@ -1,4 +1,4 @@
-# A1: partial faults were worse than dead servers
+# A1: partial faults were worse than dead servers (open for some slow servers and lossy links)
 
 **How it showed.** For as long as the fault lasted, the clients of healthy servers saw writes stall or end unknown: when one link lost
 15% of its packets, when a zone did, and when a server paused for 0.85 s in every 3. With one server dead and another's disk hung,

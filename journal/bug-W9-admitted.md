@@ -1,4 +1,8 @@
-# W9: three wrong answers that the documents admitted
+# W9: three wrong answers that the documents admitted (open for some searches on a paused machine)
+
+**How it showed.** The documents admitted all three. A search that outlasted a forwarding pointer could lose an overwritten id and still be full.
+A count that was called current was once 9% short. A machine that was paused with its clock gave stale answers for a second. A fourth was found
+while the last was being mended: a search that such a machine was coordinating could outlast a pointer unnoticed.
 
 ## A search that outlasts a forwarding pointer
 **Cause.** A pointer is dropped after a second, or when 4 MiB of later vectors have pointers, and none is saved. A search that passed the
@@ -97,11 +101,12 @@ does it in the simulator, with real heartbeats. No real process was paused for t
 just after a replica was loaded or its pointers were crowded out. While ids are overwritten, searches that a machine begins just after it wakes can be partial until its next heartbeat.
 In 200 random runs, with 2,180 faults and 422,987 searches, the new rule marked 175 batons partial. By its estimate 166 of them were over 1.1 s old.
 
-**What is left.** In these cases only the coordinator's own measure counts. The tests `known_issue_w9_...` show the first two.
+**What is left.** In these cases only the coordinator's own measure counts. The tests `known_issue_w9_...` show the first three.
 - The holder has no trip from before the search, because it restarted during the pause, or because the search is older than all 600. To call all such searches
   partial would hit healthy ones whenever a server has just started.
 - The collection's cells are changing. A hand-off then drops the baton's readings, because they would confirm leases too early. Keeping the start apart needs a new format.
-- Format 6 is not finalized, so the baton has no readings.
+- The holder was itself paused with its clock, within four trips before the search. A trip from before that pause makes the search seem younger by its length.
+- Format 6 is not finalized, so the baton has no readings. Or the holder runs an earlier build, which ignores the reading, or the coordinator does, which takes it only at the first hand-off.
 
 The estimate also allows for drift only over the search's age, and not over the time since the trips. A coordinator whose clock is 10% fast can so hide up to 50 ms of a pause,
 or 250 ms from a distant server, and more in a cluster of over 60 or after lost heartbeats. Allowing for that would make healthy searches partial after each move of a replica.

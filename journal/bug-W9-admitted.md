@@ -100,6 +100,8 @@ does it in the simulator, with real heartbeats. No real process was paused for t
 **Cost.** No message and no format. A server keeps up to 600 trips, of 16 bytes, for each peer. A search seems older by a heartbeat's time on the way, which matters only
 just after a replica was loaded or its pointers were crowded out. While ids are overwritten, searches that a machine begins just after it wakes can be partial until its next heartbeat.
 In 200 random runs, with 2,180 faults and 422,987 searches, the new rule marked 175 batons partial. By its estimate 166 of them were over 1.1 s old.
+After a long silence, a coordinator whose clock is slow makes new searches seem older by its drift, until the next heartbeat. So some can be partial just
+after a stop of 14 s if two clocks are 10% apart, or of three hours if they are 0.01% apart.
 
 **What is left.** In these cases only the coordinator's own measure counts. The tests `known_issue_w9_...` show the first three.
 - The holder has no trip from before the search, because it restarted during the pause, or because the search is older than all 600. To call all such searches

@@ -9,8 +9,8 @@ use trellis_cluster::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS, memor
 use trellis_import::Plan;
 use trellis_types::{PartitionId, ServerId};
 
-use super::MemberContext;
 use super::changes::MetadataChanges;
+use super::{MemberContext, known_voters};
 use crate::Lane;
 use crate::job::JobResult;
 
@@ -40,6 +40,7 @@ impl Balancer {
 
     /// Proposes what the cluster needs, if this server leads the metadata.
     pub fn plan(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
+        known_voters::forget_outdated(cx);
         if !cx.leads(METADATA_GROUP) || !changes.is_idle(cx) {
             return;
         }

@@ -142,7 +142,7 @@ page names no format changed none. The README's
 - [bug-H15-forgotten-answer.md](bug-H15-forgotten-answer.md): a revived partition resumed, and then halted.
 - [bug-H16-log-ahead-of-the-metadata.md](bug-H16-log-ahead-of-the-metadata.md): revived partitions waited for ever when a log was ahead of the metadata.
 - [bug-H17-a-move-blocks-a-replacement.md](bug-H17-a-move-blocks-a-replacement.md): a drain stalled, and a partition lost its spread over zones.
-- [bug-H18-drain-waits-for-another-dead-server.md](bug-H18-drain-waits-for-another-dead-server.md): a dead server's drain waited for another.
+- [bug-H18-drain-waits-for-another-dead-server.md](bug-H18-drain-waits-for-another-dead-server.md): a dead server's drain waited for another (open before format 6, for a vote that was given late).
 - [bug-H19-two-voters.md](bug-H19-two-voters.md): one lost disk stops a cluster that is growing to three (open; a fix was undone).
 - [bug-H20-taken-id.md](bug-H20-taken-id.md): an empty server took the id of one that had moved.
 - [bug-H21-down-returns-early.md](bug-H21-down-returns-early.md): `cluster down` returned before the servers had ended.

@@ -22,9 +22,17 @@ The metadata's leader was excepted, since it often saves several versions as one
 all along or was elected meanwhile. So it now looks at the placements of each version that it skips, and forgets all if its log has not passed through one of them.
 `a_dead_server_is_not_removed_by_a_leader_that_saved_its_vote_and_the_undoing_at_once` fails in both cases without that.
 
+A partition's leader that is slow to save the undoing can also make the change afterwards, when the others have seen the group as placed. So all is forgotten when
+a draining server is first found to be down, and a report tells of the membership as it is at that moment.
+`a_dead_server_is_not_removed_after_a_leader_that_was_behind_gave_it_a_vote` fails without that.
+
+**What is left.** Before format 6 there are no reports, and forgetting would bring the wait back for every such drain. So that last case is open there, and
+`a_dead_server_is_not_removed_after_such_a_leader_gave_it_a_vote_in_format_5` is expected to fail.
+
 **Tests.** `a_dead_server_is_drained_while_another_of_its_zone_is_dead`, also with the metadata's leader among the dead, and
 `a_dead_server_is_drained_beside_another_after_the_rest_have_restarted`, which fails without the reports.
 `a_dead_server_is_not_removed_while_the_one_that_was_to_take_its_vote_is_down` fails if every dead voter is overlooked.
 
 **Cost.** Each server keeps a list of voters for each partition, and looks through them once a second. The report is a message of format 6, which each server sends
-once a second during a drain. Until that format is finalized, a leader that has not seen the voters itself, or has forgotten them, waits as before.
+once a second during a drain. A dead server's removal beside another waits for those reports, which can take two seconds.
+Until that format is finalized, a leader that has not seen the voters itself, or has forgotten them, waits as before.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use trellis_cluster::{METADATA_GROUP, MetadataCommand, Settings};
 use trellis_node::{Config, Reply, Request, WriteOutcome};
+use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use crate::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
@@ -13,6 +14,13 @@ const ADDRESSES: [&str; 5] = ["a", "b", "c", "d", "e"];
 
 fn impatient(address: &str) -> Config {
     Config { rebuild_after: Duration::from_secs(3), ..config(address) }
+}
+
+fn in_format_5(address: &str) -> Config {
+    let mut config = config(address);
+    let formats = &mut config.server.build.formats;
+    *formats = *formats.start()..=FormatVersion::FURTHER_SAFEGUARDS;
+    config
 }
 
 /// The address begins with the name of the zone.
@@ -208,8 +216,10 @@ fn a_dead_server_is_not_removed_on_the_word_of_a_leader_that_missed_its_getting_
 #[test]
 fn a_dead_server_is_not_removed_by_a_leader_that_saved_its_vote_and_the_undoing_at_once() {
     // It is elected during the save, or leads all along.
-    for first_leader in ["b", "a"] {
-        let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    let configs = [config, in_format_5];
+    for (first_leader, config) in ["b", "a"].into_iter().flat_map(|s| configs.map(|c| (s, c))) {
+        let mut cluster = Cluster::default();
+        cluster.add(&["a", "b", "c", "d", "e", "f"], config);
         cluster.create();
         cluster.elect(first_leader);
         let partition = *cluster.metadata("b").partitions.keys().next().unwrap();
@@ -235,4 +245,52 @@ fn a_dead_server_is_not_removed_by_a_leader_that_saved_its_vote_and_the_undoing_
         cluster.start("e", config("e"), disk);
         cluster.until("it is removed", |cluster| cluster.metadata("b").has_removed(drained));
     }
+}
+
+/// A partition's leader takes so long to save the undoing of a change that it still makes the change. Returns
+/// whether the server that so got a vote is removed when it has died, beside the one that lost the vote.
+fn removes_a_late_voter(config: fn(&str) -> Config, is_drained_alive: bool) -> bool {
+    let mut cluster = Cluster::default();
+    cluster.add(&["a", "b", "c", "d", "e", "f"], config);
+    cluster.create();
+    let partition = *cluster.metadata("b").partitions.keys().next().unwrap();
+    cluster.place(partition, [3, 2, 4]);
+    let disk = cluster.kill("f");
+    cluster.run_for(3);
+    cluster.place(partition, [3, 2, 5]);
+    cluster.hung_quick = Some("d");
+    cluster.place(partition, [3, 2, 4]);
+    cluster.start("f", config("f"), disk);
+    cluster.run_for(8);
+    let disk = cluster.kill("e");
+    cluster.run_for(3);
+    cluster.resume_disks();
+    cluster.run_for(3);
+    let (groups, _) = cluster.hosts["c"].node.inspect().unwrap();
+    let (.., voters) = groups.voter_sets().find(|&(group, ..)| group == partition).unwrap();
+    assert_eq!(voters, [[2, 3, 5].map(ServerId).into()]);
+
+    let drained = is_drained_alive.then(|| cluster.begin_drain("f"));
+    cluster.run_for(3);
+    cluster.kill("f");
+    cluster.run_for(3);
+    let drained = drained.unwrap_or_else(|| cluster.begin_drain("f"));
+    cluster.run_for(20);
+    let is_removed = cluster.metadata("b").has_removed(drained);
+    cluster.start("e", config("e"), disk);
+    cluster.until("it is removed", |cluster| cluster.metadata("b").has_removed(drained));
+    is_removed
+}
+
+#[test]
+fn a_dead_server_is_not_removed_after_a_leader_that_was_behind_gave_it_a_vote() {
+    let are_removed = [false, true].map(|is_alive| removes_a_late_voter(config, is_alive));
+    assert_eq!(are_removed, [false; 2]);
+}
+
+/// That format has no report from a partition's leader.
+#[test]
+#[should_panic(expected = "known issue H18")]
+fn a_dead_server_is_not_removed_after_such_a_leader_gave_it_a_vote_in_format_5() {
+    assert!(!removes_a_late_voter(in_format_5, false), "known issue H18");
 }

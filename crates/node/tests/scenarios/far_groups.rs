@@ -100,3 +100,9 @@ fn the_far_groups_of_a_lost_partition_are_known_after_all_servers_restart() {
 fn a_lone_replica_tells_of_its_far_groups_after_a_power_cut() {
     assert_eq!(informed_after_all_restart(2, 0), 5);
 }
+
+#[test]
+#[should_panic(expected = "known issue W6")]
+fn known_issue_w6_far_groups_are_known_after_a_power_cut_that_takes_all_their_replicas() {
+    assert_eq!(informed_after_all_restart(3, 0), 4, "known issue W6");
+}

@@ -117,13 +117,38 @@ Three such collections with rows of unequal length had 0.998 or more before and 
 **What an attack broke.** If all rows have a common offset, no centroid is short. With 440,000 unit rows and an offset 1, 1.5 or 3 long, random queries had 0.78, 0.71 and 0.67, and
 with the last, sums of two ordinary queries had 0.51. So lengths are now also measured from the mean of the best centroids, and those cases have 0.98 or more.
 The same rows without an offset had 0.98 or more under L2 and cosine, and under `dot` if the scattered ones were upserted.
-With 890,000 rows and an offset of 1.5, random queries rose from 0.65 to 0.998, but sums of two only from 0.91 to 0.94. The cause of that rest was not found, and it has no test.
+
+**What a second attack broke.** There were three more ways to miss those cells.
+
+- If over a quarter of the best centroids were themselves of scattered rows, they were taken to differ in length.
+- A long offset is most of any query, which so seemed to be beside its results.
+- Scattered rows can fill more than 16 cells.
+
+In those cases a cell inside the shell is now scanned if its best row may beat the last result, were its rows spread evenly over the shell (`Shell::best_score`).
+Half of the best centroids must still be on the shell. The cells are sought among the nearest, up to the size of a small collection.
+
+| Rows, scattered ones, offset | Queries | Before | After | Codes |
+|---|---|---|---|---|
+| 890,000, 90,000, 1.5, without the lists of long vectors | Sums of two | 0.93 | 0.997 | 105,000 to 140,000 |
+| ... with them, as in the other cases | Sums of two | 0.999 | 0.999 | 161,000 to 168,000 |
+| 890,000, 90,000, 3 | Ordinary | 0.88 | 0.99 | 146,000 to 231,000 |
+| ... | Sums of two | 0.88 | 1.0 | 72,000 to 122,000 |
+| 355,000, 15,000, 12 | Sums of two | 0.72 | 1.0 | 14,000 to 24,000 |
+| 1,010,000, 330,000, 3 | Sums of two | 0.88 | 0.96 | 308,000 to 347,000 |
+| 1,025,000, 600,000, 3 | Sums of two | 0.96 | 0.99 | 853,000 to 614,000 |
+
+These are from one process, in which a scan takes no time. Larger collections were not tried, and the last two have more scattered rows than are scanned for this.
+Without the test against the last result, ordinary searches in the second row scored 53% more codes. Without any condition on the best centroids, those
+among clusters of log-normal length scored 14% more.
 
 **Tests.** `scattered_rows_beside_tight_clusters_...` and `scattered_rows_are_found_..._an_offset`, which score 0.82 and 0.71 without their fixes.
+`..._most_of_the_query` and `..._fill_many_cells` score 0.60 and 0.86 without theirs.
 
 **Cost.** No format changes. Such searches need those cells' partitions, and are partial if one is lost. Other searches by `dot` decode 32 samples and ask the router once more at each holder.
 Their work did not change on the stand-in, `document-chunks` or `recommendations`, and by under 0.2% on `log-lines`. On 280,000 rows of log-normal length, with an offset or
 with no negative component, it changed by under 2% for any kind of query. Where tight clusters do have scattered rows beside them, noisy queries and sums of two score up to 80% more codes.
+The second mend changed the codes of ordinary searches by under 1% on 15 kinds without scattered rows, and those of random queries by up to 14%. Beside scattered rows, ordinary
+searches that were right already score up to 16% more. Sums of two among 475,000 rows that were normalized after the offset score 140,000 for 38,000, and gain nothing.
 
 ## A restart while a partition is lost
 
@@ -159,4 +184,5 @@ The scans are also bounded by the size of a small collection, so in a larger one
 
 - **Holding a new group's ack** until all servers have the list was not built. While data drifts that is every write, and it needs receipts that older builds do not send under L2.
 - **A coarser summary** does not exist for unrelated groups in many dimensions, and a bound from their distances alone rules out next to nothing. Unbounded lists would be sent to every server at each change.
-- **A power cut that takes all three replicas** leaves no list, since none is saved while its partition serves.
+- **A power cut that takes all three replicas** leaves no list, since none is saved while its partition serves
+  (`known_issue_w6_far_groups_are_known_after_a_power_cut_...` in `node`).

@@ -51,6 +51,8 @@ const FAR_QUERY: f32 = 2.0;
 const SLABS_MEASURED: usize = 4;
 /// A centroid is inside a [`Shell`] if its squared distance from the centre is under this share of another's.
 const INSIDE: f32 = 0.5;
+/// The best vertex of such a cell is taken to score this many deviations better than its centroid.
+const INSIDE_SIGMAS: f32 = 5.0;
 
 /// Under the dot product, the best centroids are those of tight cells, which may lie on a sphere. A cell of
 /// scattered vectors has its centroid well inside. So the router ranks it behind many tight cells, though
@@ -58,17 +60,39 @@ const INSIDE: f32 = 0.5;
 struct Shell {
     centre: Vec<f32>,
     squared_radius: f32,
+    /// Whether three quarters of the best centroids are on it.
+    is_even: bool,
 }
 
 impl Shell {
-    /// There is none unless most of the `centroids` are about as far from `centre` as the farthest.
+    /// There is none unless half of the `centroids` are about as far from `centre` as the farthest.
     fn around(centre: Vec<f32>, centroids: &[&[f32]]) -> Option<Self> {
         let mut distances =
             Vec::from_iter(centroids.iter().map(|at| squared_distance(at, &centre)));
         distances.sort_by(f32::total_cmp);
-        let (&farthest, &usual) = distances.last().zip(distances.get(distances.len() / 4))?;
-        let is_even = usual.is_normal() && usual >= INSIDE * farthest;
-        is_even.then_some(Self { centre, squared_radius: usual })
+        let farthest = *distances.last()?;
+        let on_shell = |at: usize| {
+            Some(distances[at]).filter(|usual| usual.is_normal() && *usual >= INSIDE * farthest)
+        };
+        let even = on_shell(distances.len() / 4);
+        let squared_radius = even.or(on_shell(distances.len() / 2))?;
+        Some(Self { centre, squared_radius, is_even: even.is_some() })
+    }
+
+    /// Its point in this `direction` of this squared `length`.
+    fn point_towards(&self, direction: &[f32], length: f32) -> Vec<f32> {
+        let factor = (self.squared_radius / length).sqrt();
+        self.centre.iter().zip(direction).map(|(at, x)| at + factor * x).collect()
+    }
+
+    /// If a cell's `centroid` is inside, about the best score of its vectors, were they scattered over the shell.
+    fn best_score(&self, query: &[f32], centroid: &[f32]) -> Option<f32> {
+        let offset = squared_distance(centroid, &self.centre);
+        (offset < INSIDE * self.squared_radius).then(|| {
+            let cosine = (INSIDE_SIGMAS / (query.len() as f32).sqrt()).min(1.0);
+            let reach = dot(query, query).sqrt() * (self.squared_radius - offset).sqrt();
+            Scoring::Dot.score(query, centroid) - cosine * reach
+        })
     }
 }
 
@@ -159,9 +183,10 @@ impl Walk<'_> {
         homes.filter(|cell| !(is_elsewhere(cell) && is_sampled(*cell))).collect()
     }
 
-    /// The nearest cells of the partitions whose lists are full, as far as it is affordable to scan
-    /// them, and the nearest ones inside a [`Shell`]. There are none if the query lies in a
-    /// cell or beside its results, as an ordinary one does.
+    /// The nearest cells of the partitions whose lists are full, and those inside a [`Shell`] that may beat
+    /// the last result, as far as it is affordable to scan them. There are none if the query lies in a cell,
+    /// as an ordinary one does. If it is beside its results, only those inside count. If it is not, the very
+    /// nearest inside an even shell count whatever they promise.
     fn cells_beyond(&self, lists: &[Arc<LongVectors>]) -> Vec<CellId> {
         let layout = self.local_graph.layout();
         let full = lists.iter().filter_map(|list| list.far_groups.cell_if_full());
@@ -185,18 +210,28 @@ impl Walk<'_> {
         lengths.truncate(SAMPLES_PER_SLAB);
         let Some((usual, length)) = median(offsets).zip(median(lengths)) else { return Vec::new() };
         let query = match is_l2 {
-            true => Some((self.local_graph.point().to_vec(), self.baton.home_score())),
+            true => Some((self.local_graph.point().to_vec(), self.baton.home_score(), false)),
             false => self.stretched_query(length),
         };
-        let Some((point, _)) = query.filter(|&(_, offset)| offset > FAR_QUERY * usual) else {
-            return Vec::new();
-        };
-        let mut cells =
-            Vec::from_iter(shells.iter().flat_map(|at| self.cells_inside(at, &point, length)));
-        if !full.is_empty() {
+        let far = query.filter(|&(_, offset, _)| offset > FAR_QUERY * usual);
+        let Some((point, _, is_beside)) = far else { return Vec::new() };
+        let kth = self.progress.beam.score_at(self.distinct_results());
+        let affordable = affordable_slots(point.len()) as usize * slabs.len() / slots;
+        let mut cells = Vec::new();
+        for shell in &shells {
+            let sure = if shell.is_even && !is_beside { SPREAD_NEAR_CELLS } else { 0 };
+            let nearest = self.cells_by_distance(&shell.point_towards(&point, length));
+            for (rank, cell) in nearest.take(affordable.max(sure)).enumerate() {
+                let centroid = layout.router.centroid(cell);
+                let best = shell.best_score(self.local_graph.point(), centroid);
+                if best.is_some_and(|best| rank < sure || best < kth) {
+                    cells.push(cell);
+                }
+            }
+        }
+        if !full.is_empty() && !is_beside {
             let is_full =
                 |&cell: &_| layout.partition_of(cell).is_some_and(|id| full.contains(&id));
-            let affordable = affordable_slots(point.len()) as usize * slabs.len() / slots;
             cells.extend(self.cells_by_distance(&point).filter(is_full).take(affordable));
         }
         cells
@@ -220,26 +255,15 @@ impl Walk<'_> {
         [origin, mean].into_iter().filter_map(|centre| Shell::around(centre, &centroids)).collect()
     }
 
-    /// The cells inside `shell`, among the nearest to its point in this `direction` of this squared `length`.
-    fn cells_inside(&self, shell: &Shell, direction: &[f32], length: f32) -> Vec<CellId> {
-        let Shell { centre, squared_radius } = shell;
-        let factor = (squared_radius / length).sqrt();
-        let point = Vec::from_iter(centre.iter().zip(direction).map(|(at, x)| at + factor * x));
-        let router = &self.local_graph.layout().router;
-        let is_inside =
-            |&cell: &_| squared_distance(router.centroid(cell), centre) < INSIDE * squared_radius;
-        self.cells_by_distance(&point).take(SPREAD_NEAR_CELLS).filter(is_inside).collect()
-    }
-
     fn cells_by_distance(&self, point: &[f32]) -> impl Iterator<Item = CellId> + use<> {
         let router = self.local_graph.layout().starting_router();
         router.nearest_widely(Scoring::L2, point, MOST_NEAR_CELLS).into_iter().map(|(cell, _)| cell)
     }
 
     /// Under the dot product only a query's direction counts. This gives its point this squared length, and
-    /// returns it with its squared distance from the nearest centroid. There is none if it has no
-    /// direction, or if the best vertex scores as well as one of that length beside it would.
-    fn stretched_query(&self, length: f32) -> Option<(Vec<f32>, f32)> {
+    /// returns it with its squared distance from the nearest centroid, and whether the best vertex
+    /// scores as well as one of that length beside it would. There is none if it has no direction.
+    fn stretched_query(&self, length: f32) -> Option<(Vec<f32>, f32, bool)> {
         let query = self.local_graph.point();
         let own: f64 = query.iter().map(|&x| f64::from(x).powi(2)).sum();
         let factor = Some((f64::from(length) / own).sqrt()).filter(|factor| factor.is_finite())?;
@@ -248,7 +272,8 @@ impl Walk<'_> {
         let router = self.local_graph.layout().starting_router();
         let nearest = router.nearest(Scoring::L2, &point, SPREAD_NEAR_CELLS);
         let to_best = 2.0 * (length + stretch(self.progress.beam.score_at(1)));
-        (to_best >= BESIDE * nearest.last()?.1).then(|| (point, nearest[0].1))
+        let is_beside = to_best < BESIDE * nearest.last()?.1;
+        Some((point, nearest[0].1, is_beside))
     }
 
     fn is_beside_results(&self) -> bool {

@@ -49,6 +49,23 @@ impl Collection {
         Self::new(&Import::new(metric, perturbed(&rows, 0.03, 1000)), centres, 2.83)
     }
 
+    /// So many tight `clusters` of 1,700 unit rows, and `scattered` ones, all with an `offset` of this length.
+    fn scattered(clusters: u64, scattered: u64, offset: f32) -> Self {
+        let shifted = |mut rows: Vec<f32>| {
+            for row in rows.chunks_mut(DIM) {
+                let length = dot(row, row).sqrt();
+                row.iter_mut().for_each(|x| *x = *x / length + offset / (DIM as f32).sqrt());
+            }
+            rows
+        };
+        let clustered = perturbed(&noise(0..clusters).repeat(1700), 0.4, 1000);
+        let rows = shifted([clustered, noise(1 << 20..(1 << 20) + scattered)].concat());
+        let ordinary = shifted(perturbed(&noise(0..200), 0.4, 3 << 20));
+        let mut collection = Self::new(&Import::new(Metric::Dot, rows), ordinary, 1.0);
+        tell_of_groups(&mut collection.rig);
+        collection
+    }
+
     fn standin() -> Self {
         Self::new(&STANDIN, Standin::new(1).rows(RowStream::queries(0), 0..200), 1.0)
     }
@@ -85,6 +102,11 @@ impl Collection {
     fn blends(&self) -> Vec<f32> {
         let pairs = self.later.iter().cycle().zip(&self.ordinary);
         pairs.map(|(later, ordinary)| 0.55 * later + 0.45 * ordinary).collect()
+    }
+
+    fn sums_of_two(&self) -> Vec<f32> {
+        let (first, second) = self.ordinary.split_at(self.ordinary.len() / 2);
+        first.iter().zip(second).map(|(first, second)| first + second).collect()
     }
 
     /// The recall of searches for `k`, all of which must be full.
@@ -124,17 +146,9 @@ fn groups_that_full_lists_leave_out_are_found_under_the_dot_product() {
     }
 }
 
-/// The recall of random queries among unit rows, which have `offset` added to each component.
+/// The recall of random queries among unit rows, which have an `offset` of this length.
 fn recall_of_scattered_rows(offset: f32) -> f32 {
-    let clusters = perturbed(&noise(0..250).repeat(1700), 0.4, 1000);
-    let mut rows = [clusters, noise(1 << 20..(1 << 20) + 15_000)].concat();
-    for row in rows.chunks_mut(DIM) {
-        let length = dot(row, row).sqrt();
-        row.iter_mut().for_each(|x| *x = *x / length + offset);
-    }
-    let mut collection = Collection::new(&Import::new(Metric::Dot, rows), Vec::new(), 1.0);
-    tell_of_groups(&mut collection.rig);
-    collection.recall(&noise(2 << 20..(2 << 20) + 100), 10)
+    Collection::scattered(250, 15_000, offset).recall(&noise(2 << 20..(2 << 20) + 100), 10)
 }
 
 #[test]
@@ -145,8 +159,23 @@ fn scattered_rows_beside_tight_clusters_are_found_under_the_dot_product() {
 
 #[test]
 fn scattered_rows_are_found_under_the_dot_product_though_all_rows_have_an_offset() {
-    let recall = recall_of_scattered_rows(1.5 / (DIM as f32).sqrt());
+    let recall = recall_of_scattered_rows(1.5);
     assert!(recall >= 0.95, "{recall}");
+}
+
+#[test]
+fn scattered_rows_are_found_under_the_dot_product_though_an_offset_is_most_of_the_query() {
+    let mut collection = Collection::scattered(200, 15_000, 12.0);
+    let recall = collection.recall(&collection.sums_of_two(), 10);
+    assert!(recall >= 0.95, "{recall}");
+}
+
+#[test]
+fn scattered_rows_are_found_under_the_dot_product_though_they_fill_many_cells() {
+    let mut collection = Collection::scattered(470, 90_000, 3.0);
+    let kinds = [collection.ordinary[..100 * DIM].to_vec(), collection.sums_of_two()];
+    let recalls = kinds.map(|queries| collection.recall(&queries, 10));
+    assert!(recalls.iter().all(|&recall| recall >= 0.95), "{recalls:?}");
 }
 
 #[test]

@@ -149,6 +149,8 @@ Their work did not change on the stand-in, `document-chunks` or `recommendations
 with no negative component, it changed by under 2% for any kind of query. Where tight clusters do have scattered rows beside them, noisy queries and sums of two score up to 80% more codes.
 The second mend changed the codes of ordinary searches by under 1% on 15 kinds without scattered rows, and those of random queries by up to 14%. Beside scattered rows, ordinary
 searches that were right already score up to 16% more. Sums of two among 475,000 rows that were normalized after the offset score 140,000 for 38,000, and gain nothing.
+On real servers, with other data of those shapes, recall rose only from 0.97 to 0.99, and such a search took 1 to 2.6 ms more CPU. On an overloaded host 69 of 6,400
+searches, many of them of the costly kinds, were then partial, and 44 before.
 
 ## A restart while a partition is lost
 

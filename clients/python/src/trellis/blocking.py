@@ -23,15 +23,14 @@ REENTERED = "the client cannot be used from within one of its own calls"
 
 
 class LoopThread:
-    """A caller may be interrupted at any step, so it shares no lock with the loop's thread. That
-    rules out `concurrent.futures.Future`, whose lock Ctrl-C can leave held."""
+    """A caller may be interrupted at any step, by an exception or by a signal's handler that waits.
+    So it holds nothing that another thread waits for. That rules out `concurrent.futures.Future`,
+    and the locks here are only ever tried, to settle who came first."""
 
     def __init__(self) -> None:
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._serve, name="trellis", daemon=True)
-        # Held while a call is handed to the loop, so that none is handed to one that is stopping.
-        # It is re-entrant because a signal's handler may close the client.
-        self._lock = threading.RLock()
+        self._first_to_stop = threading.Lock()
         self._is_stopping = False
         self._finishing: asyncio.Task[None] | None = None
         self._pid = os.getpid()
@@ -43,11 +42,19 @@ class LoopThread:
         task: asyncio.Task[Result] | None = None
         results: list[Result] = []
         errors: list[BaseException] = []
+        claim = threading.Lock()
 
         def start() -> None:
             nonlocal task
-            task = self._loop.create_task(call)
-            task.add_done_callback(end)
+            if self._finishing is None and claim.acquire(blocking=False):
+                task = self._loop.create_task(call)
+                task.add_done_callback(end)
+
+        def withdraw() -> bool:
+            """Returns false if the call has been started, or withdrawn already."""
+            if is_first := claim.acquire(blocking=False):
+                call.close()
+            return is_first
 
         def end(done: asyncio.Task[Result]) -> None:
             # The task is freed on this thread, since Python ignores Ctrl-C while it frees one.
@@ -65,19 +72,21 @@ class LoopThread:
             call.close()
             raise RuntimeError(REENTERED)
         try:
-            if self._submit(start):
-                while callback := queue.get():
-                    callback()
+            if not self._is_stopping:
+                self._submit(start)
+            # If stopping has not begun by now, the loop comes to `start` first.
+            if (self._is_stopping or self._is_forked()) and withdraw():
+                raise RuntimeError("the client is closed, or belongs to another process")
+            while callback := queue.get():
+                callback()
         except BaseException:
             # After Ctrl-C, an upload must not go on in the background.
-            self._submit(lambda: task and task.cancel())
+            if not withdraw():
+                self._submit(lambda: task and task.cancel())
             raise
-        if results:
-            return results.pop()
         if errors:
             raise errors.pop()
-        call.close()
-        raise RuntimeError("the client is closed, or belongs to another process")
+        return results.pop()
 
     def stop(self, clean_up: Callable[[], Awaitable[None]] | None = None) -> None:
         """Ends every call, and then the thread. Only the first to ask waits for that."""
@@ -91,36 +100,37 @@ class LoopThread:
             raise RuntimeError(REENTERED)
         if self._is_forked():
             return
-        with self._lock:
-            is_first, self._is_stopping = not self._is_stopping, True
-        # The first may have been interrupted here. If it was not, the loop may be closed by now.
-        with contextlib.suppress(RuntimeError):
-            self._loop.call_soon_threadsafe(start)
+        self._is_stopping = True
+        is_first = self._first_to_stop.acquire(blocking=False)
+        # The first may have been interrupted here.
+        self._submit(start)
         if is_first:
             self._thread.join()
             if self._finishing:
                 self._finishing.result()
 
     def _serve(self) -> None:
-        self._loop.run_forever()
+        while not (self._finishing and self._finishing.done()):
+            # A task that raises one of these also stops the loop. Its caller gets the exception.
+            with contextlib.suppress(SystemExit, KeyboardInterrupt):
+                self._loop.run_forever()
         self._loop.close()
 
     def _is_forked(self) -> bool:
-        # A fork leaves the thread behind, and perhaps the lock held. `Thread.is_alive` would not do
-        # here: if Ctrl-C interrupts it, it says for ever after that the thread has ended.
+        # A fork leaves the thread behind. `Thread.is_alive` would not do here: if Ctrl-C interrupts
+        # it, it says for ever after that the thread has ended.
         return os.getpid() != self._pid
 
-    def _submit(self, callback: Callable[[], object]) -> bool:
-        """Has the loop run `callback`. Returns false if it never will, or has ended since."""
+    def _submit(self, callback: Callable[[], object]) -> None:
+        """Has the loop run `callback`, unless it ends first."""
         if self._is_forked():
-            return False
-        with self._lock:
-            if self._is_stopping:
-                return False
-            # A signal's handler may close the loop at any step of this.
-            with contextlib.suppress(RuntimeError):
-                self._loop.call_soon_threadsafe(callback)
-            return not self._loop.is_closed()
+            return
+        try:
+            self._loop.call_soon_threadsafe(callback)
+        except RuntimeError:
+            # It may instead be a `RecursionError`, or come from a signal's handler.
+            if not self._loop.is_closed():
+                raise
 
     async def _finish(self, clean_up: Callable[[], Awaitable[None]] | None) -> None:
         while calls := asyncio.all_tasks() - {asyncio.current_task()}:

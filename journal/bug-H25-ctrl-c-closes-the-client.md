@@ -17,4 +17,11 @@ hang too, and Ctrl-C in `close` could leave other threads' calls waiting for eve
 So the two threads now share no lock. An outcome comes back through a `SimpleQueue`, which is safe to interrupt, and the loop's thread ends by itself once it has
 been asked to. The same loop then took 30,000 signals. Four tests in `tests/test_client.py` act at each step of a call or of `close` (see `at_step`), and all hung before.
 
-**Cost.** None is known. The change was not timed.
+Three more hangs were found after that, and each has a test there:
+
+- A `RuntimeError` from a signal's handler was taken for a closed loop, and the call waited for ever. It is now raised, unless the loop is closed.
+- Callers still shared a lock among themselves. A handler that waited for other threads' calls, as one does that shuts a program down, could be holding it.
+  Now nobody waits for a lock. A caller that finds the client stopping withdraws its call, unless the loop has claimed it first, and so will end it.
+- Ids whose iteration raised `SystemExit` ended the loop's thread. Now they end only their own call.
+
+**Cost.** None was seen. On a busy host, a get of one id took about 0.6 ms of the client's CPU, as at e00af806.

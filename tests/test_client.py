@@ -257,6 +257,54 @@ def test_a_signals_handler_may_close_the_client_at_any_step_of_a_call(new_client
         assert all_end(functools.partial(use, new_client(), len(were_closed))), len(were_closed)
 
 
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_a_runtime_error_from_a_signals_handler_ends_a_call_or_close_at_any_step(new_client):
+    def fail():
+        raise RuntimeError("the handler's")
+
+    def use(client, call):
+        try:
+            were_failed.append(at_step(len(were_failed), fail, call))
+        except RuntimeError as error:
+            were_failed.append(True)
+            errors.add(str(error))
+        client.close()
+
+    for name in ("collections", "close"):
+        were_failed, errors = [], set()
+        while all(were_failed):
+            client = new_client()
+            assert all_end(functools.partial(use, client, getattr(client, name))), len(were_failed)
+        assert errors == {"the handler's"}
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_a_signals_handler_may_wait_for_other_threads_calls_at_any_step_of_a_call(new_client):
+    client, have_ended = new_client(), []
+
+    def handler():
+        have_ended.append(all_end(client.collections))
+
+    while at_step(len(have_ended), handler, client.collections):
+        assert all(have_ended), len(have_ended)
+    client.close()
+
+
+def test_ids_that_raise_system_exit_end_their_call_and_no_other(new_client):
+    class Ids:
+        def __iter__(self):
+            sys.exit(3)
+
+    def use():
+        with pytest.raises(SystemExit):
+            client.collection("any").get(Ids())
+        client.collections()
+        client.close()
+
+    client = new_client()
+    assert all_end(use)
+
+
 def test_an_id_that_repeats_across_batches_ends_with_its_last_vector(client):
     points = client.create("repeats", dim=1)
     points.upsert([*range(1000), 0], np.arange(1001)[:, None])

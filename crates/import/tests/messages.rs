@@ -124,3 +124,26 @@ fn linking_holds_few_codes_at_once_however_many_candidates_a_cell_has() {
     let peak_bytes = watched.peak_bytes.into_inner();
     assert!((1..MEMORY_BYTES / 4).contains(&peak_bytes), "it held {peak_bytes} bytes of codes");
 }
+
+#[test]
+fn cells_that_are_pruned_in_pieces_give_the_same_graph() {
+    let (mut rng, schema) = (SmallRng::seed_from_u64(1), Schema { dim: 128, ..SCHEMA });
+    let ids: Vec<u64> = (0..1500).collect();
+    let vectors: Vec<f32> = (0..ids.len() * schema.dim).map(|_| rng.random()).collect();
+    let (shape, servers) = (Shape { cells: 8, partitions: 2 }, [(ServerId(1), None)]);
+    let plan = Arc::new(Plan::new(schema, shape, &ids, &vectors, &servers).unwrap());
+    let digests = |memory_bytes| {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let builder = Builder::new(ServerId(1), schema, plan.clone(), &disk, memory_bytes);
+        let alone = Alone(builder.unwrap());
+        alone.0.route(&ids, &vectors, &alone).unwrap();
+        alone.0.link(&alone.0.seal_within(&alone, 1 << 30).unwrap().sizes, &alone).unwrap();
+        let blobs = Blobs::new(disk, PartitionId(1));
+        [0, 1].map(|partition| alone.0.assemble(partition, &blobs).unwrap().graph.digest())
+    };
+    let whole = digests(1 << 30);
+    // The first leaves room for no code at all, so that each vertex is a piece.
+    for memory_bytes in [100, 300 << 10, 800 << 10] {
+        assert_eq!(digests(memory_bytes), whole, "in {memory_bytes} bytes");
+    }
+}

@@ -113,7 +113,8 @@ impl MetadataChanges {
             deadline,
             decided: None,
         };
-        if self.proposals.len() >= MAX_PROPOSALS {
+        // Held creates may stay for long, so they keep out only others of their kind.
+        if self.proposals.values().filter(|p| is_held || !p.is_held).count() >= MAX_PROPOSALS {
             return proposal.reply(cx, Reply::Failed(Error::Overloaded));
         }
         self.proposals.insert(ticket, proposal);

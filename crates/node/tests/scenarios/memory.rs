@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trellis_cluster::{MetadataCommand, Settings};
 use trellis_node::{
-    Config, Growth, Input, Node, Operation, Reply, Request, RequestId, Write, WriteOutcome,
+    Config, Error, Growth, Input, Node, Operation, Reply, Request, RequestId, Write, WriteOutcome,
     WritePathReply,
 };
 use trellis_replica::ReplicaFigures;
@@ -300,6 +300,71 @@ fn creates_that_reach_all_servers_at_once_take_little_more_than_there_is_room_fo
     let (fitting, made) = (made(&SERVERS[..1]), made(&SERVERS));
     assert!((10..EACH).contains(&fitting), "{fitting} fit");
     assert!((fitting..fitting + SERVERS.len()).contains(&made), "{made} where {fitting} fit");
+}
+
+/// Sends `count` creates to a server at once, and returns their ids.
+fn create_at_once(cluster: &mut Cluster, address: &str, count: u64) -> Vec<RequestId> {
+    let send = |number| {
+        let id = RequestId(u64::MAX - number);
+        let create = Request::Create(Settings { name: format!("new{number}"), ..settings() });
+        cluster.give(address, Input::Request(id, create));
+        id
+    };
+    (0..count).map(send).collect()
+}
+
+#[test]
+fn a_create_that_waits_for_all_of_its_time_is_never_made() {
+    let (mut cluster, _) = loaded(&[2 * MIB; 3], 0);
+    cluster.slow = Some(("b", Duration::from_millis(300)));
+    let ids = create_at_once(&mut cluster, "b", 25);
+    cluster.until("all reply", |cluster| cluster.replies.len() == ids.len());
+    cluster.slow = None;
+    cluster.run_for(10);
+    let mut refused = 0;
+    for (number, id) in ids.iter().enumerate() {
+        let is_made = cluster.metadata("a").collection_named(&format!("new{number}")).is_some();
+        match &cluster.replies[id] {
+            Reply::Changed { .. } => assert!(is_made),
+            Reply::Failed(Error::TimedOut(_)) => {}
+            Reply::Failed(Error::Overloaded) if !is_made => refused += 1,
+            other => panic!("{other:?}, and it is made: {is_made}"),
+        }
+    }
+    assert!((1..ids.len()).contains(&refused), "{refused} were refused");
+}
+
+#[test]
+fn waiting_creates_outlast_the_loss_of_a_leader_and_fail_without_a_majority() {
+    for lost in [&["a"][..], &["a", "c"]] {
+        let (mut cluster, _) = loaded(&[2 * MIB; 3], 0);
+        let ids = create_at_once(&mut cluster, "b", 10);
+        let disks = Vec::from_iter(lost.iter().map(|address| (address, cluster.kill(address))));
+        cluster.until("all reply", |cluster| cluster.replies.len() == ids.len());
+        for (address, disk) in disks {
+            cluster.start(address, sized(address, 2 * MIB), disk);
+        }
+        cluster.run_for(10);
+        for (number, id) in ids.iter().enumerate() {
+            let is_made = cluster.metadata("b").collection_named(&format!("new{number}")).is_some();
+            match (&cluster.replies[id], lost.len()) {
+                (Reply::Changed { .. }, 1) => assert!(is_made),
+                (Reply::Failed(Error::TimedOut(_)), 2) => {}
+                (Reply::Failed(Error::Unavailable(_)), 2) => assert!(!is_made),
+                other => panic!("{other:?}"),
+            }
+        }
+        create(&mut cluster, 0).unwrap();
+    }
+}
+
+#[test]
+fn waiting_creates_are_limited_and_leave_room_for_other_changes() {
+    let (mut cluster, collections) = loaded(&[32 * MIB; 3], 1);
+    let ids = create_at_once(&mut cluster, "b", 300);
+    let dropped = cluster.ask("b", Request::Change(MetadataCommand::Drop(collections[0])));
+    assert!(matches!(dropped, Reply::Changed { .. }), "{dropped:?}");
+    assert!(matches!(cluster.replies[&ids[299]], Reply::Failed(Error::Overloaded)));
 }
 
 #[test]

@@ -151,6 +151,7 @@ page names no format changed none. The README's
 - [bug-H24-dead-server-keeps-its-vote.md](bug-H24-dead-server-keeps-its-vote.md): one lost disk stopped the metadata beside a long-dead server.
 - [bug-H25-ctrl-c-closes-the-client.md](bug-H25-ctrl-c-closes-the-client.md): Ctrl-C could leave the blocking Python client closed, or hung.
 - [bug-H26-damaged-length.md](bug-H26-damaged-length.md): one damaged byte left a link between servers deaf.
+- [bug-H27-late-rejection.md](bug-H27-late-rejection.md): after a late rejection, a leader sent its only follower nothing more.
 - [bug-S1-callers-with-no-key.md](bug-S1-callers-with-no-key.md): a caller with no key took a secured server down (open for new connections in a flood of hellos).
 - [bug-S2-costly-searches.md](bug-S2-costly-searches.md): one search could harm all others.
 - [bug-S3-round-the-budget.md](bug-S3-round-the-budget.md): ways round the memory budget.

@@ -226,8 +226,14 @@ impl Group {
 
     /// Advances a follower's match index to what it has applied, which is committed and so matches
     /// this log. This is how the leader learns that a snapshot has been installed.
+    ///
+    /// It also advances the next index to send. A late rejection can take that back to an entry
+    /// that the follower has, and once the tail has dropped that entry Raft sends nothing.
     pub(super) fn match_applied(&mut self, from: MemberId, applied: u64) {
-        if self.matched(from) < applied && applied <= self.node.raft.raft_log.committed {
+        let progress = self.node.raft.prs().get(from.to_raft());
+        let is_set_back = progress.is_some_and(|peer| peer.next_idx <= applied);
+        let is_news = self.matched(from) < applied || is_set_back;
+        if is_news && applied <= self.node.raft.raft_log.committed {
             self.step(Message {
                 msg_type: MessageType::MsgAppendResponse,
                 from: from.to_raft(),

@@ -204,3 +204,43 @@ fn writes_settle_without_waiting_for_a_heartbeat_when_their_packets_arrive_in_re
         assert_eq!(cluster.settled(GROUP), last);
     }
 }
+
+/// The late rejection has the leader go back to an entry that the follower has, and that the tail then
+/// drops. A snapshot does not help, since the follower has all that is committed.
+#[test]
+fn a_rejection_that_arrives_late_does_not_stop_a_follower_from_being_sent_entries() {
+    type Packets = Vec<(usize, usize, Vec<u8>)>;
+    /// What `act` makes servers 0 and 2 send to each other. None of it arrives.
+    fn intercept(cluster: &mut Cluster, act: impl FnOnce(&mut Cluster)) -> Packets {
+        cluster.wiretap = Some(Vec::new());
+        act(cluster);
+        cluster.cuts.extend([(0, 2), (2, 0)]);
+        cluster.run_for(2 * (DELAY + SYNC));
+        let packets = cluster.wiretap.take().unwrap().into_iter();
+        packets.filter(|&(from, to, _)| cluster.cuts.contains(&(from, to))).collect()
+    }
+    let deliver = |cluster: &mut Cluster, packets: Packets| {
+        cluster.cuts.clear();
+        packets.into_iter().for_each(|(from, to, bytes)| cluster.transmit(from, to, bytes));
+        intercept(cluster, |_| {})
+    };
+    let propose = |cluster: &mut Cluster| {
+        let data = vec![1; 4000].into();
+        cluster.act(0, |process| process.groups.propose(GROUP, data, Urgency::Prompt)).unwrap();
+    };
+
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(ms(500));
+    cluster.cuts.insert((0, 2));
+    let first = intercept(&mut cluster, propose);
+    cluster.kill(1);
+    let [second, third] = [(); 2].map(|()| intercept(&mut cluster, propose));
+    let [late_rejection, ack, rejection] =
+        [second, first, third].map(|append| deliver(&mut cluster, append));
+    for answer in [ack, rejection, late_rejection] {
+        deliver(&mut cluster, answer);
+    }
+    cluster.run_for(ms(110));
+    cluster.cuts.clear();
+    cluster.write();
+}

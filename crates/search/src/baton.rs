@@ -410,6 +410,12 @@ impl Baton {
             && !self.result_set.partial
     }
 
+    /// Whether the search has found so few vertices that any other may be a result. If it ends so, a
+    /// short reply claims to hold the whole collection.
+    pub fn needs_every_vector(&self) -> bool {
+        self.vertices_found() < if self.is_second_try { self.ranks_to_list() } else { self.k }
+    }
+
     fn vertices_found(&self) -> usize {
         self.beam.len().saturating_add(self.copies)
     }

@@ -6,6 +6,9 @@
 //! results, the search records the pointer as a *forwarded hit*. When its walk is over it reads the
 //! record that the pointer leads to, unless it has found the id by then. That record may be
 //! provisional, and is set aside like any other.
+//!
+//! A vector that is reassigned to a new cell can slip past a search in the same way. Its pointer has
+//! no point, so it is followed only by a search that [needs every vector](Baton::needs_every_vector).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +44,9 @@ pub(crate) struct ForwardedHits {
     partitions_seen: usize,
 }
 
+/// The distance of a forwarded hit to a reassigned vector. Only a short reply has room at it.
+const UNMEASURED: f32 = f32::INFINITY;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct ForwardedHit {
     id: u64,
@@ -70,6 +76,11 @@ impl ForwardedHits {
             self.nearest_left_out =
                 left_out.into_iter().chain(self.nearest_left_out).reduce(f32::min);
         }
+    }
+
+    fn drop_unmeasured(&mut self) {
+        self.list.retain(|forwarded_hit| forwarded_hit.distance != UNMEASURED);
+        self.nearest_left_out.take_if(|distance| *distance == UNMEASURED);
     }
 
     /// The lookups of the forwarded hits that have yet to be followed, each with its id.
@@ -142,6 +153,7 @@ impl PointerSources {
     /// has already. If it could add new ones, writers that kept overwriting the query's neighbours
     /// could keep the search from ending.
     pub fn collect_hits(&self, baton: &mut Baton, space: &Space, now: Moment) {
+        let needs_every_vector = baton.needs_every_vector();
         let Baton { forwarded_hits, result_set, k, resolution, .. } = baton;
         let (scoring, distance_per_score) = (space.scoring(), space.to_score(1.0).recip());
         let measure = |point: &[f32]| {
@@ -150,18 +162,23 @@ impl PointerSources {
             distance - ROUNDING * distance.abs()
         };
         let is_walking = resolution.is_none();
+        let unmeasured = (is_walking && needs_every_vector).then_some(UNMEASURED);
         let kth = result_set.hits.get(*k - 1).map_or(f32::INFINITY, |kth| kth.hit.distance);
         let mut collect =
             |&ForwardingPointer { id, version, ref point, to, there_by }: &ForwardingPointer| {
                 let known = || forwarded_hits.list.iter().find(|known| known.id == id);
                 let distance = match point {
-                    None => known().map(|known| known.distance),
+                    None => known().map(|known| known.distance).or(unmeasured),
                     Some(_) if !is_walking && known().is_none() => None,
                     Some(point) => Some(measure(point)),
                 };
+                // An overwrite's pointer matters to any search, so it displaces an unmeasured one.
                 if let Some(distance) = distance
                     && result_set.would_gain(id, distance, *k)
-                    && known().is_none_or(|known| known.version < version)
+                    && known().is_none_or(|known| {
+                        known.version < version
+                            || known.distance == UNMEASURED && distance < UNMEASURED
+                    })
                 {
                     let lookup = Some(ReplicaLookup::at(to.cell));
                     forwarded_hits
@@ -203,6 +220,10 @@ fn age_since(began: Option<Moment>, now: Moment) -> Duration {
 /// Gives up the forwarded hits that are no longer worth following. Marks the results as partial if
 /// one that still matters cannot be followed, or did not fit in the list.
 pub(crate) fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
+    // Any other search that is short of hits begins again, so as not to be padded with far vectors.
+    if !baton.needs_every_vector() {
+        baton.forwarded_hits.drop_unmeasured();
+    }
     let Baton { forwarded_hits, pending_hits, result_set, k, .. } = baton;
     forwarded_hits.list.retain_mut(|forwarded_hit| {
         // The search has read this vector already, and holds it as a pending hit.

@@ -32,7 +32,7 @@ pub struct ForwardingPointer {
     pub version: u64,
     /// The new vector's point, from which a search tells whether the id could be among its results.
     /// It is `None` if the vector has only been reassigned, since the pointer then matters only to
-    /// a search that is already following the id.
+    /// a search that is already following the id, or that needs every vector.
     pub point: Option<Box<[f32]>>,
     pub to: Address,
     /// An index in the log of the partition of `to`. A replica there has the new vertex if its

@@ -1,0 +1,30 @@
+# W18: a full reply was short of vectors that were reassigned during its search
+
+**How it showed.** Of 12,000 vectors all but 300 were deleted, so that cells merged. Searches with `k` = 1000 ran meanwhile, on six healthy
+servers. In 5 of 18 changes of cells, one reply was full and lacked a few of the 300.
+
+**Cause.** A vector went from a partition that the baton had yet to visit to one that it had visited. Only the query's own two homes are
+visited in a safe order. The reassignment did leave a [forwarding pointer](overwrites.md#a-search-that-outlasts-the-overwrite), but with no point, and
+searches took those up only for ids that they were following already. The search saw nothing amiss, since it had a hit for every vertex that it had found.
+
+**Fix** (`search/src/forwarded_hit.rs`). A search that has found fewer than `k` vertices needs every vector, however far. So it takes up those
+pointers too, at an infinite distance, and follows the ones whose ids it still lacks when its walk is over. That covers splits and merges alike, and a
+vector that moves within one server between two slices of a walk. The rules for overwrites do the rest: the reply is partial if the new place is out of
+reach, or if a pointer may have been forgotten, as on a replica that has just been loaded.
+
+A search that has found enough vertices drops those pointers, so that no reply is padded with a far vector. If it is short of hits it begins again, as
+before. The second try follows them if it finds fewer vertices than it would list, and is otherwise partial if it is still short.
+
+| Instead | |
+|---|---|
+| A second try, or a partial reply, whenever a short search meets changing cells | Small collections that grow are searched like that all the time, and a second try has the same race. |
+| Put the point in a reassignment's pointer | Every reassignment would log its vector once more, and crowd out the pointers of overwrites, which makes searches partial. |
+
+**Tests.** `a_reply_is_not_short_of_vectors_that_are_reassigned_to_where_its_search_has_been` fails without the fix. It has `k` above, at and just below the
+count. `vectors_that_are_reassigned_to_where_a_search_has_yet_to_go_cost_it_no_trip` checks the cost. The second try has no test of its own.
+
+**Cost.** No format or message changes. A search that did miss a vector makes a further visit to read it. One that has found fewer than `k` vertices carries up to
+`k` + 256 forwarded hits while cells change. It is partial if more than that are still missing, which takes a mass delete of vectors that were reassigned in the last second.
+
+**What it does not do.** A search that finds `k` other vectors can still miss one that is reassigned past it, and returns the next nearest. That counts against
+its recall, as any other miss does.

@@ -23,6 +23,9 @@ before. The second try follows them if it finds fewer vertices than it would lis
 **Tests.** `a_reply_is_not_short_of_vectors_that_are_reassigned_to_where_its_search_has_been` fails without the fix. It has `k` above, at and just below the
 count. `vectors_that_are_reassigned_to_where_a_search_has_yet_to_go_cost_it_no_trip` checks the cost. The second try has no test of its own.
 
+With the fix, the first case had no short reply in 18 changes of cells and 28,700 searches. In one change, while the host was overloaded, 12 replies were partial
+and 3 searches failed. Their cause was not traced. All the other replies were full.
+
 **Cost.** No format or message changes. A search that did miss a vector makes a further visit to read it. One that has found fewer than `k` vertices carries up to
 `k` + 256 forwarded hits while cells change. It is partial if more than that are still missing, which takes a mass delete of vectors that were reassigned in the last second.
 

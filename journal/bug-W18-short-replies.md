@@ -29,5 +29,10 @@ and 3 searches failed. Their cause was not traced. All the other replies were fu
 **Cost.** No format or message changes. A search that did miss a vector makes a further visit to read it. One that has found fewer than `k` vertices carries up to
 `k` + 256 forwarded hits while cells change. It is partial if more than that are still missing, which takes a mass delete of vectors that were reassigned in the last second.
 
-**What it does not do.** A search that finds `k` other vectors can still miss one that is reassigned past it, and returns the next nearest. That counts against
-its recall, as any other miss does.
+Taking up pointers costs time in proportion to their number and to that list's length. With 5,000 at one server, on a busy host, it took about 3 ms at `k` = 10 and
+10 to 24 ms at `k` = 1000. A search pays that only at the visits after which it still has fewer than `k` vertices.
+
+## What is left
+A search that finds `k` other vectors can still miss one that is reassigned past it, and returns the next nearest. That counts against its recall, as any other
+miss does, but ARCHITECTURE.md promises that no search misses such a vector. Only the pointer's point could tell whether the vector is near enough, at the cost
+that the table gives. `known_issue_w18_a_search_that_finds_enough_others_misses_no_reassigned_vector` is expected to fail.

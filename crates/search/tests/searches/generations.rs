@@ -126,6 +126,14 @@ fn a_reply_is_not_short_of_vectors_that_are_reassigned_to_where_its_search_has_b
 }
 
 #[test]
+#[should_panic(expected = "known issue W18")]
+fn known_issue_w18_a_search_that_finds_enough_others_misses_no_reassigned_vector() {
+    let ids = |answer: &Answer| Vec::from_iter(answer.hits.iter().map(|hit| hit.id));
+    let [calm, raced] = [0, 10].map(|moved| search_around_reassignments(45, moved, 0));
+    assert!(raced.partial || ids(&raced) == ids(&calm), "known issue W18");
+}
+
+#[test]
 fn vectors_that_are_reassigned_to_where_a_search_has_yet_to_go_cost_it_no_trip() {
     let answer = search_around_reassignments(1000, 20, 2);
     assert_eq!((answer.hits.len(), answer.partial, answer.trace.servers.len()), (60, false, 3));

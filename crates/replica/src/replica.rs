@@ -74,6 +74,7 @@ impl Replica {
             PartitionState { partition, layout, index, directory, protocol, applied, events };
         state.set_frame(state.protocol.frame.clone());
         state.index.write().generation = state.layout_version().generation;
+        state.index.raise_written_generation(state.layout_version().written_generation());
         let saver = Saver::new(cx.number(), &state);
         Self {
             long_vectors: LongVectorTracker::new(&state),

@@ -142,6 +142,9 @@ pub(crate) struct Baton {
     /// The number of the [check](crate::lease_checks) for which the present visit must wait.
     #[serde(skip)]
     pub lease_check: Option<u64>,
+    /// Whether the present holder's replicas may have reassigned vectors before its view says so.
+    #[serde(skip)]
+    pub has_outrun_view: bool,
     /// The least [fine score](trellis_vector::Space::fine_score_of) of the records that the present
     /// holder has measured. It is kept only where scores may be tied by a large coordinate.
     #[serde(skip)]

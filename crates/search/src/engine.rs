@@ -16,7 +16,7 @@ use std::time::Duration;
 use trellis_routing::{OWN_PAUSE, RoutingLayout};
 use trellis_store::BlockCache;
 use trellis_types::format::FormatVersion;
-use trellis_types::{ClockReading, Moment, ServerId};
+use trellis_types::{ClockReading, Moment, Phase, ServerId};
 
 use crate::baton::{Baton, Purpose};
 use crate::coordinator::{Coordinator, MIN_HEDGE_DELAY, Overdue};
@@ -473,7 +473,9 @@ impl Engine {
                 }
                 // A vector that is being reassigned must be in its new home by the time that it is
                 // missed in the old, so it is not enough to have what was saved before the search.
-                if server != self.me.server && !collection.layout.version.is_stable() {
+                let phase = collection.layout.version.phase;
+                let is_moving = matches!(phase, Phase::Switched | Phase::Reassigning);
+                if take(&mut baton.has_outrun_view) || is_moving && server != self.me.server {
                     baton.clock_readings.clear();
                 }
                 if server == self.me.server && local == LocalVisit::AtOnce {
@@ -707,6 +709,7 @@ impl Engine {
         if !baton.searched.is_empty() && servers.last() != Some(&self.me.server) {
             servers.push(self.me.server);
         }
+        baton.has_outrun_view |= collection.is_behind_replicas();
         let deadline = now + baton.time_left;
         self.lease_checks.add(&mut baton, deadline, now);
         self.next_reranking += 1;

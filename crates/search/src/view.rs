@@ -58,6 +58,12 @@ impl CollectionView {
         Cow::Owned(Self { layout, ..self.clone() })
     }
 
+    /// Whether a replica has switched to a generation's homes, and the layout has yet to.
+    pub(crate) fn is_behind_replicas(&self) -> bool {
+        let written = self.layout.version.written_generation();
+        self.local.values().any(|replica| replica.written_generation() > written)
+    }
+
     /// This server's replica of a cell's partition, if the replica holds a read lease.
     pub(crate) fn leased(&self, cell: CellId, now: Moment) -> Option<(PartitionId, &SharedIndex)> {
         let partition = self.layout.partition_of(cell)?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trellis_search::EngineRequest;
 use trellis_standin::DIM;
-use trellis_types::{ClockReading, Grantors, Moment, Quorum, ServerId};
+use trellis_types::{ClockReading, Grantors, LayoutVersion, Moment, Phase, Quorum, ServerId};
 
 use crate::rig::{COLLECTION, Rig, request};
 use crate::{BUILT, QUERIES, ROWS, home_partition, ids, insert, queries, recall, rig_of};
@@ -31,6 +31,38 @@ fn assert_searches_are_full(rig: &mut Rig, via: ServerId) {
     let answers = Vec::from_iter(answers);
     assert!(answers.iter().all(|answer| !answer.partial));
     assert!(recall(&answers, 10) >= 0.95);
+}
+
+/// How many probes the queries take while views are in `phase` of generation 1, and replicas write
+/// to the homes of `written_generation`.
+fn probes_in(phase: Phase, written_generation: u32) -> usize {
+    let [with, without] = [rig_with_grants(Moment::NEVER), rig_of(&BUILT)].map(|mut rig| {
+        for view in rig.views.values_mut() {
+            let collection = view.collections.get_mut(&COLLECTION).unwrap();
+            collection.layout.version = LayoutVersion { generation: 1, phase };
+            for replica in collection.local.values() {
+                replica.raise_written_generation(written_generation);
+            }
+        }
+        assert_searches_are_full(&mut rig, ServerId(1));
+        rig.messages_sent
+    });
+    (with - without) / 2
+}
+
+#[test]
+fn a_change_of_cells_costs_no_probes_until_vectors_can_move() {
+    let usual = probes_in(Phase::Stable, 1);
+    assert_eq!([Phase::Preparing, Phase::Announced].map(|phase| probes_in(phase, 0)), [usual; 2]);
+}
+
+#[test]
+fn each_holder_probes_afresh_once_vectors_can_move_even_if_its_view_is_behind() {
+    let (usual, afresh) = (probes_in(Phase::Stable, 1), probes_in(Phase::Reassigning, 1));
+    assert!(afresh > usual, "{afresh} against {usual}");
+    for phase in [Phase::Preparing, Phase::Announced, Phase::Switched] {
+        assert!(probes_in(phase, 1) >= afresh, "{phase:?}");
+    }
 }
 
 #[test]

@@ -32,6 +32,7 @@ pub struct Rig {
     /// How long a message is said to have waited in its receiver's queue.
     pub queue_time: Duration,
     pub bytes_sent: usize,
+    pub messages_sent: usize,
     pub engines: BTreeMap<ServerId, Engine>,
     /// The reads that wait, while every disk is stalled.
     pub stalled_reads: Option<Vec<(ServerId, RecordReadId, RecordHandle)>>,
@@ -111,6 +112,7 @@ impl Rig {
             read_time: Duration::ZERO,
             queue_time: Duration::ZERO,
             bytes_sent: 0,
+            messages_sent: 0,
             stalled_reads: None,
             in_flight: VecDeque::new(),
             answers: BTreeMap::new(),
@@ -310,6 +312,7 @@ impl Rig {
                 Output::Send { to, message } => {
                     let bytes = format::encode(&message);
                     self.bytes_sent += bytes.len();
+                    self.messages_sent += 1;
                     if !self.frozen.contains(&to.server) {
                         self.in_flight.push_back((to.server, format::decode(&bytes).unwrap()));
                     }

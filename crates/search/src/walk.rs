@@ -89,6 +89,8 @@ pub(crate) struct WalkProgress {
     /// The numbers of the slabs that must be scanned whatever the stopping rule says. The last is
     /// next.
     to_scan: Vec<usize>,
+    /// The slabs of oversized cells that [`Walk::search_later_slabs`] has yet to search.
+    later_slabs: Vec<usize>,
     /// The vertices that may be the query itself. They are on the shortlist already.
     duplicates: Vec<WalkVertex>,
     /// Whether there were more of those than a shortlist takes.
@@ -198,7 +200,7 @@ fn walk_over(
             // The work since the last assessment may have been enough.
             let (may_stop, assessment) = (walk.progress.may_stop, walk.assess());
             let is_enough = may_stop.is_some_and(|could| could || walk.is_satisfied(&assessment));
-            walk.baton.result_set.partial |= !is_enough;
+            walk.baton.result_set.partial |= !is_enough || !walk.progress.later_slabs.is_empty();
             assessment
         }
         Err(OutOfSlice) => {
@@ -257,6 +259,7 @@ impl<'a> Walk<'a> {
                 samples: SampleScores::default(),
                 equals: FxHashMap::default(),
                 to_scan: Vec::new(),
+                later_slabs: Vec::new(),
                 duplicates: Vec::new(),
                 has_more_duplicates: false,
                 fine_score: match baton.purpose {
@@ -318,7 +321,10 @@ impl<'a> Walk<'a> {
             if self.doubt_codes() {
                 return Ok(self.assess());
             }
-            if self.scan_next_cell(replicas) || self.list_crowded_slabs() {
+            if self.scan_next_cell(replicas)
+                || self.list_crowded_slabs()
+                || self.search_later_slabs()?
+            {
                 continue;
             }
             let mut assessment = self.assess();

@@ -2,7 +2,8 @@
 //!
 //! Equal vectors share one cell however many they are, and each of its slabs looks crowded with
 //! good vertices. But a few of them are as good as all. So once the results could be filled with
-//! them, such a slab is left to the stopping rule like any other.
+//! them, such a slab is left to the stopping rule like any other. If its cell must be scanned, its
+//! other vertices are scored.
 
 use trellis_vector::Scoring;
 
@@ -13,6 +14,10 @@ use crate::stopping::SAMPLES_PER_SLAB;
 
 /// A slab with fewer slots than this is cheap to scan anyway.
 const LEAST_SLOTS: usize = 1024;
+/// A slab with more vertices than this besides its equal ones is cheaper to scan whole.
+const MOST_OTHERS: usize = 512;
+/// How many fingerprints are compared in the time that it takes to follow an edge.
+const FINGERPRINTS_PER_EDGE: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(super) struct Equals {
@@ -42,6 +47,26 @@ impl Walk<'_> {
         {
             scores.iter_mut().filter(|each| **each == score).for_each(|each| *each = f32::INFINITY);
         }
+    }
+
+    /// Scores the few other vertices on a slab of equal vectors that score no better than
+    /// `last_listed`. Returns false, and does nothing, if it is not such a slab.
+    pub(super) fn score_all_but_equals(&mut self, slab_number: usize, last_listed: f32) -> bool {
+        if self.equals_on(slab_number).is_none_or(|equals| equals.score < last_listed) {
+            return false;
+        }
+        let slab = self.local_graph.local_slab(WalkVertex::new(slab_number, 0)).slab;
+        let points = sampled(slab.slots()).map(|index| slab.fingerprint(index));
+        let count = |point: &u16| points.iter().filter(|&other| other == point).count();
+        let usual = points.iter().copied().max_by_key(count).expect("a sample");
+        let others = Vec::from_iter(slab.without_fingerprint(usual).take(MOST_OTHERS + 1));
+        if others.len() > MOST_OTHERS {
+            return false;
+        }
+        self.slice_edges = self.slice_edges.saturating_sub(slab.slots() / FINGERPRINTS_PER_EDGE);
+        self.edges.extend(others.into_iter().map(|at| (WalkVertex::new(slab_number, at), 0.0)));
+        self.score_unseen();
+        true
     }
 
     /// Under the dot product, whether the vertices of a slab that have `score` may owe it to rounding.

@@ -11,7 +11,8 @@ use crate::local_graph::{LockedReplicas, WalkVertex};
 use crate::stopping::{NearSlab, SAMPLES_PER_SLAB, SampleScores};
 
 /// When a cell must be scanned, its slabs are scanned until they add up to this many live vertices.
-/// Any further slabs are scanned only if they turn out to be promising.
+/// Any further slabs wait for [`Walk::search_later_slabs`]. A walk for linking or with a fixed beam
+/// scans them only if they turn out to be promising.
 const FIRST_SCAN_VERTICES: usize = 16_384;
 /// Fresh vertices outside the query's nearest cells are skipped, as long as at most one in this
 /// many of their partition's vertices is fresh.
@@ -249,8 +250,30 @@ impl Walk<'_> {
             {
                 self.progress.to_scan.push(self.local_graph.number_of(slab));
                 live += slab.counts().live();
+            } else if self.baton.purpose == Purpose::Hits && !self.baton.effort.is_fixed {
+                self.progress.later_slabs.push(self.local_graph.number_of(slab));
             }
         }
+    }
+
+    /// Searches the slabs that [`Self::list_for_scanning`] has put off, and returns whether there
+    /// were any. They were filled last, so the others say nothing about them, and samples would miss
+    /// a small group. Only equal vectors that cannot improve the results are passed over.
+    pub(super) fn search_later_slabs(&mut self) -> Result<bool, OutOfSlice> {
+        if self.progress.later_slabs.is_empty() {
+            return Ok(false);
+        }
+        let mut last_listed = self.last_listed_score();
+        while let Some(slab_number) = self.progress.later_slabs.pop() {
+            if !self.local_graph.is_scanned(slab_number)
+                && !self.score_all_but_equals(slab_number, last_listed)
+            {
+                self.scan(slab_number);
+                last_listed = self.last_listed_score();
+            }
+            self.check_slice()?;
+        }
+        Ok(true)
     }
 
     /// Queues for scoring all fresh vertices of each partition that has too many of them to skip.

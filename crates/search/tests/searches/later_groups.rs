@@ -2,8 +2,10 @@
 //! walks begin beside the row, and nothing there leads to the group.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
+use trellis_search::{Engine, ThreadId};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_types::{Metric, Schema};
 use trellis_vector::dot;
@@ -218,4 +220,65 @@ fn known_issue_w6_a_lone_row_is_found_though_it_is_too_near_to_be_listed() {
     tell_of_groups(&mut collection.rig);
     let recall = collection.recall(&collection.blends(), 1);
     assert!(recall >= 0.95, "known issue W6: {recall}");
+}
+
+/// Fills a cell with 40,000 rows that are within `spread` of each other, and far from a tight group
+/// that is then saved in it. Returns queries from that group.
+fn with_oversized_cell(metric: Metric, spread: f32) -> (Collection, Vec<f32>) {
+    let rows = Standin::new(1).rows(RowStream::BASE, 0..60_000);
+    let centre = perturbed(&rows[..DIM], 0.1, 0);
+    let mut collection = Collection::new(&Import::new(metric, rows), Vec::new(), 1.0);
+    let (rig, layout) = (&collection.rig, &collection.rig.layout);
+    let cell = layout.router.home(&layout.space.point(&centre));
+    let far = Vec::from_iter(centre.iter().map(|x| 0.1 * x));
+    let filling = perturbed(&perturbed(&far, 0.5, 1).repeat(40_000), spread, 1 << 20);
+    for shared in replicas(rig, partition_of(rig, cell)) {
+        let mut index = shared.write();
+        for (id, row) in (60_000..).zip(filling.chunks(DIM)) {
+            let place = index.records.append(id, 1, &layout.space.store(row).unwrap());
+            let vertex = index.graph.insert(cell, &layout.space.point(row), place);
+            assert!(index.graph.link(vertex, &[]));
+        }
+    }
+    collection.rows.extend(filling);
+    collection.save(&perturbed(&centre.repeat(120), 0.01, 2 << 20));
+    (collection, perturbed(&centre.repeat(10), 0.01, 3 << 20))
+}
+
+#[test]
+fn a_group_in_the_last_slab_of_an_oversized_cell_is_found() {
+    for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
+        let (mut collection, queries) = with_oversized_cell(metric, 0.5);
+        for k in [1, 10, 100] {
+            let recall = collection.recall(&queries, k);
+            assert!(recall >= 0.95, "{recall} for {k} under {metric:?}");
+        }
+    }
+}
+
+#[test]
+fn a_group_among_equal_vectors_is_found_without_scanning_them_all() {
+    let (mut collection, queries) = with_oversized_cell(Metric::L2, 0.0);
+    for k in [1, 10, 100] {
+        let recall = collection.recall(&queries, k);
+        assert!(recall >= 0.95, "{recall} for {k}");
+    }
+    let trace = collection.rig.search(request(&queries[..DIM], 10)).unwrap().trace;
+    assert!(trace.scanned < 30_000, "{trace:?}");
+}
+
+#[test]
+fn a_search_with_no_time_for_all_of_an_oversized_cell_is_partial() {
+    let (mut collection, queries) = with_oversized_cell(Metric::L2, 0.5);
+    for (&server, engine) in &mut collection.rig.engines {
+        *engine = Engine::new(ThreadId { server, thread: 0 }, 0).with_slice(64);
+    }
+    let mut partial = 0;
+    for millis in [0, 1, 2, 3, 4, 6, 8] {
+        collection.rig.slice_time = Duration::from_millis(millis);
+        let answer = collection.rig.search(request(&queries[..DIM], 10)).unwrap();
+        assert!(answer.partial || ids(&answer).iter().all(|&id| id >= 100_000), "{answer:?}");
+        partial += usize::from(answer.partial);
+    }
+    assert!(partial > 0);
 }

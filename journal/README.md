@@ -122,6 +122,7 @@ page names no format changed none. The README's
 - [bug-W14-missed-reassignments.md](bug-W14-missed-reassignments.md): searches missed the vectors that a survivor had never reassigned.
 - [bug-W15-stale-long-vectors.md](bug-W15-stale-long-vectors.md): a stale list of long vectors gave wrong full replies (open).
 - [bug-W16-deletes-during-a-hand-over.md](bug-W16-deletes-during-a-hand-over.md): a deleted id came back after a revival during a hand-over.
+- [bug-W17-oversized-cell.md](bug-W17-oversized-cell.md): searches missed a group in the newest slabs of an oversized cell.
 - [bug-W18-short-replies.md](bug-W18-short-replies.md): a full reply was short of vectors that were reassigned during its search (open).
 - [bug-H1-pinned-log.md](bug-H1-pinned-log.md): one stuck group kept the whole log.
 - [bug-H2-metadata-majority.md](bug-H2-metadata-majority.md): the metadata lost its majority for good.

@@ -94,3 +94,17 @@ It now runs in every `scripts/test`, with those two allowed in `tests/schemathes
 than they seemed to: it learnt the name of the collection that it was aimed at, deleted it, and got a 404 for the rest.
 Kept from that, it found that the document called lists of ids `int64`, so that a generated client would have had only
 half of them. With that mended, `EXAMPLES=200 scripts/end-to-end -k openapi` passed 3,524 cases for 15 operations.
+
+**The test was wrong to forbid every 504, and was replaced.** On a busy host it failed once, when a search with `deadline_ms: 1` got the documented
+`deadline_exceeded`. No server can promise 1 ms. The seed and the generated requests are the same, but `tests/late_searches.py` now repeats a
+search with a deadline of 30 s, and every check judges that second reply. It does so only if the first was a 504 that matches the document, has
+that code, and came after the search's time had run out. That time is the deadline less what a server keeps back for its reply and its timers, so
+44.7 ms of 50. Any other 5xx fails as before.
+
+| Behind a proxy | The test |
+|---|---|
+| Two of three servers are paused for 90 ms at each search, so that the third gives real 504s | passes, where the old one fails |
+| Every search with a deadline of up to 100 ms gets a 504 once that has passed | passes |
+| A 504 comes after 60% of the deadline, or for the long deadline too, or for `deadline_ms: 0`, or for a get | fails |
+| A late search gets a 500, or a 504 with another code or a malformed body | fails |
+| The second reply is a malformed 200 | fails |

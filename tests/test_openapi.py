@@ -17,7 +17,8 @@ def test_no_request_gets_a_5xx_or_a_reply_that_the_document_does_not_describe(cl
     schemathesis = Path(sys.executable).with_name("schemathesis")
     config = Path(__file__).with_name("schemathesis.toml")
     command = [schemathesis, "--config-file", config, "run", f"{cluster.urls[0]}/openapi.json"]
-    subprocess.run([*command, "--max-examples", EXAMPLES], cwd=tmp_path, check=True)
+    env = os.environ | {"SCHEMATHESIS_HOOKS": str(Path(__file__).with_name("late_searches.py"))}
+    subprocess.run([*command, "--max-examples", EXAMPLES], cwd=tmp_path, env=env, check=True)
 
     assert not cluster.panics()
     with cluster.client() as client:

@@ -1,13 +1,16 @@
 # A4: a lost partition reaches far (open)
 
 **How it shows.** Ten servers hold 20,000 vectors of 32 dimensions in overlapping clusters. Two are killed, so that 3 of 40 partitions, with
-7.6% of the vectors, have no majority. In one run at 0388d26:
+7.6% of the vectors, have no majority. In four runs at 6564c74:
 
 | | |
 |---|---|
-| Searches with none of their 100 nearest in a lost partition that are partial | 140 of 426 (33%) |
+| Searches with none of their 100 nearest in a lost partition that are partial | 147 to 153 of 426 (35% to 36%) |
 | Searches with one of their 10 nearest there that are full | 0 of 182 |
 | Inserts that would be stored in a healthy partition, and are refused | 66 of 1,000 |
+
+None of that is lateness. The deadline was a second, and in the three runs that were timed every reply came within 55 ms, and each of those partial
+ones named only lost partitions. Three runs of cc1b5db had 146 to 154 partial and the same 66 refused, so the fixes since have changed nothing here.
 
 No answer is wrong and nothing is lost. Neither half turned out to be a defect that a small change mends.
 

@@ -474,11 +474,12 @@ impl<'a> LocalGraph<'a> {
     }
 
     /// Scores all slots of a local slab, and marks them as seen. Slots that had been seen before
-    /// get an infinite score.
-    pub fn scan(&mut self, slab_number: usize) -> Vec<f32> {
+    /// get an infinite score, once `inspect` has had their real ones.
+    pub fn scan(&mut self, slab_number: usize, inspect: impl FnOnce(&[f32])) -> Vec<f32> {
         let SeenBits { first, slots } = self.scratch.spans[slab_number];
         let slab = self.local_slab(WalkVertex::new(slab_number, 0)).slab;
         let mut scores = slab.scan(self.scoring, self.point, 0..slots as usize);
+        inspect(&scores);
         let words = &mut self.scratch.seen[first as usize / 64..];
         for (word, scores) in words.iter_mut().zip(scores.chunks_mut(64)) {
             let mut seen = std::mem::replace(word, u64::MAX >> (64 - scores.len()));

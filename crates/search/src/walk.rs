@@ -105,6 +105,8 @@ pub(crate) struct WalkProgress {
     /// The cells of the [far groups](groups) that may be results, each with the best score that it
     /// may have. They are listed when the walk would first end.
     far_groups: Option<Vec<(CellId, f32)>>,
+    /// Under the dot product, the vertex with the worst score on each slab that has been scanned.
+    worst_scanned: Vec<(WalkVertex, f32)>,
     shortlist: Shortlist,
     /// The last cell that [`Walk::scan_next_cell`] has scanned.
     last_scanned_cell: Option<(PartitionId, CellId)>,
@@ -270,6 +272,7 @@ impl<'a> Walk<'a> {
                 has_weighed_lengths: false,
                 has_weighed_groups: false,
                 far_groups: None,
+                worst_scanned: Vec::new(),
                 shortlist: Shortlist::default(),
                 last_scanned_cell: None,
                 scans_all: None,
@@ -501,7 +504,12 @@ impl<'a> Walk<'a> {
         if self.local_graph.is_scanned(slab_number) {
             return;
         }
-        let mut scores = self.local_graph.scan(slab_number);
+        let is_dot = self.local_graph.scoring() == Scoring::Dot;
+        let mut scores = self.local_graph.scan(slab_number, |scores| {
+            let worst = is_dot.then(|| worst_of(scores)).flatten();
+            let vertex = |index| (WalkVertex::new(slab_number, index), scores[index]);
+            self.progress.worst_scanned.extend(worst.map(vertex));
+        });
         self.drop_surplus_equals(slab_number, &mut scores);
         self.progress.beam.offer_slab(slab_number, &scores);
         self.admit();
@@ -717,4 +725,11 @@ impl<'a> Walk<'a> {
             question: Question::Walk { share: assessment.share, is_unseen },
         });
     }
+}
+
+/// The position of the highest score, other than the infinite ones of erased slots.
+fn worst_of(scores: &[f32]) -> Option<usize> {
+    let finite = scores.iter().map(|&score| if score == f32::INFINITY { f32::MIN } else { score });
+    let worst = finite.fold(f32::MIN, f32::max);
+    scores.iter().position(|&score| score == worst)
 }

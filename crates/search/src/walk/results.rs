@@ -3,6 +3,7 @@
 //! This runs under the same locks as the walk's last slice, so the results reflect one state of each
 //! replica however long their reads take.
 
+use rustc_hash::FxHashSet;
 use trellis_types::{Address, CellId};
 use trellis_vector::{Scoring, Space};
 
@@ -27,6 +28,10 @@ pub(super) const COARSE_SIGMAS: f32 = 5.0;
 /// No code near the query is taken to err more than this many times as much as the coarsest of the
 /// best.
 const SIGMA_SPREAD: f32 = 2.0;
+/// A slab's vertices are all judged by their own errors if its worst score is within this many standard
+/// deviations of the last result's. At most so many slabs are, since that work is done in no slices.
+const WORST_SIGMAS: f32 = 12.0;
+const MOST_COARSE_SLABS: usize = 16;
 /// How many vertices a stub of a shortlist has, beyond twice those that are listed for their rank.
 const STUB: usize = 32;
 /// How many steps it takes to list a vertex and measure its distance, if its record is in memory.
@@ -186,7 +191,42 @@ impl Walk<'_> {
         let spent = beam.spent.iter().copied().filter(|_| is_dominated);
         let others = Vec::from_iter(others.chain(spent).filter(may_be_result));
         found.extend(others.into_iter().filter(|&(at, _)| self.local_graph.state(at).is_live()));
+        self.add_far_coarser(&mut found, hopeless, kth, raised);
         found
+    }
+
+    /// Under the dot product, a vector that is far longer than the others can be a result although its
+    /// code scores worse than `hopeless`, and the pool may have dropped it. A slab has such codes if even
+    /// its worst score is within their error of the `kth`. This adds all on those slabs that may beat
+    /// `to_beat`.
+    fn add_far_coarser(
+        &mut self,
+        found: &mut Vec<(WalkVertex, f32)>,
+        hopeless: f32,
+        kth: f32,
+        to_beat: f32,
+    ) {
+        let (sigmas, graph) = (shortlist_sigmas(self.trials()), &mut self.local_graph);
+        let worst = self.progress.worst_scanned.iter().filter(|worst| worst.1 > hopeless);
+        let mut slabs = Vec::from_iter(worst.filter_map(|&(vertex, score)| {
+            let sigma = graph.sigma(vertex, score);
+            (score - WORST_SIGMAS * sigma < kth).then_some((sigma, vertex.slab_number()))
+        }));
+        if slabs.is_empty() {
+            return;
+        }
+        slabs.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let known = FxHashSet::from_iter(found.iter().map(|&(vertex, _)| vertex));
+        for &(_, number) in slabs.iter().take(MOST_COARSE_SLABS) {
+            let all = (0..graph.slots(number)).map(|index| WalkVertex::new(number, index));
+            let others = all.filter(|at| graph.state(*at).is_live() && !known.contains(at));
+            let others = Vec::from_iter(others.map(|at| (at, 0.0)));
+            graph.score_each(&others, &mut self.scores);
+            let scored = others.iter().zip(&self.scores).map(|(&(at, _), &score)| (at, score));
+            found.extend(scored.filter(|&(at, score)| {
+                score > hopeless && score - sigmas * graph.sigma(at, score) <= to_beat
+            }));
+        }
     }
 
     /// The score of the last of the beam's best `count` vertices.

@@ -149,6 +149,11 @@ impl Beam {
         likely_cut(&sample, KEPT_IN_POOL.div_ceil(POOL_SAMPLING)).min(self.thinned_at)
     }
 
+    /// The score from which on the pool has dropped vertices. It is infinite if it has dropped none.
+    pub fn thinned_at(&self) -> f32 {
+        self.thinned_at
+    }
+
     /// Adds newly scored vertices to the pool. Call [`Self::admit`] next.
     #[inline]
     pub fn offer(&mut self, vertices: impl Iterator<Item = WalkVertex>, scores: &[f32]) {

@@ -191,23 +191,23 @@ impl Walk<'_> {
         let spent = beam.spent.iter().copied().filter(|_| is_dominated);
         let others = Vec::from_iter(others.chain(spent).filter(may_be_result));
         found.extend(others.into_iter().filter(|&(at, _)| self.local_graph.state(at).is_live()));
-        self.add_far_coarser(&mut found, hopeless, kth, raised);
+        self.add_far_coarser(&mut found, hopeless.min(beam.thinned_at()), kth, raised);
         found
     }
 
     /// Under the dot product, a vector that is far longer than the others can be a result although its
-    /// code scores worse than `hopeless`, and the pool may have dropped it. A slab has such codes if even
+    /// code scores worse than the `cut` beyond which no vertex was examined. A slab has such codes if even
     /// its worst score is within their error of the `kth`. This adds all on those slabs that may beat
     /// `to_beat`.
     fn add_far_coarser(
         &mut self,
         found: &mut Vec<(WalkVertex, f32)>,
-        hopeless: f32,
+        cut: f32,
         kth: f32,
         to_beat: f32,
     ) {
         let (sigmas, graph) = (shortlist_sigmas(self.trials()), &mut self.local_graph);
-        let worst = self.progress.worst_scanned.iter().filter(|worst| worst.1 > hopeless);
+        let worst = self.progress.worst_scanned.iter().filter(|worst| worst.1 > cut);
         let mut slabs = Vec::from_iter(worst.filter_map(|&(vertex, score)| {
             let sigma = graph.sigma(vertex, score);
             (score - WORST_SIGMAS * sigma < kth).then_some((sigma, vertex.slab_number()))
@@ -224,7 +224,7 @@ impl Walk<'_> {
             graph.score_each(&others, &mut self.scores);
             let scored = others.iter().zip(&self.scores).map(|(&(at, _), &score)| (at, score));
             found.extend(scored.filter(|&(at, score)| {
-                score > hopeless && score - sigmas * graph.sigma(at, score) <= to_beat
+                score >= cut && score - sigmas * graph.sigma(at, score) <= to_beat
             }));
         }
     }

@@ -124,6 +124,7 @@ page names no format changed none. The README's
 - [bug-W16-deletes-during-a-hand-over.md](bug-W16-deletes-during-a-hand-over.md): a deleted id came back after a revival during a hand-over.
 - [bug-W17-oversized-cell.md](bug-W17-oversized-cell.md): searches missed a group in the newest slabs of an oversized cell.
 - [bug-W18-short-replies.md](bug-W18-short-replies.md): a full reply was short of vectors that were reassigned during its search (open).
+- [bug-W19-rows-along-a-line.md](bug-W19-rows-along-a-line.md): searches by dot product missed later rows whose codes erred by more than any score.
 - [bug-H1-pinned-log.md](bug-H1-pinned-log.md): one stuck group kept the whole log.
 - [bug-H2-metadata-majority.md](bug-H2-metadata-majority.md): the metadata lost its majority for good.
 - [bug-H3-full-memory.md](bug-H3-full-memory.md): full memory was a deadlock.

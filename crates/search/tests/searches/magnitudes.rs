@@ -1001,20 +1001,30 @@ fn rows_are_ranked_by_dot_product_along_an_axis_on_which_others_are_huge() {
 
 /// The frame stretches the narrow axes, on which the later rows are not small. So their codes err by
 /// many times the results' scores, and all in the same direction.
-#[test]
-fn later_rows_along_a_line_are_found_by_dot_product_though_their_codes_score_worst() {
+fn search_beside_a_later_line(count: usize, servers: u32, place: fn(f32) -> f32) {
     let centres = rows_of(60, 21, |noise| noise.vector(48));
-    let rows = rows_of(100_000, 22, |noise| {
+    let rows = rows_of(count, 22, |noise| {
         let (centre, offset) = (&centres[noise.below(60)], noise.vector(48));
         let scale = |at: usize| 10f32.powf(at as f32 * 4.0 / 47.0 - 2.0);
         (0..48).map(|at| (centre[at] + 0.4 * offset[at]) * scale(at)).collect()
     });
-    let mut collection = Collection::new(&rows, Metric::Dot, Datatype::F32, FormatVersion::NEWEST);
+    let schema = Schema { dim: 48, metric: Metric::Dot, datatype: Datatype::F32 };
+    let mut collection = Collection::built(&rows, &BuildOptions::new(schema, servers));
     let direction = Noise(23).vector(48);
     collection.add(&rows_of(3000, 24, |noise| {
-        let along = 50.0 * noise.vector(1)[0].abs();
+        let along = place(noise.vector(1)[0]);
         direction.iter().zip(noise.vector(48)).map(|(x, off)| along * x + 0.01 * off).collect()
     }));
     let queries = rows_of(200, 99, |noise| noise.vector(48));
     assert!(collection.assert_recall(&queries, "a line") < 100);
+}
+
+#[test]
+fn later_rows_along_a_line_are_found_by_dot_product_though_their_codes_score_worst() {
+    search_beside_a_later_line(100_000, 8, |x| 50.0 * x.abs());
+}
+
+#[test]
+fn later_rows_along_a_line_are_found_though_a_full_pool_drops_them() {
+    search_beside_a_later_line(150_000, 1, |x| 50.0 * x);
 }

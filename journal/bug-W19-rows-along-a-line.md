@@ -15,6 +15,8 @@ scored again at the end, and each vertex beyond those cuts is judged by its own 
 |---|---|---|
 | The case above | 0.935, 0.929 | 0.995, 0.999 |
 | The same with 300,000 imported rows | 0.835, 0.881 | 0.992, 0.999 |
+| Another seed, 600,000 and 9,000 rows in `f32` | | 0.993, 0.997 |
+| Another, 150,000 and 9,000 of 96 dimensions | | 0.984, 0.995 |
 
 In one process, other seeds, a ray, 5 lines and 200 lines scored 0.99 or more. A line that was imported with the rest was never missed.
 
@@ -25,5 +27,5 @@ had no edges at all, it gave 0.945 to 0.99 at k = 10, each over only 100 or 200 
 `..._though_a_full_pool_drops_them` scores 0.74 if only the first cut is mended.
 
 **Cost.** No format changes, and L2 and cosine are untouched. A scan under the dot product takes the maximum of its scores, and each scanned slab has one error worked out. That time was not
-measured. On eight kinds of 80,000 rows, among them heavy tails and log-normal lengths, the mean codes and reads did not change, and no search was partial. Those are too few rows to fill a pool.
-Beside a line, searches read up to a sixth more records.
+measured. On eight kinds of 160,000 rows on one server, among them heavy tails and log-normal lengths, the mean codes did not change, the mean reads rose by 0.1 at most, and no search was partial.
+Beside a line, searches read up to about a sixth more records.

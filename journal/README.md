@@ -170,7 +170,7 @@ page names no format changed none. The README's
 - [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.
 - [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search was partial after a restart of all with one partition lost (open in four cases).
 - [bug-A4-reach-of-a-lost-partition.md](bug-A4-reach-of-a-lost-partition.md): a lost partition reaches far (open).
-- [bug-A5-scaling.md](bug-A5-scaling.md): twenty servers do not reliably carry 1.7 times the searches of ten (open).
+- [bug-A5-scaling.md](bug-A5-scaling.md): twenty servers do not carry 1.7 times the searches of ten (open).
 - [bug-A6-tail-latency.md](bug-A6-tail-latency.md): p99 is over 15 ms well below the promised load (open).
 - [bug-A7-edges-into-lost-cells.md](bug-A7-edges-into-lost-cells.md): some searches of a revived collection stayed partial with every server up.
 - [bug-A8-cells-left-after-emptying.md](bug-A8-cells-left-after-emptying.md): a collection that had emptied kept too many cells.

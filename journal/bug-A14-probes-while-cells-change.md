@@ -1,4 +1,4 @@
-# A14: a search probed at every visit while cells were changing, though no vector could move
+# A14: a search probed at every visit while cells were changing, though no vector could move (open once vectors can move)
 
 **How it showed.** Seed 11005126 broke `Available` at e00af80. With no fault under way and 8 ms of network delay, a search made five visits, reached its
 deadline of about 200 ms, and was partial. Two hand-offs were slow on the network, 76 and 54 ms. Each visit also waited for one round trip of probes
@@ -14,4 +14,30 @@ there had switched to a later generation than the view's by the end of the walk.
 **Tests.** `a_change_of_cells_costs_no_probes_until_vectors_can_move` counts probes. `each_holder_probes_afresh_once_vectors_can_move_even_if_its_view_is_behind`
 guards the other side. The seed passes, but that proves little, since fewer probes change its whole run.
 
-**Cost.** The fix has none. In the two later phases each visit still takes a round trip, so a search there has less slack for slow messages.
+**Cost.** The fix has none.
+
+## What is left
+In the two later phases each visit still takes a round trip, so a search there has less slack for slow messages. This is a cost of W9's fix, which brought the probes.
+
+**How it showed.** Seed 12118666 broke `Available` at 6564c74, and was the only one of 20,000 to fail. With no fault under way and 8 ms of network delay, a search
+with a deadline of 210 ms was partial after 204.75 ms, when its coordinator, server 3, stopped waiting. Every holder was in the phase `Reassigning`.
+
+| Step | Took, ms | Ended at, ms |
+|---|---|---|
+| Hand-off to server 5 | 7.6 | 7.6 |
+| A walk there, and probes | 12.8 | 20.5 |
+| Hand-off to server 3 | 82.0 | 102.5 |
+| A walk there, and probes | 12.5 | 114.9 |
+| Hand-off to server 4 | 3.4 | 118.3 |
+| Resolving overwrites there, and probes | 14.8 | 133.1 |
+| The full result goes to server 3 | 77.2 | 210.2 |
+
+Messages took 170 ms. The simulator lets one in fifty take up to ten times as long, and this search met two. Probes took 40 ms, of which 27 came after
+readings had been dropped. Walks and reads took under 0.1 ms. The full result was 5.5 ms late, and had the same five hits as the partial reply.
+
+No hedge was sent. One was due after about 102 ms without progress. Both walks reported progress, and the second put the hedge off to the deadline.
+
+**Why it is open.** No fix was tried. To keep the readings in these phases would let a search miss a vector that has moved, and still be full.
+
+**Test.** `a_search_is_full_in_time_while_vectors_are_reassigned` runs the seed, and is expected to fail. Any other breach fails it outright.
+A change to any message changes the whole run, so the seed may come to pass while the bug remains.

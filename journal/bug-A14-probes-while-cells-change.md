@@ -37,7 +37,36 @@ readings had been dropped. Walks and reads took under 0.1 ms. The full result wa
 
 No hedge was sent. One was due after about 102 ms without progress. Both walks reported progress, and the second put the hedge off to the deadline.
 
+**How it showed as an error.** Seed 12302379 broke `Available` at 1ff4231, and was the only one of 3,500 more to fail. With no fault under way, 8 ms of network
+delay and 16 ms of disk delay, a search with a deadline of 210 ms ended in "the deadline passed before the search began". Its coordinator, server 4, has a slow
+clock, and stopped waiting after 213.3 ms. Every holder was in the phase `Reassigning`.
+
+| Step | Took, ms | Ended at, ms |
+|---|---|---|
+| Hand-off to server 6 | 3.6 | 3.6 |
+| A walk there, and probes | 7.7 | 11.3 |
+| Server 6 queues the baton for itself | 4.8 | 16.1 |
+| Hand-off to server 2 | 80.4 | 96.5 |
+| A walk there, and probes | 8.6 | 105.1 |
+| Hand-off to server 0 | 3.0 | 108.1 |
+| A visit there, and probes | 13.4 | 121.5 |
+| Hand-off to server 1 | 4.9 | 126.4 |
+| Resolving overwrites there, and probes | 9.0 | 135.4 |
+| Hand-off to server 2 | 8.0 | 143.4 |
+| Resolving overwrites there, and probes | 12.0 | 155.4 |
+| The full result goes to server 4 | 65.2 | 220.6 |
+
+Messages took 170 ms, and again two were slow. The five visits took 51 ms, and each ended when the answer to a probe came. Of that, 43 ms came after readings had
+been dropped. The full result was 7.3 ms late.
+
+The reply was an error because the coordinator made no visit and heard of no hits. A holder reports them once the baton has used 45% of its deadline
+([A12](bug-A12-hits-lost-by-waiting.md)), but the time that these messages took was not counted: at its last hand-off the baton claimed 168 ms left, and had 78.
+
+This was a shadow search. Those are hedged only after 250 ms, and a real server gives them 2 s. A client's search may be hedged sooner, but its hits are reported
+by the same rule, so it can end in the same error.
+
 **Why it is open.** No fix was tried. To keep the readings in these phases would let a search miss a vector that has moved, and still be full.
 
-**Test.** `a_search_is_full_in_time_while_vectors_are_reassigned` runs the seed, and is expected to fail. Any other breach fails it outright.
-A change to any message changes the whole run, so the seed may come to pass while the bug remains.
+**Tests.** `a_search_is_full_in_time_while_vectors_are_reassigned` runs seed 12118666, and `a_search_gives_no_error_while_vectors_are_reassigned` runs
+seed 12302379. Both are expected to fail, and any other breach fails them outright.
+A change to any message changes the whole run, so a seed may come to pass while the bug remains.

@@ -58,3 +58,15 @@ fn a_search_is_full_in_time_while_vectors_are_reassigned() {
     assert!(breach.rule == Rule::Available && is_that_search, "another breach: {breach}");
     panic!("known issue A14: {breach}");
 }
+
+/// The same with five visits, in a shadow search whose coordinator has heard of no hits by the
+/// deadline, and so gives an error. This seed too may come to pass while the bug remains.
+#[test]
+#[should_panic(expected = "known issue A14")]
+fn a_search_gives_no_error_while_vectors_are_reassigned() {
+    let Err(breach) = run(12_302_379) else { return };
+    let signs = ["with [] lost", "sent: 48.488741129s", "before the search began"];
+    let is_that_search = signs.iter().all(|sign| breach.evidence.contains(sign));
+    assert!(breach.rule == Rule::Available && is_that_search, "another breach: {breach}");
+    panic!("known issue A14: {breach}");
+}

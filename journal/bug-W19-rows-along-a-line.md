@@ -28,4 +28,4 @@ had no edges at all, it gave 0.945 to 0.99 at k = 10, each over only 100 or 200 
 
 **Cost.** No format changes, and L2 and cosine are untouched. A scan under the dot product takes the maximum of its scores, and each scanned slab has one error worked out. That time was not
 measured. On eight kinds of 160,000 rows on one server, among them heavy tails and log-normal lengths, the mean codes did not change, the mean reads rose by 0.1 at most, and no search was partial.
-Beside a line, searches read up to about a sixth more records.
+Beside a line, searches read up to about a sixth more records. A review found the same reads within 5% on 15 kinds, except up to 35 more a search among blocks of duplicates.

@@ -84,7 +84,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md).
 An audit of commit e9ff9b4 gave each bug an id: L for lost data, W for a wrong answer, H for a crash or a hang, S for security and A for
 availability. Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A fix whose
 page names no format changed none. The README's
-[known issues](../README.md#known-issues) are what is still open.
+[known issues](../docs/known-issues.md) are what is still open.
 
 - [bug-L1-old-disk.md](bug-L1-old-disk.md): an old disk lost saved writes (open for a disk from a cluster of one, and for a false `--without-witness`).
 - [bug-L2-revival-that-missed-writes.md](bug-L2-revival-that-missed-writes.md): reviving a replica that had missed writes lost new writes and crashed servers.

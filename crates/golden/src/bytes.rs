@@ -15,20 +15,15 @@ pub type Samples = BTreeMap<String, Vec<u8>>;
 
 impl Store {
     pub(crate) fn read_samples(&self, name: &str) -> Samples {
-        parse(&self.read(name, "hex")).unwrap_or_else(|| {
-            // A malformed file, such as one with merge conflicts, is accepted only by an update of
-            // formats that are not released, which replaces it.
-            assert!(self.is_updating && !self.is_released, "tests/golden/{name}.hex is malformed");
-            Samples::new()
-        })
+        let samples = parse(&self.read(name, "hex"));
+        samples.unwrap_or_else(|| panic!("{name}.hex in {} is malformed", self.dir.display()))
     }
 
+    /// Checks that `samples` has every released sample as it was. The file holds the others.
     pub(crate) fn reconcile_samples(&self, name: &str, mut samples: Samples) -> Result<(), String> {
-        if self.is_released {
-            for (label, kept) in self.read_samples(name) {
-                if *samples.entry(label.clone()).or_insert_with(|| kept.clone()) != kept {
-                    return Err(format!("the released bytes of {label} have changed; {GUIDE}"));
-                }
+        for (label, released) in self.released().read_samples(name) {
+            if samples.remove(&label) != Some(released) {
+                return Err(format!("the released bytes of {label} have changed; {GUIDE}"));
             }
         }
         self.expect(name, "hex", &render(&samples))

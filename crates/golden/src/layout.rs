@@ -34,6 +34,10 @@ impl FieldLayout {
         self.0.push(Part { position, kind, name });
     }
 
+    fn kinds(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|part| &*part.kind)
+    }
+
     fn render(&self, version: FormatVersion) -> String {
         let line =
             |Part { position, kind, name }: &Part| format!("{position:23} {kind:8} {name}\n");
@@ -52,19 +56,26 @@ impl FieldLayout {
         Some((layout, FormatVersion(version)))
     }
 
-    /// Checks that this layout has every part of `released`, at the same position and of the same
-    /// kind. A part may have been renamed.
+    /// Checks that this layout has every part of `released`, at the same position and of a kind
+    /// that reads it. A part may have been renamed.
     fn check_extends(&self, released: &Self) -> Result<(), String> {
         let by_position: BTreeMap<_, _> = self.0.iter().map(|p| (&p.position, &p.kind)).collect();
         let by_name: BTreeMap<_, _> = self.0.iter().map(|p| (&p.name, &p.position)).collect();
         for Part { position, kind, name } in &released.0 {
             let has_moved = by_name.get(name).is_some_and(|&now| now != position);
-            if has_moved || by_position.get(position) != Some(&kind) {
+            if has_moved || !by_position.get(position).is_some_and(|now| can_read(now, kind)) {
                 return Err(format!("{name} was released as {kind} at {position}; {GUIDE}"));
             }
         }
         Ok(())
     }
+}
+
+/// Whether a field of one kind reads what one of the `released` kind wrote. Unsigned numbers of more
+/// than a byte are varints, so they may be widened.
+fn can_read(kind: &str, released: &str) -> bool {
+    let width = |kind| ["u16", "u32", "u64", "u128"].iter().position(|&varint| varint == kind);
+    kind == released || width(released).is_some() && width(kind) > width(released)
 }
 
 impl Store {
@@ -75,11 +86,10 @@ impl Store {
         additions: Additions,
     ) -> Result<(), String> {
         let newest = FormatVersion::NEWEST;
-        if let Some((released, version)) = FieldLayout::parse(&self.read(name, "layout"))
-            && self.is_released
+        if let Some((released, version)) = FieldLayout::parse(&self.released().read(name, "layout"))
         {
             layout.check_extends(&released)?;
-            let has_grown = layout.0.len() > released.0.len();
+            let has_grown = !layout.kinds().eq(released.kinds());
             if has_grown && additions == Additions::NeedNewVersion && version == newest {
                 return Err(format!("it has grown, which needs a version after {newest}; {GUIDE}"));
             }

@@ -1,8 +1,8 @@
 //! Golden files: the bytes of every file and message, kept in `tests/golden`, so that no format
 //! changes unnoticed. Each crate checks its own formats, in tests whose names contain `golden`.
 //!
-//! `scripts/golden` runs those tests in a mode that updates the files. Once `tests/upgrades-from`
-//! names a commit, the formats are *released*, and an update can only add to them.
+//! `scripts/golden` runs those tests in a mode that updates the files. It never writes to
+//! `tests/golden/released`, which holds what released builds made and this build must still read.
 
 mod bytes;
 mod layout;
@@ -19,18 +19,8 @@ pub use self::layout::{Additions, FieldLayout};
 /// sample for each variant of each enum in it, so they cannot fall behind the code.
 #[track_caller]
 pub fn check<T: Format>() {
-    let (layout, samples) = sample::trace::<T>();
     let name = T::NAME.replace(' ', "-");
-    let store = Store::from_environment();
-    let kept = store.read_samples(&name);
-    // Released samples are no longer generated if they are of an older version, but each must still
-    // decode and encode to the same bytes.
-    for (label, bytes) in kept.iter().filter(|_| store.is_released) {
-        let again = format::decode::<T>(bytes).map(|value| format::encode(&value));
-        assert_eq!(again.as_ref(), Ok(bytes), "sample {label} of {name} has changed; {GUIDE}");
-    }
-    check_layout(&name, &layout, Additions::NeedNewVersion);
-    pin(&name, samples);
+    or_fail(&name, Store::from_environment().reconcile_format::<T>(&name));
 }
 
 #[track_caller]
@@ -39,22 +29,37 @@ pub fn check_layout(name: &str, layout: &FieldLayout, additions: Additions) {
 }
 
 /// Checks bytes that must always come out the same: a file, or the results of a function that
-/// servers must agree on.
+/// servers must agree on. Every released sample of this name must be among them.
+///
+/// To change how a file is written, pin the new bytes under a new name, and show with [`released`]
+/// that the old ones are still read.
 #[track_caller]
 pub fn pin<L: ToString>(name: &str, samples: impl IntoIterator<Item = (L, Vec<u8>)>) {
     let samples = samples.into_iter().map(|(label, bytes)| (label.to_string(), bytes)).collect();
     or_fail(name, Store::from_environment().reconcile_samples(name, samples));
 }
 
-/// Returns bytes that were made once by `record`, for a test that they can still be read. Unlike
-/// those of [`pin`], a later build need not make the same ones.
+/// Returns the bytes that a released build made, for a test that they can still be read.
+#[track_caller]
+#[must_use]
+pub fn released(name: &str) -> Samples {
+    let samples = Store::from_environment().released().read_samples(name);
+    assert!(!samples.is_empty(), "{name} has not been released");
+    samples
+}
+
+/// Returns bytes that `record` made, for a test that they can still be read. An update makes them
+/// again until they are released. Unlike those of [`pin`], a later build need not make the same ones.
 #[track_caller]
 pub fn recorded(name: &str, record: impl FnOnce() -> Samples) -> Samples {
     let store = Store::from_environment();
-    if store.is_updating && (!store.is_released || store.read_samples(name).is_empty()) {
-        pin(name, record());
+    let mut samples = store.released().read_samples(name);
+    if samples.is_empty() {
+        if store.is_updating {
+            pin(name, record());
+        }
+        samples = store.read_samples(name);
     }
-    let samples = store.read_samples(name);
     assert!(!samples.is_empty(), "{name} has not been recorded; {UPDATE}");
     samples
 }
@@ -81,18 +86,32 @@ fn or_fail(name: &str, result: Result<(), String>) {
 struct Store {
     dir: PathBuf,
     is_updating: bool,
-    is_released: bool,
 }
 
 impl Store {
     fn from_environment() -> Self {
-        let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests");
-        let recorded = std::fs::read_to_string(tests.join("upgrades-from")).unwrap_or_default();
         Self {
-            dir: tests.join("golden"),
+            dir: Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/golden"),
             is_updating: std::env::var_os("TRELLIS_UPDATE_GOLDEN").is_some(),
-            is_released: !matches!(recorded.trim(), "" | "HEAD"),
         }
+    }
+
+    /// The files of released builds, which no update changes.
+    fn released(&self) -> Self {
+        Self { dir: self.dir.join("released"), is_updating: false }
+    }
+
+    fn reconcile_format<T: Format>(&self, name: &str) -> Result<(), String> {
+        let (layout, mut samples) = sample::trace::<T>();
+        // A released sample is no longer traced once its type has a newer field, but it must still
+        // decode, and lose nothing on the way.
+        for (label, bytes) in self.released().read_samples(name) {
+            let value = format::decode::<T>(&bytes)
+                .map_err(|error| format!("released sample {label}: {error}; {GUIDE}"))?;
+            samples.insert(label, format::encode(&value));
+        }
+        self.reconcile_layout(name, &layout, Additions::NeedNewVersion)?;
+        self.reconcile_samples(name, samples)
     }
 
     fn read(&self, name: &str, extension: &str) -> String {
@@ -108,7 +127,11 @@ impl Store {
         }
         if self.is_updating {
             let path = self.dir.join(format!("{name}.{extension}"));
-            return std::fs::write(path, wanted).map_err(|error| error.to_string());
+            let result = match wanted {
+                "" => std::fs::remove_file(path),
+                _ => std::fs::write(path, wanted),
+            };
+            return result.map_err(|error| error.to_string());
         }
         let same = kept.lines().zip(wanted.lines()).take_while(|(a, b)| a == b).count();
         let [was, is] = [&*kept, wanted].map(|text| text.lines().nth(same).unwrap_or("nothing"));

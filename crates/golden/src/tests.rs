@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::format::FormatVersion;
+use trellis_types::format::{FormatVersion, Since};
 
 use super::*;
 
@@ -23,69 +23,91 @@ version!(Released { Move { from: u32, to: u32 }, Stop, Go, All(Vec<Released>) })
 version!(Renamed { Shift { source: u32, target: u32 }, Halt, Run, Each(Vec<Renamed>) });
 version!(FieldsSwapped { Move { to: u32, from: u32 }, Stop, Go, All(Vec<FieldsSwapped>) });
 version!(VariantsSwapped { Move { from: u32, to: u32 }, Go, Stop, All(Vec<VariantsSwapped>) });
+version!(Signed { Move { from: u32, to: i32 }, Stop, Go, All(Vec<Signed>) });
+version!(Narrowed { Move { from: u32, to: u16 }, Stop, Go, All(Vec<Narrowed>) });
 version!(Widened { Move { from: u32, to: u64 }, Stop, Go, All(Vec<Widened>) });
+version!(Dropped { Move { from: u32, to: u32 }, Stop, Go });
 version!(NewField { Move { from: u32, to: u32, by: u8 }, Stop, Go, All(Vec<NewField>) });
 version!(NewVariant { Move { from: u32, to: u32 }, Stop, Go, All(Vec<NewVariant>), Wait });
+version!(MarkedField {
+    Move {
+        from: u32,
+        to: u32,
+        #[serde(with = "Since::<{ FormatVersion::NEWEST.0 }>")]
+        by: u8
+    },
+    Stop,
+    Go,
+    All(Vec<MarkedField>)
+});
 
-/// A released store with the golden files of [`Released`].
-fn released_store(dir: &tempfile::TempDir, is_updating: bool) -> Store {
-    let dir = dir.path().to_owned();
-    let store = Store { dir, is_updating: true, is_released: true };
-    reconcile::<Released>(&store).unwrap();
-    Store { is_updating, ..store }
+const EARLIER: FormatVersion = FormatVersion(FormatVersion::NEWEST.0 - 1);
+
+fn updating(dir: &Path) -> Store {
+    fs::create_dir_all(dir).unwrap();
+    Store { dir: dir.to_owned(), is_updating: true }
+}
+
+/// A store that is being updated, after [`Released`] was released in `version`.
+fn released_in(version: FormatVersion, dir: &tempfile::TempDir) -> Store {
+    let released = updating(&dir.path().join("released"));
+    reconcile::<Released>(&released).unwrap();
+    let [now, then] = [FormatVersion::NEWEST, version].map(|version| format!("format {version}"));
+    let layout = released.read("example", "layout").replace(&now, &then);
+    released.expect("example", "layout", &layout).unwrap();
+    updating(dir.path())
 }
 
 fn reconcile<T: Format>(store: &Store) -> Result<(), String> {
-    let (layout, samples) = sample::trace::<T>();
-    store.reconcile_layout("example", &layout, Additions::NeedNewVersion)?;
-    store.reconcile_samples("example", samples)
+    store.reconcile_format::<T>("example")
 }
 
 #[test]
 fn a_released_format_cannot_be_changed_even_by_an_update() {
-    for is_updating in [false, true] {
+    for version in [EARLIER, FormatVersion::NEWEST] {
         let dir = tempfile::tempdir().unwrap();
-        let store = released_store(&dir, is_updating);
+        let store = released_in(version, &dir);
         assert_eq!(reconcile::<Released>(&store), Ok(()));
+        assert_eq!(reconcile::<Renamed>(&store), Ok(()));
         assert!(reconcile::<FieldsSwapped>(&store).is_err());
         assert!(reconcile::<VariantsSwapped>(&store).is_err());
-        assert!(reconcile::<Widened>(&store).is_err());
+        assert!(reconcile::<Signed>(&store).is_err());
+        assert!(reconcile::<Narrowed>(&store).is_err());
+        assert!(reconcile::<Dropped>(&store).is_err());
         assert!(reconcile::<NewField>(&store).is_err());
-        assert!(reconcile::<NewVariant>(&store).is_err());
+        assert!(store.reconcile_samples("example", Samples::new()).is_err());
     }
 }
 
 #[test]
-fn a_rename_leaves_the_bytes_as_they_are() {
-    let dir = tempfile::tempdir().unwrap();
-    let store = released_store(&dir, true);
-    let before = store.read("example", "hex");
-    assert_eq!(reconcile::<Renamed>(&store), Ok(()));
-    assert_eq!(store.read("example", "hex"), before);
+fn only_a_new_version_may_add_to_a_released_format_and_it_may_take_that_back() {
+    for version in [EARLIER, FormatVersion::NEWEST] {
+        let dir = tempfile::tempdir().unwrap();
+        let store = released_in(version, &dir);
+        let before = store.released().read("example", "hex");
+        assert_eq!(reconcile::<NewVariant>(&store).is_ok(), version == EARLIER);
+        assert_eq!(reconcile::<MarkedField>(&store).is_ok(), version == EARLIER);
+        assert_eq!(reconcile::<Widened>(&store).is_ok(), version == EARLIER);
+        assert_eq!(reconcile::<Released>(&store), Ok(()));
+        assert_eq!(store.released().read("example", "hex"), before);
+    }
 }
 
 #[test]
-fn a_new_version_may_add_a_variant_but_not_a_field_that_old_samples_lack() {
+fn a_format_that_is_not_released_changes_freely_but_only_by_an_update() {
     let dir = tempfile::tempdir().unwrap();
-    let store = released_store(&dir, true);
-    let newest = FormatVersion::NEWEST.0;
-    let [now, earlier] = [newest, newest - 1].map(|version| format!("format {version}"));
-    let layout = store.read("example", "layout").replace(&now, &earlier);
-    let before = store.read_samples("example");
-
-    fs::write(dir.path().join("example.layout"), &layout).unwrap();
-    assert!(reconcile::<NewField>(&store).is_err());
-    fs::write(dir.path().join("example.layout"), &layout).unwrap();
-    assert_eq!(reconcile::<NewVariant>(&store), Ok(()));
-    let after = store.read_samples("example");
-    assert_eq!(after.len(), before.len() + 1);
-    assert!(before.iter().all(|(label, bytes)| after[label] == *bytes));
+    let store = updating(dir.path());
+    assert_eq!(reconcile::<Released>(&store), Ok(()));
+    assert_eq!(reconcile::<Dropped>(&store), Ok(()));
+    let store = Store { is_updating: false, ..store };
+    assert_eq!(reconcile::<Dropped>(&store), Ok(()));
+    assert!(reconcile::<Released>(&store).is_err());
 }
 
 #[test]
 fn samples_of_any_length_are_read_back() {
     let dir = tempfile::tempdir().unwrap();
-    let store = released_store(&dir, true);
+    let store = updating(dir.path());
     let long = [vec![0; 200], vec![7; 3], vec![0; 100]].concat();
     let samples =
         Samples::from_iter([0, 1, 48, 49, 303].map(|n| (n.to_string(), long[303 - n..].into())));
@@ -93,24 +115,43 @@ fn samples_of_any_length_are_read_back() {
     assert_eq!(store.read_samples("lengths"), samples);
 }
 
+/// The path and the text of every source file in the workspace.
+fn sources(store: &Store) -> Vec<(PathBuf, String)> {
+    let (mut paths, mut sources) = (vec![store.dir.join("../../crates")], Vec::new());
+    while let Some(path) = paths.pop() {
+        match fs::read_dir(&path) {
+            Ok(entries) => paths.extend(entries.map(|entry| entry.unwrap().path())),
+            Err(_) => sources.extend(fs::read_to_string(&path).map(|source| (path, source))),
+        }
+    }
+    assert!(sources.len() > 100, "the sources were not found");
+    sources
+}
+
 /// A layout exists only if some test has checked the format, and nothing can be encoded without
 /// implementing [`Format`].
 #[test]
 fn every_format_in_the_workspace_has_a_layout() {
     let store = Store::from_environment();
-    let (mut paths, mut count) = (vec![store.dir.join("../../crates")], 0);
-    while let Some(path) = paths.pop() {
-        if let Ok(entries) = fs::read_dir(&path) {
-            paths.extend(entries.map(|entry| entry.unwrap().path()));
-            continue;
-        }
-        let source = fs::read_to_string(&path).unwrap_or_default();
+    for (path, source) in sources(&store) {
         for rest in source.split("const NAME: &'static str = \"").skip(1) {
             let name = rest.split('"').next().unwrap().replace(' ', "-");
             let is_checked = name == "example" || !store.read(&name, "layout").is_empty();
             assert!(is_checked, "add trellis_golden::check for the {name} in {}", path.display());
-            count += 1;
         }
     }
-    assert!(count > 10, "the sources were not found");
+}
+
+/// Otherwise deleting a type, or its test, would drop a stored format unnoticed.
+#[test]
+fn every_released_golden_file_is_still_named_in_the_code() {
+    let store = Store::from_environment();
+    let sources = sources(&store);
+    for entry in fs::read_dir(store.released().dir).unwrap() {
+        let path = entry.unwrap().path();
+        let name = format!("{:?}", path.file_stem().unwrap());
+        let spaced = name.replace('-', " ");
+        let is_named = sources.iter().any(|(_, s)| s.contains(&name) || s.contains(&spaced));
+        assert!(is_named, "nothing reads {}; {GUIDE}", path.display());
+    }
 }

@@ -38,7 +38,10 @@ impl FormatVersion {
     /// its grantors' clocks.
     pub const FINAL_SAFEGUARDS: Self = Self(6);
 
-    pub const NEWEST: Self = Self::FINAL_SAFEGUARDS;
+    /// The oldest version in which this build runs. It is reached by one restart of all servers.
+    pub const FLOOR: Self = Self(7);
+
+    pub const NEWEST: Self = Self::FLOOR;
 
     /// The versions that this build can read and write.
     pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;

@@ -81,8 +81,8 @@ pub(crate) fn work_to_come(walked: f32, excess: f32, recent_yield: f32) -> f32 {
 impl Baton {
     /// The work of all of the search's walks so far.
     pub fn walked(&self) -> f32 {
-        let trace = &self.result_set.trace;
-        trace.steps as f32 + trace.scanned as f32 / slots_per_step(self.query.len())
+        let trace = &self.progress.results.trace;
+        trace.steps as f32 + trace.scanned as f32 / slots_per_step(self.query.vector.len())
     }
 
     /// How many more ordinary searches this one counts as, in the backlog of a thread on which its walk
@@ -93,24 +93,24 @@ impl Baton {
 
     /// How long so many steps take on a slow machine. That is about twice the usual time.
     pub fn time_for(&self, steps: f32) -> Duration {
-        Duration::from_nanos((steps * (4000.0 + 5.0 * self.query.len() as f32)) as u64)
+        Duration::from_nanos((steps * (4000.0 + 5.0 * self.query.vector.len() as f32)) as u64)
     }
 
     /// The search's thrift, when its present holder has done `work`. A search that was told how
     /// hard to try has none, and one with a higher target keeps its margin for longer.
     pub fn thrift(&self, work: f32, time_left: Duration) -> Thrift {
-        if !self.is_for_client() || self.effort.is_fixed {
+        if !self.is_for_client() || self.progress.walk.effort.is_fixed {
             return Thrift::default();
         }
         let has_used = |share: f32| time_left < self.deadline().mul_f32(1.0 - share);
         let hurry = if has_used(HURRY_AFTER) { HURRY_FACTOR } else { 1.0 };
         let rise = |work: f32, (least, most): (f32, f32)| {
-            let work = work * hurry * self.effort.leniency();
+            let work = work * hurry * self.progress.walk.effort.leniency();
             ((work / least).max(1.0).ln() / (most / least).ln()).min(1.0)
         };
         let of_search = rise(self.walked(), SEARCH_STEPS);
         let lateness =
-            if has_used(LATE_AFTER) && self.k >= FEWEST_JUDGED { of_search } else { 0.0 };
+            if has_used(LATE_AFTER) && self.query.k >= FEWEST_JUDGED { of_search } else { 0.0 };
         Thrift { of_search, of_walk: rise(work, WALK_STEPS), lateness }
     }
 
@@ -121,7 +121,7 @@ impl Baton {
         if !self.is_for_client() {
             return Duration::ZERO;
         }
-        let trace = &self.result_set.trace;
+        let trace = &self.progress.results.trace;
         let reads = trace.reads as f32 + trace.cache_hits as f32;
         let spent = self.time_for(self.walked() + STEPS_PER_READ * reads);
         spent.min(self.deadline().mul_f32(RESERVE_SHARE))
@@ -145,11 +145,15 @@ impl Baton {
     /// that only resolves overwrites has a reserve of its own. A search that is partial already has
     /// less to gain, so it also wants time for one `turn` as slow as this thread's.
     pub fn reserve_before_visit(&self, turn: Duration) -> Duration {
-        if self.resolution.is_some() {
+        if self.progress.resolution.is_some() {
             return Duration::ZERO;
         }
         let usual = self.reserve().mul_f32(VISIT_SHARE);
-        if self.result_set.partial { usual.max(self.time_to_reply_after(turn)) } else { usual }
+        if self.progress.results.is_partial() {
+            usual.max(self.time_to_reply_after(turn))
+        } else {
+            usual
+        }
     }
 
     pub fn has_tight_deadline(&self) -> bool {
@@ -163,8 +167,8 @@ impl Baton {
     /// Whether the search may well lose its hits to a later holder that replies too late. That is so if
     /// it is costly, or has become late by waiting.
     pub fn has_hits_at_risk(&self) -> bool {
-        let is_late = self.time_left < self.deadline().mul_f32(1.0 - LATE_AFTER);
-        self.is_costly() || self.purpose == Purpose::Hits && self.has_begun() && is_late
+        let is_late = self.progress.time_left < self.deadline().mul_f32(1.0 - LATE_AFTER);
+        self.is_costly() || self.query.purpose == Purpose::Hits && self.has_begun() && is_late
     }
 
     /// The part of the reserve that is kept back from reading too.
@@ -185,8 +189,10 @@ mod tests {
         let lateness = |k| {
             let request = EngineRequest::new(Default::default(), vec![0.0], k, deadline);
             let effort = Effort::for_hits(&request, 0.95);
-            let mut baton = Baton { k, effort, lifetime: deadline * 9 / 8, ..Baton::default() };
-            baton.result_set.trace.steps = 2000;
+            let mut baton = Baton::default();
+            (baton.query.k, baton.query.lifetime) = (k, deadline * 9 / 8);
+            baton.progress.walk.effort = effort;
+            baton.progress.results.trace.steps = 2000;
             baton.thrift(2000.0, deadline / 4).lateness
         };
         assert_eq!([lateness(1), lateness(10)], [0.0, 1.0]);

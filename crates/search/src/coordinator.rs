@@ -17,8 +17,9 @@ use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
 use crate::message::SearchTicket;
-use crate::request::SearchError;
+use crate::request::{Reason, SearchError};
 use crate::result_set::ResultSet;
+use crate::route::Detours;
 use crate::view::View;
 
 /// The shortest wait after which a baton is overdue, however quick other searches have been.
@@ -100,10 +101,10 @@ impl Coordinator {
 
     pub fn admit(&mut self, baton: &mut Baton, view: &View, now: Moment) {
         self.hedger.record_request();
-        baton.report_hand_offs = now < self.tracking_until;
-        let deadline = now + baton.time_left;
+        baton.progress.report_hand_offs = now < self.tracking_until;
+        let deadline = now + baton.progress.time_left;
         let alarm = deadline.min(now + self.hedge_delay(baton));
-        self.alarms.insert((alarm, baton.ticket));
+        self.alarms.insert((alarm, baton.query.ticket));
         let search = CoordinatedSearch {
             baton: baton.clone(),
             found: None,
@@ -116,17 +117,21 @@ impl Coordinator {
             deadline,
             alarm,
         };
-        self.searches.insert(baton.ticket, search);
+        self.searches.insert(baton.query.ticket, search);
     }
 
     /// Records that a baton of one of this thread's own searches is leaving for `to`. If the baton
     /// has searched more partitions than the saved copy, or is sifting, it replaces that copy.
     pub fn record_departure(&mut self, baton: &Baton, to: ServerId) {
-        if let Some(search) = self.searches.get_mut(&baton.ticket) {
+        if let Some(search) = self.searches.get_mut(&baton.query.ticket) {
             search.holder = to;
-            if baton.searched.len() > search.baton.searched.len() || baton.sifting.is_some() {
-                let Baton { avoid, ruled_out, .. } = std::mem::take(&mut search.baton);
-                search.baton = Baton { avoid, ruled_out, ..baton.clone() };
+            if baton.progress.walk.searched.len() > search.baton.progress.walk.searched.len()
+                || baton.progress.walk.sifting.is_some()
+            {
+                let Detours { avoid, ruled_out, .. } =
+                    std::mem::replace(&mut search.baton, baton.clone()).progress.detours;
+                let detours = &mut search.baton.progress.detours;
+                (detours.avoid, detours.ruled_out) = (avoid, ruled_out);
             }
         }
     }
@@ -150,7 +155,7 @@ impl Coordinator {
     pub fn record_progress(&mut self, ticket: SearchTicket, holder: ServerId, now: Moment) {
         let Some(search) = self.searches.get(&ticket) else { return };
         // A baton that is known to be lost is replaced at once, whatever another is doing.
-        if search.baton.ruled_out.contains(&search.holder) {
+        if search.baton.progress.detours.ruled_out.contains(&search.holder) {
             return;
         }
         let alarm = search.deadline.min(now + self.hedge_delay(&search.baton)).max(search.alarm);
@@ -184,8 +189,9 @@ impl Coordinator {
         self.alarms.remove(&(search.alarm, ticket));
         if let Ok(result_set) = outcome {
             let age = despite_drift(now - search.admitted);
-            result_set.partial |=
-                result_set.pointers_go_back_ms.is_some_and(|ms| u128::from(ms) <= age.as_millis());
+            if result_set.pointers_go_back_ms.is_some_and(|ms| u128::from(ms) <= age.as_millis()) {
+                result_set.mark_partial(Reason::Moved);
+            }
         }
         if let (Ok(result_set), true) = (outcome, search.baton.is_for_client()) {
             const WEIGHT: f32 = 1.0 / 64.0;
@@ -202,8 +208,8 @@ impl Coordinator {
     /// Makes a search overdue at once, and keeps its next baton away from `server`.
     pub fn record_abandoned(&mut self, ticket: SearchTicket, server: ServerId, now: Moment) {
         let Some(search) = self.searches.get_mut(&ticket) else { return };
-        if !search.baton.ruled_out.contains(&server) {
-            search.baton.ruled_out.push(server);
+        if !search.baton.progress.detours.ruled_out.contains(&server) {
+            search.baton.progress.detours.ruled_out.push(server);
             search.holder = server;
             self.alarms.remove(&(search.alarm, ticket));
             search.alarm = now;
@@ -233,7 +239,7 @@ impl Coordinator {
             let (_, ticket) = self.alarms.pop_first()?;
             let mut search = self.searches.remove(&ticket).expect("an alarm has a search");
             if now >= search.deadline {
-                let own = std::mem::take(&mut search.baton.result_set);
+                let own = std::mem::take(&mut search.baton.progress.results);
                 let own = search.baton.has_begun().then(|| Box::new(own));
                 let best = own.into_iter().chain(search.found).max_by_key(|set| set.trace.steps);
                 return Some(Overdue::Expired(search.baton, best));
@@ -261,9 +267,9 @@ impl Coordinator {
     ) -> Option<Baton> {
         // A baton that reports no hand-offs may have been on any server that has gone down since it
         // left.
-        let is_lost = search.baton.ruled_out.contains(&search.holder)
+        let is_lost = search.baton.progress.detours.ruled_out.contains(&search.holder)
             || !view.loads.contains_key(&search.holder)
-            || !search.baton.report_hand_offs && view.loads.len() < search.servers_up;
+            || !search.baton.progress.report_hand_offs && view.loads.len() < search.servers_up;
         let diagnosis = if is_lost {
             Diagnosis::Silent
         } else if is_behind {
@@ -273,23 +279,23 @@ impl Coordinator {
         } else {
             self.detector.diagnose(search.holder, search.started, view.loads.len(), now)
         };
-        if search.baton.report_hand_offs {
+        if search.baton.progress.report_hand_offs {
             self.detector.record_overdue(search.holder, diagnosis, now);
         }
         if !self.hedger.try_hedge(diagnosis) {
             return None;
         }
         self.tracking_until = now + TRACKING_FOR;
-        search.baton.replaces_lost = is_lost;
-        search.baton.is_spare = !is_lost;
+        search.baton.progress.replaces_lost = is_lost;
+        search.baton.progress.is_spare = !is_lost;
         search.batons_out += u32::from(!is_lost);
         search.servers_up = view.loads.len();
-        search.baton.avoid_server(search.holder);
-        search.baton.report_hand_offs = true;
+        search.baton.progress.detours.avoid_server(search.holder);
+        search.baton.progress.report_hand_offs = true;
         // Restart any resolution. Its reserve of time was set earlier, and if no more than that is
         // left now it would give up at once.
-        search.baton.resolution = None;
-        search.baton.time_left = search.deadline - now;
+        search.baton.progress.resolution = None;
+        search.baton.progress.time_left = search.deadline - now;
         search.holder = self.me;
         search.started = now;
         search.restarts += 1;
@@ -303,7 +309,8 @@ impl Coordinator {
         }
         let usual = Duration::from_secs_f32(1.5 * self.mean_s + 5.0 * self.deviation_s);
         // A search with a wide beam takes longer than most, so it is given more time.
-        (usual.max(MIN_HEDGE_DELAY) * (1 + baton.effort.width as u32 / 64)).min(MAX_HEDGE_DELAY)
+        (usual.max(MIN_HEDGE_DELAY) * (1 + baton.progress.walk.effort.width as u32 / 64))
+            .min(MAX_HEDGE_DELAY)
     }
 }
 

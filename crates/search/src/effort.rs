@@ -46,8 +46,6 @@ pub(crate) struct Effort {
     pub distinct_results: usize,
     /// The share of its results that the search may expect to miss.
     allowance: f32,
-    /// Always zero. It keeps its place in the baton for the sake of builds that still read it.
-    used: f32,
 }
 
 impl Effort {
@@ -61,13 +59,12 @@ impl Effort {
             is_fixed: request.beam.is_some(),
             distinct_results: request.k,
             allowance: MARGIN * (1.0 - target_recall).max(FEWEST_MISSES) / strictness,
-            used: 0.0,
         }
     }
 
     pub fn for_linking(count: usize) -> Self {
         let allowance = LINKING_ALLOWANCE;
-        Self { width: count, is_fixed: true, distinct_results: count, allowance, used: 0.0 }
+        Self { width: count, is_fixed: true, distinct_results: count, allowance }
     }
 
     /// The allowance as a share of the usual one, and at most 1.

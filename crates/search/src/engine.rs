@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use trellis_routing::{OWN_PAUSE, RoutingLayout};
 use trellis_store::BlockCache;
-use trellis_types::format::FormatVersion;
 use trellis_types::{ClockReading, Moment, Phase, ServerId};
 
 use crate::baton::{Baton, Purpose};
@@ -26,7 +25,7 @@ use crate::lease_checks::{Checked, LeaseChecks, keep_earliest};
 use crate::local_graph::Scratch;
 use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
 use crate::provisional::{self, BatonStep};
-use crate::request::{EngineRequest, LinkingRequest, SearchError};
+use crate::request::{EngineRequest, LinkingRequest, Reason, SearchError};
 use crate::rerank::Reranking;
 use crate::result_set::ResultSet;
 use crate::route::{divert, next_stop};
@@ -85,9 +84,6 @@ pub struct Engine {
     /// The batons that are waiting to ask again about an overwrite, each with the time when it
     /// began to wait, oldest first.
     paused: VecDeque<(Moment, Box<Baton>)>,
-    /// The batons that wait to sift another batch here, each with the time when it began to wait.
-    /// They are kept here only while the cluster's format has no room for their place in a message.
-    sifting_here: VecDeque<(Moment, Box<Baton>)>,
     suspended: Suspended,
     lease_checks: LeaseChecks,
     next_walk: u64,
@@ -131,7 +127,6 @@ impl Engine {
             alarms: BTreeSet::new(),
             shortlist_room: SHORTLIST_ROOM,
             paused: VecDeque::new(),
-            sifting_here: VecDeque::new(),
             suspended: Suspended::default(),
             lease_checks: LeaseChecks::new(me.server, first_ticket),
             next_walk: 0,
@@ -278,7 +273,7 @@ impl Engine {
 
     /// Whether the host should call [`Self::resume_walk`], once it has served what else is waiting.
     pub fn has_suspended_walk(&self) -> bool {
-        self.suspended.len() + self.resting.waiting.len() + self.sifting_here.len() > 0
+        self.suspended.len() + self.resting.waiting.len() > 0
     }
 
     /// Whether a client waits for the next slice, or for the reads of a costly search. Background work
@@ -292,10 +287,6 @@ impl Engine {
     /// dropped before the walk's results are ranked, because that takes long if there are many.
     /// The most urgent long reranking also asks for another batch of records.
     pub fn resume_walk<P>(&mut self, view: &View, guard: P, now: Moment) {
-        if let Some((since, mut baton)) = self.sifting_here.pop_front() {
-            baton.time_left = baton.time_left.saturating_sub(now - since);
-            self.hold(view, baton, now);
-        }
         self.suspended.begin_turn(now);
         let must_wait =
             self.suspended.is_shadow_next() && self.queue_len > 0 && now < self.next_shadow_slice;
@@ -307,7 +298,7 @@ impl Engine {
         self.suspended.end_turn();
         self.resting.begin_turn();
         let is_walking = self.suspended.next_for_client().is_some();
-        let gives_way = |number| is_walking && self.rerankings[&number].baton().is_shadow;
+        let gives_way = |number| is_walking && self.rerankings[&number].baton().query.is_shadow;
         let may_read = |&(.., number): &Place| now >= self.next_shadow_slice || !gives_way(number);
         if let Some(((.., number), ())) = self.resting.pop_first_that(may_read) {
             if gives_way(number) {
@@ -330,7 +321,7 @@ impl Engine {
 
     pub fn handle_timeout(&mut self, view: &View, now: Moment) {
         while let Some((since, mut baton)) = self.paused.pop_front_if(|p| p.0 + PAUSE <= now) {
-            baton.time_left = baton.time_left.saturating_sub(now - since);
+            baton.progress.time_left = baton.progress.time_left.saturating_sub(now - since);
             self.pass(view, baton, LocalVisit::Queued, now);
         }
         while let Some(&(_, number)) = self.alarms.first().filter(|&&(alarm, _)| alarm <= now) {
@@ -353,7 +344,8 @@ impl Engine {
                     self.pass(view, Box::new(baton), LocalVisit::Queued, now)
                 }
                 Overdue::Expired(baton, found) => {
-                    let outcome = found.map(|found| ResultSet { partial: true, ..*found });
+                    let mut outcome = found.map(|found| *found);
+                    outcome.iter_mut().for_each(|found| found.mark_partial(Reason::Deadline));
                     self.answer(&baton, outcome.ok_or(SearchError::DeadlineExceeded), now);
                 }
             }
@@ -387,7 +379,7 @@ impl Engine {
         // Measure the fifth oldest reranking, because a few slow reads do not mean that the disk
         // has a queue.
         let oldest = self.rerankings.range(..LONG).take(OLDEST_RERANKINGS);
-        let waiting = oldest.filter(|(_, other)| is_ahead(other.baton().ticket)).nth(4);
+        let waiting = oldest.filter(|(_, other)| is_ahead(other.baton().query.ticket)).nth(4);
         self.queue_wait + waiting.map_or(Duration::ZERO, |(_, waiting)| now - waiting.arrived)
     }
 
@@ -449,34 +441,29 @@ impl Engine {
 
     /// Sends the baton to where it has the most to gain, or ends the search.
     fn pass(&mut self, view: &View, mut baton: Box<Baton>, local: LocalVisit, now: Moment) {
-        let Some(collection) = view.collections.get(&baton.collection) else {
+        let Some(collection) = view.collections.get(&baton.query.collection) else {
             return self.reject(view, &baton, SearchError::UnknownCollection, now);
         };
-        if baton.finest.is_some() {
-            sifting::begin_if_dwarfed(&mut baton, &collection.in_frame().layout, view.format);
+        if baton.visit.finest.is_some() {
+            sifting::begin_if_dwarfed(&mut baton, &collection.in_frame().layout);
         }
-        baton.result_set.lighten(view.format);
         let is_here = |partition| collection.local.contains_key(&partition);
-        if baton.sifting.is_some() {
+        if baton.progress.walk.sifting.is_some() {
             sifting::narrow(&mut baton, &collection.in_frame().layout, is_here);
         }
         let turn = self.suspended.turn(now);
         match self.next_step(view, &collection.layout, &mut baton, now) {
             Some(BatonStep::Stay) => self.hold(view, baton, now),
             Some(BatonStep::Pause) => self.paused.push_back((now, baton)),
-            Some(BatonStep::Go(server)) if baton.time_left > baton.reserve_before_visit(turn) => {
-                if view.format < FormatVersion::SAFEGUARDS {
-                    if sifting::can_go_on_at(&baton, collection, self.me.server, now) {
-                        return self.sifting_here.push_back((now, baton));
-                    }
-                    sifting::pack_for_older_builds(&mut baton, &collection.layout);
-                }
+            Some(BatonStep::Go(server))
+                if baton.progress.time_left > baton.reserve_before_visit(turn) =>
+            {
                 // A vector that is being reassigned must be in its new home by the time that it is
                 // missed in the old, so it is not enough to have what was saved before the search.
                 let phase = collection.layout.version.phase;
                 let is_moving = matches!(phase, Phase::Switched | Phase::Reassigning);
-                if take(&mut baton.has_outrun_view) || is_moving && server != self.me.server {
-                    baton.clock_readings.clear();
+                if take(&mut baton.visit.has_outrun_view) || is_moving && server != self.me.server {
+                    baton.progress.clock_readings.clear();
                 }
                 if server == self.me.server && local == LocalVisit::AtOnce {
                     self.hold(view, baton, now);
@@ -486,8 +473,10 @@ impl Engine {
             }
             // The search is over, or has a step left and no time to take it.
             step_left => {
-                let mut result_set = take(&mut baton.result_set);
-                result_set.partial |= step_left.is_some();
+                let mut result_set = take(&mut baton.progress.results);
+                if step_left.is_some() {
+                    result_set.mark_partial(Reason::Deadline);
+                }
                 self.tell_coordinator(view, &baton, News::Finished(Ok(result_set)), now);
             }
         }
@@ -504,7 +493,7 @@ impl Engine {
         now: Moment,
     ) -> Option<BatonStep> {
         for server in self.coordinator.detector.ejected(now) {
-            baton.avoid_server(server);
+            baton.progress.detours.avoid_server(server);
         }
         let me = self.me.server;
         let detector = &self.coordinator.detector;
@@ -512,7 +501,7 @@ impl Engine {
         if let Some(server) = next_stop(baton, layout, load_score, me) {
             // The next visit is a walk, even if the search had begun to resolve overwrites. That
             // can happen when a partition that was out of reach has come back.
-            baton.resolution = None;
+            baton.progress.resolution = None;
             return Some(BatonStep::Go(server));
         }
         if let Some(step) = provisional::next_step(baton, layout, view, me) {
@@ -529,18 +518,17 @@ impl Engine {
     fn hand_off(&mut self, view: &View, mut baton: Box<Baton>, server: ServerId, now: Moment) {
         // This may spare the next holder a probe.
         self.add_clock_reading(view, &mut baton, now);
-        if baton.coordinator == self.me {
+        if baton.query.coordinator == self.me {
             self.coordinator.record_departure(&baton, server);
-        } else if baton.report_hand_offs && server != self.me.server {
+        } else if baton.progress.report_hand_offs && server != self.me.server {
             self.tell_coordinator(view, &baton, News::HandedOff(server), now);
         }
         // A baton's waits in sockets can only be guessed, so a later holder may end too late.
-        if baton.coordinator != self.me
+        if baton.query.coordinator != self.me
             && server != self.me.server
             && baton.has_hits_at_risk()
-            && view.format >= FormatVersion::SAFEGUARDS
         {
-            let found = Box::new(baton.result_set.clone());
+            let found = Box::new(baton.progress.results.clone());
             self.tell_coordinator(view, &baton, News::FoundSoFar(found), now);
         }
         self.send(view, ThreadId { server, thread: self.me.thread }, MessageBody::Baton(baton));
@@ -551,11 +539,11 @@ impl Engine {
     fn hold(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
         // The baton's time ran out on its way here or in the queue, and its coordinator has given
         // up on it. Under overload, walking such batons would make the next ones expire too.
-        if baton.time_left.is_zero() {
+        if baton.progress.time_left.is_zero() {
             return;
         }
         if let Some(server) = self.diversion(view, &baton, now) {
-            baton.mark_diverted_by(self.me.server);
+            baton.progress.detours.diverted_by.push(self.me.server);
             return self.hand_off(view, baton, server, now);
         }
         let collection = match self.accept(view, &baton, now) {
@@ -563,20 +551,19 @@ impl Engine {
             Err(error) => return self.reject(view, &baton, error, now),
         };
         let collection = &*collection;
-        baton.forget_diversions();
+        baton.progress.detours.diverted_by.clear();
         // A hedge that has been accepted is an ordinary baton from now on.
-        baton.is_spare = false;
+        baton.progress.is_spare = false;
         // This server cannot walk cells of a generation that it has yet to load.
-        if baton.generation > collection.layout.version.generation {
+        if baton.progress.walk.generation > collection.layout.version.generation {
             return self.tell_coordinator(view, &baton, News::Abandoned(self.me.server), now);
         }
-        if baton.resolution.is_some() {
+        if baton.progress.resolution.is_some() {
             let point = baton.point(&collection.layout);
             let shortlist = provisional::resolve(&mut baton, collection, self.me.server, now);
             return self.begin_rerank(view, baton, &point, shortlist, collection, now);
         }
-        sifting::unpack(&mut baton, &collection.layout);
-        if baton.sifting.is_some() {
+        if baton.progress.walk.sifting.is_some() {
             let point = baton.point(&collection.layout);
             let holder = (self.me.server, self.shortlist_room, self.cache.as_deref());
             let shortlist = sifting::sift(&mut baton, collection, &point, holder, now);
@@ -590,13 +577,15 @@ impl Engine {
         if baton.is_for_client() {
             // The visit counts towards the heat of the local partition with the most gain, which
             // decides where read replicas are added.
-            if let Some(sought) = baton.gains.iter().find_map(|(id, _)| collection.local.get(id)) {
+            if let Some(sought) =
+                baton.progress.walk.gains.iter().find_map(|(id, _)| collection.local.get(id))
+            {
                 sought.count_visit();
             }
             self.work.visits += 1;
         }
         self.next_walk += 1;
-        let (key, number) = (self.keys.of(baton.ticket), self.next_walk);
+        let (key, number) = (self.keys.of(baton.query.ticket), self.next_walk);
         let walk = SlicedWalk { key, arrived: now, number, original: baton, saved: None };
         self.walk_slice(view, walk, None::<()>, now);
     }
@@ -608,8 +597,11 @@ impl Engine {
         let is_taken = now < self.sifts_until
             || self.suspended.next_for_client().is_some_and(Baton::has_tight_deadline);
         let is_overloaded = self.queue_len + self.suspended.len() > MOST_WAITING_TO_DIVERT;
-        let will_walk = baton.resolution.is_none() && baton.sifting.is_none() && !baton.is_spare;
-        let gains_by_it = baton.has_tight_deadline() && baton.time_left >= LEAST_TIME_TO_DIVERT;
+        let will_walk = baton.progress.resolution.is_none()
+            && baton.progress.walk.sifting.is_none()
+            && !baton.progress.is_spare;
+        let gains_by_it =
+            baton.has_tight_deadline() && baton.progress.time_left >= LEAST_TIME_TO_DIVERT;
         if !is_taken || is_overloaded || !will_walk || !gains_by_it {
             return None;
         }
@@ -619,7 +611,12 @@ impl Engine {
             let is_ejected = detector.ejected(now).any(|ejected| ejected == server);
             (!is_ejected).then(|| detector.load_score(server, load, now))
         };
-        divert(baton, &view.collections.get(&baton.collection)?.layout, load_score, self.me.server)
+        divert(
+            baton,
+            &view.collections.get(&baton.query.collection)?.layout,
+            load_score,
+            self.me.server,
+        )
     }
 
     /// Runs one slice of a walk. Most walks end in their first slice, and go on to read their
@@ -636,7 +633,7 @@ impl Engine {
                 self.scratch = saved.scratch;
                 (saved.baton, Cow::Owned(saved.collection), Some(*saved.progress))
             }
-            None => match view.collections.get(&sliced.original.collection) {
+            None => match view.collections.get(&sliced.original.query.collection) {
                 Some(collection) => (sliced.original.clone(), collection.in_frame(), None),
                 None => {
                     return self.reject(
@@ -648,10 +645,10 @@ impl Engine {
                 }
             },
         };
-        let (point, steps) = (baton.point(&collection.layout), baton.result_set.trace.steps);
+        let (point, steps) = (baton.point(&collection.layout), baton.progress.results.trace.steps);
         let (scratch, recorder) = (&mut self.scratch, self.recorder.as_mut());
         let mut slice_edges = self.slice_edges;
-        if baton.is_shadow {
+        if baton.query.is_shadow {
             slice_edges = slice_edges.div_ceil(SHADOW_SLICES);
             self.next_shadow_slice = now + SHADOW_PAUSE;
         }
@@ -663,20 +660,25 @@ impl Engine {
         drop(guard);
         let WorkCounts { steps: for_clients, background_steps, .. } = &mut self.work;
         let total = if baton.is_for_client() { for_clients } else { background_steps };
-        *total += u64::from(baton.result_set.trace.steps - steps);
+        *total += u64::from(baton.progress.results.trace.steps - steps);
 
         match walked {
             Walked::Done(shortlist, evidence) => {
                 // If the walk made no progress, never send the baton here for the same partitions
                 // again. That guarantees that every search ends. The server is not ruled out
                 // altogether, because it may be the only way to some other partition.
-                if baton.progress() == sliced.original.progress() {
-                    let sought = sliced.original.gains.iter();
-                    baton.fruitless.extend(sought.map(|&(id, _)| (self.me.server, id)));
+                if baton.milestone() == sliced.original.milestone() {
+                    let sought = sliced.original.progress.walk.gains.iter();
+                    baton
+                        .progress
+                        .detours
+                        .fruitless
+                        .extend(sought.map(|&(id, _)| (self.me.server, id)));
                 }
                 let recorder = self.recorder.as_mut();
                 gain::estimate(&mut baton, &collection.layout, &point, &evidence, recorder);
-                baton.time_left = baton.time_left.saturating_sub(now - sliced.arrived);
+                baton.progress.time_left =
+                    baton.progress.time_left.saturating_sub(now - sliced.arrived);
                 self.begin_rerank(view, baton, &point, shortlist, &collection, now);
             }
             Walked::Suspended(progress) => {
@@ -705,12 +707,12 @@ impl Engine {
         collection: &CollectionView,
         now: Moment,
     ) {
-        let servers = &mut baton.result_set.trace.servers;
-        if !baton.searched.is_empty() && servers.last() != Some(&self.me.server) {
+        let servers = &mut baton.progress.results.trace.servers;
+        if !baton.progress.walk.searched.is_empty() && servers.last() != Some(&self.me.server) {
             servers.push(self.me.server);
         }
-        baton.has_outrun_view |= collection.is_behind_replicas();
-        let deadline = now + baton.time_left;
+        baton.visit.has_outrun_view |= collection.is_behind_replicas();
+        let deadline = now + baton.progress.time_left;
         self.lease_checks.add(&mut baton, deadline, now);
         self.next_reranking += 1;
         let reranking = Reranking::new(baton, point, shortlist, collection, &view.peer_clocks, now);
@@ -734,7 +736,7 @@ impl Engine {
         self.shortlist_room = (self.shortlist_room + reranking.room).min(SHORTLIST_ROOM);
         self.alarms.remove(&(reranking.alarm, number));
         if number >= LONG {
-            let key = self.keys.of(reranking.baton().ticket);
+            let key = self.keys.of(reranking.baton().query.ticket);
             self.resting.waiting.remove(&(key, reranking.ends_at(), number));
         }
         reranking
@@ -742,13 +744,13 @@ impl Engine {
 
     /// Whether a baton's search may still be waiting for it. Only its coordinator can know.
     fn is_wanted(&self, baton: &Baton) -> bool {
-        baton.coordinator != self.me || self.coordinator.is_waiting_for(baton.ticket)
+        baton.query.coordinator != self.me || self.coordinator.is_waiting_for(baton.query.ticket)
     }
 
     /// Tells the coordinator of a client's search that a long visit has got further.
     fn report_progress(&mut self, view: &View, baton: &Baton, now: Moment) {
-        if baton.is_for_client() && baton.coordinator == self.me {
-            self.coordinator.record_progress(baton.ticket, self.me.server, now);
+        if baton.is_for_client() && baton.query.coordinator == self.me {
+            self.coordinator.record_progress(baton.query.ticket, self.me.server, now);
         } else if baton.is_for_client() {
             self.tell_coordinator(view, baton, News::HandedOff(self.me.server), now);
         }
@@ -763,18 +765,18 @@ impl Engine {
         baton: &Baton,
         now: Moment,
     ) -> Result<&'v CollectionView, SearchError> {
-        let key = self.keys.of(baton.ticket);
+        let key = self.keys.of(baton.query.ticket);
         let held = self.rerankings.len()
             + self.paused.len()
             + self.suspended.len()
             + self.lease_checks.waiting().len();
         if !has_room(held, MAX_SEARCHES, |count| self.held_for(key).nth(count).is_some())
-            || baton.is_spare && self.is_behind(now)
-            || baton.is_new_search() && !self.admits(key, baton.time_left, now)
+            || baton.progress.is_spare && self.is_behind(now)
+            || baton.is_new_search() && !self.admits(key, baton.progress.time_left, now)
         {
             return Err(SearchError::Overloaded);
         }
-        let collection = view.collections.get(&baton.collection);
+        let collection = view.collections.get(&baton.query.collection);
         let collection = collection.filter(|c| baton.is_well_formed(c.layout.router.dim()));
         collection.ok_or(SearchError::UnknownCollection)
     }
@@ -786,7 +788,7 @@ impl Engine {
         let others = self.rerankings.values().map(Reranking::baton).chain(paused);
         let others = others.chain(self.lease_checks.waiting());
         let suspended = self.suspended.of(key).map(|walk| &*walk.original);
-        suspended.chain(others.filter(move |baton| self.keys.of(baton.ticket) == key))
+        suspended.chain(others.filter(move |baton| self.keys.of(baton.query.ticket) == key))
     }
 
     /// Tells the coordinator that this thread will not work on the baton. A server that is starting
@@ -794,7 +796,7 @@ impl Engine {
     /// collection does not exist. Any other holder reports the baton as abandoned, and the search
     /// restarts elsewhere.
     fn reject(&mut self, view: &View, baton: &Baton, error: SearchError, now: Moment) {
-        let is_lost = error == SearchError::UnknownCollection && baton.coordinator != self.me;
+        let is_lost = error == SearchError::UnknownCollection && baton.query.coordinator != self.me;
         let news =
             if is_lost { News::Abandoned(self.me.server) } else { News::Finished(Err(error)) };
         self.tell_coordinator(view, baton, news, now);
@@ -803,7 +805,7 @@ impl Engine {
     /// Asks for a reranking's next batch of records, or passes its baton on if it needs no more.
     fn rerank(&mut self, view: &View, number: u64, now: Moment) {
         let reranking = self.rerankings.get_mut(&number).expect("the reranking is under way");
-        let (began, ticket) = (reranking.began(), reranking.baton().ticket);
+        let (began, ticket) = (reranking.began(), reranking.baton().query.ticket);
         let batch = reranking.next_batch(now);
         if !batch.is_empty() {
             self.outputs.extend(batch.into_iter().map(|(partition, record)| Output::Read {
@@ -846,16 +848,20 @@ impl Engine {
     }
 
     fn add_clock_reading(&self, view: &View, baton: &mut Baton, now: Moment) {
-        if baton.purpose == Purpose::Hits && view.format >= FormatVersion::FINAL_SAFEGUARDS {
-            keep_earliest(&mut baton.clock_readings, self.read_clock(view, now));
+        if baton.query.purpose == Purpose::Hits {
+            keep_earliest(&mut baton.progress.clock_readings, self.read_clock(view, now));
         }
     }
 
     fn tell_coordinator(&mut self, view: &View, baton: &Baton, news: News, now: Moment) {
-        if baton.coordinator == self.me {
-            self.handle_news(baton.ticket, news, now);
+        if baton.query.coordinator == self.me {
+            self.handle_news(baton.query.ticket, news, now);
         } else {
-            self.send(view, baton.coordinator, MessageBody::News { ticket: baton.ticket, news });
+            self.send(
+                view,
+                baton.query.coordinator,
+                MessageBody::News { ticket: baton.query.ticket, news },
+            );
         }
     }
 
@@ -874,17 +880,19 @@ impl Engine {
     }
 
     fn answer(&mut self, baton: &Baton, outcome: Result<ResultSet, SearchError>, now: Moment) {
-        let ticket = baton.ticket;
+        let ticket = baton.query.ticket;
         if baton.is_for_client() {
             let was_shed = matches!(outcome, Err(SearchError::Overloaded));
             self.shedder(self.keys.of(ticket)).record(was_shed, now);
         }
-        self.outputs.push_back(match baton.purpose {
-            Purpose::Hits => {
-                Output::Answer { ticket, result: outcome.map(|found| found.into_answer(baton.k)) }
-            }
+        self.outputs.push_back(match baton.query.purpose {
+            Purpose::Hits => Output::Answer {
+                ticket,
+                result: outcome.map(|found| found.into_answer(baton.query.k)),
+            },
             Purpose::Linking => {
-                let neighbours = outcome.ok().and_then(|found| found.into_neighbours(&baton.query));
+                let neighbours =
+                    outcome.ok().and_then(|found| found.into_neighbours(&baton.query.vector));
                 Output::Neighbours { ticket, neighbours }
             }
         });

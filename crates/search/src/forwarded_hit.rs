@@ -20,9 +20,10 @@ use trellis_types::timing::despite_drift;
 use trellis_types::{Address, Moment, ServerId};
 use trellis_vector::Space;
 
-use crate::baton::{Baton, Purpose};
+use crate::baton::{Baton, Progress, Purpose};
 use crate::peer_clocks::PeerClocks;
 use crate::provisional::ReplicaLookup;
+use crate::request::Reason;
 use crate::shortlist::Shortlist;
 use crate::view::{CollectionView, View};
 
@@ -112,24 +113,33 @@ impl PointerSources {
         point: &[f32],
         now: Moment,
     ) -> Option<Self> {
-        if baton.purpose != Purpose::Hits {
+        if baton.query.purpose != Purpose::Hits {
             return None;
         }
-        let seen_before =
-            std::mem::replace(&mut baton.forwarded_hits.partitions_seen, baton.searched.len());
+        let seen_before = std::mem::replace(
+            &mut baton.progress.forwarded_hits.partitions_seen,
+            baton.progress.walk.searched.len(),
+        );
         let is_first = seen_before == 0;
-        let start = baton.clock_readings.iter().find(|at| at.server == baton.coordinator.server);
+        let start = baton
+            .progress
+            .clock_readings
+            .iter()
+            .find(|at| at.server == baton.query.coordinator.server);
         let began = start.filter(|_| !is_first).and_then(|start| clocks.earliest(start));
         // A search outlives its lifetime if its coordinator is paused with its clock.
-        let lifetime = baton.lifetime.max(age_since(began, now));
-        let span_of = |partition| match baton.searched.iter().position(|&id| id == partition) {
-            // An id may have been overwritten again by the time that its forwarded hit is followed.
-            _ if baton.resolution.is_some() => Some(Duration::MAX),
-            // An earlier holder has been through this partition's older forwarding pointers.
-            Some(position) if position < seen_before && !baton.is_second_try => Some(lifetime),
-            Some(_) => Some(Duration::MAX),
-            None => None,
-        };
+        let lifetime = baton.query.lifetime.max(age_since(began, now));
+        let span_of =
+            |partition| match baton.progress.walk.searched.iter().position(|&id| id == partition) {
+                // An id may have been overwritten again by the time that its forwarded hit is followed.
+                _ if baton.progress.resolution.is_some() => Some(Duration::MAX),
+                // An earlier holder has been through this partition's older forwarding pointers.
+                Some(position) if position < seen_before && !baton.progress.is_second_try => {
+                    Some(lifetime)
+                }
+                Some(_) => Some(Duration::MAX),
+                None => None,
+            };
         let may_matter = |pointers: &ForwardingPointers| {
             let is_recent = |until| now - until < lifetime;
             !pointers.is_empty() || pointers.forgotten_until().is_some_and(is_recent)
@@ -154,7 +164,8 @@ impl PointerSources {
     /// could keep the search from ending.
     pub fn collect_hits(&self, baton: &mut Baton, space: &Space, now: Moment) {
         let needs_every_vector = baton.needs_every_vector();
-        let Baton { forwarded_hits, result_set, k, resolution, .. } = baton;
+        let k = &baton.query.k;
+        let Progress { forwarded_hits, results, resolution, .. } = &mut baton.progress;
         let (scoring, distance_per_score) = (space.scoring(), space.to_score(1.0).recip());
         let measure = |point: &[f32]| {
             let score = space.least_score(&self.query_point, point);
@@ -163,7 +174,7 @@ impl PointerSources {
         };
         let is_walking = resolution.is_none();
         let unmeasured = (is_walking && needs_every_vector).then_some(UNMEASURED);
-        let kth = result_set.hits.get(*k - 1).map_or(f32::INFINITY, |kth| kth.hit.distance);
+        let kth = results.hits.get(*k - 1).map_or(f32::INFINITY, |kth| kth.hit.distance);
         let mut collect =
             |&ForwardingPointer { id, version, ref point, to, there_by }: &ForwardingPointer| {
                 let known = || forwarded_hits.list.iter().find(|known| known.id == id);
@@ -174,7 +185,7 @@ impl PointerSources {
                 };
                 // An overwrite's pointer matters to any search, so it displaces an unmeasured one.
                 if let Some(distance) = distance
-                    && result_set.would_gain(id, distance, *k)
+                    && results.would_gain(id, distance, *k)
                     && known().is_none_or(|known| {
                         known.version < version
                             || known.distance == UNMEASURED && distance < UNMEASURED
@@ -203,10 +214,12 @@ impl PointerSources {
         let used = self.replicas.iter().filter(|(at, _)| at.has_had_lease());
         let forgotten = used.map(|(at, _)| at.forwarding_pointers.forgotten_until());
         let Some(memory) = forgotten.flatten().max().map(|until| now - until) else { return };
-        baton.result_set.partial |= memory <= baton.age().max(age_since(self.began, now));
+        if memory <= baton.age().max(age_since(self.began, now)) {
+            baton.mark_partial(Reason::Moved);
+        }
         // A baton is not charged for its time on the network, so only its coordinator knows its age.
-        if !self.is_first && memory < baton.lifetime {
-            let known = baton.result_set.pointers_go_back_ms.get_or_insert(u32::MAX);
+        if !self.is_first && memory < baton.query.lifetime {
+            let known = baton.progress.results.pointers_go_back_ms.get_or_insert(u32::MAX);
             *known = memory.as_millis().min((*known).into()) as u32;
         }
     }
@@ -222,9 +235,10 @@ fn age_since(began: Option<Moment>, now: Moment) -> Duration {
 pub(crate) fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
     // Any other search that is short of hits begins again, so as not to be padded with far vectors.
     if !baton.needs_every_vector() {
-        baton.forwarded_hits.drop_unmeasured();
+        baton.progress.forwarded_hits.drop_unmeasured();
     }
-    let Baton { forwarded_hits, pending_hits, result_set, k, .. } = baton;
+    let k = &baton.query.k;
+    let Progress { forwarded_hits, pending_hits, results, .. } = &mut baton.progress;
     forwarded_hits.list.retain_mut(|forwarded_hit| {
         // The search has read this vector already, and holds it as a pending hit.
         if pending_hits
@@ -234,12 +248,14 @@ pub(crate) fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
             forwarded_hit.lookup = None;
         }
         forwarded_hit.lookup.is_none()
-            || result_set.would_gain(forwarded_hit.id, forwarded_hit.distance, *k)
-                && result_set.can_reach(forwarded_hit.to.cell, layout, view)
+            || results.would_gain(forwarded_hit.id, forwarded_hit.distance, *k)
+                && results.can_reach(forwarded_hit.to.cell, layout, view)
     });
     if pending_hits.is_empty() && forwarded_hits.lookups().next().is_none() {
         let left_out = forwarded_hits.nearest_left_out.take();
-        result_set.partial |= left_out.is_some_and(|distance| result_set.has_room_at(distance, *k));
+        if left_out.is_some_and(|distance| results.has_room_at(distance, *k)) {
+            results.mark_partial(Reason::Limit);
+        }
     }
 }
 
@@ -251,12 +267,15 @@ pub(crate) fn follow(
     me: ServerId,
     now: Moment,
 ) {
-    let mut forwarded_hits = std::mem::take(&mut baton.forwarded_hits);
+    let mut forwarded_hits = std::mem::take(&mut baton.progress.forwarded_hits);
     for forwarded_hit in &mut forwarded_hits.list {
         // Wait while the same id has a pending hit. If this record were read now, it would be
         // mistaken for that pending hit's old vector.
-        let is_pending =
-            baton.pending_hits.iter().any(|pending_hit| pending_hit.id() == forwarded_hit.id);
+        let is_pending = baton
+            .progress
+            .pending_hits
+            .iter()
+            .any(|pending_hit| pending_hit.id() == forwarded_hit.id);
         let Some(lookup) = forwarded_hit.lookup.as_mut().filter(|_| !is_pending) else { continue };
         lookup.note_visit(me, false);
         let Some((partition, replica)) = collection.leased(forwarded_hit.to.cell, now) else {
@@ -271,5 +290,5 @@ pub(crate) fn follow(
             }
         }
     }
-    baton.forwarded_hits = forwarded_hits;
+    baton.progress.forwarded_hits = forwarded_hits;
 }

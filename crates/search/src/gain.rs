@@ -12,11 +12,13 @@ use trellis_routing::{RoutingLayout, add};
 use trellis_types::{CellId, PartitionId};
 use trellis_vector::prefetch;
 
-use crate::baton::{Baton, RemoteCandidate};
+use crate::baton::Baton;
 use crate::stopping::{
     Evidence, Prior, Question, RecordedAssessment, Recorder, ScoreTail, Unsearched, depth_for,
     model,
 };
+use crate::walk::state::RemoteCandidate;
+use crate::walk::state::WalkState;
 
 /// The gain of a partition that a search cannot be complete without. A gain is otherwise a share
 /// of the results, so this outweighs all others together.
@@ -55,27 +57,29 @@ pub(crate) fn estimate(
     evidence: &Evidence,
     recorder: Option<&mut Recorder>,
 ) {
-    let found = ScoreTail::of(baton.judged(), baton.beam.len(), |rank| baton.beam[rank - 1].score);
+    let found = ScoreTail::of(baton.judged(), baton.progress.walk.beam.len(), |rank| {
+        baton.progress.walk.beam[rank - 1].score
+    });
     let tail = found.unwrap_or(ScoreTail::UNKNOWN);
     // A remote candidate in a searched partition adds no gain. It stays in the baton, so that a
     // later holder that happens to have the partition can follow it.
     let mut gains = weigh_remote_candidates(baton, layout, point);
-    gains.retain(|(partition, _)| !baton.searched.contains(partition));
+    gains.retain(|(partition, _)| !baton.progress.walk.searched.contains(partition));
     let by_edges = total(&gains);
     let unsearched = Unsearched { by_edges, ..add_guesses(baton, layout, tail, &mut gains) };
     if let Some(recorder) = recorder {
         recorder.records.push(RecordedAssessment {
-            holder: baton.result_set.trace.servers.len(),
+            holder: baton.progress.results.trace.servers.len(),
             inputs: model::inputs_elsewhere(evidence, unsearched),
-            question: Question::HandOff { searched: baton.searched.clone() },
+            question: Question::HandOff { searched: baton.progress.walk.searched.clone() },
         });
     }
     if found.is_some() {
         let missed = model::missed_elsewhere(evidence, unsearched);
         // If much is missing and no near cell is left, the next holder needs more of them to start
         // from.
-        let mut needs_cells =
-            unsearched.nearest_rank.is_none() && missed > MUCH * baton.effort.for_handoffs();
+        let mut needs_cells = unsearched.nearest_rank.is_none()
+            && missed > MUCH * baton.progress.walk.effort.for_handoffs();
         while needs_cells && baton.add_near_cells(layout, point) {
             needs_cells = add_guesses(baton, layout, tail, &mut gains).nearest_rank.is_none();
         }
@@ -85,22 +89,28 @@ pub(crate) fn estimate(
 
     // With too few vertices, every unsearched partition is needed. A second try needs more than k
     // vertices, because the first found some that gave no hit.
-    let fewest = if baton.is_second_try { baton.ranks_to_list() } else { baton.k };
-    if baton.beam.len() < fewest && !baton.settles_for_copies(0) {
-        let unsearched =
-            layout.partitions_in_use().iter().filter(|p| !baton.searched.contains(&p.id));
+    let fewest = if baton.progress.is_second_try { baton.ranks_to_list() } else { baton.query.k };
+    if baton.progress.walk.beam.len() < fewest && !baton.settles_for_copies(0) {
+        let unsearched = layout
+            .partitions_in_use()
+            .iter()
+            .filter(|p| !baton.progress.walk.searched.contains(&p.id));
         unsearched.for_each(|placement| add(&mut gains, placement.id, CERTAIN));
     }
-    let kth = baton.beam.get(baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);
-    let home = baton.homes.first().map(|&home| (home, CERTAIN));
-    let must_scan =
-        baton.near_cells.iter().filter(|near_cell| near_cell.must_scan && near_cell.live.is_none());
+    let kth =
+        baton.progress.walk.beam.get(baton.query.k - 1).map_or(f32::INFINITY, |kth| kth.score);
+    let home = baton.progress.walk.homes.first().map(|&home| (home, CERTAIN));
+    let must_scan = baton
+        .progress
+        .walk
+        .near_cells
+        .iter()
+        .filter(|near_cell| near_cell.must_scan && near_cell.live.is_none());
     // A long vector has been scored from its code already. Its gain is one whole result if it beats
     // the k-th score, and falls off quickly if it does not.
-    let long = baton
-        .long
-        .iter()
-        .map(|long| (long.address.cell, tail.fall(2.0 * (long.score - kth)) / baton.k as f32));
+    let long = baton.progress.walk.long.iter().map(|long| {
+        (long.address.cell, tail.fall(2.0 * (long.score - kth)) / baton.query.k as f32)
+    });
     for (cell, gain) in
         home.into_iter().chain(must_scan.map(|near_cell| (near_cell.cell, MUST_SCAN))).chain(long)
     {
@@ -108,12 +118,12 @@ pub(crate) fn estimate(
             add(&mut gains, partition, gain);
         }
     }
-    baton.unlisted.iter().for_each(|&partition| add(&mut gains, partition, CERTAIN));
-    for (&partition, _) in baton.misplaced.iter().filter(|&(_, &is_done)| !is_done) {
+    baton.progress.walk.unlisted.iter().for_each(|&partition| add(&mut gains, partition, CERTAIN));
+    for (&partition, _) in baton.progress.walk.misplaced.iter().filter(|&(_, &is_done)| !is_done) {
         add(&mut gains, partition, CERTAIN);
     }
     gains.sort_by(|a, b| b.1.total_cmp(&a.1));
-    baton.gains = gains;
+    baton.progress.walk.gains = gains;
 }
 
 /// Adds to `gains` the [`Prior`]'s guesses for the near cells in unsearched partitions, and returns
@@ -125,10 +135,14 @@ fn add_guesses(
     gains: &mut Vec<(PartitionId, f32)>,
 ) -> Unsearched {
     let (prior, mut unsearched) = (Prior::new(baton, tail), Unsearched::default());
-    let unvisited = baton.near_cells.iter().enumerate().filter(|(_, near)| near.live.is_none());
+    let unvisited =
+        baton.progress.walk.near_cells.iter().enumerate().filter(|(_, near)| near.live.is_none());
     for (rank, near_cell) in unvisited {
         let partition = layout.partition_of(near_cell.cell);
-        let Some(partition) = partition.filter(|id| !baton.searched.contains(id)) else { continue };
+        let Some(partition) = partition.filter(|id| !baton.progress.walk.searched.contains(id))
+        else {
+            continue;
+        };
         let [bold, cautious] = prior.shares(near_cell.score, prior.usual_size);
         unsearched.bold += bold;
         unsearched.cautious += cautious;
@@ -148,9 +162,9 @@ fn weigh_remote_candidates(
 ) -> Vec<(PartitionId, f32)> {
     let (scoring, k, home) = (baton.scoring(layout), baton.judged(), baton.home_score());
     let spread = baton.near_cell_spread();
-    let best_remote_candidate =
-        BEST_REMOTE_CANDIDATE * (baton.effort.width as f32 / k as f32).powf(WIDTH_POWER);
-    let Baton { beam, remote_candidates, .. } = baton;
+    let best_remote_candidate = BEST_REMOTE_CANDIDATE
+        * (baton.progress.walk.effort.width as f32 / k as f32).powf(WIDTH_POWER);
+    let WalkState { beam, remote_candidates, .. } = &mut baton.progress.walk;
 
     // Collect the distinct cells and prefetch their centroids first, so that each is scored only
     // once and the cache misses overlap.

@@ -72,17 +72,17 @@ impl LeaseChecks {
 
     /// Takes on the leases that a visit has used since the last call.
     pub fn add(&mut self, baton: &mut Baton, deadline: Moment, now: Moment) {
-        let mut leases = std::mem::take(&mut baton.leases_used);
-        leases.retain(|grantors| !grantors.are_confirmed_by(&baton.clock_readings));
+        let mut leases = std::mem::take(&mut baton.visit.leases_used);
+        leases.retain(|grantors| !grantors.are_confirmed_by(&baton.progress.clock_readings));
         if leases.is_empty() {
             return;
         }
-        let number = *baton.lease_check.get_or_insert_with(|| {
+        let number = *baton.visit.lease_check.get_or_insert_with(|| {
             self.next_check += 1;
             let check = LeaseCheck {
                 first_round: self.next_round,
                 unconfirmed: Vec::new(),
-                readings: baton.clock_readings.clone(),
+                readings: baton.progress.clock_readings.clone(),
                 asked: Vec::new(),
                 answered: Vec::new(),
                 tries: 0,
@@ -105,7 +105,9 @@ impl LeaseChecks {
 
     /// Ends a visit. If its check is undecided, the baton comes from [`Self::poll_decided`] later.
     pub fn end_visit(&mut self, mut baton: Box<Baton>, now: Moment) -> Option<Checked> {
-        let Some(number) = baton.lease_check.take() else { return Some(Checked::Confirmed(baton)) };
+        let Some(number) = baton.visit.lease_check.take() else {
+            return Some(Checked::Confirmed(baton));
+        };
         if self.checks.get(&number).is_some_and(|check| check.alarm != Moment::NEVER) {
             self.waiting.insert(number, (now, baton));
             return None;
@@ -211,7 +213,7 @@ impl LeaseChecks {
         if check.has_failed || check.unconfirmed.is_empty() {
             self.set_alarm(number, Moment::NEVER);
             if let Some((since, mut baton)) = self.waiting.remove(&number) {
-                baton.time_left = baton.time_left.saturating_sub(now - since);
+                baton.progress.time_left = baton.progress.time_left.saturating_sub(now - since);
                 let checked = self.conclude(number, baton);
                 self.decided.push(checked);
             }
@@ -226,7 +228,7 @@ impl LeaseChecks {
     fn conclude(&mut self, number: u64, mut baton: Box<Baton>) -> Checked {
         match self.checks.remove(&number).filter(|check| !check.has_failed) {
             Some(check) => {
-                baton.clock_readings = check.readings;
+                baton.progress.clock_readings = check.readings;
                 Checked::Confirmed(baton)
             }
             None => Checked::Unconfirmed(baton),

@@ -60,7 +60,7 @@ pub use message::{SearchMessage, SearchTicket, ThreadId};
 pub use peer_clocks::PeerClocks;
 pub use recall_monitor::{RecallMonitor, recall};
 pub use request::{
-    Answer, EngineHit, EngineRequest, LinkCandidate, LinkingRequest, SearchError, Trace,
+    Answer, EngineHit, EngineRequest, LinkCandidate, LinkingRequest, Reason, SearchError, Trace,
 };
 pub use shares::{KeyTag, KeyTags, has_room};
 pub use shedding::{Shedder, WriteQuota, affordable_wait};

@@ -55,7 +55,7 @@ pub(crate) enum MessageBody {
         ticket: SearchTicket,
         news: News,
     },
-    /// Asks for a reading of the receiver's clock. New in format 6, as is the answer.
+    /// Asks for a reading of the receiver's clock.
     Probe {
         from: ThreadId,
         round: u64,
@@ -77,7 +77,7 @@ pub(crate) enum News {
     Abandoned(ServerId),
     Finished(Result<ResultSet, SearchError>),
     /// A costly or late search is going on to another holder with these hits. They are the reply if it
-    /// does not come back in time. New in format 4.
+    /// does not come back in time.
     FoundSoFar(Box<ResultSet>),
 }
 
@@ -87,13 +87,13 @@ impl SearchMessage {
     /// may yet be shed.
     pub fn affordable_wait(&self) -> Option<Duration> {
         let baton = self.baton_to_walk()?;
-        let wait = affordable_wait(baton.time_left);
+        let wait = affordable_wait(baton.progress.time_left);
         Some(if baton.is_new_search() { wait } else { wait / 8 })
     }
 
     /// Whether this baton comes to sift one batch of records, of what may be hundreds.
     pub fn is_sifting(&self) -> bool {
-        self.baton_to_walk().is_some_and(|baton| baton.sifting.is_some())
+        self.baton_to_walk().is_some_and(|baton| baton.progress.walk.sifting.is_some())
     }
 
     /// Whether this is the baton of a linking search or of a shadow search, for which no client
@@ -106,13 +106,13 @@ impl SearchMessage {
     /// brings for a visit.
     pub fn begins_visit(&self) -> Option<(SearchTicket, ThreadId)> {
         let baton = self.baton_to_walk().filter(|baton| baton.is_for_client())?;
-        Some((baton.ticket, baton.coordinator))
+        Some((baton.query.ticket, baton.query.coordinator))
     }
 
     /// A probe and its answer are for no one search, and have the default ticket.
     pub fn ticket(&self) -> SearchTicket {
         match &self.body {
-            MessageBody::Baton(baton) => baton.ticket,
+            MessageBody::Baton(baton) => baton.query.ticket,
             MessageBody::News { ticket, .. } => *ticket,
             MessageBody::Probe { .. } | MessageBody::Reading { .. } => SearchTicket::default(),
         }
@@ -121,7 +121,7 @@ impl SearchMessage {
     /// The ticket of the search, if any, whose visit to the sender is over.
     pub fn ends_visit(&self) -> Option<SearchTicket> {
         match &self.body {
-            MessageBody::Baton(baton) => Some(baton.ticket),
+            MessageBody::Baton(baton) => Some(baton.query.ticket),
             MessageBody::News { news: News::HandedOff(_) | News::FoundSoFar(_), .. } => None,
             MessageBody::News { ticket, .. } => Some(*ticket),
             MessageBody::Probe { .. } | MessageBody::Reading { .. } => None,
@@ -138,7 +138,7 @@ impl SearchMessage {
     /// Charges a wait to the search's deadline.
     pub fn spend(&mut self, waited: Duration) {
         if let MessageBody::Baton(baton) = &mut self.body {
-            baton.time_left = baton.time_left.saturating_sub(waited);
+            baton.progress.time_left = baton.progress.time_left.saturating_sub(waited);
         }
     }
 }

@@ -22,8 +22,9 @@ use trellis_store::SharedIndex;
 use trellis_types::{Address, CellId, Moment, ServerId};
 use trellis_vector::fingerprint;
 
-use crate::baton::Baton;
+use crate::baton::{Baton, Progress};
 use crate::forwarded_hit;
+use crate::request::Reason;
 use crate::result_set::VersionedHit;
 use crate::shortlist::Shortlist;
 use crate::view::{CollectionView, View};
@@ -137,11 +138,12 @@ impl ProvisionalFilter {
 
     /// Turns the newly ranked records that are provisional into pending hits.
     pub fn set_aside(&self, baton: &mut Baton) {
-        baton.result_set.ranked.retain(|&found| {
+        baton.progress.results.ranked.retain(|&found| {
             let mark =
                 |replica: &Arc<SharedIndex>| replica.provisional(found.hit.id, found.version);
             let Some(mark) = self.replicas.iter().find_map(mark) else { return true };
             if baton
+                .progress
                 .pending_hits
                 .iter()
                 .any(|pending_hit| pending_hit.is_about(found.hit.id, found.version))
@@ -150,9 +152,8 @@ impl ProvisionalFilter {
             }
             let replaces = mark.replaces;
             let is_query = mark.fingerprint == self.query_fingerprint;
-            baton.pending_hits.push(PendingHit {
-                // A pending hit travels in every format.
-                found: VersionedHit { precise: 0.0, ..found },
+            baton.progress.pending_hits.push(PendingHit {
+                found,
                 replaces,
                 is_query,
                 removed_by: u64::MAX,
@@ -175,16 +176,8 @@ pub(crate) fn next_step(
 ) -> Option<BatonStep> {
     prune(baton, layout, view);
     forwarded_hit::prune(baton, layout, view);
-    let Baton {
-        pending_hits,
-        forwarded_hits,
-        result_set,
-        avoid,
-        ruled_out,
-        time_left,
-        resolution,
-        ..
-    } = baton;
+    let Progress { pending_hits, forwarded_hits, results, detours, time_left, resolution, .. } =
+        &mut baton.progress;
     // A forwarded hit waits for any pending hit about the same id.
     let of_forwarded_hits = forwarded_hits
         .lookups()
@@ -203,7 +196,7 @@ pub(crate) fn next_step(
         Resolution { patience: *time_left - *time_left / 8, reserve: *time_left / 4, stays: 0 };
     let Resolution { patience, reserve, stays } = resolution.unwrap_or(new);
     if *time_left <= reserve {
-        result_set.partial = true;
+        results.mark_partial(Reason::Deadline);
         (*pending_hits, *forwarded_hits, *resolution) = Default::default();
         return None;
     }
@@ -213,7 +206,8 @@ pub(crate) fn next_step(
     // replica, which is usually the leader, and so can resolve a pending hit whether or not the
     // removal has happened.
     let is_up = |server: &ServerId| view.loads.contains_key(server);
-    let is_avoided = |server: &ServerId| avoid.contains(server) || ruled_out.contains(server);
+    let is_avoided =
+        |server: &ServerId| detours.avoid.contains(server) || detours.ruled_out.contains(server);
     let waits = |lookup: &ReplicaLookup| lookup.leader == Some(me) && *time_left > patience;
     let unasked = lookups
         .iter()
@@ -237,17 +231,18 @@ pub(crate) fn next_step(
 
 /// Gives up the pending hits that no longer matter, and those that no server is up to resolve.
 fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
-    let Baton { pending_hits, forwarded_hits, result_set, searched, k, .. } = baton;
+    let Progress { pending_hits, forwarded_hits, results, walk, .. } = &mut baton.progress;
     pending_hits.retain(|pending_hit| {
         let (VersionedHit { hit, .. }, cell) = (pending_hit.found, pending_hit.replaces.cell);
-        let could_have_found_old = layout.partition_of(cell).is_none_or(|p| searched.contains(&p))
-            || forwarded_hits.has(hit.id);
+        let could_have_found_old =
+            layout.partition_of(cell).is_none_or(|p| walk.searched.contains(&p))
+                || forwarded_hits.has(hit.id);
         // The pending hit matters only if it is the query itself, or if the search may have lost
         // the id by looking for the old vector after it had gone. In any other case the reply is
         // what it would have been before the overwrite began.
-        result_set.would_gain(hit.id, hit.distance, *k)
+        results.would_gain(hit.id, hit.distance, baton.query.k)
             && (pending_hit.is_query || could_have_found_old)
-            && result_set.can_reach(cell, layout, view)
+            && results.can_reach(cell, layout, view)
     });
 }
 
@@ -261,12 +256,12 @@ pub(crate) fn resolve(
 ) -> Shortlist {
     let layout = &collection.layout;
     let mut shortlist = Shortlist::default();
-    for mut pending_hit in std::mem::take(&mut baton.pending_hits) {
+    for mut pending_hit in std::mem::take(&mut baton.progress.pending_hits) {
         let leased = collection.leased(pending_hit.replaces.cell, now);
         let was_asked = pending_hit.lookup.asked.contains(&me);
         pending_hit.lookup.note_visit(me, leased.is_some_and(|(_, replica)| replica.leads()));
         let Some((partition, replica)) = leased else {
-            baton.pending_hits.push(pending_hit);
+            baton.progress.pending_hits.push(pending_hit);
             continue;
         };
         let index = baton.read(replica);
@@ -277,7 +272,7 @@ pub(crate) fn resolve(
         let proofs = pending_hit.read_after_removal.take().into_iter().chain(removed_here);
         pending_hit.removed_by = proofs.fold(pending_hit.removed_by, u64::min);
         if replica.settled() >= pending_hit.removed_by {
-            baton.result_set.add_hit(pending_hit.found, baton.k);
+            baton.progress.results.add_hit(pending_hit.found, baton.query.k);
             continue;
         }
         // Read the slot only on the first visit. Had an earlier read found the old vector, the
@@ -286,7 +281,7 @@ pub(crate) fn resolve(
             shortlist.add(baton, &layout.space, f32::NEG_INFINITY, 0.0, (partition, record));
             pending_hit.read_after_removal = Some(index.last_removal);
         }
-        baton.pending_hits.push(pending_hit);
+        baton.progress.pending_hits.push(pending_hit);
     }
     forwarded_hit::follow(baton, collection, &mut shortlist, me, now);
     shortlist
@@ -295,8 +290,8 @@ pub(crate) fn resolve(
 /// Discards the pending hits whose old vectors have just been read. Those overwrites have not taken
 /// effect yet.
 pub(crate) fn note_old_vectors(baton: &mut Baton) {
-    let Baton { pending_hits, result_set, .. } = baton;
-    let was_read = |id| result_set.ranked.iter().any(|found| found.hit.id == id);
+    let Progress { pending_hits, results, .. } = &mut baton.progress;
+    let was_read = |id| results.ranked.iter().any(|found| found.hit.id == id);
     pending_hits.retain(|pending_hit| {
         !(pending_hit.read_after_removal.is_some() && was_read(pending_hit.id()))
     });

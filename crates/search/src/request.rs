@@ -87,6 +87,21 @@ pub struct Trace {
     pub reads: u32,
     /// Blocks found in the cache.
     pub cache_hits: u32,
+    /// Why the reply is partial, if it is.
+    pub partial: Option<Reason>,
+}
+
+/// Why a reply is partial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// There was no time for the rest of the search.
+    Deadline,
+    /// The search reached a limit on its steps, its beam, its reads or its lists.
+    Limit,
+    /// No server could be reached for a cell that the search needed.
+    Unreachable,
+    /// A vector may have moved past the search, and its forwarding pointer is gone.
+    Moved,
 }
 
 impl Trace {

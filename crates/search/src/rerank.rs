@@ -18,6 +18,7 @@ use crate::forwarded_hit::PointerSources;
 use crate::io::Read;
 use crate::peer_clocks::PeerClocks;
 use crate::provisional::{self, ProvisionalFilter};
+use crate::request::Reason;
 use crate::shortlist::{self, Shortlist};
 use crate::sifting::Sifting;
 use crate::view::CollectionView;
@@ -68,7 +69,7 @@ impl Reranking {
         clocks: &PeerClocks,
         now: Moment,
     ) -> Self {
-        let is_usual = shortlist.len() <= shortlist::usual_length(baton.k);
+        let is_usual = shortlist.len() <= shortlist::usual_length(baton.query.k);
         Self {
             arrived: now,
             room: if is_usual { 0 } else { shortlist.len() },
@@ -79,7 +80,7 @@ impl Reranking {
             filter: ProvisionalFilter::after_walk(&baton, collection, point),
             pointer_sources: PointerSources::after_walk(&mut baton, collection, clocks, point, now),
             round: VecDeque::new(),
-            reads_asked: if baton.sifting.as_ref().is_some_and(Sifting::has_read) {
+            reads_asked: if baton.progress.walk.sifting.as_ref().is_some_and(Sifting::has_read) {
                 LONG_READS
             } else {
                 0
@@ -95,16 +96,16 @@ impl Reranking {
     }
 
     pub fn is_long(&self) -> bool {
-        self.reads_asked >= LONG_READS || self.baton.is_shadow
+        self.reads_asked >= LONG_READS || self.baton.query.is_shadow
     }
 
     /// Whether a long reranking has had its turn. If so, its next turn counts from now.
     pub fn must_rest(&mut self) -> bool {
         let records = self.reads_asked + BATCH - self.rested_at;
-        let components = records * self.baton.query.len().max(LEAST_WIDTH);
+        let components = records * self.baton.query.vector.len().max(LEAST_WIDTH);
         // A record that is examined for its fine score takes several times as long.
-        let is_slow = self.baton.finest.is_some();
-        let must_rest = components > COMPONENTS_PER_TURN || is_slow || self.baton.is_shadow;
+        let is_slow = self.baton.visit.finest.is_some();
+        let must_rest = components > COMPONENTS_PER_TURN || is_slow || self.baton.query.is_shadow;
         if must_rest {
             self.rested_at = self.reads_asked;
         }
@@ -113,14 +114,14 @@ impl Reranking {
 
     /// When reading must end, so that the hits reach the coordinator in time.
     pub fn ends_at(&self) -> Moment {
-        self.arrived + self.baton.time_left.saturating_sub(self.baton.reply_reserve())
+        self.arrived + self.baton.progress.time_left.saturating_sub(self.baton.reply_reserve())
     }
 
     /// The place of the next reads in the disk's queue: usually when the search began, by this
     /// server's clock.
     pub fn began(&self) -> Moment {
         if self.is_long() {
-            return self.arrived + self.baton.time_left + LONG_READS_YIELD;
+            return self.arrived + self.baton.progress.time_left + LONG_READS_YIELD;
         }
         let age_nanos = u64::try_from(self.baton.age().as_nanos()).unwrap_or(u64::MAX);
         Moment::from_nanos(self.arrived.as_nanos().saturating_sub(age_nanos))
@@ -133,18 +134,20 @@ impl Reranking {
         if let Some(filter) = &self.filter {
             filter.set_aside(&mut self.baton);
         }
-        self.baton.result_set.add_ranked(self.baton.k);
+        self.baton.progress.results.add_ranked(self.baton.query.k);
         if self.round.is_empty() && self.reads_out == 0 {
             self.round = self.shortlist.next_round(&self.baton, &self.space).into();
         }
         // The first batch is worth asking for until the very end, since it gives the first hits.
         let is_first = self.reads_asked == 0 && !self.time_left(now).is_zero();
         if self.has_failed_read || now >= self.ends_at() && !is_first {
-            self.baton.result_set.partial |= !self.round.is_empty() || self.reads_out > 0;
+            if !self.round.is_empty() || self.reads_out > 0 {
+                self.baton.mark_partial(Reason::Deadline);
+            }
             return Vec::new();
         }
-        let for_shadow = SHADOW_COMPONENTS.div_ceil(self.baton.query.len()).min(BATCH);
-        let batch = if self.baton.is_shadow { for_shadow } else { BATCH };
+        let for_shadow = SHADOW_COMPONENTS.div_ceil(self.baton.query.vector.len()).min(BATCH);
+        let batch = if self.baton.query.is_shadow { for_shadow } else { BATCH };
         self.reads_out = self.round.len().min(batch);
         self.reads_asked += self.reads_out;
         self.round.drain(..self.reads_out).collect()
@@ -152,7 +155,7 @@ impl Reranking {
 
     /// Measures a record's true distance. Returns whether it was the last of its batch.
     pub fn handle_read(&mut self, read: Read) -> bool {
-        let trace = &mut self.baton.result_set.trace;
+        let trace = &mut self.baton.progress.results.trace;
         match read {
             Read::Fetched(_) => trace.reads = trace.reads.saturating_add(1),
             Read::Cached(_) => trace.cache_hits = trace.cache_hits.saturating_add(1),
@@ -171,7 +174,7 @@ impl Reranking {
         if let Some(pointer_sources) = &self.pointer_sources {
             pointer_sources.collect_hits(&mut self.baton, &self.space, self.arrived);
         }
-        self.baton.time_left = self.time_left(now);
+        self.baton.progress.time_left = self.time_left(now);
         if let Some(pointer_sources) = &self.pointer_sources {
             pointer_sources.note_forgotten(&mut self.baton, now);
         }
@@ -179,6 +182,6 @@ impl Reranking {
     }
 
     fn time_left(&self, now: Moment) -> Duration {
-        self.baton.time_left.saturating_sub(now - self.arrived)
+        self.baton.progress.time_left.saturating_sub(now - self.arrived)
     }
 }

@@ -3,11 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
-use trellis_types::format::{FormatVersion, Since};
 use trellis_types::{CellId, PartitionId};
 
 use crate::neighbours::PackedNeighbours;
-use crate::request::{Answer, EngineHit, LinkCandidate, Trace};
+use crate::request::{Answer, EngineHit, LinkCandidate, Reason, Trace};
 use crate::view::View;
 
 /// How many hits are kept beyond `k`, to replace any that turn out to have been overwritten.
@@ -26,12 +25,10 @@ pub(crate) struct ResultSet {
     pub ranked_between: Option<(f64, f64)>,
     /// What a linking search brings back instead of hits.
     pub neighbours: PackedNeighbours,
-    pub partial: bool,
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,
     /// The shortest time for which a replica that the search visited had kept all forwarding
     /// pointers. A search that has taken longer may have lost an id that was overwritten meanwhile.
-    #[serde(with = "Since::<4>")]
     pub pointers_go_back_ms: Option<u32>,
 }
 
@@ -40,28 +37,29 @@ pub(crate) struct ResultSet {
 pub(crate) struct VersionedHit {
     pub hit: EngineHit,
     pub version: u64,
-    /// The distance in full, which orders hits whose distances are equal in f32. It is zero once it
-    /// has been [left behind](ResultSet::lighten).
-    #[serde(with = "Since::<4>")]
+    /// The distance in full, which orders hits whose distances are equal in f32.
     pub precise: f64,
 }
 
 impl VersionedHit {
-    /// The precise distance, or the most that it can have been if it was left behind.
-    pub fn greatest_distance(&self) -> f64 {
-        if self.precise == 0.0 { self.hit.distance.next_up().into() } else { self.precise }
-    }
-
     fn order(&self) -> (f32, f64, u64) {
-        let precise = if self.precise == 0.0 { self.hit.distance.into() } else { self.precise };
-        (self.hit.distance, precise, self.hit.id)
+        (self.hit.distance, self.precise, self.hit.id)
     }
 }
 
 impl ResultSet {
+    /// The only way by which a reply becomes partial. The trace keeps the first reason.
+    pub fn mark_partial(&mut self, reason: Reason) {
+        self.trace.partial.get_or_insert(reason);
+    }
+
+    pub fn is_partial(&self) -> bool {
+        self.trace.partial.is_some()
+    }
+
     /// Records that the search needed `partition` and did not get all that it holds.
     pub fn miss(&mut self, partition: PartitionId) {
-        self.partial = true;
+        self.mark_partial(Reason::Unreachable);
         if !self.missing_partitions.contains(&partition) {
             self.missing_partitions.push(partition);
         }
@@ -82,7 +80,7 @@ impl ResultSet {
     pub fn can_reach(&mut self, cell: CellId, layout: &RoutingLayout, view: &View) -> bool {
         // A server that is a generation behind may not know the cell.
         let Some(partition) = layout.partition_of(cell) else {
-            self.partial = true;
+            self.mark_partial(Reason::Unreachable);
             return false;
         };
         let is_up = layout.servers_of(partition).iter().any(|s| view.loads.contains_key(s));
@@ -93,7 +91,8 @@ impl ResultSet {
     }
 
     pub fn into_answer(self, k: usize) -> Answer {
-        let Self { hits, partial, missing_partitions, trace, .. } = self;
+        let partial = self.is_partial();
+        let Self { hits, missing_partitions, trace, .. } = self;
         let hits = hits.iter().take(k).map(|found| found.hit).collect();
         Answer { hits, partial, missing_partitions, trace }
     }
@@ -101,19 +100,7 @@ impl ResultSet {
     /// The result of a linking search for `point`. A search that is partial and found nothing has
     /// failed, and gives `None`.
     pub fn into_neighbours(self, point: &[f32]) -> Option<Vec<LinkCandidate>> {
-        Some(self.neighbours.unpack(point)).filter(|found| !(self.partial && found.is_empty()))
-    }
-
-    /// Drops what the cluster's `format` has no room for, before the hits travel.
-    pub fn lighten(&mut self, format: FormatVersion) {
-        if format >= FormatVersion::SAFEGUARDS {
-            return;
-        }
-        self.pointers_go_back_ms = None;
-        // Without its precise distance, a hit this near cannot be compared with later ones.
-        let is_lost = |found: &VersionedHit| found.precise != 0.0 && found.precise.abs() < 1e-41;
-        self.partial |= self.hits.iter().any(is_lost);
-        self.hits.iter_mut().for_each(|found| found.precise = 0.0);
+        Some(self.neighbours.unpack(point)).filter(|found| !(self.is_partial() && found.is_empty()))
     }
 
     pub fn add_ranked(&mut self, k: usize) {

@@ -1,8 +1,9 @@
 //! The gain rule: the baton goes on while the partitions that it has not been to are expected to
 //! hold more of the results than the search allows itself to miss.
 
+use serde::{Deserialize, Serialize};
 use trellis_routing::{RoutingLayout, ServerGains, preference};
-use trellis_types::ServerId;
+use trellis_types::{PartitionId, ServerId};
 
 use crate::baton::Baton;
 use crate::sifting;
@@ -19,6 +20,28 @@ const AVOIDED: f32 = 10.0;
 /// The most servers that pass one visit on.
 const MOST_DIVERSIONS: usize = 2;
 
+/// The servers that a baton is kept away from.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Detours {
+    /// Servers that have lost a baton of this search, or given one up.
+    pub ruled_out: Vec<ServerId>,
+    /// Servers to use only when no other will do.
+    pub avoid: Vec<ServerId>,
+    /// Servers on which a visit made no progress, each with a partition for which the baton was
+    /// sent there.
+    pub fruitless: Vec<(ServerId, PartitionId)>,
+    /// Servers that were too busy for the next visit, and have [passed it on](divert).
+    pub diverted_by: Vec<ServerId>,
+}
+
+impl Detours {
+    pub fn avoid_server(&mut self, server: ServerId) {
+        if !self.avoid.contains(&server) {
+            self.avoid.push(server);
+        }
+    }
+}
+
 /// Chooses another replica to make the visit that `baton` has come here for. `load_score` is `None`
 /// for a server that is down or ejected.
 pub(crate) fn divert(
@@ -27,21 +50,27 @@ pub(crate) fn divert(
     load_score: impl Fn(ServerId) -> Option<f32>,
     me: ServerId,
 ) -> Option<ServerId> {
-    let &(partition, _) = baton.gains.first()?;
+    let &(partition, _) = baton.progress.walk.gains.first()?;
     let replicas = layout.servers_of(partition);
-    let diversions = replicas.iter().filter(|&&server| baton.was_diverted_by(server)).count();
-    if diversions >= MOST_DIVERSIONS || !replicas.contains(&me) || baton.was_diverted_by(me) {
+    let diversions = replicas
+        .iter()
+        .filter(|&&server| baton.progress.detours.diverted_by.contains(&server))
+        .count();
+    if diversions >= MOST_DIVERSIONS
+        || !replicas.contains(&me)
+        || baton.progress.detours.diverted_by.contains(&me)
+    {
         return None;
     }
     let is_open = |server| {
         server != me
-            && !baton.was_diverted_by(server)
-            && !baton.avoid.contains(&server)
-            && !baton.ruled_out.contains(&server)
-            && !baton.fruitless.contains(&(server, partition))
+            && !baton.progress.detours.diverted_by.contains(&server)
+            && !baton.progress.detours.avoid.contains(&server)
+            && !baton.progress.detours.ruled_out.contains(&server)
+            && !baton.progress.detours.fruitless.contains(&(server, partition))
     };
     let preference = |server| load_score(server).filter(|_| is_open(server)).map(preference);
-    ServerGains::new(layout, &baton.gains).best_of(replicas, preference)
+    ServerGains::new(layout, &baton.progress.walk.gains).best_of(replicas, preference)
 }
 
 /// Chooses the server that should hold the baton next. If there is none, the walk is over, and this
@@ -55,22 +84,25 @@ pub(crate) fn next_stop(
     me: ServerId,
 ) -> Option<ServerId> {
     let preference = |server: ServerId| {
-        let load_score = load_score(server).filter(|_| !baton.ruled_out.contains(&server))?;
+        let load_score =
+            load_score(server).filter(|_| !baton.progress.detours.ruled_out.contains(&server))?;
         let staying = if server == me { STAYING } else { 0.0 };
-        let avoided = if baton.avoid.contains(&server) { AVOIDED } else { 0.0 };
+        let avoided = if baton.progress.detours.avoid.contains(&server) { AVOIDED } else { 0.0 };
         Some(preference(load_score) + staying - avoided)
     };
     // Before the first walk the gains are only guesses, and some server must take the baton.
-    let allowance = if baton.has_begun() { baton.effort.for_handoffs() } else { 0.0 };
-    let server_gains = ServerGains::new(layout, &baton.gains);
+    let allowance = if baton.has_begun() { baton.progress.walk.effort.for_handoffs() } else { 0.0 };
+    let server_gains = ServerGains::new(layout, &baton.progress.walk.gains);
     // After a walk the gains are in order, best first. Before the first walk they are in the order
     // of the near cells, so the home's partition is first. `left` is the gain of this partition and
     // all after it.
     let (mut missing, mut left) = (Vec::new(), server_gains.total());
-    for &(partition, gain) in &baton.gains {
+    for &(partition, gain) in &baton.progress.walk.gains {
         let replicas = layout.servers_of(partition);
-        let preference =
-            |server| preference(server).filter(|_| !baton.fruitless.contains(&(server, partition)));
+        let preference = |server| {
+            preference(server)
+                .filter(|_| !baton.progress.detours.fruitless.contains(&(server, partition)))
+        };
         if replicas.iter().all(|&server| preference(server).is_none()) {
             missing.extend((left > MISSED_SHARE * allowance).then_some(partition));
         } else if let Some(server) = server_gains.best_of(replicas, preference)
@@ -85,18 +117,21 @@ pub(crate) fn next_stop(
         // reply still has some hits.
         let mut servers =
             layout.partitions_in_use().iter().flat_map(|placement| &placement.servers);
-        let is_untried = |server| baton.fruitless.iter().all(|&(tried, _)| tried != server);
+        let is_untried =
+            |server| baton.progress.detours.fruitless.iter().all(|&(tried, _)| tried != server);
         if let Some(&server) = servers.find(|&&s| preference(s).is_some() && is_untried(s)) {
             return Some(server);
         }
     }
-    if baton.sifting.is_some() {
+    if baton.progress.walk.sifting.is_some() {
         // A sifting can end before it has been to its homes, but it needs them as any search does.
-        let homes = baton.homes.iter().filter_map(|&home| layout.partition_of(home));
+        let homes = baton.progress.walk.homes.iter().filter_map(|&home| layout.partition_of(home));
         let is_lost = |&home: &_| layout.servers_of(home).iter().all(|&s| preference(s).is_none());
-        missing.extend(homes.filter(|home| !baton.searched.contains(home)).filter(is_lost));
+        missing.extend(
+            homes.filter(|home| !baton.progress.walk.searched.contains(home)).filter(is_lost),
+        );
     }
-    missing.into_iter().for_each(|partition| baton.result_set.miss(partition));
+    missing.into_iter().for_each(|partition| baton.progress.results.miss(partition));
     if sifting::stop_waiting(baton, layout) {
         next_stop(baton, layout, load_score, me)
     } else {

@@ -1,8 +1,7 @@
 //! Shares a search thread out between API keys, so that a key that overloads it delays and sheds
 //! only its own searches.
 //!
-//! A search's ticket goes wherever its baton does, and its holders never looked inside it. So the
-//! ticket's top bits say whose search it is, and servers that know nothing of that are unaffected.
+//! A search's ticket goes wherever its baton does, and its top bits say whose search it is.
 //! See journal/bug-S8-false-overload.md.
 
 use std::collections::BTreeMap;

@@ -95,12 +95,12 @@ impl Shortlist {
     /// vertices that still might beat it. The least likely stay unread, as far as their chances fit
     /// the allowance. A cached record joins any round, because it may spare some reads in the next.
     pub fn next_round(&mut self, baton: &Baton, space: &Space) -> Vec<(PartitionId, RecordHandle)> {
-        let hits = &baton.result_set.hits;
+        let hits = &baton.progress.results.hits;
         let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
         // Nothing can beat k hits at distance zero. A resolution still reads all that it asked for,
         // because it draws conclusions from what the records turn out not to be.
-        let is_perfect = exact(baton.k - 1) == Some(0.0) && space.scoring() == Scoring::L2;
-        if is_perfect && baton.resolution.is_none() {
+        let is_perfect = exact(baton.query.k - 1) == Some(0.0) && space.scoring() == Scoring::L2;
+        if is_perfect && baton.progress.resolution.is_none() {
             return Vec::new();
         }
         if self.is_read_at_once {
@@ -112,17 +112,18 @@ impl Shortlist {
         }
         // A contender with i others ahead of it is a result if it beats the (k - i)-th hit.
         let is_likely = |&(i, contender): &(usize, &Contender)| {
-            exact(baton.k - 1 - i).is_none_or(|hit| contender.score < hit)
+            exact(baton.query.k - 1 - i).is_none_or(|hit| contender.score < hit)
         };
-        let likely = self.contenders.iter().take(baton.k).enumerate().take_while(is_likely).count();
+        let likely =
+            self.contenders.iter().take(baton.query.k).enumerate().take_while(is_likely).count();
         let mut round: Vec<_> = self.contenders.drain(..likely).collect();
-        let last_hit = (baton.k - likely).checked_sub(1).and_then(exact);
+        let last_hit = (baton.query.k - likely).checked_sub(1).and_then(exact);
         let last_scores = last_hit.into_iter().chain(round.last().map(|last| last.score));
         let to_beat = last_scores.reduce(f32::max).unwrap_or(f32::INFINITY);
 
         let least_chance = match is_first_round && likely > 0 {
             true => f32::INFINITY,
-            false => self.least_chance_to_read(to_beat, baton.k),
+            false => self.least_chance_to_read(to_beat, baton.query.k),
         };
         round.extend(self.contenders.extract_if(.., |contender| {
             let chance = contender.chance_below(to_beat);
@@ -149,11 +150,12 @@ impl Shortlist {
 /// Measures a record's exact distance. The reranking later adds it to the hits, unless it is
 /// provisional.
 pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
-    let precise = space.precise_distance(&baton.query, record.vector);
-    if let Some(finest) = &mut baton.finest {
-        let last = baton.last_examined.replace(record.vector.to_vec());
-        *finest = finest.min(space.fine_score_of(record.vector, last.as_deref(), &baton.query));
+    let precise = space.precise_distance(&baton.query.vector, record.vector);
+    if let Some(finest) = &mut baton.visit.finest {
+        let last = baton.visit.last_examined.replace(record.vector.to_vec());
+        *finest =
+            finest.min(space.fine_score_of(record.vector, last.as_deref(), &baton.query.vector));
     }
     let hit = EngineHit { id: record.id, distance: narrowed(precise) };
-    baton.result_set.ranked.push(VersionedHit { hit, version: record.version, precise });
+    baton.progress.results.ranked.push(VersionedHit { hit, version: record.version, precise });
 }

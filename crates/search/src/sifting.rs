@@ -18,15 +18,15 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::{SLAB_SLOTS, Slab};
 use trellis_routing::{RoutingLayout, add};
 use trellis_store::{BlockCache, RecordsInRam, Sought, VectorIndex};
-use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, Datatype, Metric, Moment, PartitionId, Schema, ServerId};
-use trellis_vector::{Apart, Scorer, Scoring, fingerprint, narrowed};
+use trellis_vector::{Apart, Scorer, Scoring, fingerprint};
 
-use crate::baton::{Baton, MOST_NEAR_CELLS, Purpose};
+use crate::baton::Baton;
 use crate::gain::CERTAIN;
-use crate::result_set::VersionedHit;
+use crate::request::Reason;
 use crate::shortlist::{Shortlist, usual_length};
 use crate::view::CollectionView;
+use crate::walk::state::MOST_NEAR_CELLS;
 
 /// A code rules its vertex out if it scores this many standard deviations worse than the last hit.
 const SIGMAS: f32 = 3.5;
@@ -68,8 +68,6 @@ const LIKELY_HOMES: usize = 6;
 /// A shadow search reads this many records of its home whatever their codes say, so that a fault in
 /// points or codes shows in the recall that it measures.
 const SHADOW_RECORDS: usize = 2048;
-/// See [`pack_for_older_builds`].
-const NO_SERVER: ServerId = ServerId(u32::MAX);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Sifting {
@@ -107,7 +105,8 @@ impl Sifting {
     /// Lists the cells, under each router of the generation that `baton` allows for.
     pub fn new(baton: &Baton, layout: &RoutingLayout, point: &[f32]) -> Self {
         let (scoring, own) = (baton.scoring(layout), baton.own_point(layout, point));
-        let is_changing = layout.former.is_some() && baton.generation >= layout.version.generation;
+        let is_changing =
+            layout.former.is_some() && baton.progress.walk.generation >= layout.version.generation;
         let latest = is_changing.then_some(&layout.router);
         let (mut sifting, mut known) = (Self::default(), FxHashSet::default());
         let mut homes = Vec::new();
@@ -115,10 +114,10 @@ impl Sifting {
             let likely = router.nearest(scoring, &own, LIKELY_HOMES);
             let reach = scoring.score(point, router.centroid(likely[0].0)).abs().sqrt();
             // A point is no farther from its own centroid than from that of the query's home.
-            let has_gaps = scoring == Scoring::L2 && !baton.is_shadow;
+            let has_gaps = scoring == Scoring::L2 && !baton.query.is_shadow;
             let gap = |score: f32| if has_gaps { (score.sqrt() - reach) / 2.0 } else { 0.0 };
             let others = router.nearest_widely(scoring, point, MOST_NEAR_CELLS);
-            if others.len() < router.cells_in_use() && !baton.is_shadow {
+            if others.len() < router.cells_in_use() && !baton.query.is_shadow {
                 let gaps = others.last().map(|last| gap(last.1)).into_iter();
                 sifting.nearest_left_out = gaps.chain(sifting.nearest_left_out).reduce(f32::min);
             }
@@ -136,7 +135,7 @@ impl Sifting {
             sifting.cells.retain(|other| other.cell != cell);
             sifting.cells.push(CellToSift::new(cell, 0.0));
         }
-        if scoring == Scoring::L2 && !baton.is_shadow {
+        if scoring == Scoring::L2 && !baton.query.is_shadow {
             let for_own = |cell| CellToSift { is_for_own: true, ..CellToSift::new(cell, 0.0) };
             sifting.cells.splice(..0, homes.into_iter().map(for_own));
         }
@@ -145,11 +144,14 @@ impl Sifting {
 
     /// Adds the cells of the partitions with misplaced vectors, which no gap rules out.
     fn add_misplaced(&mut self, baton: &Baton, layout: &RoutingLayout, point: &[f32]) {
-        if baton.misplaced.is_empty() {
+        if baton.progress.walk.misplaced.is_empty() {
             return;
         }
-        let is_in_doubt =
-            |&cell: &_| layout.partition_of(cell).is_some_and(|p| baton.misplaced.contains_key(&p));
+        let is_in_doubt = |&cell: &_| {
+            layout
+                .partition_of(cell)
+                .is_some_and(|p| baton.progress.walk.misplaced.contains_key(&p))
+        };
         let cells = (0..layout.cells.len() as u32).map(CellId).filter(is_in_doubt);
         let score = |cell| (baton.scoring(layout).score(point, layout.router.centroid(cell)), cell);
         let mut nearest = Vec::from_iter(cells.map(score));
@@ -168,7 +170,7 @@ impl Sifting {
 
     /// The size of the differences that must be told apart among the scores.
     fn fine_score(&self, baton: &Baton, layout: &RoutingLayout) -> f32 {
-        layout.space.fine_score(&baton.query).min(self.finest.unwrap_or(f32::INFINITY))
+        layout.space.fine_score(&baton.query.vector).min(self.finest.unwrap_or(f32::INFINITY))
     }
 
     /// Whether earlier visits have read records.
@@ -200,24 +202,21 @@ pub(crate) fn lost_in_rounding(score: f32, fine: f32, scoring: Scoring, blur: f6
 /// Begins to sift, or begins again, if a visit's reads have shown that the vectors' own small components
 /// are lost in their scores. Under cosine, a query that lacks their large coordinate is equally far
 /// from them all. Until they are read, nothing tells that from equal vectors.
-pub(crate) fn begin_if_dwarfed(baton: &mut Baton, layout: &RoutingLayout, format: FormatVersion) {
-    let (finest, kth) =
-        (baton.finest.take(), baton.result_set.hits.iter().take(baton.k).next_back());
+pub(crate) fn begin_if_dwarfed(baton: &mut Baton, layout: &RoutingLayout) {
+    let (finest, kth) = (
+        baton.visit.finest.take(),
+        baton.progress.results.hits.iter().take(baton.query.k).next_back(),
+    );
     let Some((finest, kth)) = finest.zip(kth) else { return };
     // Under the dot product, a fine score is such a product already. And a search that sifts anyway loses
     // little by telling more ties apart.
-    let is_wary = layout.space.scoring() == Scoring::Dot
-        || baton.sifting.is_some() && format >= FormatVersion::SAFEGUARDS;
+    let is_wary = layout.space.scoring() == Scoring::Dot || baton.progress.walk.sifting.is_some();
     let dwarfed = if is_wary { DWARFED } else { DWARFED_VECTOR };
     if layout.space.to_score(kth.hit.distance).abs() <= dwarfed * finest {
         return;
     }
-    if format < FormatVersion::SAFEGUARDS {
-        baton.result_set.partial = true;
-    } else {
-        let sifting = Sifting::new(baton, layout, &baton.point(layout));
-        baton.sifting = Some(Sifting { finest: Some(finest), ..sifting });
-    }
+    let sifting = Sifting::new(baton, layout, &baton.point(layout));
+    baton.progress.walk.sifting = Some(Sifting { finest: Some(finest), ..sifting });
 }
 
 /// Drops the cells that the hits so far rule out, and makes the rest the baton's only gains. Does
@@ -227,108 +226,59 @@ pub(crate) fn narrow(
     layout: &RoutingLayout,
     is_here: impl Fn(PartitionId) -> bool,
 ) {
-    let Some(mut sifting) = baton.sifting.take() else { return };
+    let Some(mut sifting) = baton.progress.walk.sifting.take() else { return };
     let (space, point) = (&layout.space, baton.point(layout));
-    let kth = baton.result_set.hits.get(baton.k - 1).map(|kth| kth.hit.distance);
-    let fine = sifting.fine_score(baton, layout);
-    let is_dwarfed =
-        |distance| lost_in_rounding(space.to_score(distance), fine, space.scoring(), 0.0).is_some();
+    let kth = baton.progress.results.hits.get(baton.query.k - 1).map(|kth| kth.hit.distance);
     let least = if may_beat_own(layout) { 0.0 } else { own_distance(baton, layout) };
-    let is_perfect = match &baton.result_set.hits.get(baton.k - 1..).unwrap_or_default() {
-        [] => false,
-        [kth, rest @ ..] if is_dwarfed(kth.hit.distance) => {
-            // Until an upgrade is finalized, hits travel without the digits that order them.
-            let is_tied = rest.first().is_some_and(|next| next.hit.distance == kth.hit.distance);
-            baton.result_set.partial |= is_tied && kth.precise == 0.0;
-            is_as_near(kth, least, true)
-        }
-        [kth, ..] => is_as_near(kth, least, false),
-    };
+    let is_perfect =
+        baton.progress.results.hits.get(baton.query.k - 1).is_some_and(|kth| kth.precise <= least);
     let radius = kth.map_or(f32::INFINITY, |kth| space.to_score(kth).abs().sqrt());
     let radius = 2.0 * radius + 4.0 * space.blur(&point) as f32;
     sifting.cells.retain(|cell| !is_perfect && cell.gap <= radius);
-    let is_late = baton.time_left < baton.lifetime / REPLY_PARTS;
+    let is_late = baton.progress.time_left < baton.query.lifetime / REPLY_PARTS;
     if sifting.cells.is_empty() || sifting.listed >= MOST_RECORDS || is_late {
         let is_cut = sifting.nearest_left_out.is_some_and(|gap| !is_perfect && gap <= radius);
-        baton.result_set.partial |= is_cut || !sifting.cells.is_empty();
+        if is_cut || !sifting.cells.is_empty() {
+            baton.mark_partial(if is_late { Reason::Deadline } else { Reason::Limit });
+        }
         sifting.cells.clear();
     }
-    if let Some((nearest, farthest)) = baton.result_set.ranked_between.take()
+    if let Some((nearest, farthest)) = baton.progress.results.ranked_between.take()
         && nearest == farthest
         && sifting.last_batch >= EQUAL_RECORDS
     {
         sifting.cell_of_equals = sifting.last_cell;
     }
-    baton.gains.clear();
+    baton.progress.walk.gains.clear();
     for cell in sifting.ready(layout) {
         match layout.partition_of(cell.cell) {
-            Some(partition) => add(&mut baton.gains, partition, CERTAIN),
-            None => baton.result_set.partial = true,
+            Some(partition) => add(&mut baton.progress.walk.gains, partition, CERTAIN),
+            None => baton.mark_partial(Reason::Unreachable),
         }
     }
     // The query's own vector comes first, since the time may not suffice for the rest.
     let for_own = sifting.cells.first().filter(|cell| cell.is_for_own);
     let home = for_own.and_then(|home| layout.partition_of(home.cell));
-    baton.gains.sort_by_key(|&(partition, _)| (Some(partition) != home, !is_here(partition)));
-    baton.sifting = Some(sifting);
+    baton
+        .progress
+        .walk
+        .gains
+        .sort_by_key(|&(partition, _)| (Some(partition) != home, !is_here(partition)));
+    baton.progress.walk.sifting = Some(sifting);
 }
 
 /// Gives up the cells that the last one waits for, which are out of reach, and makes it the baton's
 /// only gain. Returns false if no cell waits.
 pub(crate) fn stop_waiting(baton: &mut Baton, layout: &RoutingLayout) -> bool {
-    let Some(sifting) = &mut baton.sifting else { return false };
+    let Some(sifting) = &mut baton.progress.walk.sifting else { return false };
     let ready = sifting.ready(layout).len();
     if ready == sifting.cells.len() {
         return false;
     }
     sifting.cells.drain(..ready);
     let partition = sifting.cells.first().and_then(|last| layout.partition_of(last.cell));
-    baton.gains = Vec::from_iter(partition.map(|partition| (partition, CERTAIN)));
+    baton.progress.walk.gains = Vec::from_iter(partition.map(|partition| (partition, CERTAIN)));
     partition.is_some()
-}
-
-/// Whether the search is sifting, and this server has a cell that it can go on with.
-pub(crate) fn can_go_on_at(
-    baton: &Baton,
-    collection: &CollectionView,
-    me: ServerId,
-    now: Moment,
-) -> bool {
-    let ready = baton.sifting.iter().flat_map(|sifting| sifting.ready(&collection.layout));
-    let mut here = ready.filter_map(|cell| collection.leased(cell.cell, now));
-    baton.resolution.is_none()
-        && here.any(|(partition, _)| !baton.fruitless.contains(&(me, partition)))
-}
-
-/// Puts what is left of a sifting in a form that older builds can read, and ignore: the partitions
-/// that still have cells, each listed as fruitless for a server that does not exist.
-pub(crate) fn pack_for_older_builds(baton: &mut Baton, layout: &RoutingLayout) {
-    let cells = baton.sifting.take().into_iter().flat_map(|sifting| sifting.cells);
-    for partition in cells.filter_map(|cell| layout.partition_of(cell.cell)) {
-        if !baton.fruitless.contains(&(NO_SERVER, partition)) {
-            baton.fruitless.push((NO_SERVER, partition));
-        }
-    }
-}
-
-/// Takes up a sifting that [`pack_for_older_builds`] has packed, if there is one.
-pub(crate) fn unpack(baton: &mut Baton, layout: &RoutingLayout) {
-    let left = Vec::from_iter(baton.fruitless.extract_if(.., |&mut (at, _)| at == NO_SERVER));
-    if left.is_empty() || baton.purpose != Purpose::Hits {
-        return;
-    }
-    let mut sifting = Sifting::new(baton, layout, &baton.point(layout));
-    let is_left = |id| left.contains(&(NO_SERVER, id));
-    sifting.cells.retain(|cell| layout.partition_of(cell.cell).is_some_and(is_left));
-    baton.sifting = Some(sifting);
-}
-
-/// Whether a hit is no farther than `distance`. If it is dwarfed, it is not enough that f32 shows no more.
-fn is_as_near(found: &VersionedHit, distance: f64, is_dwarfed: bool) -> bool {
-    match is_dwarfed {
-        true => found.greatest_distance() <= distance,
-        false => found.hit.distance <= narrowed(distance) && found.precise <= distance,
-    }
 }
 
 /// Whether a stored vector can be nearer to a query than the query's own. Rounding to f16 gives the
@@ -343,9 +293,9 @@ fn own_distance(baton: &Baton, layout: &RoutingLayout) -> f64 {
     let space = &layout.space;
     match space.schema().metric {
         Metric::Dot => f64::NEG_INFINITY,
-        _ => {
-            space.store(&baton.query).map_or(0.0, |own| space.precise_distance(&baton.query, &own))
-        }
+        _ => space
+            .store(&baton.query.vector)
+            .map_or(0.0, |own| space.precise_distance(&baton.query.vector, &own)),
     }
 }
 
@@ -359,22 +309,21 @@ pub(crate) fn sift(
     now: Moment,
 ) -> Shortlist {
     let layout = &collection.layout;
-    let mut sifting = baton.sifting.take().expect("the search is sifting");
+    let mut sifting = baton.progress.walk.sifting.take().expect("the search is sifting");
     if sifting.finest.is_none() && !sifting.has_read() {
-        baton.finest = Some(f32::INFINITY);
+        baton.visit.finest = Some(f32::INFINITY);
     }
-    let kth = baton.result_set.hits.get(baton.k - 1);
+    let kth = baton.progress.results.hits.get(baton.query.k - 1);
     let to_beat = kth.map_or(f32::INFINITY, |kth| layout.space.to_score(kth.hit.distance));
     // The first batches are small, because their hits rule most other vertices out.
-    let first_batch = if baton.is_shadow { BATCH_RECORDS } else { 2 * baton.k + 16 };
+    let first_batch = if baton.query.is_shadow { BATCH_RECORDS } else { 2 * baton.query.k + 16 };
     let room = (sifting.listed + first_batch).min(BATCH_RECORDS);
-    let room = if room <= shortlist_room { room } else { room.min(usual_length(baton.k)) };
+    let room = if room <= shortlist_room { room } else { room.min(usual_length(baton.query.k)) };
     let (blur, fine) = (layout.space.blur(point), sifting.fine_score(baton, layout));
     let lost = lost_in_rounding(to_beat, fine, layout.space.scoring(), blur);
     let tie = if to_beat.is_finite() { TIE * to_beat.abs() } else { 0.0 };
-    let skips_own = kth.is_some_and(|kth| {
-        may_beat_own(layout) && is_as_near(kth, own_distance(baton, layout), lost.is_some())
-    });
+    let skips_own =
+        kth.is_some_and(|kth| may_beat_own(layout) && kth.precise <= own_distance(baton, layout));
     let mut batch = Batch {
         layout,
         point,
@@ -383,7 +332,7 @@ pub(crate) fn sift(
         own: fingerprint(&baton.own_point(layout, point)),
         skips_own,
         to_beat: to_beat + lost.unwrap_or(-tie),
-        last_hit: kth.map_or(f64::INFINITY, VersionedHit::greatest_distance),
+        last_hit: kth.map_or(f64::INFINITY, |kth| kth.precise),
         cache,
         shortlist: Shortlist::to_read_at_once(),
         listed: 0,
@@ -393,7 +342,7 @@ pub(crate) fn sift(
         scanned: 0,
     };
     // A vector is at least as far from the query as it is longer.
-    let query_length = baton.query.iter().map(|&x| f64::from(x).powi(2)).sum::<f64>().sqrt();
+    let query_length = baton.query.vector.iter().map(|&x| f64::from(x).powi(2)).sum::<f64>().sqrt();
     let (mut at, mut has_progressed, width) = (0, false, point.len().max(64));
     while let Some(&CellToSift { cell, next_slot, is_for_own, .. }) = sifting.ready(layout).get(at)
         && !batch.is_full()
@@ -409,9 +358,9 @@ pub(crate) fn sift(
             continue;
         }
         has_progressed = true;
-        let is_behind = index.generation > baton.generation;
+        let is_behind = index.generation > baton.progress.walk.generation;
         if is_behind {
-            baton.generation = layout.version.generation;
+            baton.progress.walk.generation = layout.version.generation;
         }
         if baton.note_misplaced(&index, layout) || is_behind {
             let Sifting { listed, finest, .. } = sifting;
@@ -419,8 +368,8 @@ pub(crate) fn sift(
             at = 0;
             continue;
         }
-        if !baton.searched.contains(&partition) {
-            baton.searched.push(partition);
+        if !baton.progress.walk.searched.contains(&partition) {
+            baton.progress.walk.searched.push(partition);
         }
         let (number, first) = (next_slot as usize / SLAB_SLOTS, next_slot as usize % SLAB_SLOTS);
         let slabs = index.graph.slabs(cell);
@@ -438,7 +387,7 @@ pub(crate) fn sift(
             continue;
         }
         let is_unproven = sifting.last_cell.is_none_or(|last| last == cell);
-        let reads_all = baton.is_shadow && is_unproven && sifting.listed < SHADOW_RECORDS;
+        let reads_all = baton.query.is_shadow && is_unproven && sifting.listed < SHADOW_RECORDS;
         let doubt = match sifting.cell_of_equals == Some(cell) {
             true => Doubt::EachPointOnce,
             false if reads_all => Doubt::Everything,
@@ -452,22 +401,23 @@ pub(crate) fn sift(
         }
     }
     if !has_progressed {
-        let sought = baton.gains.iter().map(|&(partition, _)| (me, partition));
-        baton.fruitless.extend(sought);
+        let sought = baton.progress.walk.gains.iter().map(|&(partition, _)| (me, partition));
+        baton.progress.detours.fruitless.extend(sought);
     }
     // The clock is not read again in a visit that reads nothing from disk, so its work is charged
     // by estimate: a nanosecond for ten components of a code, and one for each of a record.
     if batch.shortlist.len() == 0 {
-        let records = batch.measured + baton.result_set.ranked.len();
+        let records = batch.measured + baton.progress.results.ranked.len();
         let components = (batch.scanned / 10 + records) * width + batch.glanced * 16;
-        baton.time_left = baton.time_left.saturating_sub(Duration::from_nanos(components as u64));
+        baton.progress.time_left =
+            baton.progress.time_left.saturating_sub(Duration::from_nanos(components as u64));
     }
-    let trace = &mut baton.result_set.trace;
+    let trace = &mut baton.progress.results.trace;
     trace.scanned = trace.scanned.saturating_add(batch.scanned as u32);
     trace.cache_hits = trace.cache_hits.saturating_add(batch.measured as u32);
     sifting.last_batch = batch.listed + batch.measured / MEASURED_PER_LISTED;
     sifting.listed += sifting.last_batch;
-    baton.sifting = Some(sifting);
+    baton.progress.walk.sifting = Some(sifting);
     batch.shortlist
 }
 
@@ -524,7 +474,9 @@ impl Batch<'_> {
         first: usize,
     ) -> usize {
         let space = &self.layout.space;
-        let Ok(own) = space.restore(&baton.query).map(Sought::new) else { return SLAB_SLOTS };
+        let Ok(own) = space.restore(&baton.query.vector).map(Sought::new) else {
+            return SLAB_SLOTS;
+        };
         for at in slab.with_fingerprint(self.own).filter(|&at| at >= first) {
             if self.has_read_enough() {
                 return at;
@@ -566,7 +518,8 @@ impl Batch<'_> {
         let (scorers, moved) = (scorers(self.point), apart.as_ref().map(|of| scorers(&of.moved)));
         let mut matches = slab.with_fingerprint(self.own).filter(|&at| at >= first).peekable();
         // Under the dot product, all vectors are as good as each other for a query of zero.
-        let are_all_tied = space.scoring() == Scoring::Dot && baton.query.iter().all(|&x| x == 0.0);
+        let are_all_tied =
+            space.scoring() == Scoring::Dot && baton.query.vector.iter().all(|&x| x == 0.0);
         let likeness = |at, score| (score, (!are_all_tied).then(|| slab.fingerprint(at)));
         let (mut last_listed, mut in_ram) = (None, RecordsInRam::new(&index.records, self.cache));
         self.scanned += scores.len();
@@ -605,9 +558,9 @@ impl Batch<'_> {
             let distance = may_skip
                 .then(|| in_ram.get(slab.place(at)))
                 .flatten()
-                .map(|record| space.precise_distance(&baton.query, record.vector));
+                .map(|record| space.precise_distance(&baton.query.vector, record.vector));
             if let Some(distance) = distance.filter(|&distance| distance >= self.last_hit) {
-                baton.result_set.note_measured(distance);
+                baton.progress.results.note_measured(distance);
                 self.measured += 1;
             } else if let Some(record) = index.locate(slab.id().address(at)) {
                 self.shortlist.add(baton, space, f32::NEG_INFINITY, 0.0, (partition, record));

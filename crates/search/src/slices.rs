@@ -46,7 +46,7 @@ pub(crate) struct SavedWalk {
 
 impl SlicedWalk {
     pub fn deadline(&self) -> Moment {
-        self.arrived + self.original.time_left
+        self.arrived + self.original.progress.time_left
     }
 }
 
@@ -76,7 +76,7 @@ impl Suspended {
     pub fn admits(&self, walk: &SlicedWalk, shedder: &mut Shedder, now: Moment) -> bool {
         let ahead = self.of(walk.key).next().filter(|first| first.deadline() <= walk.deadline());
         let wait = ahead.map_or(Duration::ZERO, |first| now - first.arrived);
-        shedder.admits(wait, walk.original.time_left, now)
+        shedder.admits(wait, walk.original.progress.time_left, now)
     }
 
     pub fn push(&mut self, walk: SlicedWalk) {
@@ -133,7 +133,7 @@ impl Suspended {
 
     /// Whether the next slice would be of a shadow search.
     pub fn is_shadow_next(&self) -> bool {
-        self.walks.peek().is_some_and(|(_, walk)| walk.original.is_shadow)
+        self.walks.peek().is_some_and(|(_, walk)| walk.original.query.is_shadow)
     }
 
     /// Takes the walk that should have the next slice. A client's walk ends by itself a little

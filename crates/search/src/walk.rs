@@ -14,6 +14,7 @@ mod equals;
 mod groups;
 mod results;
 mod start;
+pub(crate) mod state;
 
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ use crate::budget::{slots_per_step, work_to_come};
 use crate::copies::Copies;
 use crate::effort::MAX_BEAM;
 use crate::local_graph::{LocalGraph, LocalSlab, LockedReplicas, Scratch, WalkVertex};
+use crate::request::Reason;
 use crate::shortlist::Shortlist;
 use crate::stopping::{
     self, Assessment, EdgeCounts, Evidence, History, NearSlab, Question, RecordedAssessment,
@@ -202,7 +204,9 @@ fn walk_over(
             // The work since the last assessment may have been enough.
             let (may_stop, assessment) = (walk.progress.may_stop, walk.assess());
             let is_enough = may_stop.is_some_and(|could| could || walk.is_satisfied(&assessment));
-            walk.baton.result_set.partial |= !is_enough || !walk.progress.later_slabs.is_empty();
+            if !is_enough || !walk.progress.later_slabs.is_empty() {
+                walk.baton.mark_partial(Reason::Deadline);
+            }
             assessment
         }
         Err(OutOfSlice) => {
@@ -212,7 +216,7 @@ fn walk_over(
         }
     };
     // A search that goes on to sift reads its records then.
-    match walk.baton.sifting.is_some() && !is_last {
+    match walk.baton.progress.walk.sifting.is_some() && !is_last {
         true => {
             walk.doubt_ties();
             walk.pack();
@@ -249,23 +253,27 @@ impl<'a> Walk<'a> {
         time_left: Duration,
     ) -> Self {
         let progress = progress.unwrap_or_else(|| {
-            let depth = stopping::depth_for(baton.judged()).max(baton.effort.width);
-            let beam = Beam::new(baton.effort.width, depth, baton.beam.iter().map(|old| old.score));
+            let depth = stopping::depth_for(baton.judged()).max(baton.progress.walk.effort.width);
+            let beam = Beam::new(
+                baton.progress.walk.effort.width,
+                depth,
+                baton.progress.walk.beam.iter().map(|old| old.score),
+            );
             WalkProgress {
                 history: History::new(&beam, stopping::depth_for(baton.judged())),
                 beam,
                 copies: Copies::new(depth, local_graph.layout().router.spacing()),
                 remote_candidates: Vec::with_capacity(1024),
                 has_begun: false,
-                near: Vec::with_capacity(baton.near_cells.len()),
+                near: Vec::with_capacity(baton.progress.walk.near_cells.len()),
                 samples: SampleScores::default(),
                 equals: FxHashMap::default(),
                 to_scan: Vec::new(),
                 later_slabs: Vec::new(),
                 duplicates: Vec::new(),
                 has_more_duplicates: false,
-                fine_score: match baton.purpose {
-                    Purpose::Hits => local_graph.layout().space.fine_score(&baton.query),
+                fine_score: match baton.query.purpose {
+                    Purpose::Hits => local_graph.layout().space.fine_score(&baton.query.vector),
                     Purpose::Linking => f32::INFINITY,
                 },
                 has_weighed_codes: false,
@@ -285,7 +293,7 @@ impl<'a> Walk<'a> {
             }
         });
         Self {
-            ignored: baton.ignore.and_then(|address| local_graph.find(address)),
+            ignored: baton.query.ignore.and_then(|address| local_graph.find(address)),
             edges: Vec::with_capacity(512),
             repeats: Vec::with_capacity(512),
             scores: Vec::with_capacity(512),
@@ -306,7 +314,7 @@ impl<'a> Walk<'a> {
         recorder: &mut Option<&mut Recorder>,
     ) -> Result<Assessment, OutOfSlice> {
         self.start(replicas)?;
-        if self.baton.is_shadow && self.doubt_codes() {
+        if self.baton.query.is_shadow && self.doubt_codes() {
             return Ok(self.assess());
         }
         // A replica that has got its lease since the last slice was no part of that decision.
@@ -395,13 +403,17 @@ impl<'a> Walk<'a> {
     }
 
     fn is_satisfied(&self, assessment: &Assessment) -> bool {
-        !self.baton.effort.is_fixed && self.excess(assessment) <= 1.0
+        !self.baton.progress.walk.effort.is_fixed && self.excess(assessment) <= 1.0
     }
 
     /// The walk's expected misses, as a multiple of what it is allowed.
     fn excess(&self, assessment: &Assessment) -> f32 {
-        let allowed =
-            self.baton.effort.for_walk(assessment.share, assessment.evidence.effort.thrift);
+        let allowed = self
+            .baton
+            .progress
+            .walk
+            .effort
+            .for_walk(assessment.share, assessment.evidence.effort.thrift);
         assessment.missed / allowed
     }
 
@@ -409,7 +421,7 @@ impl<'a> Walk<'a> {
     /// search's time, and either be cheap or take no longer than the rest of the walk would. In a
     /// large collection the first replica alone is too large, so the others are not locked.
     fn should_scan_the_rest(&self, assessment: &Assessment, replicas: &LockedReplicas) -> bool {
-        if self.baton.effort.is_fixed {
+        if self.baton.progress.walk.effort.is_fixed {
             return false;
         }
         let in_time = self.time_left.div_duration_f32(self.baton.time_for(2.0));
@@ -428,11 +440,13 @@ impl<'a> Walk<'a> {
     /// else queues the scans that pay and spends what is left on widening the beam. Returns false
     /// if the walk should stop instead.
     fn try_harder(&mut self, assessment: &Assessment) -> bool {
-        let (effort, layout, work) = (self.baton.effort, self.local_graph.layout(), self.work());
+        let (effort, layout, work) =
+            (self.baton.progress.walk.effort, self.local_graph.layout(), self.work());
         let (excess, may_stop) = (self.excess(assessment), self.is_satisfied(assessment));
         // A linking search only follows edges. The rule below would make it spend longer scanning
         // than walking, on every insert.
-        if self.baton.purpose == Purpose::Linking || self.baton.result_set.trace.steps >= MAX_STEPS
+        if self.baton.query.purpose == Purpose::Linking
+            || self.baton.progress.results.trace.steps >= MAX_STEPS
         {
             return false;
         }
@@ -441,13 +455,13 @@ impl<'a> Walk<'a> {
         let per_step = slots_per_step(layout.router.dim());
         let cost = |scan: &Scan| self.local_graph.slots(scan.slab_number) as f32 / per_step;
         let has_scanned_little =
-            (self.baton.result_set.trace.scanned as f32) < LEAST_SCANNING * per_step;
+            (self.baton.progress.results.trace.scanned as f32) < LEAST_SCANNING * per_step;
 
         let open =
             near.iter().filter(|slab| !self.local_graph.is_scanned(slab.slab_number)).count();
         let has_used_near_cells = near.len() >= 4 && 2 * open < near.len();
         let are_near_cells_alike = assessment.evidence.cells.beyond > ALIKE
-            && self.baton.near_cells.len() < FEW_NEAR_CELLS;
+            && self.baton.progress.walk.near_cells.len() < FEW_NEAR_CELLS;
         // A walk that has scanned its whole server needs no more cells, but the gain rule does.
         let wants_more = !may_stop || has_scanned_little || scans_all.is_some();
         if (wants_more && has_used_near_cells || are_near_cells_alike)
@@ -495,7 +509,9 @@ impl<'a> Walk<'a> {
         if !to_scan.is_empty() {
             return true;
         }
-        self.baton.result_set.partial |= can_widen;
+        if can_widen {
+            self.baton.mark_partial(Reason::Limit);
+        }
         false
     }
 
@@ -514,7 +530,7 @@ impl<'a> Walk<'a> {
         self.progress.beam.offer_slab(slab_number, &scores);
         self.admit();
         self.progress.scanned += scores.len();
-        let scanned = &mut self.baton.result_set.trace.scanned;
+        let scanned = &mut self.baton.progress.results.trace.scanned;
         *scanned = scanned.saturating_add(scores.len() as u32);
         let steps = scores.len() as f32 / slots_per_step(self.local_graph.point().len());
         self.slice_edges =
@@ -550,8 +566,8 @@ impl<'a> Walk<'a> {
             self.drop_revoked_edges(&stride);
             stride.clear();
             self.follow_edges();
-            if self.baton.result_set.trace.steps >= MAX_STEPS {
-                self.baton.result_set.partial = true;
+            if self.baton.progress.results.trace.steps >= MAX_STEPS {
+                self.baton.mark_partial(Reason::Limit);
                 return Ok(());
             }
             self.check_slice()?;
@@ -560,7 +576,7 @@ impl<'a> Walk<'a> {
 
     fn expand(&mut self, vertex: WalkVertex, score: f32) {
         self.mark_searched(self.local_graph.local_slab(vertex).partition);
-        self.baton.result_set.trace.steps += 1;
+        self.baton.progress.results.trace.steps += 1;
         self.progress.steps += 1;
         self.local_graph.mention_neighbours(vertex, score, &mut self.edges);
     }
@@ -607,14 +623,15 @@ impl<'a> Walk<'a> {
         // replica of the same partition. Replicas hold the same codes, so only entries with exactly
         // the same score need be compared.
         let is_carried = |vertex, score| {
-            let equals = &baton.beam[baton.beam.partition_point(|other| other.score < score)..];
+            let equals = &baton.progress.walk.beam
+                [baton.progress.walk.beam.partition_point(|other| other.score < score)..];
             let mut equals = equals.iter().take_while(|other| other.score == score);
             equals.any(|other| other.address == local_graph.address(vertex))
         };
         // Vertices that are about as near to the query as to each other do not count as copies.
         // Linking is the exception, because its vertex needs edges that lead out of its own clump.
         let (is_linking, is_l2) =
-            (baton.purpose == Purpose::Linking, local_graph.scoring() == Scoring::L2);
+            (baton.query.purpose == Purpose::Linking, local_graph.scoring() == Scoring::L2);
         let mut is_copy = |vertex, score| {
             let sees_distances = is_l2 && (!is_linking || progress.copies.all.len() >= CROWD);
             let distance = if sees_distances { score } else { f32::INFINITY };
@@ -636,7 +653,7 @@ impl<'a> Walk<'a> {
     /// copies among the results. Copies are not expanded, so edges alone would not lead to all of
     /// them. A slab of [equal vectors](equals) counts only if they would improve the results.
     fn list_crowded_slabs(&mut self) -> bool {
-        if self.baton.purpose == Purpose::Hits {
+        if self.baton.query.purpose == Purpose::Hits {
             let mut first = self.crowded_slabs().next();
             if first.is_some_and(|slab_number| self.equals_on(slab_number).is_some()) {
                 let last_listed = self.last_listed_score();
@@ -665,14 +682,14 @@ impl<'a> Walk<'a> {
     /// together with its copies.
     fn distinct_results(&self) -> usize {
         let WalkProgress { beam, copies, .. } = &self.progress;
-        let known = self.baton.effort.distinct_results.max(1);
+        let known = self.baton.progress.walk.effort.distinct_results.max(1);
         if copies.all.is_empty() {
             return known;
         }
         let mut results = 0;
         let completes = |candidate: &Candidate| {
             results += candidate.here().map_or(1, |vertex| copies.count(vertex));
-            results >= self.baton.k
+            results >= self.baton.query.k
         };
         beam.live().iter().position(completes).map_or(known, |last| known.min(last + 1))
     }
@@ -712,15 +729,15 @@ impl<'a> Walk<'a> {
 
     #[inline]
     fn mark_searched(&mut self, partition: PartitionId) {
-        if !self.baton.searched.contains(&partition) {
-            self.baton.searched.push(partition);
+        if !self.baton.progress.walk.searched.contains(&partition) {
+            self.baton.progress.walk.searched.push(partition);
         }
     }
 
     fn record(&self, recorder: &mut Recorder, assessment: &Assessment) {
         let is_unseen = recorder.truth.iter().map(|&at| !self.local_graph.has_seen(at)).collect();
         recorder.records.push(RecordedAssessment {
-            holder: self.baton.result_set.trace.servers.len(),
+            holder: self.baton.progress.results.trace.servers.len(),
             inputs: stopping::model::inputs_here(&assessment.evidence),
             question: Question::Walk { share: assessment.share, is_unseen },
         });

@@ -194,7 +194,7 @@ impl Seen<'_, '_> {
                 thrift: self.thrift,
                 recent_yield: self.recent_yield,
                 wanted: self.wanted() as f32 / baton.judged() as f32,
-                earlier_holders: baton.result_set.trace.servers.len() as f32,
+                earlier_holders: baton.progress.results.trace.servers.len() as f32,
             },
             best: self.weigh_best(),
             edges: self.weigh_edges(tail, &prior),
@@ -204,7 +204,7 @@ impl Seen<'_, '_> {
             collection: OfCollection {
                 cells: router.cell_count() as f32,
                 dim: router.dim() as f32,
-                home_size: baton.near_cells[0].live.unwrap_or(0) as f32,
+                home_size: baton.progress.walk.near_cells[0].live.unwrap_or(0) as f32,
             },
         };
         (evidence, scans)
@@ -255,7 +255,8 @@ impl Seen<'_, '_> {
             mean_score: counts.mean_score().map_or(0.0, |mean| (mean - tail.kth) / tail.scale),
             ..OfEdges::default()
         };
-        let occupied = self.baton.near_cells.iter().filter(|near| near.live != Some(0));
+        let occupied =
+            self.baton.progress.walk.near_cells.iter().filter(|near| near.live != Some(0));
         for (rank, near) in occupied.enumerate() {
             let (count, is_scanned) = counts.of_cell(near.cell, self.local_graph);
             edges.to_near_cells += count as f32;
@@ -315,9 +316,10 @@ impl Seen<'_, '_> {
             }
         }
 
-        let last = baton.near_cells.last().expect("a search has near cells");
+        let last = baton.progress.walk.near_cells.last().expect("a search has near cells");
         let mut cells = OfCells {
-            beyond: prior.shares(last.score, prior.usual_size)[1] * baton.near_cells.len() as f32,
+            beyond: prior.shares(last.score, prior.usual_size)[1]
+                * baton.progress.walk.near_cells.len() as f32,
             near_slabs: self.near.len() as f32,
             ..OfCells::default()
         };

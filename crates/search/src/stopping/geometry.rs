@@ -60,7 +60,7 @@ pub(crate) struct Prior {
 
 impl Prior {
     pub fn new(baton: &Baton, tail: ScoreTail) -> Self {
-        let near_cells = &baton.near_cells;
+        let near_cells = &baton.progress.walk.near_cells;
         let occupied = near_cells.iter().filter(|near_cell| near_cell.live != Some(0));
         let scales = [tail.scale, tail.scale + CAUTIOUS_SPREAD * baton.near_cell_spread()];
         let unscaled = Self {

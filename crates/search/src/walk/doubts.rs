@@ -12,11 +12,13 @@ use trellis_vector::{Scoring, blur_sigma, dot};
 use super::Walk;
 use super::results::COARSE_SIGMAS;
 use super::start::sampled;
-use crate::baton::{MOST_NEAR_CELLS, Purpose};
+use crate::baton::Purpose;
 use crate::budget::slots_per_step;
 use crate::local_graph::{LocalSlab, WalkVertex};
+use crate::request::Reason;
 use crate::sifting::{Sifting, lost_in_rounding};
 use crate::stopping::{NearSlab, SAMPLES_PER_SLAB, depth_for};
+use crate::walk::state::MOST_NEAR_CELLS;
 
 /// Points are blurred if rounding changes scores by this share of the gap between the last result
 /// and the last of the best vertices.
@@ -73,21 +75,23 @@ impl Walk<'_> {
     /// Begins to [sift](crate::sifting) if the scores so far show that codes cannot rank the results.
     /// A shadow search always does. Returns whether the walk should stop for that.
     pub(super) fn doubt_codes(&mut self) -> bool {
-        if self.baton.purpose == Purpose::Linking || self.baton.sifting.is_some() {
+        if self.baton.query.purpose == Purpose::Linking
+            || self.baton.progress.walk.sifting.is_some()
+        {
             return false;
         }
-        let has_doubts = self.baton.is_shadow
+        let has_doubts = self.baton.query.is_shadow
             || self.progress.has_more_duplicates
             || self.are_points_blurred()
             || self.are_products_blurred()
             || self.have_products_underflowed()
             || self.are_scores_dwarfed(self.progress.fine_score)
-            || !self.baton.effort.is_fixed
+            || !self.baton.progress.walk.effort.is_fixed
                 && !std::mem::replace(&mut self.progress.has_weighed_codes, true)
                 && self.are_codes_swamped();
         if has_doubts {
             let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
-            self.baton.sifting = Some(Sifting::new(self.baton, layout, point));
+            self.baton.progress.walk.sifting = Some(Sifting::new(self.baton, layout, point));
         }
         has_doubts
     }
@@ -153,7 +157,7 @@ impl Walk<'_> {
     pub(super) fn scan_blurred_cells(&mut self) -> bool {
         let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
         let kth = self.progress.beam.score_at(self.distinct_results());
-        if self.local_graph.scoring() != Scoring::Dot || self.baton.effort.is_fixed {
+        if self.local_graph.scoring() != Scoring::Dot || self.baton.progress.walk.effort.is_fixed {
             return false;
         }
         let router = layout.starting_router();
@@ -170,7 +174,7 @@ impl Walk<'_> {
         if cells.len() > MOST_BLURRED_CELLS
             || self.local_graph.longest_anchor().is_some_and(is_large)
         {
-            self.baton.sifting = Some(Sifting::new(self.baton, layout, point));
+            self.baton.progress.walk.sifting = Some(Sifting::new(self.baton, layout, point));
             return false;
         }
         self.scan_cells(cells)
@@ -179,7 +183,14 @@ impl Walk<'_> {
     /// Marks cells to be scanned, unless they have been. Returns whether the walk has more to do.
     fn scan_cells(&mut self, cells: Vec<CellId>) -> bool {
         for cell in cells {
-            if !self.baton.near_cells.iter().any(|near| near.cell == cell && near.must_scan) {
+            if !self
+                .baton
+                .progress
+                .walk
+                .near_cells
+                .iter()
+                .any(|near| near.cell == cell && near.must_scan)
+            {
                 self.mark_for_scanning(cell);
             }
         }
@@ -189,7 +200,7 @@ impl Walk<'_> {
     /// Whether a large coordinate adds so much to the best scores that their rounding is as large
     /// as their differences. `fine` is the size of a score without it.
     fn are_scores_dwarfed(&mut self, fine: f32) -> bool {
-        let ranks = [self.baton.k, self.baton.judged()];
+        let ranks = [self.baton.query.k, self.baton.judged()];
         ranks.into_iter().any(|rank| {
             self.dwarfed_tie(rank, fine).is_some_and(|tie| self.few_equal_points(tie).is_none())
         })
@@ -214,7 +225,7 @@ impl Walk<'_> {
         let (scoring, blur) = (local_graph.scoring(), local_graph.blur());
         let lost = |score| lost_in_rounding(score, 0.0, scoring, blur);
         let space = &local_graph.layout().space;
-        let hits = baton.result_set.hits.iter();
+        let hits = baton.progress.results.hits.iter();
         let mut scores = Vec::from_iter(hits.map(|at| (space.to_score(at.hit.distance), true)));
         let best = progress.beam.live().iter().filter_map(|at| Some((at.here()?, at.score)));
         for (vertex, score) in best.chain(progress.copies.all.iter().copied()) {
@@ -222,8 +233,8 @@ impl Walk<'_> {
             let is_fine = lost(score).is_some_and(|lost| sigma <= lost);
             scores.push((if is_fine { score } else { score + COARSE_SIGMAS * sigma }, is_fine));
         }
-        scores.get(baton.k - 1)?;
-        let kth = scores.select_nth_unstable_by(baton.k - 1, |a, b| a.0.total_cmp(&b.0)).1.0;
+        scores.get(baton.query.k - 1)?;
+        let kth = scores.select_nth_unstable_by(baton.query.k - 1, |a, b| a.0.total_cmp(&b.0)).1.0;
         let tie = kth - lost(kth)?..=kth + lost(kth)?;
         let tied = scores.iter().filter(|(score, is_fine)| *is_fine && tie.contains(score)).count();
         Some((tie, tied))
@@ -233,13 +244,14 @@ impl Walk<'_> {
     /// last result. They come from vectors that rounding has made alike, or from equal ones, which
     /// all have one home. Returns whether the walk has more to do.
     pub(super) fn scan_tied_cells(&mut self) -> bool {
-        if self.baton.purpose == Purpose::Linking || self.baton.effort.is_fixed {
+        if self.baton.query.purpose == Purpose::Linking || self.baton.progress.walk.effort.is_fixed
+        {
             return false;
         }
         let (scoring, point) = (self.local_graph.scoring(), self.local_graph.point());
         let (router, blur) = (self.local_graph.layout().starting_router(), self.local_graph.blur());
         // Under the dot product, a near cell may be listed with another's score.
-        let known = self.baton.near_cells.iter().map(|near| near.cell);
+        let known = self.baton.progress.walk.near_cells.iter().map(|near| near.cell);
         let known = known.filter(|cell| (cell.0 as usize) < router.cell_count());
         let mut cells =
             Vec::from_iter(known.map(|cell| (scoring.score(point, router.centroid(cell)), cell)));
@@ -294,26 +306,26 @@ impl Walk<'_> {
     /// vectors has made others tie.
     pub(super) fn doubt_ties(&mut self) {
         if self.are_scores_dwarfed(0.0) {
-            self.baton.finest = Some(f32::INFINITY);
+            self.baton.visit.finest = Some(f32::INFINITY);
         }
         let Some((tie, count @ 2..)) = self.last_tie() else { return };
         let Some(first) = self.tied(tie.clone()).next() else { return };
         let point = self.local_graph.local_slab(first).slab.point(first.index());
         let may_hide = self.local_graph.layout().space.erased_components(&point) > 0;
-        let is_dwarfed = self.dwarfed_tie(self.baton.k, self.progress.fine_score).is_some();
+        let is_dwarfed = self.dwarfed_tie(self.baton.query.k, self.progress.fine_score).is_some();
         let mut to_read = match self.few_equal_points(tie.clone()) {
             Some(equals) if is_dwarfed || may_hide && self.may_differ(&equals) => equals,
             Some(_) => Vec::new(),
             None => {
                 if count > TIED {
-                    self.baton.finest = Some(f32::INFINITY);
+                    self.baton.visit.finest = Some(f32::INFINITY);
                 }
                 self.witnesses(tie.clone(), first, may_hide)
             }
         };
         // Earlier holders' hits may be worse than equal vectors here, though they score better.
         let space = &self.local_graph.layout().space;
-        let hits = self.baton.result_set.hits.iter().take(self.baton.k);
+        let hits = self.baton.progress.results.hits.iter().take(self.baton.query.k);
         let rivals = hits.filter(|found| tie.contains(&space.to_score(found.hit.distance)));
         let live = self.tied(tie.clone()).filter(|&at| self.local_graph.state(at).is_live());
         to_read.extend(live.take(rivals.count()));
@@ -370,7 +382,9 @@ impl Walk<'_> {
             }
         }
         let is_unsure = glances > MOST_GLANCES || unknown.len() > MOST_UNKNOWN;
-        self.baton.result_set.partial |= is_unsure && digests.len() < WITNESSES;
+        if is_unsure && digests.len() < WITNESSES {
+            self.baton.mark_partial(Reason::Limit);
+        }
         self.local_graph.score_each(&unlike, &mut self.scores);
         let scored = unlike.iter().zip(&self.scores);
         others.extend(scored.filter(|(_, score)| tie.contains(score)).map(|(other, _)| other.0));
@@ -453,7 +467,7 @@ impl Walk<'_> {
         let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
         let kth = self.progress.beam.score_at(self.distinct_results());
         if self.local_graph.scoring() != Scoring::Dot
-            || self.baton.effort.is_fixed
+            || self.baton.progress.walk.effort.is_fixed
             || std::mem::replace(&mut self.progress.has_weighed_lengths, true)
             || !kth.is_finite()
         {
@@ -478,8 +492,9 @@ impl Walk<'_> {
         let mut cells = Vec::from_iter(nearest.iter().map(expected));
         cells.sort_by(|a, b| b.2.total_cmp(&a.2));
         let mut left: f32 = cells.iter().map(|&(_, _, results)| results).sum();
-        let allowed = self.baton.effort.for_handoffs() * left.max(self.baton.k as f32);
-        let strict = allowed * self.trials() as f32 / self.baton.k as f32;
+        let allowed =
+            self.baton.progress.walk.effort.for_handoffs() * left.max(self.baton.query.k as f32);
+        let strict = allowed * self.trials() as f32 / self.baton.query.k as f32;
         let cheap = STRICT_STEPS * slots_per_step(point.len()) / lengths.cell_size;
         let mut wanted = Vec::new();
         for (cell, score, results) in cells.into_iter().take(MOST_CELLS_SCANNED) {
@@ -490,7 +505,7 @@ impl Walk<'_> {
         }
 
         for (cell, score) in wanted {
-            let near_cells = &mut self.baton.near_cells;
+            let near_cells = &mut self.baton.progress.walk.near_cells;
             match near_cells.iter_mut().find(|near_cell| near_cell.cell == cell) {
                 Some(near_cell) if near_cell.live.is_none() => near_cell.must_scan = true,
                 // An earlier holder has made this choice for the cells that it sampled.

@@ -15,10 +15,10 @@ use trellis_types::CellId;
 use trellis_vector::{Scoring, dot, squared_distance};
 
 use super::Walk;
-use crate::baton::MOST_NEAR_CELLS;
 use crate::budget::slots_per_step;
 use crate::local_graph::LockedReplicas;
 use crate::stopping::{Evidence, SAMPLES_PER_SLAB};
+use crate::walk::state::MOST_NEAR_CELLS;
 
 /// The most steps that the scan of a whole collection may take the time of, and the most slots.
 /// Short codes are quick to scan, but copies are slow to admit.
@@ -102,7 +102,7 @@ impl Walk<'_> {
     /// is marked, since its holder may find enough to rule out the rest. If it has no holder, so is
     /// the next.
     pub(super) fn scan_for_far_groups(&mut self, lists: &[Arc<LongVectors>]) -> bool {
-        if lists.is_empty() || self.baton.effort.is_fixed {
+        if lists.is_empty() || self.baton.progress.walk.effort.is_fixed {
             return false;
         }
         let kth = self.progress.beam.score_at(self.distinct_results());
@@ -111,7 +111,8 @@ impl Walk<'_> {
         let groups = self.progress.far_groups.get_or_insert_with(|| {
             let lists = lists.iter().map(|list| &list.far_groups);
             // A tight cell that a holder has sampled was scanned if it looked crowded.
-            let unsampled = baton.near_cells.iter().filter(|near| near.live.is_none());
+            let unsampled =
+                baton.progress.walk.near_cells.iter().filter(|near| near.live.is_none());
             let tight = unsampled.filter(|_| scoring == Scoring::L2).filter_map(|near| {
                 let radius = lists.clone().find_map(|list| list.tight_radius(near.cell))?;
                 let deviation = 2.0 * (near.score * radius / point.len() as f32).sqrt();
@@ -122,7 +123,8 @@ impl Walk<'_> {
                 lists.clone().flat_map(|at| at.better_than(scoring, point, (kth, GROUP_SIGMAS)));
             far.chain(tight).collect()
         });
-        let is_marked = |cell| baton.near_cells.iter().any(|at| at.cell == cell && at.must_scan);
+        let is_marked =
+            |cell| baton.progress.walk.near_cells.iter().any(|at| at.cell == cell && at.must_scan);
         let is_known = |cell| local_graph.layout().partition_of(cell).is_some();
         groups.retain(|&(cell, best)| best < kth && is_known(cell) && !is_marked(cell));
         let is_away = |cell| local_graph.partition_here(cell).is_none();
@@ -141,13 +143,20 @@ impl Walk<'_> {
     /// Marks the cells to scan for the groups that the lists may lack. Returns whether the walk has
     /// more to do.
     pub(super) fn scan_for_unlisted_groups(&mut self, lists: &[Arc<LongVectors>]) -> bool {
-        if self.baton.effort.is_fixed
+        if self.baton.progress.walk.effort.is_fixed
             || std::mem::replace(&mut self.progress.has_weighed_groups, true)
         {
             return false;
         }
         for cell in [self.homes_of_moving_groups(), self.cells_beyond(lists)].concat() {
-            if !self.baton.near_cells.iter().any(|near| near.cell == cell && near.must_scan) {
+            if !self
+                .baton
+                .progress
+                .walk
+                .near_cells
+                .iter()
+                .any(|near| near.cell == cell && near.must_scan)
+            {
                 self.mark_for_scanning(cell);
             }
         }
@@ -159,7 +168,7 @@ impl Walk<'_> {
     /// is partly in each, and the router ranks neither by it.
     fn homes_of_moving_groups(&self) -> Vec<CellId> {
         let layout = self.local_graph.layout();
-        let is_searched = self.baton.generation == layout.version.generation;
+        let is_searched = self.baton.progress.walk.generation == layout.version.generation;
         let is_l2 = self.local_graph.scoring() == Scoring::L2;
         let Some(former) = layout.former.as_ref().filter(|_| is_searched && is_l2) else {
             return Vec::new();
@@ -178,7 +187,12 @@ impl Walk<'_> {
             grouped.flat_map(|point| [former.router.home(point), layout.router.home(point)]);
         let is_elsewhere = |&cell: &CellId| self.local_graph.partition_here(cell).is_none();
         let is_sampled = |cell| {
-            self.baton.near_cells.iter().any(|near| near.cell == cell && near.live.is_some())
+            self.baton
+                .progress
+                .walk
+                .near_cells
+                .iter()
+                .any(|near| near.cell == cell && near.live.is_some())
         };
         homes.filter(|cell| !(is_elsewhere(cell) && is_sampled(*cell))).collect()
     }
@@ -244,7 +258,14 @@ impl Walk<'_> {
             return Vec::new();
         }
         let layout = self.local_graph.layout();
-        let best = self.baton.near_cells.iter().take(SPREAD_NEAR_CELLS).map(|near| near.cell);
+        let best = self
+            .baton
+            .progress
+            .walk
+            .near_cells
+            .iter()
+            .take(SPREAD_NEAR_CELLS)
+            .map(|near| near.cell);
         let known = best.filter(|&cell| layout.partition_of(cell).is_some());
         let centroids = Vec::from_iter(known.map(|cell| layout.router.centroid(cell)));
         let origin = vec![0.0; layout.router.dim()];
@@ -281,7 +302,8 @@ impl Walk<'_> {
     }
 
     pub(super) fn mark_for_scanning(&mut self, cell: CellId) {
-        let (near_cells, local_graph) = (&mut self.baton.near_cells, &self.local_graph);
+        let (near_cells, local_graph) =
+            (&mut self.baton.progress.walk.near_cells, &self.local_graph);
         let at = near_cells.iter().position(|near| near.cell == cell).unwrap_or_else(|| {
             let centroid = local_graph.layout().router.centroid(cell);
             let score = local_graph.scoring().score(local_graph.point(), centroid);
@@ -307,13 +329,15 @@ impl Walk<'_> {
         evidence: &Evidence,
         replicas: &LockedReplicas,
     ) -> bool {
-        let is_marked = self.baton.has_all_near_cells
-            && self.baton.near_cells.iter().all(|near| near.must_scan);
+        let is_marked = self.baton.progress.walk.has_all_near_cells
+            && self.baton.progress.walk.near_cells.iter().all(|near| near.must_scan);
         if is_marked || !self.is_among_groups(evidence) || !self.is_collection_small(replicas) {
             return false;
         }
         // Cells that an earlier holder only sampled need another visit.
-        for near_cell in self.baton.near_cells.iter_mut().filter(|near| !near.must_scan) {
+        for near_cell in
+            self.baton.progress.walk.near_cells.iter_mut().filter(|near| !near.must_scan)
+        {
             if self.local_graph.partition_here(near_cell.cell).is_none() {
                 near_cell.live = None;
             }
@@ -326,7 +350,7 @@ impl Walk<'_> {
     }
 
     fn is_among_groups(&self, evidence: &Evidence) -> bool {
-        let are_copies = match self.baton.k {
+        let are_copies = match self.baton.query.k {
             ..=2 => self.progress.copies.all.len() >= MANY_COPIES,
             k => 2 * self.distinct_results() <= k,
         };
@@ -337,7 +361,7 @@ impl Walk<'_> {
         (are_copies || evidence.shape.outlier >= FAR_OUTSIDE)
             && !is_beside
             && self.baton.is_for_client()
-            && !self.baton.effort.is_fixed
+            && !self.baton.progress.walk.effort.is_fixed
     }
 
     /// Judges by this server's share of the partitions.

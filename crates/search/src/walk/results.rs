@@ -8,13 +8,15 @@ use trellis_types::{Address, CellId};
 use trellis_vector::{Scoring, Space};
 
 use super::{Walk, WalkProgress};
-use crate::baton::{Purpose, RemoteCandidate, Scored};
+use crate::baton::Purpose;
 use crate::beam::{Candidate, Origin};
 use crate::effort::FEWEST_JUDGED;
 use crate::local_graph::WalkVertex;
 use crate::neighbours::PackedNeighbours;
+use crate::request::Reason;
 use crate::shortlist::{MAX_LISTED, chance_below, shortlist_sigmas, usual_length};
 use crate::stopping::{Assessment, depth_for};
+use crate::walk::state::{RemoteCandidate, Scored};
 
 /// How many copies a linking search may return. Copies are kept out of the beam, but a vertex that
 /// is one of them needs edges to a few of the others.
@@ -47,12 +49,12 @@ const RESULTS_PER_TRIAL: usize = 10;
 
 impl Walk<'_> {
     pub(super) fn finish(&mut self, assessment: &Assessment, shortlist_room: usize) {
-        match self.baton.purpose {
+        match self.baton.query.purpose {
             Purpose::Hits => {
-                self.baton.effort.end_walk(assessment.missed, assessment.share);
+                self.baton.progress.walk.effort.end_walk(assessment.missed, assessment.share);
                 self.progress.shortlist.allowance =
-                    self.baton.effort.for_reads(self.trials(), assessment.share);
-                self.baton.effort.distinct_results = self.distinct_results();
+                    self.baton.progress.walk.effort.for_reads(self.trials(), assessment.share);
+                self.baton.progress.walk.effort.distinct_results = self.distinct_results();
                 self.doubt_ties();
                 self.shortlist(&self.local_graph.layout().space, shortlist_room);
             }
@@ -73,10 +75,11 @@ impl Walk<'_> {
             let cell = CellId((nth * router.cell_count() / ARBITRARY_CELLS) as u32);
             Scoring::Dot.score(point, router.centroid(cell)) - best < COMMON_SHARE * best.abs()
         };
-        let are_alike = || (0..ARBITRARY_CELLS).all(is_as_good) || is_dominated(&self.baton.query);
+        let are_alike =
+            || (0..ARBITRARY_CELLS).all(is_as_good) || is_dominated(&self.baton.query.vector);
         match self.local_graph.scoring() == Scoring::Dot && are_alike() {
-            true => self.baton.k.div_ceil(RESULTS_PER_TRIAL),
-            false => self.baton.k,
+            true => self.baton.query.k.div_ceil(RESULTS_PER_TRIAL),
+            false => self.baton.query.k,
         }
     }
 
@@ -114,7 +117,7 @@ impl Walk<'_> {
     /// `room` to list. The best-ranked and the likeliest stay. The chances of the others come out
     /// of the allowance, and the reply is partial if they exceed it.
     fn cut_to_fit(&mut self, wanted: &mut Vec<(WalkVertex, f32, f32)>, to_beat: f32, room: usize) {
-        let (listed, usual) = (self.baton.ranks_to_list(), usual_length(self.baton.k));
+        let (listed, usual) = (self.baton.ranks_to_list(), usual_length(self.baton.query.k));
         let in_time = self.time_left.div_duration_f32(self.baton.time_for(STEPS_PER_LISTED));
         let length = wanted.len().min(in_time as usize).min(MAX_LISTED);
         // A list that does not fit is cut to a stub, which leaves the room to those that do.
@@ -126,8 +129,11 @@ impl Walk<'_> {
         wanted[listed..]
             .select_nth_unstable_by(length - listed, |a, b| margin(a).total_cmp(&margin(b)));
         let chances = wanted.drain(length..).map(|(_, at, sigma)| chance_below(at, sigma, to_beat));
-        let left = self.progress.shortlist.allowance - chances.sum::<f32>() / self.baton.k as f32;
-        self.baton.result_set.partial |= left < 0.0;
+        let left =
+            self.progress.shortlist.allowance - chances.sum::<f32>() / self.baton.query.k as f32;
+        if left < 0.0 {
+            self.baton.mark_partial(Reason::Limit);
+        }
         self.progress.shortlist.allowance = left.max(0.0);
     }
 
@@ -170,7 +176,7 @@ impl Walk<'_> {
         let rounding = longest.map(hidden).filter(|&rounding| rounding > sigma);
         let hopeless = rounding.map_or(hopeless, |hidden| hopeless.max(raised + sigmas * hidden));
         // A dominated query gives a long vector's code a large error, though its score may be small.
-        let is_dominated = is_dot && is_dominated(&self.baton.query);
+        let is_dominated = is_dot && is_dominated(&self.baton.query.vector);
         let hopeless =
             if is_dominated { hopeless.max(self.progress.beam.pool_cut()) } else { hopeless };
         // Each vertex is judged by its own error. One long vector among the best can have an error
@@ -265,17 +271,17 @@ impl Walk<'_> {
     /// The k-th lowest of these scores and those of the hits so far.
     fn kth_with_hits(&self, scores: impl Iterator<Item = f32>, space: &Space) -> f32 {
         let exact =
-            self.baton.result_set.hits.iter().map(|found| space.to_score(found.hit.distance));
+            self.baton.progress.results.hits.iter().map(|found| space.to_score(found.hit.distance));
         let mut scores: Vec<f32> = scores.chain(exact).collect();
-        if scores.len() < self.baton.k {
+        if scores.len() < self.baton.query.k {
             return f32::INFINITY;
         }
-        *scores.select_nth_unstable_by(self.baton.k - 1, f32::total_cmp).1
+        *scores.select_nth_unstable_by(self.baton.query.k - 1, f32::total_cmp).1
     }
 
     /// Keeps the decoded points of the best `k` vertices, wherever they were found.
     fn gather_neighbours(&mut self, point: &[f32]) {
-        let mut nearby = PackedNeighbours::with_capacity(self.baton.k, point.len());
+        let mut nearby = PackedNeighbours::with_capacity(self.baton.query.k, point.len());
         let mut decoded = vec![0.0; point.len()];
         let mut copies = self.progress.copies.all.clone();
         copies.retain(|&(vertex, _)| self.local_graph.state(vertex).is_live());
@@ -284,9 +290,9 @@ impl Walk<'_> {
         let copy =
             |(vertex, score)| Candidate { score, origin: Origin::Here(vertex), expanded: false };
         let mut best: Vec<_> =
-            self.still_live().take(self.baton.k).copied().chain(copies.map(copy)).collect();
+            self.still_live().take(self.baton.query.k).copied().chain(copies.map(copy)).collect();
         best.sort_by(|a, b| a.score.total_cmp(&b.score));
-        for candidate in best.iter().take(self.baton.k) {
+        for candidate in best.iter().take(self.baton.query.k) {
             let address = self.address(candidate);
             match candidate.origin {
                 Origin::Here(vertex) => {
@@ -295,11 +301,11 @@ impl Walk<'_> {
                     nearby.push(address, local_slab.index.graph.epoch, &decoded, point);
                 }
                 Origin::Carried(_) => {
-                    nearby.carry(address, &self.baton.result_set.neighbours, point.len());
+                    nearby.carry(address, &self.baton.progress.results.neighbours, point.len());
                 }
             }
         }
-        self.baton.result_set.neighbours = nearby;
+        self.baton.progress.results.neighbours = nearby;
     }
 
     /// The beam's candidates, except those that were removed after an earlier slice had admitted
@@ -318,11 +324,12 @@ impl Walk<'_> {
             score: candidate.score,
         };
         let carried = beam.live().iter().take(depth_for(self.baton.judged()).max(beam.width()));
-        self.baton.beam = carried.map(scored).collect();
-        self.baton.effort.width = beam.width();
-        self.baton.copies = self.baton.copies.max(self.progress.copies.all.len());
+        self.baton.progress.walk.beam = carried.map(scored).collect();
+        self.baton.progress.walk.effort.width = beam.width();
+        self.baton.progress.walk.copies =
+            self.baton.progress.walk.copies.max(self.progress.copies.all.len());
         // A remote candidate from a vertex that has fallen off the beam no longer matters.
-        let worst = self.baton.beam.last().map_or(f32::INFINITY, |last| last.score);
+        let worst = self.baton.progress.walk.beam.last().map_or(f32::INFINITY, |last| last.score);
         let remote_candidates = self
             .progress
             .remote_candidates
@@ -332,14 +339,14 @@ impl Walk<'_> {
             address: self.local_graph.address(vertex),
             parent_score,
         };
-        self.baton.remote_candidates.reserve(self.progress.remote_candidates.len());
-        self.baton.remote_candidates.extend(remote_candidates.map(remote_candidate));
+        self.baton.progress.walk.remote_candidates.reserve(self.progress.remote_candidates.len());
+        self.baton.progress.walk.remote_candidates.extend(remote_candidates.map(remote_candidate));
     }
 
     fn address(&self, candidate: &Candidate) -> Address {
         match candidate.origin {
             Origin::Here(vertex) => self.local_graph.address(vertex),
-            Origin::Carried(position) => self.baton.beam[position as usize].address,
+            Origin::Carried(position) => self.baton.progress.walk.beam[position as usize].address,
         }
     }
 }

@@ -6,9 +6,10 @@ use trellis_types::{Address, CellId};
 use trellis_vector::{Scoring, fingerprint, squared_distance};
 
 use super::{OutOfSlice, Walk};
-use crate::baton::{Purpose, RemoteCandidate};
+use crate::baton::Purpose;
 use crate::local_graph::{LockedReplicas, WalkVertex};
 use crate::stopping::{NearSlab, SAMPLES_PER_SLAB, SampleScores};
+use crate::walk::state::RemoteCandidate;
 
 /// When a cell must be scanned, its slabs are scanned until they add up to this many live vertices.
 /// Any further slabs wait for [`Walk::search_later_slabs`]. A walk for linking or with a fixed beam
@@ -25,12 +26,12 @@ impl Walk<'_> {
         self.look_in_homes();
         self.follow_remote_candidates()?;
         if !self.progress.has_begun {
-            if self.baton.purpose == Purpose::Hits {
+            if self.baton.query.purpose == Purpose::Hits {
                 self.reach_fresh_vertices(replicas);
                 self.reach_long_vectors();
             }
             self.scan_or_sample_near_cells();
-            if self.baton.purpose == Purpose::Hits {
+            if self.baton.query.purpose == Purpose::Hits {
                 self.look_for_misplaced(replicas);
             }
             self.progress.has_begun = true;
@@ -48,18 +49,20 @@ impl Walk<'_> {
     fn look_in_homes(&mut self) {
         let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
         let mut duplicates = Vec::new();
-        while let Some(&home) = self.baton.homes.first()
+        while let Some(&home) = self.baton.progress.walk.homes.first()
             && let Some(reached) = self.local_graph.generation_of(home)
             && reached <= layout.version.generation
         {
-            if reached > self.baton.generation {
+            if reached > self.baton.progress.walk.generation {
                 self.baton.renew_homes(layout, point);
                 duplicates.clear();
                 continue;
             }
-            self.baton.homes.remove(0);
+            self.baton.progress.walk.homes.remove(0);
             // Under the dot product a vector need not be its own best match.
-            if self.baton.purpose == Purpose::Hits && self.local_graph.scoring() != Scoring::Dot {
+            if self.baton.query.purpose == Purpose::Hits
+                && self.local_graph.scoring() != Scoring::Dot
+            {
                 self.find_duplicates(home, point, &mut duplicates);
             }
         }
@@ -76,7 +79,10 @@ impl Walk<'_> {
             self.baton.note_misplaced(index, layout);
         }
         for partition in replicas.partitions() {
-            let Some(is_done @ false) = self.baton.misplaced.get_mut(&partition) else { continue };
+            let Some(is_done @ false) = self.baton.progress.walk.misplaced.get_mut(&partition)
+            else {
+                continue;
+            };
             let index = replicas.get(partition).expect("a leased replica");
             // This server cannot look through the cells of a generation that it has not loaded.
             if index.generation > layout.version.generation {
@@ -134,7 +140,7 @@ impl Walk<'_> {
                 if score <= slack + 2.0 * rounding && Some(vertex) != self.ignored {
                     duplicates.push(vertex);
                 }
-                if duplicates.len() >= 2 * self.baton.k + 16 {
+                if duplicates.len() >= 2 * self.baton.query.k + 16 {
                     self.progress.has_more_duplicates = true;
                     return;
                 }
@@ -145,10 +151,10 @@ impl Walk<'_> {
     /// Scores the baton's remote candidates that are on this server. The others stay remote
     /// candidates.
     fn follow_remote_candidates(&mut self) -> Result<(), OutOfSlice> {
-        while !self.baton.remote_candidates.is_empty() {
-            let batch = self.baton.remote_candidates.len().min(self.slice_edges);
+        while !self.baton.progress.walk.remote_candidates.is_empty() {
+            let batch = self.baton.progress.walk.remote_candidates.len().min(self.slice_edges);
             for RemoteCandidate { address, parent_score } in
-                self.baton.remote_candidates.drain(..batch)
+                self.baton.progress.walk.remote_candidates.drain(..batch)
             {
                 self.edges.push((self.local_graph.mention(address), parent_score));
             }
@@ -164,7 +170,9 @@ impl Walk<'_> {
             }
             // A candidate does not say whose edge led to it. It was one of the searched partitions'.
             let graph = &self.local_graph;
-            for &from in self.baton.searched.iter().filter(|&&from| graph.has_revoked(from)) {
+            for &from in
+                self.baton.progress.walk.searched.iter().filter(|&&from| graph.has_revoked(from))
+            {
                 self.edges.retain(|&(to, _)| !graph.is_revoked(from, to));
             }
             self.follow_edges();
@@ -180,7 +188,7 @@ impl Walk<'_> {
     /// into the next.
     pub(super) fn scan_or_sample_near_cells(&mut self) {
         let (mut near_cells, known) =
-            (std::mem::take(&mut self.baton.near_cells), self.progress.near.len());
+            (std::mem::take(&mut self.baton.progress.walk.near_cells), self.progress.near.len());
         for near_cell in near_cells.iter().filter(|near_cell| near_cell.live.is_none()) {
             self.local_graph.mention(Address { cell: near_cell.cell, slot: 0 });
         }
@@ -211,7 +219,7 @@ impl Walk<'_> {
             }
             near_cell.live = Some(total);
         }
-        self.baton.near_cells = near_cells;
+        self.baton.progress.walk.near_cells = near_cells;
         // Scan the nearest slab first. It sets a tight bound on the beam, which spares the work of
         // admitting most later vertices.
         self.progress.to_scan.reverse();
@@ -245,12 +253,14 @@ impl Walk<'_> {
         let mut live = 0;
         for slab in self.local_graph.slabs(cell) {
             if live < FIRST_SCAN_VERTICES
-                || self.baton.is_shadow
+                || self.baton.query.is_shadow
                 || self.progress.scans_all.is_some()
             {
                 self.progress.to_scan.push(self.local_graph.number_of(slab));
                 live += slab.counts().live();
-            } else if self.baton.purpose == Purpose::Hits && !self.baton.effort.is_fixed {
+            } else if self.baton.query.purpose == Purpose::Hits
+                && !self.baton.progress.walk.effort.is_fixed
+            {
                 self.progress.later_slabs.push(self.local_graph.number_of(slab));
             }
         }
@@ -280,7 +290,8 @@ impl Walk<'_> {
     /// That happens while a small collection is loaded or changes its cells. The work is bounded,
     /// because the backlog of linking is.
     fn reach_fresh_vertices(&mut self, replicas: &LockedReplicas) {
-        for partition in replicas.partitions().filter(|found| !self.baton.searched.contains(found))
+        for partition in
+            replicas.partitions().filter(|found| !self.baton.progress.walk.searched.contains(found))
         {
             let graph = &replicas.get(partition).expect("a leased replica").graph;
             if graph.counts().fresh * FRESH_OVERLOOKED <= graph.counts().live() {
@@ -299,7 +310,7 @@ impl Walk<'_> {
     /// Queues for scoring the baton's long vectors that are on this server, and takes them off its
     /// list.
     fn reach_long_vectors(&mut self) {
-        self.baton.long.retain(|long| {
+        self.baton.progress.walk.long.retain(|long| {
             let is_here = self.local_graph.partition_here(long.address.cell).is_some();
             if is_here {
                 self.edges.push((self.local_graph.mention(long.address), 0.0));

@@ -7,7 +7,6 @@ use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
 use trellis_search::{Answer, Engine, EngineRequest, LinkingRequest, Read};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::VectorIndex;
-use trellis_types::format::FormatVersion;
 use trellis_types::{Address, CellId, Metric, Moment, Schema, ServerId};
 
 use crate::effort::{noise, work};
@@ -133,27 +132,24 @@ fn a_cheap_search_that_has_waited_for_a_disk_replies_with_the_earlier_holders_hi
 }
 
 #[test]
-fn an_earlier_holders_hits_are_the_searchs_own_and_are_sent_only_in_format_4() {
-    for format in [FormatVersion::OLDEST, FormatVersion::SAFEGUARDS] {
-        let mut cut_short = 0;
-        for query in queries().take(8) {
-            let mut rig = rig_of(&BUILT);
-            let wide = |query| EngineRequest { beam: Some(1500), ..request(query, 10) };
-            let all = rig.search(EngineRequest { k: 1000, ..wide(query) }).unwrap();
-            let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
-            let via = if first == SERVER { ServerId(2) } else { SERVER };
-            rig.views.values_mut().for_each(|view| view.format = format);
-            rig.views.get_mut(&via).unwrap().loads.retain(|&server, _| server == first);
-            rig.frozen.extend(rig.views.keys().filter(|&&server| server != first && server != via));
-            rig.views.get_mut(&first).unwrap().loads.remove(&via);
-            let ticket = rig.begin(via, wide(query));
-            queries().skip(8).take(2).for_each(|other| _ = rig.begin(via, wide(other)));
-            let Ok(answer) = rig.finish(via, ticket) else { continue };
-            assert!(answer.hits.iter().all(|hit| all.hits.contains(hit)));
-            cut_short += usize::from(answer.partial);
-        }
-        assert_eq!(cut_short > 0, format == FormatVersion::SAFEGUARDS);
+fn an_earlier_holders_hits_are_the_searchs_own() {
+    let mut cut_short = 0;
+    for query in queries().take(8) {
+        let mut rig = rig_of(&BUILT);
+        let wide = |query| EngineRequest { beam: Some(1500), ..request(query, 10) };
+        let all = rig.search(EngineRequest { k: 1000, ..wide(query) }).unwrap();
+        let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
+        let via = if first == SERVER { ServerId(2) } else { SERVER };
+        rig.views.get_mut(&via).unwrap().loads.retain(|&server, _| server == first);
+        rig.frozen.extend(rig.views.keys().filter(|&&server| server != first && server != via));
+        rig.views.get_mut(&first).unwrap().loads.remove(&via);
+        let ticket = rig.begin(via, wide(query));
+        queries().skip(8).take(2).for_each(|other| _ = rig.begin(via, wide(other)));
+        let Ok(answer) = rig.finish(via, ticket) else { continue };
+        assert!(answer.hits.iter().all(|hit| all.hits.contains(hit)));
+        cut_short += usize::from(answer.partial);
     }
+    assert!(cut_short > 0);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use trellis_graph::{FarGroups, Graph, Longest, Router};
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
 use trellis_search::{Answer, EngineRequest, LinkingRequest, ServingReplicas, recall};
 use trellis_store::{BlockCache, Located, Reader, VectorIndex};
-use trellis_types::format::{FormatVersion, newest_encoded_by};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Address, CellId, Datatype, Metric, Moment, Schema, ServerId};
 use trellis_vector::{Space, squared_distance};
 
@@ -243,12 +243,6 @@ fn vectors_whose_distances_tie_in_f32_because_of_a_large_coordinate_are_ranked()
         let mut collection = Collection::new(&rows, metric, Datatype::F32, format);
         let queries = rows_of(5, 2, |noise| noise.tagged(&[querys_tag]));
         collection.assert_recall(&queries, &format!("{metric:?}, {tags:?}"));
-
-        // Until an upgrade is finalized, hits travel without the digits that order them.
-        let right = collection.rig.search(patient(&queries[0], 10)).unwrap();
-        collection.rig.views.values_mut().for_each(|view| view.format = old);
-        let answer = collection.rig.search(patient(&queries[0], 10)).unwrap();
-        assert!(answer.partial || ids(&answer) == ids(&right), "{metric:?}, {tags:?}");
     }
 }
 
@@ -266,9 +260,6 @@ fn cosines_that_tie_in_f32_are_ranked_for_a_query_without_the_large_coordinate()
         let query = Noise(2).tagged(&[0.0]);
         let right = ids(&collection.rig.search(patient(&query, 10)).unwrap());
         assert_eq!(ids(&collection.rig.search(patient(&query, 1)).unwrap()), right[..1]);
-        collection.rig.views.values_mut().for_each(|view| view.format = old);
-        let answer = collection.rig.search(patient(&query, 10)).unwrap();
-        assert!(answer.partial || tags[0] < 1e7 || ids(&answer) == right, "{tags:?}");
     }
 }
 
@@ -694,17 +685,13 @@ fn a_search_that_cannot_sift_all_that_it_should_is_partial() {
 }
 
 #[test]
-fn a_search_sifts_before_an_upgrade_is_finalized_in_messages_that_older_builds_can_read() {
+fn a_search_sifts_across_servers() {
     let tags = [3e6, 3e6 + 1.0, 3e7];
     let rows = rows_of(6000, 1, |noise| noise.tagged(&tags));
     let mut collection = Collection::old(&rows, Metric::L2);
-    collection.rig.views.values_mut().for_each(|view| view.format = FormatVersion::OLDEST);
-    let ((), newest) = newest_encoded_by(|| {
-        collection.assert_found(&rows, "an old format");
-        collection
-            .assert_recall(&rows_of(QUERIES, 2, |noise| noise.tagged(&tags)), "an old format");
-    });
-    assert!(newest == FormatVersion::OLDEST && collection.rig.bytes_sent > 0);
+    collection.assert_found(&rows, "no frame");
+    collection.assert_recall(&rows_of(QUERIES, 2, |noise| noise.tagged(&tags)), "no frame");
+    assert!(collection.rig.bytes_sent > 0);
 }
 
 #[test]
@@ -849,16 +836,6 @@ fn tiny_vectors_that_an_older_build_stored_are_found_and_ranked() {
         let mut collection = Collection { rig, space: space.clone(), stored };
         collection.assert_found(&rows, "tiny");
         collection.assert_recall(&rows[..QUERIES], "tiny");
-
-        // Until an upgrade is finalized, hits travel without the digits that order them.
-        let exact = |rig: &mut Rig, row| rig.search(patient(row, 10)).unwrap();
-        let right =
-            Vec::from_iter(rows[..QUERIES].iter().map(|row| exact(&mut collection.rig, row)));
-        collection.rig.views.values_mut().for_each(|view| view.format = FormatVersion::OLDEST);
-        for (row, right) in rows.iter().zip(&right) {
-            let answer = exact(&mut collection.rig, row);
-            assert!(answer.partial || ids(&answer) == ids(right), "{answer:?}");
-        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Runs cases of the hard suite over a cluster that is held in one process, with a cold cache.
+//! Runs cases of the hard suite over a cluster that is held in one process.
 //!
 //!     python -m hard export CASES
 //!     cargo run --release -p trellis-search --example hard -- CASES/*
@@ -10,7 +10,6 @@ mod case;
 #[allow(dead_code)]
 #[path = "../../tests/searches/rig.rs"]
 mod rig;
-mod traces;
 mod world;
 
 use std::path::PathBuf;
@@ -51,9 +50,12 @@ struct Args {
     /// Let each slice of a walk take this long on the simulated clock, so that deadlines count.
     #[arg(long, default_value_t = 0)]
     slice_us: u64,
-    /// Also write what the stopping rule is fitted to, into this folder.
+    /// Keep every record in a cache. Without one, most of a search's time goes into its reads.
     #[arg(long)]
-    traces: Option<PathBuf>,
+    warm: bool,
+    /// Send each kind's queries this many times, for a steadier time.
+    #[arg(long, default_value_t = 1)]
+    rounds: usize,
 }
 
 fn main() -> Result<()> {
@@ -62,7 +64,7 @@ fn main() -> Result<()> {
     threads.start_handler(|_| trellis_allocator::keep_spares()).build_global()?;
     let args = Args::parse();
     println!(
-        "{:38}   k recall  poor% steps scanned reads hand-offs p99    us away% partial%  fixed",
+        "{:38}   k recall  tenth  poor% steps scanned reads hand-offs p99    us away% partial%  fixed",
         "kind"
     );
     for folder in &args.cases {
@@ -72,6 +74,9 @@ fn main() -> Result<()> {
         if args.one_server {
             world.plan.placement.fill(vec![trellis_types::ServerId(1)]);
         }
+        if args.warm {
+            world.warm();
+        }
         for kind in case.kinds()? {
             let folder = folder.file_name().unwrap_or_default().to_string_lossy();
             let way = match args.way {
@@ -80,11 +85,11 @@ fn main() -> Result<()> {
                 Way::Rewritten => '~',
             };
             let name = format!("{folder}{way}{} {}", args.servers, kind.name);
-            if let Some(traces) = &args.traces {
-                traces::write(&world, &kind, &traces.join(&name))?;
-            }
             for &k in &args.k {
-                let score = Score::of(&world, &kind, k, None);
+                let rounds = (0..args.rounds.max(1)).map(|_| Score::of(&world, &kind, k, None));
+                let mut rounds = Vec::from_iter(rounds);
+                rounds.sort_by(|a, b| a.micros.total_cmp(&b.micros));
+                let score = rounds[rounds.len() / 2];
                 let fixed = args.fixed.then(|| narrowest_fixed(&world, &kind, k)).flatten();
                 score.print(&name, k, fixed);
             }
@@ -97,6 +102,8 @@ fn main() -> Result<()> {
 #[derive(Clone, Copy)]
 struct Score {
     recall: f64,
+    /// The recall of the worst tenth, if the queries are in order of their last result's distance.
+    worst_tenth: f64,
     poor: f64,
     /// The share of the results that was missed on servers which the baton never visited.
     away: f64,
@@ -112,12 +119,13 @@ struct Score {
 impl Score {
     fn of(world: &World, kind: &Kind, k: usize, beam: Option<u32>) -> Self {
         let search = |rig: &mut rig::Rig, query| {
-            let began = std::time::Instant::now();
-            let answer =
-                rig.search(EngineRequest { beam, ..request(query, k) }).expect("an answer");
-            (answer, began.elapsed().as_secs_f64() * 1e6)
+            // Choosing the first server is the client's work.
+            let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
+            let (request, began) = (EngineRequest { beam, ..request(query, k) }, thread_micros());
+            (rig.search_via(first, request).expect("an answer"), thread_micros() - began)
         };
-        let queries = kind.queries.par_chunks(world.schema.dim).with_min_len(32);
+        let share = kind.truth.len() / rayon::current_num_threads();
+        let queries = kind.queries.par_chunks(world.schema.dim).with_min_len(share.max(1));
         let (answers, micros): (Vec<Answer>, Vec<f64>) =
             queries.map_init(|| world.rig(), search).unzip();
         let recalls = answers.iter().zip(&kind.truth).map(|(answer, truth)| {
@@ -135,13 +143,19 @@ impl Score {
         let mean = |of: fn(&Answer) -> usize| answers.iter().map(of).sum::<usize>() as f64 / count;
         let mut handoffs: Vec<usize> = answers.iter().map(|a| a.trace.handoffs()).collect();
         handoffs.sort_unstable();
+        let last_distances = kind.truth.iter().map(|truth| truth[k - 1].distance);
+        let mut by_distance = Vec::from_iter(last_distances.zip(recalls.clone()));
+        by_distance.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let tenths = by_distance.chunks(answers.len().div_ceil(10));
+        let tenths = tenths.map(|of| of.iter().map(|one| one.1).sum::<f64>() / of.len() as f64);
         Self {
+            worst_tenth: tenths.fold(1.0, f64::min),
             recall: recalls.clone().sum::<f64>() / count,
             away: away.sum::<f64>() / count,
             poor: recalls.filter(|&recall| recall < 0.5).count() as f64 / count,
             steps: mean(|answer| answer.trace.steps as usize),
             scanned: mean(|answer| answer.trace.scanned as usize),
-            reads: mean(|answer| answer.trace.reads as usize),
+            reads: mean(|answer| (answer.trace.reads + answer.trace.cache_hits) as usize),
             handoffs: mean(|answer| answer.trace.handoffs()),
             handoffs_p99: handoffs[handoffs.len() * 99 / 100],
             micros: micros.iter().sum::<f64>() / count,
@@ -154,8 +168,9 @@ impl Score {
             self;
         let overpays = fixed.is_some_and(|fixed| steps > 2.0 * fixed);
         println!(
-            "{name:38} {k:3} {recall:.4} {:6.1} {steps:5.0} {scanned:7.0} {reads:5.1} {handoffs:9.2} \
+            "{name:38} {k:3} {recall:.4} {:.4} {:6.1} {steps:5.0} {scanned:7.0} {reads:5.1} {handoffs:9.2} \
              {handoffs_p99:3} {micros:5.0} {:5.1} {:8.1} {:>6}{}{}",
+            self.worst_tenth,
             100.0 * poor,
             100.0 * self.away,
             100.0 * self.partial,
@@ -168,6 +183,11 @@ impl Score {
     fn suffices(&self) -> bool {
         self.recall >= TARGET && self.poor <= POOR_SHARE
     }
+}
+
+fn thread_micros() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as f64 * 1e6 + time.tv_nsec as f64 / 1e3
 }
 
 /// Ties count as hits.

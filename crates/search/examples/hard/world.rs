@@ -11,7 +11,9 @@ use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Slab, SlabId, SlotStat
 use trellis_graph::{FarGroups, LINKING_CANDIDATES, LongVectors, Longest, prune};
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
 use trellis_search::LinkingRequest;
-use trellis_store::{Blobs, Manifest, MemoryDisk, SegmentWriter, SharedIndex, VectorIndex};
+use trellis_store::{
+    Blobs, BlockCache, Manifest, MemoryDisk, SegmentWriter, SharedIndex, VectorIndex,
+};
 use trellis_types::{Address, CellId, Metric, PartitionId, Schema, ServerId};
 use trellis_vector::Space;
 
@@ -33,6 +35,7 @@ pub struct World {
     pub addresses: Vec<Address>,
     pub slice_time: Duration,
     long: Vec<Arc<LongVectors>>,
+    cache: Option<Arc<BlockCache>>,
 }
 
 /// A world's plan, and each partition's slabs. Each vertex has its id where its record's place
@@ -74,13 +77,24 @@ impl World {
         let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
         collections.for_each(|collection| collection.long = self.long.clone());
         rig.slice_time = self.slice_time;
+        rig.warm_cache = self.cache.clone();
+        if let Some(cache) = &self.cache {
+            let engines = std::mem::take(&mut rig.engines).into_iter();
+            rig.engines =
+                engines.map(|(id, engine)| (id, engine.with_cache(cache.clone()))).collect();
+        }
         rig
     }
 
-    /// Whether a vertex is among the long vectors that every server is told of.
-    pub fn is_listed(&self, vertex: Address) -> bool {
-        let origin = vec![0.0; self.schema.dim];
-        self.long.iter().any(|list| list.scores(&origin).any(|(listed, _)| listed == vertex))
+    /// Puts every record in a cache that all servers share.
+    pub fn warm(&mut self) {
+        let bytes = 2 * self.addresses.len() * (self.schema.vector_bytes() + 64) + (64 << 20);
+        let cache = BlockCache::new(bytes);
+        cache.set_budget(bytes);
+        let records = Vec::from_iter(self.replicas.iter().map(|at| at.read().records.clone()));
+        cache.expect(&records, 1.0);
+        while cache.preload() {}
+        self.cache = Some(Arc::new(cache));
     }
 
     pub fn servers_of(&self, vertex: Address) -> &[ServerId] {
@@ -100,7 +114,7 @@ impl World {
         };
         let long = indexes.iter().map(list).filter(|list| !list.is_empty()).collect();
         let replicas = indexes.into_iter().map(|index| Arc::new(SharedIndex::new(index))).collect();
-        Self { schema, plan, replicas, addresses, slice_time: Duration::ZERO, long }
+        Self { schema, plan, replicas, addresses, slice_time: Duration::ZERO, long, cache: None }
     }
 
     fn imported(case: &Case, servers: u32) -> Result<Self> {

@@ -10,7 +10,7 @@ use trellis_search::{
     RecordReadId, RoutingLayout, SearchError, SearchMessage, SearchTicket, ServingReplicas,
     ThreadId, View,
 };
-use trellis_store::{RecordHandle, SharedIndex, VectorIndex};
+use trellis_store::{BlockCache, RecordHandle, SharedIndex, VectorIndex};
 use trellis_types::format;
 use trellis_types::{ClockReading, CollectionId, Moment, PartitionId, Schema, ServerId};
 
@@ -36,6 +36,8 @@ pub struct Rig {
     pub engines: BTreeMap<ServerId, Engine>,
     /// The reads that wait, while every disk is stalled.
     pub stalled_reads: Option<Vec<(ServerId, RecordReadId, RecordHandle)>>,
+    /// If this is set, it has every record, and answers all reads.
+    pub warm_cache: Option<Arc<BlockCache>>,
     in_flight: VecDeque<(ServerId, SearchMessage)>,
     answers: BTreeMap<(ServerId, SearchTicket), Result<Answer, SearchError>>,
     neighbours: Option<Vec<LinkCandidate>>,
@@ -114,6 +116,7 @@ impl Rig {
             bytes_sent: 0,
             messages_sent: 0,
             stalled_reads: None,
+            warm_cache: None,
             in_flight: VecDeque::new(),
             answers: BTreeMap::new(),
             neighbours: None,
@@ -307,8 +310,12 @@ impl Rig {
         let stopped_at = self.stopped_at(server);
         let engine = self.engines.get_mut(&server).expect("a server");
         let view = &self.views[&server];
+        let mut cached = Vec::new();
         while let Some(output) = engine.poll_output() {
             match output {
+                Output::Read { id, record } if self.warm_cache.is_some() => {
+                    cached.push((id, record));
+                }
                 Output::Send { to, message } => {
                     let bytes = format::encode(&message);
                     self.bytes_sent += bytes.len();
@@ -335,6 +342,15 @@ impl Rig {
                 }
                 Output::Neighbours { neighbours, .. } => self.neighbours = neighbours,
             }
+        }
+        if let Some(cache) = self.warm_cache.as_ref().filter(|_| !cached.is_empty()) {
+            cached.iter().for_each(|(_, record)| cache.prefetch(record));
+            let mut buffer = Vec::new();
+            for (id, record) in cached {
+                let record = cache.get(&record, &mut buffer).expect("the cache is warm");
+                engine.handle_record(view, id, Read::Cached(record), self.now);
+            }
+            self.carry_out(server);
         }
     }
 }

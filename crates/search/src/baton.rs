@@ -47,6 +47,8 @@ pub(crate) struct Query {
     pub k: usize,
     /// Whether this is a shadow search, which measures another search's recall and has no client.
     pub is_shadow: bool,
+    /// Whether every vector must be scored.
+    pub is_exact: bool,
     /// The vertex that is being linked.
     pub ignore: Option<Address>,
     /// The longest that the search can run by any server's clock: its whole deadline, plus an
@@ -118,7 +120,7 @@ impl Baton {
         collection: &CollectionView,
     ) -> Self {
         let effort = Effort::for_hits(&request, collection.target_recall);
-        let EngineRequest { vector, k, deadline, is_shadow, .. } = request;
+        let EngineRequest { vector, k, deadline, is_shadow, is_exact, .. } = request;
         let query = Query {
             ticket,
             coordinator,
@@ -127,6 +129,7 @@ impl Baton {
             vector,
             k,
             is_shadow,
+            is_exact,
             ignore: None,
             lifetime: deadline + deadline / 8,
         };

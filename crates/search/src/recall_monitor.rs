@@ -66,7 +66,7 @@ impl RecallMonitor {
         load: f32,
         now: Moment,
     ) -> Option<EngineRequest> {
-        if request.is_shadow || request.beam.is_some() {
+        if request.is_shadow || request.is_exact || request.beam.is_some() {
             return None;
         }
         request.strictness = self.strictness();

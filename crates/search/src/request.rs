@@ -24,6 +24,8 @@ pub struct EngineRequest {
     /// Whether this is a shadow search: a slow and nearly exact repeat of another search, by which
     /// that search's recall is measured.
     pub is_shadow: bool,
+    /// Whether to score every vector, and so miss none. The beam and the strictness are then ignored.
+    pub is_exact: bool,
     /// The API key whose share of each thread it uses.
     pub key: KeyTag,
 }
@@ -32,7 +34,17 @@ impl EngineRequest {
     /// A search at the collection's own settings.
     pub fn new(collection: CollectionId, vector: Vec<f32>, k: usize, deadline: Duration) -> Self {
         let key = KeyTag::default();
-        Self { collection, vector, k, deadline, beam: None, strictness: 1.0, is_shadow: false, key }
+        Self {
+            collection,
+            vector,
+            k,
+            deadline,
+            beam: None,
+            strictness: 1.0,
+            is_shadow: false,
+            is_exact: false,
+            key,
+        }
     }
 }
 

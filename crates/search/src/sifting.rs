@@ -10,6 +10,8 @@
 //! Each visit lists one batch, and the baton keeps the place. So the work between two looks at the
 //! deadline is bounded, and each batch's exact distances narrow the next. A search that cannot sift
 //! all of its cells is partial.
+//!
+//! An *exact* search sifts from the start, and goes through every cell of every partition.
 
 use std::time::Duration;
 
@@ -30,6 +32,8 @@ use crate::walk::state::MOST_NEAR_CELLS;
 
 /// A code rules its vertex out if it scores this many standard deviations worse than the last hit.
 const SIGMAS: f32 = 3.5;
+/// The same for an exact search. One code in a billion errs by so much.
+const EXACT_SIGMAS: f32 = 6.0;
 /// Distances that differ by less than this share are ties, as f32 has no more digits.
 const TIE: f32 = 5e-7;
 /// A score that is this many times the query's [fine score](trellis_vector::Space::fine_score) comes
@@ -93,11 +97,20 @@ struct CellToSift {
     next_slot: u32,
     /// Whether only the query's own vector is sought, in this pass over the cell.
     is_for_own: bool,
+    /// Whether each later cell of its partition follows it.
+    goes_on: bool,
 }
 
 impl CellToSift {
     fn new(cell: CellId, gap: f32) -> Self {
-        Self { cell, gap, next_slot: 0, is_for_own: false }
+        Self { cell, gap, next_slot: 0, is_for_own: false, goes_on: false }
+    }
+
+    /// The cells of a partition, from number `first` on.
+    fn rest_of(partition: PartitionId, first: u32, layout: &RoutingLayout) -> Option<Self> {
+        let mut cells = (first..layout.cells.len() as u32).map(CellId);
+        let cell = cells.find(|&cell| layout.partition_of(cell) == Some(partition))?;
+        Some(Self { goes_on: true, ..Self::new(cell, 0.0) })
     }
 }
 
@@ -116,7 +129,8 @@ impl Sifting {
             // A point is no farther from its own centroid than from that of the query's home.
             let has_gaps = scoring == Scoring::L2 && !baton.query.is_shadow;
             let gap = |score: f32| if has_gaps { (score.sqrt() - reach) / 2.0 } else { 0.0 };
-            let others = router.nearest_widely(scoring, point, MOST_NEAR_CELLS);
+            let count = if baton.query.is_exact { 0 } else { MOST_NEAR_CELLS };
+            let others = router.nearest_widely(scoring, point, count);
             if others.len() < router.cells_in_use() && !baton.query.is_shadow {
                 let gaps = others.last().map(|last| gap(last.1)).into_iter();
                 sifting.nearest_left_out = gaps.chain(sifting.nearest_left_out).reduce(f32::min);
@@ -127,12 +141,19 @@ impl Sifting {
             sifting.cells.extend(new.map(|(cell, gap)| CellToSift::new(cell, gap)));
             homes.push(likely[0].0);
         }
-        sifting.add_misplaced(baton, layout, point);
+        if baton.query.is_exact {
+            let former = layout.former.as_ref().filter(|_| !is_changing);
+            let count = former.map_or(usize::MAX, |former| former.partitions);
+            let partitions = layout.partitions.iter().take(count);
+            sifting.cells.extend(partitions.filter_map(|at| CellToSift::rest_of(at.id, 0, layout)));
+        } else {
+            sifting.add_misplaced(baton, layout, point);
+        }
         // A reassigned vector is put in its new home before it leaves the old, so the new home is
         // sifted last.
         homes.dedup();
         if let Some(&cell) = homes.get(1) {
-            sifting.cells.retain(|other| other.cell != cell);
+            sifting.cells.retain(|other| other.cell != cell || other.goes_on);
             sifting.cells.push(CellToSift::new(cell, 0.0));
         }
         if scoring == Scoring::L2 && !baton.query.is_shadow {
@@ -328,6 +349,7 @@ pub(crate) fn sift(
         layout,
         point,
         blur,
+        sigmas: if baton.query.is_exact { EXACT_SIGMAS } else { SIGMAS },
         fine_if_dwarfed: lost.map(|_| fine),
         own: fingerprint(&baton.own_point(layout, point)),
         skips_own,
@@ -344,7 +366,8 @@ pub(crate) fn sift(
     // A vector is at least as far from the query as it is longer.
     let query_length = baton.query.vector.iter().map(|&x| f64::from(x).powi(2)).sum::<f64>().sqrt();
     let (mut at, mut has_progressed, width) = (0, false, point.len().max(64));
-    while let Some(&CellToSift { cell, next_slot, is_for_own, .. }) = sifting.ready(layout).get(at)
+    while let Some(&CellToSift { cell, next_slot, is_for_own, goes_on, .. }) =
+        sifting.ready(layout).get(at)
         && !batch.is_full()
     {
         let Some((partition, replica)) = collection.leased(cell, now) else {
@@ -378,7 +401,10 @@ pub(crate) fn sift(
         let is_in_reach = gap == 0.0 || gap * gap <= f64::from(batch.to_beat);
         let is_wanted = is_in_reach && (!is_for_own || is_large() && !batch.skips_own);
         let Some(slab) = slabs.get(number).filter(|_| is_wanted) else {
-            sifting.cells.remove(at);
+            match goes_on.then(|| CellToSift::rest_of(partition, cell.0 + 1, layout)).flatten() {
+                Some(rest) => sifting.cells[at] = rest,
+                None => _ = sifting.cells.remove(at),
+            }
             continue;
         };
         if is_for_own {
@@ -416,7 +442,9 @@ pub(crate) fn sift(
     trace.scanned = trace.scanned.saturating_add(batch.scanned as u32);
     trace.cache_hits = trace.cache_hits.saturating_add(batch.measured as u32);
     sifting.last_batch = batch.listed + batch.measured / MEASURED_PER_LISTED;
-    sifting.listed += sifting.last_batch;
+    // Only its deadline limits an exact search.
+    let most = if baton.query.is_exact { MOST_RECORDS / 2 } else { usize::MAX };
+    sifting.listed = most.min(sifting.listed + sifting.last_batch);
     baton.progress.walk.sifting = Some(sifting);
     batch.shortlist
 }
@@ -435,6 +463,7 @@ struct Batch<'a> {
     layout: &'a RoutingLayout,
     point: &'a [f32],
     blur: f64,
+    sigmas: f32,
     /// The query's fine score, if a large coordinate dwarfs it in the last hit's.
     fine_if_dwarfed: Option<f32>,
     /// The fingerprint of the query's own vector.
@@ -530,7 +559,7 @@ impl Batch<'_> {
             let may_be_result = || {
                 let (anchor, code) = (usize::from(slab.anchor_number(at)), slab.code(at));
                 let least = |scorer: &Scorer, score| {
-                    score - SIGMAS * scorer.blurred_sigma(code, score, self.blur)
+                    score - self.sigmas * scorer.blurred_sigma(code, score, self.blur)
                 };
                 match apart.as_ref().zip(moved.as_ref()) {
                     Some((apart, moved)) if is_covered(apart, at) => {

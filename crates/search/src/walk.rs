@@ -314,7 +314,7 @@ impl<'a> Walk<'a> {
         recorder: &mut Option<&mut Recorder>,
     ) -> Result<Assessment, OutOfSlice> {
         self.start(replicas)?;
-        if self.baton.query.is_shadow && self.doubt_codes() {
+        if (self.baton.query.is_shadow || self.baton.query.is_exact) && self.doubt_codes() {
             return Ok(self.assess());
         }
         // A replica that has got its lease since the last slice was no part of that decision.

@@ -81,6 +81,7 @@ impl Walk<'_> {
             return false;
         }
         let has_doubts = self.baton.query.is_shadow
+            || self.baton.query.is_exact
             || self.progress.has_more_duplicates
             || self.are_points_blurred()
             || self.are_products_blurred()

@@ -3,6 +3,7 @@
 
 mod deadlines;
 mod effort;
+mod exact;
 mod faults;
 mod generations;
 mod keys;

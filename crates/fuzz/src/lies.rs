@@ -13,8 +13,8 @@ use std::sync::Once;
 const STATE_MACHINE: [&str; 2] = ["replica/src/state/", "replica/src/layout.rs"];
 
 thread_local! {
-    /// `Some` while [`may_stop`] is running a target, and `Some(true)` once the state machine has
-    /// panicked.
+    /// `Some` while [`may_stop`] is running a target, and `Some(true)` if the latest panic was
+    /// the state machine's. A run goes on after a replica has halted, so it can panic again.
     static CAUGHT: Cell<Option<bool>> = const { Cell::new(None) };
 }
 
@@ -25,9 +25,9 @@ pub fn may_stop(target: fn(&[u8]), input: &[u8]) {
         let report = panic::take_hook();
         panic::set_hook(Box::new(move |panic| {
             let file = panic.location().map_or("", |location| location.file());
-            if CAUGHT.get().is_some() && STATE_MACHINE.iter().any(|part| file.contains(part)) {
-                CAUGHT.set(Some(true));
-            } else {
+            let is_state_machine = STATE_MACHINE.iter().any(|part| file.contains(part));
+            CAUGHT.set(CAUGHT.get().map(|_| is_state_machine));
+            if CAUGHT.get() != Some(true) {
                 report(panic);
             }
         }));

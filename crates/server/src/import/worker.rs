@@ -228,8 +228,12 @@ impl Worker {
                 let records = local.values().map(|replica| replica.read().records.clone());
                 memory.cache.expect(&Vec::from_iter(records), 1.0);
                 let began = Instant::now();
-                let goes_on = |_: &u64| began.elapsed() < PRELOAD_FOR && memory.cache.preload();
-                Ok((0..).take_while(goes_on).count() as u64)
+                // The orchestrator takes a call that reads nothing for the end.
+                let has_time = |chunk: u64| chunk == 0 || began.elapsed() < PRELOAD_FOR;
+                let goes_on = |&chunk: &u64| has_time(chunk) && memory.cache.preload();
+                let chunks = (0..).take_while(goes_on).count();
+                memory.cache.await_preloads();
+                Ok(chunks as u64)
             };
             self.preloaded.fetch_add(on_pool(&self.pool, preload).await?, Ordering::Relaxed);
         }

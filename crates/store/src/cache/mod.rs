@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use trellis_vector::prefetch;
 
 use self::arena::{Arena, CHUNK_FRAMES, map_chunk};
@@ -36,6 +36,8 @@ const PRELOAD_IF_ONE_IN: usize = 2;
 pub struct BlockCache {
     arena: Arena,
     state: Mutex<CacheState>,
+    /// Each thread that is preloading a chunk shares this, so that another can wait for them all.
+    preloading: RwLock<()>,
 }
 
 #[derive(Default)]
@@ -89,7 +91,7 @@ impl BlockCache {
     /// A cache whose budget starts at zero, and can never be raised above `max_bytes`.
     pub fn new(max_bytes: usize) -> Self {
         let arena = Arena::new((max_bytes / PAGE_BYTES).min(MAX_FRAMES));
-        Self { arena, state: Mutex::default() }
+        Self { arena, state: Mutex::default(), preloading: RwLock::default() }
     }
 
     /// Prefetches a cached record into the CPU's cache, so that the memory waits of several lookups
@@ -206,6 +208,7 @@ impl BlockCache {
     /// Reads the next chunk of a segment into free frames, which is far cheaper than a miss for
     /// each of its blocks. It blocks, and returns whether there may be more to do.
     pub fn preload(&self) -> bool {
+        let _preloading = self.preloading.read();
         let Some((segment, blocks)) = self.next_to_preload() else { return false };
         // A damaged block is left for the search or the scrub that will report it.
         let _ = segment.blob.visit(blocks.start as u64..blocks.end as u64, |block, payload| {
@@ -215,6 +218,11 @@ impl BlockCache {
             }
         });
         true
+    }
+
+    /// Waits until the chunks that other threads are preloading are in the cache.
+    pub fn await_preloads(&self) {
+        drop(self.preloading.write());
     }
 
     fn next_to_preload(&self) -> Option<(Arc<Segment>, Range<usize>)> {

@@ -78,14 +78,11 @@ fn no_parquet_column_is_left_out_unless_a_flag_says_so() {
 #[test]
 fn the_first_searches_after_an_import_find_its_records_in_the_cache() {
     let (cluster, vectors) = (Cluster::up(3), Vectors::base(5000, 96));
-    // An import waits only so long for that, which a very busy host may exceed.
-    let mut names = (0..).map(|number| format!("c{number}"));
-    eventually("an import leaves the caches warm", || {
-        let name = names.next().unwrap();
-        cluster.import(&name, &vectors, &[]);
-        let search = |row: u64| cluster.http(row as usize % 3).search(&name, vectors.row(row), 10);
-        (0..30).all(|row| search(row)["trace"]["reads"] == 0)
-    });
+    cluster.import("c", &vectors, &[]);
+    for row in 0..30 {
+        let reply = cluster.http(row as usize % 3).search("c", vectors.row(row), 10);
+        assert_eq!(reply["trace"]["reads"], 0, "search {row}");
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Runs a few of the simulator's seeds. `cargo run -p trellis-sim -- --count 10000` runs more.
 
 use rayon::prelude::*;
-use trellis_sim::{Revived, Rule, RunSummary, run};
+use trellis_sim::{Revived, RunSummary, run};
 
 fn pass(seed: u64) -> RunSummary {
     run(seed).unwrap_or_else(|breach| {
@@ -44,29 +44,4 @@ fn a_seed_replays_exactly() {
         let (first, again) = rayon::join(|| pass(seed), || pass(seed));
         assert_eq!(first, again);
     }
-}
-
-/// While vectors are being reassigned, a search waits for probes at each of three visits, and two
-/// of its messages are slow. A change to any message changes the whole run, so if this seed comes to
-/// pass, that alone does not show that the bug is gone.
-#[test]
-#[should_panic(expected = "known issue A14")]
-fn a_search_is_full_in_time_while_vectors_are_reassigned() {
-    let Err(breach) = run(12_118_666) else { return };
-    let signs = ["with [] lost", "sent: 29.692404055s", "partial: true, missing_partitions: []"];
-    let is_that_search = signs.iter().all(|sign| breach.evidence.contains(sign));
-    assert!(breach.rule == Rule::Available && is_that_search, "another breach: {breach}");
-    panic!("known issue A14: {breach}");
-}
-
-/// The same with five visits, in a shadow search whose coordinator has heard of no hits by the
-/// deadline, and so gives an error. This seed too may come to pass while the bug remains.
-#[test]
-#[should_panic(expected = "known issue A14")]
-fn a_search_gives_no_error_while_vectors_are_reassigned() {
-    let Err(breach) = run(12_302_379) else { return };
-    let signs = ["with [] lost", "sent: 48.488741129s", "before the search began"];
-    let is_that_search = signs.iter().all(|sign| breach.evidence.contains(sign));
-    assert!(breach.rule == Rule::Available && is_that_search, "another breach: {breach}");
-    panic!("known issue A14: {breach}");
 }

@@ -53,6 +53,8 @@ struct SimStream {
 
 pub struct SimNetwork {
     delay: Duration,
+    /// Every message takes exactly this much longer.
+    pub distance: Duration,
     /// The broken links. No message gets from the first machine of a pair to the second.
     pub cuts: BTreeSet<(usize, usize)>,
     /// The probability that a message is lost. It is also the probability that one is repeated, and
@@ -72,7 +74,18 @@ pub struct SimNetwork {
 impl SimNetwork {
     pub fn new(delay: Duration) -> Self {
         let (cuts, noise, baton_delay, packet_loss, link_loss, streams) = Default::default();
-        Self { delay, cuts, noise, baton_delay, slow: None, packet_loss, link_loss, streams }
+        let distance = Duration::ZERO;
+        Self {
+            delay,
+            distance,
+            cuts,
+            noise,
+            baton_delay,
+            slow: None,
+            packet_loss,
+            link_loss,
+            streams,
+        }
     }
 
     /// The delay of each copy of a message that arrives. There may be none, one or two.
@@ -81,7 +94,8 @@ impl SimNetwork {
             return [None; 2];
         }
         let slow = self.slow.filter(|&(server, _)| server == from || server == to);
-        let least = self.delay / 4 + slow.map_or(Duration::ZERO, |(_, delay)| delay);
+        let least =
+            self.distance + self.delay / 4 + slow.map_or(Duration::ZERO, |(_, delay)| delay);
         [!rng.chance(self.noise), rng.chance(self.noise)].map(|arrives| {
             arrives.then(|| match rng.chance(self.noise) {
                 true => rng.up_to(STRAGGLING),

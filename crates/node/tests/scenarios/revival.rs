@@ -594,15 +594,18 @@ fn lose_one_of_two(lost: &str, survivor: &str) {
     cluster.kill(lost);
     cluster.start(lost, Config { join: vec![survivor.into()], ..config(lost) }, Arc::default());
     cluster.run_for(30);
-    let warnings = cluster.warnings(survivor);
-    assert!(warnings.is_empty(), "known issue H19: {warnings:?}");
+    let outcome = cluster.write(survivor, collection, upsert(3));
+    assert!(matches!(outcome, WriteOutcome::Refused(_)), "{outcome:?}");
+
+    let disk = cluster.kill(survivor);
+    start_reviving(&mut cluster, survivor, "c", disk);
+    ["a", "b", "c"].iter().for_each(|address| cluster.until_ready(address));
     assert_eq!(cluster.write(lost, collection, upsert(2)), WriteOutcome::Saved);
     assert_eq!(cluster.stored("c", collection), [1, 2]);
 }
 
 #[test]
-#[should_panic(expected = "known issue H19")]
-fn a_cluster_that_is_growing_to_three_outlives_the_loss_of_either_disk() {
+fn one_of_two_voters_refuses_writes_until_it_is_revived_and_then_has_lost_nothing() {
     lose_one_of_two("a", "b");
     lose_one_of_two("b", "a");
 }

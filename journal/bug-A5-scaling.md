@@ -22,7 +22,7 @@ Three rounds of `scripts/known-issue-scaling` on a 32-core EPYC. Two clusters of
 
 The rounds give **1.55, 1.40 and 1.39**, and the median rates **1.54**. The third round was the least disturbed.
 
-**The ratio is not steady.** cc1b5db, which does not yet [confirm its leases](bug-W9-admitted.md), ran [in turn with it](../docs/benchmarks.md#scaling), and gave 1.54, 1.36 and 1.73,
+**The ratio is not steady.** cc1b5db, which does not yet [confirm its leases](bug-W9-admitted.md), ran [in turn with it](runs-to-d7f54cc.md#scaling), and gave 1.54, 1.36 and 1.73,
 or 1.50 by the medians. Its CPU for the same steps differed by 17% between rounds with little waiting. Shorter runs of fa4be0e on another machine gave 1.60 to 1.81. So the
 latest fixes cost both sizes a sixth to a fifth of their searches, but we cannot say that they changed the ratio. Nor do we know why it is better than 1.14:
 e9ff9b4 was not run beside any of these.

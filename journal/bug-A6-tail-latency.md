@@ -5,7 +5,7 @@
 
 ## Measured at 6564c74
 Three alternating runs of 20 s on a 32-core EPYC, beside cc1b5db, which does not yet [confirm its leases](bug-W9-admitted.md). These are medians, with
-ranges in brackets. [docs/benchmarks.md](../docs/benchmarks.md#load) has every run, and the commands.
+ranges in brackets. [runs-to-d7f54cc.md](runs-to-d7f54cc.md#load) has every run, and the commands.
 
 | Mixed workload, a second | cc1b5db: p99 in ms; failed | 6564c74 |
 |---|---|---|

@@ -99,7 +99,7 @@ the settings, and not a peak. The limit on linking and the fold's copies have no
 A nearly full server takes upserts only as fast as it saves them. Linking and reassigning may be slower on a small server. Neither was measured.
 On a very busy host an empty server of 140 MiB refused up to 57% of a batch of 32 MiB as too fast. That is not for lack of memory: one of 1 GiB refused up to 83%, and e9ff9b4 up to 68%.
 
-The first fix gave all threads one arena below 384 MiB, and [servers of 256 MiB answered 46% fewer searches](../docs/benchmarks.md#the-later-fixes). The same
+The first fix gave all threads one arena below 384 MiB, and [servers of 256 MiB answered 46% fewer searches](runs-to-d7f54cc.md#the-later-fixes). The same
 three servers, of ten threads each, were run flat out three times with each setting. The host held back CPU in the first run of each.
 
 | Arenas | Searches a second | CPU a search, µs | Peak, MiB |

@@ -166,5 +166,5 @@ These tests asserted the loss, or a resumption from the table above, and were re
 - **Format 4:** two log records, two messages, a field of a claim and a field of a checkpoint. A position takes about four more bytes once
   its server has restarted.
 
-Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: a start of all ten servers takes 2.4 to 2.8 s where it took 2.0 to
+Measured for [all the fixes together](runs-to-d7f54cc.md#the-cost-of-the-fixes), not for this one alone: a start of all ten servers takes 2.4 to 2.8 s where it took 2.0 to
 2.4, and under load the median write takes a fifth longer. No server was down in those runs.

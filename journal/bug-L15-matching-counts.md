@@ -16,7 +16,7 @@ were both committed have only a unit test, in `epochs.rs`.
 
 **Cost.** Format 4 has a command and four fields more. A batch or an ack grows by about 12 bytes. A partition keeps up to 64 of its own epochs and
 8 of each other partition's, and a fork that is older than that goes by the counts alone. So does whatever was sent in format 3.
-Measured for [the later fixes together](../docs/benchmarks.md#the-later-fixes), not for this one alone: at 20,000 searches a second the median write went from 48 ms to 57.
+Measured for [the later fixes together](runs-to-d7f54cc.md#the-later-fixes), not for this one alone: at 20,000 searches a second the median write went from 48 ms to 57.
 
 **Attack.** Only a revived partition consults the epochs, and no batch or ack waits for one, so they cannot seal or stall any other. A rolling
 upgrade from e9ff9b4 under writes, then restarts, and then a revival from current replicas left the collection writable.

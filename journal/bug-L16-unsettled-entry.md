@@ -75,4 +75,4 @@ These are in virtual time, with 1 ms for a message and 2 ms for a sync.
 - A group of two voters holds back entries for a round trip and a sync at each change of membership.
 - A leader of an older build still commits early.
 
-[On real servers and an idle host](../docs/benchmarks.md#witnesses-before-a-commit-and-the-hold-for-long-vectors), the median write of ten points went from 15 ms to 16, and with a server down from 18 to 25.
+[On real servers and an idle host](runs-to-d7f54cc.md#witnesses-before-a-commit-and-the-hold-for-long-vectors), the median write of ten points went from 15 ms to 16, and with a server down from 18 to 25.

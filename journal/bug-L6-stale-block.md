@@ -27,5 +27,5 @@ write (`MemoryDisk::lose_write`).
 - Two replicas that write the same long blob no longer give it the same name, so a repair takes a peer's checkpoint where it might
   have refetched one blob. An import's blobs are written once and copied, so they are still the same everywhere.
 
-Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: searches a second with warm caches, and the time of an import, are
+Measured for [all the fixes together](runs-to-d7f54cc.md#the-cost-of-the-fixes), not for this one alone: searches a second with warm caches, and the time of an import, are
 unchanged. A start of all ten servers takes 2.4 to 2.8 s where it took 2.0 to 2.4, after a clean stop. Searches that read from disk were not timed.

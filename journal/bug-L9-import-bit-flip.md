@@ -22,5 +22,5 @@ And `check` compared the number of ids in the directory with the number of live 
 each hop. `check` now reads each leader's records from disk, about 410 bytes for each vector of 96 floats, where it read only RAM.
 Neither was timed by itself.
 
-Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: an import of 10M vectors takes 159 s where it took 162, and
+Measured for [all the fixes together](runs-to-d7f54cc.md#the-cost-of-the-fixes), not for this one alone: an import of 10M vectors takes 159 s where it took 162, and
 `check` of them 16 s where it took 3.6. We put that down to this fix, since `check` now reads every record.

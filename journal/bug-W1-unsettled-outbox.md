@@ -20,5 +20,5 @@ entry is settled promptly. Messages to the partition itself are not held, since 
 - When a replica of an id's directory dies, the id's writes now wait for its lease to lapse, as they already did for the vector's partition.
 - No format changes. A leader of an older build still sends early.
 
-Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: the median write takes 22 ms where it took 18, beside 10,000 searches
+Measured for [all the fixes together](runs-to-d7f54cc.md#the-cost-of-the-fixes), not for this one alone: the median write takes 22 ms where it took 18, beside 10,000 searches
 a second, and 83 where it took 71 beside 20,000. At a low load it is unchanged. This fix is the likely cause.

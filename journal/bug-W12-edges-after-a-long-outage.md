@@ -30,7 +30,7 @@ With revoked edges left out, all of 300 seeds passed every check.
 **Cost.** Format 4's arrears also hold the slots that have been sent and not answered, and walks have a copy: two bits for each missed slot, in words of 64.
 A good edge that P makes to a reused slot is ignored too, until the sweep that removes it anyway. A step of a walk looks at one more list, which is
 usually empty.
-Measured for [the later fixes together](../docs/benchmarks.md#the-later-fixes), not for this one alone: a search of the stand-in takes about 5% more CPU.
+Measured for [the later fixes together](runs-to-d7f54cc.md#the-later-fixes), not for this one alone: a search of the stand-in takes about 5% more CPU.
 
 **Trying to break it.** Somebody else found, by reading, no way for a revocation to end early, to stay after the sweep, or to be missed by linking,
 adoption or a loaded checkpoint. A hand-off does drop good edges of other partitions, once the baton has searched an excused one. With 10 of

@@ -110,7 +110,7 @@ shape took 259 s of CPU before, and 101 s after.
 
 **Cost.** No format changes. Searches that tied now sift, so they can be partial. A replica with many equal points, as among exact duplicates,
 takes two more bytes for each record, and reads the records of those slabs once when it loads.
-Measured for [the later fixes together](../docs/benchmarks.md#the-later-fixes), not for this one alone: a search of the stand-in takes about 5% more CPU, and a restart no longer. It has no equal points.
+Measured for [the later fixes together](runs-to-d7f54cc.md#the-later-fixes), not for this one alone: a search of the stand-in takes about 5% more CPU, and a restart no longer. It has no equal points.
 
 On four real servers, some 1,600 overwrites and deletes while cells changed, under each metric and f16, gave no deleted, old or repeated hit and
 missed no saved vector. After 40,000 upserts of tenants, equal vectors or tight clumps, every vertex was reachable and recall was 1.0. A linking

@@ -62,9 +62,9 @@ We also compared 600 rows of 33 other cases, at k of 1, 10 and 100, with 200 que
 so misses the aim of `tests/hard` that at most 0.5% be poor. The Gaussian rows are at the limit of what 50 ms can do: on a simulated slow machine, 7% of their
 searches were partial. No format has changed.
 
-Measured for [all the fixes together](../docs/benchmarks.md#the-cost-of-the-fixes), not for this one alone: on the stand-in, recall and searches a second are unchanged. At
+Measured for [all the fixes together](runs-to-d7f54cc.md#the-cost-of-the-fixes), not for this one alone: on the stand-in, recall and searches a second are unchanged. At
 20,000 a second p99 fell from 34 ms to 25, and failures from 0.33% to 0.03%.
-With [the later fixes together](../docs/benchmarks.md#the-later-fixes), which include the measured pace, a search takes about 5% more CPU, and none was partial at 20,000 a second on 5M.
+With [the later fixes together](runs-to-d7f54cc.md#the-later-fixes), which include the measured pace, a search takes about 5% more CPU, and none was partial at 20,000 a second on 5M.
 
 ## The whole suite at the default deadline
 `python -m hard run CASE --memory 3GiB --share-files`, on five servers with their files in memory. **The host was never idle**, so the first two

@@ -56,7 +56,7 @@ it from 1.0 hand-offs and 3,400 codes to 4.7 and 41,000. It is partial while any
 
 The lists are a new field of format 4. A replica that takes writes looks at each slab's anchors and seven of its slots ten times a second. Every holder scores the listed codes, of which
 ordinary data has few or none. The first case in the table went from 1.7 hand-offs to 2.1, and `heavy-tails` from 1.7 to 1.8.
-Measured for [the later fixes together](../docs/benchmarks.md#the-later-fixes), not for this one alone: a search of the stand-in takes about 5% more CPU.
+Measured for [the later fixes together](runs-to-d7f54cc.md#the-later-fixes), not for this one alone: a search of the stand-in takes about 5% more CPU.
 
 ## Small groups
 

@@ -71,8 +71,8 @@ One of three real processes was also stopped and cut off, with its clock and its
 deleted vector in a full reply, described a dropped collection with a current count, and refused a query by that collection's schema. Now each is an error.
 No real virtual machine was paused.
 
-**Cost.** Format 6, and a round trip in each visit. [On an idle host](../docs/benchmarks.md#confirming-leases) a search takes about a quarter more CPU and 1 ms longer, and a cluster answers
-a quarter to a third fewer flat out. At 20,000 a second ten servers with 3M vectors now fail 0.2% to 1.1%, where they failed 0.03% at most. [With 10M](../docs/benchmarks.md#load),
+**Cost.** Format 6, and a round trip in each visit. [On an idle host](runs-to-d7f54cc.md#confirming-leases) a search takes about a quarter more CPU and 1 ms longer, and a cluster answers
+a quarter to a third fewer flat out. At 20,000 a second ten servers with 3M vectors now fail 0.2% to 1.1%, where they failed 0.03% at most. [With 10M](runs-to-d7f54cc.md#load),
 and the other fixes since cc1b5db, they fail 8% to 11%, where they failed 0.4% to 8%. The quorum barrier that was
 [built earlier](read-leases.md#against-a-quorum-barrier) took 1.6 times the CPU.
 

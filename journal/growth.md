@@ -83,7 +83,7 @@ from its neighbours, and only 0.22 were for placement. **About one reassignment 
 must lie in its nearest cell. It was feared that regrouping the router would move many for nothing, but that was 0.01.
 
 ## On real servers
-[docs/benchmarks.md](../docs/benchmarks.md#growth) has the figures. Getting there took four changes.
+[runs-to-d7f54cc.md](runs-to-d7f54cc.md#growth) has the figures. Getting there took four changes.
 
 | What `trellis bench grow` showed | Cause | Change |
 |---|---|---|

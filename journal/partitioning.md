@@ -88,7 +88,7 @@ them, unless their loads differed, and is now decided by lot.
 So placement explains about 1.10 of the 1.30 that [100M on separate machines](scaling.md) showed. Modelling the client's
 regard for load, at 70%, takes even the old plans for 100M to 1.03.
 
-Unequal machines can explain the rest. In [a later run](../docs/benchmarks.md#growth) on 20 servers, one machine took 2.2 to 3.1 µs of CPU
+Unequal machines can explain the rest. In [a later run](runs-to-d7f54cc.md#growth) on 20 servers, one machine took 2.2 to 3.1 µs of CPU
 for an expansion and the others 4.1 to 8.1. Flat out, its servers expanded 1.3 to 1.7 times the mean under two different placements, and
 at a seventh of that load 1.0 and 1.1. That is the choice by backlog doing its job, so it was left alone. The run at 100M was not
 looked into in that way.

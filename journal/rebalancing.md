@@ -92,7 +92,7 @@ number is what tells that this has not been done yet, with nothing more to keep 
 
 The price is that searches hand off more readily for as long as it lasts, and it lasts longer the busier they are.
 
-[On separate machines](../docs/benchmarks.md#growth) 19% of the vectors moved, and the cluster ended at 0.89 of an import's
+[On separate machines](runs-to-d7f54cc.md#growth) 19% of the vectors moved, and the cluster ended at 0.89 of an import's
 throughput. It had 1.3 times the hand-offs, where the plans said 1.19, and 1.15 to 1.19 times the expansions, which is more wear than was
 expected of so few moves. It was not timed before they moved, so **that the generation pays has not been shown on real servers.** It
 also raised the p99 from 30 to 83 ms while it ran. Moves are paced by clients' share of the search threads, which was small there, and

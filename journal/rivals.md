@@ -21,7 +21,7 @@ profile. Recall was then scored on other queries, during the runs. A fixed beam 
 calibrated, warm, it answered 55,800 to 59,900 a second at recall 0.963 to 0.970.
 
 ## What was measured
-[docs/benchmarks.md](../docs/benchmarks.md#beside-shards) has every run. These are the one graph's median throughput over each rival's.
+[runs-to-d7f54cc.md](runs-to-d7f54cc.md#beside-shards) has every run. These are the one graph's median throughput over each rival's.
 
 | | Warm, k = 10 | Warm, k = 100 | ssd, k = 10 | ssd, k = 100 |
 |---|---|---|---|---|

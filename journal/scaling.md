@@ -1,7 +1,7 @@
 # Scaling: 100M vectors, 40 machines, 200 servers
 
 **Problem.** Nothing above 10M had been run, and nothing had been timed on separate machines.
-[docs/benchmarks.md](../docs/benchmarks.md#separate-machines) has the figures. This is what broke, and why they are as
+[runs-to-d7f54cc.md](runs-to-d7f54cc.md#separate-machines) has the figures. This is what broke, and why they are as
 they are.
 
 ## 100M
@@ -70,7 +70,7 @@ servers, one that shares no group with a dead server is slower to learn of it: i
 
 ### Serving
 These three runs had 2M vectors on the host, in a RAM disk, with builds running beside them at a low priority.
-[docs/benchmarks.md](../docs/benchmarks.md#200-servers) has the last.
+[runs-to-d7f54cc.md](runs-to-d7f54cc.md#200-servers) has the last.
 
 The first two collapsed. At 500 searches a second the median was 183 ms, and at 3,000 nearly all failed, with 28 cores
 busy. Over half of the CPU was in search threads, and much of that went on weighing long lists of partitions, which pointed to the

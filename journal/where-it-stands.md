@@ -1,11 +1,11 @@
 # What limits the main job now
 
 The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There is a limit for each setting. The first section is about the stopping rule, as it was
-at 86a021a. [Confirming leases](../docs/benchmarks.md#confirming-leases) has since added to a search's cost. The others were measured at 48edeca or before, and their limits are still there behind it.
+at 86a021a. [Confirming leases](runs-to-d7f54cc.md#confirming-leases) has since added to a search's cost. The others were measured at 48edeca or before, and their limits are still there behind it.
 
 ## The stopping rule
 A search of the stand-in at 10M took 337 µs of the servers' CPU at 48edeca, and 954 with the first fit of [the stopping rule](stopping.md). The second fit takes 16% less than the first
-([the runs](../docs/benchmarks.md#the-cost-of-the-stopping-rule)). It makes 93 steps for 48edeca's 83 and 0.6 hand-offs for 0.44, and scans 9,400 codes where that scanned about one cell.
+([the runs](runs-to-d7f54cc.md#the-cost-of-the-stopping-rule)). It makes 93 steps for 48edeca's 83 and 0.6 hand-offs for 0.44, and scans 9,400 codes where that scanned about one cell.
 
 **Less effort is not the answer.** In one process and with an interim fit, halving the rule's strictness gave a recall of 0.970 for three quarters of the time, but left the sparsest queries at 0.954 on 40 servers. They take three times the mean work, and they are what the promise is about.
 

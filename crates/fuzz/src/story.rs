@@ -61,7 +61,11 @@ pub fn go_on(cluster: &mut Cluster) {
         write(cluster, server, 100 + server as u64);
         cluster.request(
             server,
-            Request::Operate(collection, Operation::Get(vec![1, 50, 89, 999]), timeout),
+            Request::Operate(
+                collection,
+                Operation::Get(vec![1.into(), 50.into(), 89.into(), 999.into()]),
+                timeout,
+            ),
         );
         for k in [1, 10] {
             let (vector, deadline) = (vector(server as u64), SECOND / 4);
@@ -92,9 +96,12 @@ fn first_boot() -> Vec<MemoryDisk> {
 
 /// Inserts, overwrites and deletes.
 fn write(cluster: &mut Cluster, server: usize, round: u64) {
-    let upsert = |id| Write::Upsert { id, vector: vector(1000 * round + id) };
-    let writes =
-        vec![upsert(ROWS + round), upsert(round % 7), Write::Delete { id: 10 + round % 70 }];
+    let upsert = |id: u64| Write::Upsert { id: id.into(), vector: vector(1000 * round + id) };
+    let writes = vec![
+        upsert(ROWS + round),
+        upsert(round % 7),
+        Write::Delete { id: (10 + round % 70).into() },
+    ];
     cluster.request(server, Request::Operate(COLLECTION, Operation::Write(writes), SECOND));
 }
 

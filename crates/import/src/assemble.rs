@@ -87,7 +87,7 @@ impl Builder {
             for (slabs, linked) in cells.par_iter().map(assemble).collect::<Result<Vec<_>>>()? {
                 for rows in self.pieces(&linked, 0..linked.slots.len()) {
                     for (id, stored) in rows?.chunks_exact(row_bytes).map(split_row) {
-                        writer.push(id, 0, stored)?;
+                        writer.push(id.into(), 0, stored)?;
                     }
                 }
                 graph.put_cell(linked.cell.cell, slabs);

@@ -292,7 +292,8 @@ impl Builder {
         entries: &[DirectoryRow],
         peers: &dyn BuilderPeers,
     ) -> Result<()> {
-        let share = |id: U64<LE>| directory_share(id.get(), self.plan.placement.len()) as u32;
+        let share =
+            |id: U64<LE>| directory_share(id.get().into(), self.plan.placement.len()) as u32;
         let mut keyed: Vec<_> = entries.iter().map(|one| (share(one.id), one.as_bytes())).collect();
         keyed.sort_unstable_by_key(|&(partition, _)| partition);
         self.send(Payload::DirEntries, keyed, peers)

@@ -44,7 +44,7 @@ impl Subject {
         for (position, partition) in built.partitions.iter().enumerate() {
             assert!(partition.assembled.directory.is_sorted());
             for &(id, address) in &partition.assembled.directory {
-                assert_eq!(directory_share(id, indexes.len()), position);
+                assert_eq!(directory_share(id.into(), indexes.len()), position);
                 assert_eq!(listed.insert(id, address), None);
             }
         }
@@ -63,7 +63,10 @@ impl Subject {
                 panic!("row {id} is not on disk");
             };
             let record = handle.read().unwrap();
-            assert_eq!((record.id, &record.vector), (id, &subject.space.store(vector).unwrap()));
+            assert_eq!(
+                (record.id.to_integer(), &record.vector),
+                (id, &subject.space.store(vector).unwrap())
+            );
             subject.stored.insert(address, record.vector);
         }
         for &address in &subject.addresses {

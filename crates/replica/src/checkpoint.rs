@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
 use trellis_store::{BlobId, Blobs, CheckpointOptions, Error, Manifest, Result, VectorIndex};
 use trellis_types::format::{self, Format, FormatVersion, Unreadable};
-use trellis_types::{Address, Moment};
+use trellis_types::{Address, Moment, PointKey};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::WriteLayout;
@@ -54,11 +54,11 @@ fn attach(blobs: &Blobs, directory: &Directory, protocol: ProtocolState) -> Resu
 pub fn complete_first_checkpoint(
     blobs: &Blobs,
     manifest: Manifest,
-    listed: impl IntoIterator<Item = (u64, Address)>,
+    listed: impl IntoIterator<Item = (impl Into<PointKey>, Address)>,
 ) -> Result<Manifest> {
     let mut writer = TableWriter::new(blobs)?;
     for (id, address) in listed {
-        writer.push(id, DirectoryEntry { address, version: IMPORTED_VERSION })?;
+        writer.push(id.into(), DirectoryEntry { address, version: IMPORTED_VERSION })?;
     }
     let directory = Directory::new(writer.finish(blobs)?);
     Ok(Manifest { attachments: attach(blobs, &directory, ProtocolState::default())?, ..manifest })

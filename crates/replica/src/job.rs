@@ -1,7 +1,7 @@
 //! Work that reads the disk or the whole graph, and so must not run on the thread that applies writes.
 
 use trellis_store::{Error, OwnedRecord, Result};
-use trellis_types::{PartitionId, ServerId};
+use trellis_types::{PartitionId, PointKey, ServerId};
 
 use crate::check::CheckResponse;
 use crate::leader::{Holdings, LeaderEvent};
@@ -33,7 +33,7 @@ pub enum Lane {
 /// The version that a get has located.
 pub(crate) struct WantedVersion {
     pub ticket: ItemTicket,
-    pub id: u64,
+    pub id: PointKey,
     pub version: u64,
 }
 

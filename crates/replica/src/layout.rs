@@ -5,7 +5,7 @@ use std::sync::Arc;
 use trellis_graph::Router;
 use trellis_search::FormerLayout;
 use trellis_store::directory_share;
-use trellis_types::{CellId, CollectionId, LayoutVersion, PartitionId, Phase};
+use trellis_types::{CellId, CollectionId, LayoutVersion, PartitionId, Phase, PointKey};
 use trellis_vector::Space;
 
 /// How a collection is divided into cells and partitions, at one layout version. Later versions
@@ -40,7 +40,7 @@ impl WriteLayout {
 
     /// The partition whose directory lists `id`, and which orders its writes. While ids are being
     /// handed over, this is the former owner, which redirects requests once the id has left.
-    pub fn directory_owner(&self, id: u64) -> PartitionId {
+    pub fn directory_owner(&self, id: PointKey) -> PartitionId {
         self.directory_owners()[directory_share(id, self.directory_owners().len())]
     }
 

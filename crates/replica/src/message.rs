@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_types::{CellId, PartitionId, ServerId};
+use trellis_types::{CellId, PartitionId, PointKey, ServerId};
 
 use crate::Refusal;
 use crate::check::{CheckRequest, CheckResponse};
@@ -23,7 +23,7 @@ pub(crate) enum ReplicaMessage {
     /// not begun within `patience`.
     Request { partition: PartitionId, request: ItemRequest, patience: Duration },
     /// From a gateway to a replica of the partition that stores the vector.
-    Fetch { partition: PartitionId, number: u64, id: u64, dir_entry: DirectoryEntry },
+    Fetch { partition: PartitionId, number: u64, id: PointKey, dir_entry: DirectoryEntry },
     /// To the gateway that issued the ticket with this number.
     Response { number: u64, response: ItemResponse },
     /// Outbox messages, from the leader of `from` to the leader of `to`.
@@ -91,7 +91,7 @@ pub(crate) struct ItemTicket {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ItemRequest {
     pub ticket: ItemTicket,
-    pub id: u64,
+    pub id: PointKey,
     pub action: Action,
 }
 
@@ -107,7 +107,7 @@ pub(crate) enum Action {
     /// List the directory's ids, starting at `from`. The request's own `id` is not used. The
     /// gateway sends this to every directory, and `shares` is how many it believes there are.
     List {
-        from: u64,
+        from: PointKey,
         shares: usize,
     },
 }

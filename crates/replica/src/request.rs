@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trellis_search::KeyTag;
 use trellis_types::format::Since;
-use trellis_types::{CellId, LayoutVersion, Moment, PartitionId, ServerId};
+use trellis_types::{CellId, LayoutVersion, Moment, PartitionId, PointKey, ServerId};
 
 use crate::{IdPage, WriteLayout};
 
@@ -32,10 +32,10 @@ pub enum Operation {
     /// Upserts and deletes, each of which has an outcome of its own.
     Write(Vec<Write>),
     /// Reads the vectors of these ids. Each id is read linearizably.
-    Get(Vec<u64>),
+    Get(Vec<PointKey>),
     /// Lists a page of ids, starting at this one. The page has every id in its range that exists
     /// from the request until the reply, and none that is absent for all that time.
-    List(u64),
+    List(PointKey),
     /// Waits for the collection's backlogs to drain, and audits its graph.
     Check,
 }
@@ -49,12 +49,12 @@ pub(crate) struct AcceptedRequest {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Write {
-    Upsert { id: u64, vector: Vec<f32> },
-    Delete { id: u64 },
+    Upsert { id: PointKey, vector: Vec<f32> },
+    Delete { id: PointKey },
 }
 
 impl Write {
-    pub fn id(&self) -> u64 {
+    pub fn id(&self) -> PointKey {
         match *self {
             Self::Upsert { id, .. } | Self::Delete { id } => id,
         }
@@ -64,7 +64,7 @@ impl Write {
 /// How one write ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Written {
-    pub id: u64,
+    pub id: PointKey,
     pub outcome: WriteOutcome,
     /// The partition that stores the vector, or stored the deleted one. If a delete found no vector
     /// or ended before looking, this is the partition whose directory would list the id. If one
@@ -115,7 +115,7 @@ impl Refusal {
 /// A stored vector.
 #[derive(Clone, Debug, PartialEq)]
 pub struct StoredVector {
-    pub id: u64,
+    pub id: PointKey,
     pub vector: Vec<f32>,
     pub partition: PartitionId,
 }

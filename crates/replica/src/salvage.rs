@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_store::{BlobId, Located, LostRecord, Record};
-use trellis_types::{Address, Moment, ServerId};
+use trellis_types::{Address, Moment, PointKey, ServerId};
 
 use crate::checkpoint::Saver;
 use crate::context::WriteContext;
@@ -33,15 +33,15 @@ const PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Wanted {
     Records(Vec<Address>),
-    Entries(RangeInclusive<u64>),
+    Entries(RangeInclusive<PointKey>),
 }
 
 /// What a peer could read of what was [`Wanted`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Found {
     /// Each record's address, id, version and vector.
-    Records(Vec<(Address, u64, u64, Bytes)>),
-    Entries(Option<Vec<(u64, DirectoryEntry)>>),
+    Records(Vec<(Address, PointKey, u64, Bytes)>),
+    Entries(Option<Vec<(PointKey, DirectoryEntry)>>),
 }
 
 /// What a replica's bad blocks hold that it still needs.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
 use trellis_store::{ForwardingPointer, ForwardingPointers, SharedIndex};
 use trellis_types::timing::despite_drift;
-use trellis_types::{Address, Moment, ServerId};
+use trellis_types::{Address, Moment, PointKey, ServerId};
 use trellis_vector::Space;
 
 use crate::baton::{Baton, Progress, Purpose};
@@ -50,7 +50,7 @@ const UNMEASURED: f32 = f32::INFINITY;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct ForwardedHit {
-    id: u64,
+    id: PointKey,
     version: u64,
     distance: f32,
     to: Address,
@@ -64,7 +64,7 @@ struct ForwardedHit {
 }
 
 impl ForwardedHits {
-    pub fn has(&self, id: u64) -> bool {
+    pub fn has(&self, id: PointKey) -> bool {
         self.list.iter().any(|forwarded_hit| forwarded_hit.id == id)
     }
 
@@ -85,7 +85,7 @@ impl ForwardedHits {
     }
 
     /// The lookups of the forwarded hits that have yet to be followed, each with its id.
-    pub fn lookups(&mut self) -> impl Iterator<Item = (u64, &mut ReplicaLookup)> {
+    pub fn lookups(&mut self) -> impl Iterator<Item = (PointKey, &mut ReplicaLookup)> {
         self.list
             .iter_mut()
             .filter_map(|forwarded_hit| Some((forwarded_hit.id, forwarded_hit.lookup.as_mut()?)))

@@ -19,7 +19,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
 use trellis_store::SharedIndex;
-use trellis_types::{Address, CellId, Moment, ServerId};
+use trellis_types::{Address, CellId, Moment, PointKey, ServerId};
 use trellis_vector::fingerprint;
 
 use crate::baton::{Baton, Progress};
@@ -53,12 +53,12 @@ pub(crate) struct PendingHit {
 }
 
 impl PendingHit {
-    pub fn id(&self) -> u64 {
+    pub fn id(&self) -> PointKey {
         self.found.hit.id
     }
 
     /// Whether this pending hit is for the given write of the id, or for a later one.
-    pub fn is_about(&self, id: u64, version: u64) -> bool {
+    pub fn is_about(&self, id: PointKey, version: u64) -> bool {
         self.id() == id && self.found.version >= version
     }
 }

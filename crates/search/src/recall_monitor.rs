@@ -161,12 +161,15 @@ mod tests {
 
     fn recall_of(found: &[f32], truth: &[f32]) -> f32 {
         let found: Vec<_> =
-            (0..).zip(found).map(|(id, &distance)| EngineHit { id, distance }).collect();
+            (0..).zip(found).map(|(id, &distance)| EngineHit { id: id.into(), distance }).collect();
         recall(&found, truth)
     }
 
     fn answer(distances: &[f32], scanned: u32) -> Answer {
-        let hits = (0..).zip(distances).map(|(id, &distance)| EngineHit { id, distance }).collect();
+        let hits = (0..)
+            .zip(distances)
+            .map(|(id, &distance)| EngineHit { id: id.into(), distance })
+            .collect();
         let trace = Trace { scanned, ..Trace::default() };
         Answer { hits, partial: false, missing_partitions: Vec::new(), trace }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{Address, CollectionId, PartitionId, ServerId};
+use trellis_types::{Address, CollectionId, PartitionId, PointKey, ServerId};
 
 use crate::shares::KeyTag;
 
@@ -72,7 +72,7 @@ pub struct Answer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EngineHit {
-    pub id: u64,
+    pub id: PointKey,
     pub distance: f32,
 }
 

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
-use trellis_types::{CellId, PartitionId};
+use trellis_types::{CellId, PartitionId, PointKey};
 
 use crate::neighbours::PackedNeighbours;
 use crate::request::{Answer, EngineHit, LinkCandidate, Reason, Trace};
@@ -42,7 +42,7 @@ pub(crate) struct VersionedHit {
 }
 
 impl VersionedHit {
-    fn order(&self) -> (f32, f64, u64) {
+    fn order(&self) -> (f32, f64, PointKey) {
         (self.hit.distance, self.precise, self.hit.id)
     }
 }
@@ -71,7 +71,7 @@ impl ResultSet {
     }
 
     /// Whether a vector at this distance would add its id to the `k` results.
-    pub fn would_gain(&self, id: u64, distance: f32, k: usize) -> bool {
+    pub fn would_gain(&self, id: PointKey, distance: f32, k: usize) -> bool {
         self.has_room_at(distance, k) && self.hits.iter().all(|found| found.hit.id != id)
     }
 

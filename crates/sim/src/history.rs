@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trellis_node::{Write, WriteOutcome};
 use trellis_search::Answer;
-use trellis_types::{CollectionId, PartitionId};
+use trellis_types::{CollectionId, PartitionId, PointKey};
 
 use crate::nemesis::GRACE;
 
@@ -16,7 +16,7 @@ pub type Time = Duration;
 pub enum ClientCall {
     /// A batch of writes, in which no id appears twice.
     Write(Vec<Write>),
-    Get(u64),
+    Get(PointKey),
     Search {
         vector: Vec<f32>,
         k: usize,
@@ -192,7 +192,7 @@ impl History {
     }
 
     /// The vectors that an id may have now: all but those refused, or replaced by a saved write.
-    pub fn possible_vectors(&self, collection: CollectionId, id: u64) -> Vec<&[f32]> {
+    pub fn possible_vectors(&self, collection: CollectionId, id: PointKey) -> Vec<&[f32]> {
         let (mut vectors, mut replaced_before) = (Vec::new(), Time::ZERO);
         for operation in self.operations.iter().rev().filter(|o| o.collection == collection) {
             let ClientCall::Write(writes) = &operation.call else { continue };
@@ -209,8 +209,8 @@ impl History {
         vectors
     }
 
-    pub fn id_histories(&self) -> BTreeMap<u64, IdHistory<'_>> {
-        let mut id_histories = BTreeMap::<u64, IdHistory>::new();
+    pub fn id_histories(&self) -> BTreeMap<PointKey, IdHistory<'_>> {
+        let mut id_histories = BTreeMap::<PointKey, IdHistory>::new();
         for operation in &self.operations {
             let sent = operation.sent;
             match (&operation.call, operation.response()) {

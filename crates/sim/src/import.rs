@@ -153,7 +153,7 @@ impl Import {
                 stored,
                 address,
             });
-            writes.push(Write::Upsert { id, vector });
+            writes.push(Write::Upsert { id: id.into(), vector });
         }
         world.history.operations.push(Operation {
             server: self.machine,
@@ -205,13 +205,13 @@ fn build(
         let members: Vec<_> = members.map(|row| (row, neighbours_of(row))).collect();
         let mut vertices = Vec::new();
         for (row, neighbours) in &members {
-            let place = segment.push(row.id, IMPORTED_VERSION, &row.stored)?;
+            let place = segment.push(row.id.into(), IMPORTED_VERSION, &row.stored)?;
             vertices.push(BuiltVertex { point: &row.point, neighbours, place });
         }
         graph.put_cell(cell, build_cell(cell, max_degree, &vertices));
     }
     graph.adopt_orphans();
-    let listed = rows.iter().filter(|row| directory_share(row.id, count) == share);
+    let listed = rows.iter().filter(|row| directory_share(row.id.into(), count) == share);
     let manifest = Manifest::first(blobs, &graph, segment.finish()?)?;
     complete_first_checkpoint(blobs, manifest, listed.map(|row| (row.id, row.address)))
 }

@@ -13,7 +13,7 @@ use trellis_node::{
 };
 use trellis_search::EngineHit;
 use trellis_store::MemoryDisk;
-use trellis_types::Metric;
+use trellis_types::{Metric, PointKey};
 
 use crate::checks::{Breach, Rule, is_at};
 use crate::history::{ClientCall, History, RecordedWrite, Response, Time};
@@ -120,15 +120,18 @@ fn operate(world: &mut World, operation: Operation) -> Result<Reply, Breach> {
 fn read_back(world: &mut World, missable: Option<(Time, Time)>) -> Result<Vectors, Breach> {
     let (mut listed, mut next) = (BTreeSet::new(), Some(0));
     while let Some(from) = next {
-        match operate(world, Operation::List(from))? {
+        match operate(world, Operation::List(from.into()))? {
             Reply::Operated(WritePathReply::Listed(page)) => {
                 listed.extend(page.ids);
-                next = page.next;
+                next = page.next.map(PointKey::to_integer);
             }
             other => return Rule::Recovers.broken(format!("a list ended in {other:?}")),
         }
     }
-    let found = match operate(world, Operation::Get((0..world.workload.ids).collect()))? {
+    let found = match operate(
+        world,
+        Operation::Get((0..world.workload.ids).map(PointKey::integer).collect()),
+    )? {
         Reply::Operated(WritePathReply::Found(found)) => found,
         other => return Rule::Recovers.broken(format!("a get ended in {other:?}")),
     };
@@ -158,7 +161,7 @@ fn read_back(world: &mut World, missable: Option<(Time, Time)>) -> Result<Vector
             ));
         }
     }
-    Ok(found.into_iter().map(|stored| (stored.id, stored.vector)).collect())
+    Ok(found.into_iter().map(|stored| (stored.id.to_integer(), stored.vector)).collect())
 }
 
 /// Searches for the last few vectors that each id was given. A search may return only what a get
@@ -169,7 +172,7 @@ fn search_for_all(world: &mut World, found: &Vectors) -> Result<(), Breach> {
     let history = world.history.by_collection(collection).find(is_lasting).expect("clients ran");
     let give_up_at = world.now() + PATIENCE;
     for (id, id_history) in history.id_histories() {
-        let stored = found.get(&id).map(Vec::as_slice);
+        let stored = found.get(&id.to_integer()).map(Vec::as_slice);
         let written = id_history.changes.iter().rev().filter(|write| !write.refused);
         let others = written.filter_map(|write| write.vector).filter(|&v| Some(v) != stored);
         for query in others.take(4).chain(stored) {
@@ -183,10 +186,12 @@ fn search_for_all(world: &mut World, found: &Vectors) -> Result<(), Breach> {
                     return Rule::Recovers.broken(format!("a search ended in {response:?}"));
                 };
                 let is_stored = |hit: &&EngineHit| {
-                    found.get(&hit.id).is_some_and(|vector| is_at(metric, query, vector, hit))
+                    found
+                        .get(&hit.id.to_integer())
+                        .is_some_and(|vector| is_at(metric, query, vector, hit))
                 };
                 if let Some(hit) = answer.hits.iter().find(|hit| !is_stored(hit)) {
-                    let got = found.get(&hit.id);
+                    let got = found.get(&hit.id.to_integer());
                     return Rule::Linearizable
                         .broken(format!("{query:?} finds {hit:?}, and a get finds {got:?}"));
                 } else if !answer.partial {
@@ -208,7 +213,7 @@ fn search_for_all(world: &mut World, found: &Vectors) -> Result<(), Breach> {
 /// Either the collection takes writes and its directory is sound, or all say that it is read-only.
 fn write_and_check(world: &mut World) -> Result<Revived, Breach> {
     let checked = operate(world, Operation::Check)?;
-    let deletes = (0..world.workload.ids).map(|id| Write::Delete { id }).collect();
+    let deletes = (0..world.workload.ids).map(|id| Write::Delete { id: id.into() }).collect();
     let Reply::Operated(WritePathReply::Written(written)) =
         operate(world, Operation::Write(deletes))?
     else {
@@ -310,7 +315,12 @@ mod tests {
     }
 
     fn get_all(world: &mut World) -> Vec<StoredVector> {
-        match operate(world, Operation::Get((0..world.workload.ids).collect())).unwrap() {
+        match operate(
+            world,
+            Operation::Get((0..world.workload.ids).map(PointKey::integer).collect()),
+        )
+        .unwrap()
+        {
             Reply::Operated(WritePathReply::Found(found)) => found,
             other => panic!("{other:?}"),
         }
@@ -318,9 +328,9 @@ mod tests {
 
     /// The ids, which fit one page, and whether the list says that it is partial.
     fn list_all(world: &mut World) -> (Vec<u64>, bool) {
-        match operate(world, Operation::List(0)).unwrap() {
+        match operate(world, Operation::List(0.into())).unwrap() {
             Reply::Operated(WritePathReply::Listed(page)) if page.next.is_none() => {
-                (Vec::from_iter(page.ids), page.is_partial)
+                (page.ids.iter().map(|id| id.to_integer()).collect(), page.is_partial)
             }
             other => panic!("{other:?}"),
         }
@@ -406,7 +416,10 @@ mod tests {
         let wiped = machines_of(world, gone);
         for _ in 0..2 {
             restart_reviving(world, &wiped, None);
-            assert_eq!(list_all(world), (left.iter().map(|stored| stored.id).collect(), true));
+            assert_eq!(
+                list_all(world),
+                (left.iter().map(|stored| stored.id.to_integer()).collect(), true)
+            );
             assert_eq!(get_all(world), left, "seed {seed}");
             for StoredVector { vector, partition, .. } in &dead {
                 let answer = search(world, vector.clone(), 3);
@@ -440,7 +453,11 @@ mod tests {
             restart_reviving(world, &wiped, None);
             world.workload.is_running = false;
             let (listed, found) = (list_all(world), get_all(world));
-            assert_eq!(listed, (found.iter().map(|stored| stored.id).collect(), true), "{seed}");
+            assert_eq!(
+                listed,
+                (found.iter().map(|stored| stored.id.to_integer()).collect(), true),
+                "{seed}"
+            );
             let metric = world.scenario.schema.metric;
             for StoredVector { vector: query, .. } in &found {
                 for hit in search(world, query.clone(), 3).hits {
@@ -476,7 +493,7 @@ mod tests {
             let directory = servers(layout.directory_owner(stored.id));
             directory.iter().all(|server| !home.contains(server))
         };
-        let all = get(world, (0..world.workload.ids).collect());
+        let all = get(world, (0..world.workload.ids).map(PointKey::integer).collect());
         let StoredVector { id, vector, partition } =
             all.into_iter().find(has_safe_directory).unwrap();
         let machines = |partition| {
@@ -637,8 +654,10 @@ mod tests {
             world.crash(wiped.remove(0));
             world.run_for(GRACE);
             delete(world);
-            let copy =
-                |(id, stored): (u64, StoredVector)| Write::Upsert { id, vector: stored.vector };
+            let copy = |(id, stored): (u64, StoredVector)| Write::Upsert {
+                id: id.into(),
+                vector: stored.vector,
+            };
             let copies = Operation::Write((1000..).zip(all).map(copy).collect());
             world.ask(gateway, Request::Operate(first.collection, copies, GRACE)).unwrap();
             reach(world, Phase::Switched);
@@ -835,7 +854,9 @@ mod tests {
             for (id, query) in &found {
                 let Answer { hits, partial, .. } = search(world, query.clone(), 3);
                 let is_stored = |hit: &EngineHit| {
-                    found.get(&hit.id).is_some_and(|vector| is_at(metric, query, vector, hit))
+                    found
+                        .get(&hit.id.to_integer())
+                        .is_some_and(|vector| is_at(metric, query, vector, hit))
                 };
                 assert!(hits.iter().all(is_stored), "seed {seed}");
                 assert!(partial || hits.iter().any(|hit| hit.id == *id), "seed {seed}");
@@ -856,7 +877,7 @@ mod tests {
         world.start_clients();
         while directories(world) == at_first {
             assert!(world.now() < 2 * PATIENCE, "the collection gained no partition");
-            lists.push(operate(world, Operation::List(0)).unwrap());
+            lists.push(operate(world, Operation::List(0.into())).unwrap());
         }
         assert!(lists.iter().all(|list| matches!(list, Reply::Operated(_))), "{:?}", lists.last());
     }

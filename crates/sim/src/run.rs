@@ -196,8 +196,10 @@ fn audit(world: &mut World, collection: CollectionId) -> Result<(), Breach> {
 
     let mut live = 0;
     for ids in Vec::from_iter(0..world.workload.ids).chunks(32) {
-        let gets: Vec<_> =
-            ids.iter().flat_map(|&id| world.call_about(collection, ClientCall::Get(id))).collect();
+        let gets: Vec<_> = ids
+            .iter()
+            .flat_map(|&id| world.call_about(collection, ClientCall::Get(id.into())))
+            .collect();
         wait_for_replies(world)?;
         for get in gets {
             if let Some((_, Response::Got(Some(vector)))) = world.history.operations[get].response()

@@ -57,7 +57,7 @@ impl Workload {
                 let ids: BTreeSet<u64> = (0..rng.between(2..=8)).map(|_| self.id(rng)).collect();
                 ClientCall::Write(ids.into_iter().map(|id| self.write(id, rng)).collect())
             }
-            5..7 => ClientCall::Get(id),
+            5..7 => ClientCall::Get(id.into()),
             _ => {
                 let latest = self.latest_vectors(id).next().cloned();
                 search(latest.unwrap_or_else(|| self.new_vector(rng)), rng)
@@ -68,7 +68,7 @@ impl Workload {
     /// Requests that check an id after a write: searches for its last two vectors, and sometimes a
     /// get.
     pub fn probes(&self, id: u64, rng: &mut SeededRng) -> Vec<ClientCall> {
-        let get = rng.chance(0.3).then_some(ClientCall::Get(id));
+        let get = rng.chance(0.3).then_some(ClientCall::Get(id.into()));
         self.latest_vectors(id).take(2).map(|v| search(v.clone(), rng)).chain(get).collect()
     }
 
@@ -77,7 +77,7 @@ impl Workload {
     pub fn rival_of(&self, call: &ClientCall, rng: &mut SeededRng) -> Option<ClientCall> {
         let ClientCall::Write(writes) = call else { return None };
         let Write::Upsert { id, .. } = writes[0] else { return None };
-        let old = self.latest_vectors(id).nth(1).filter(|_| rng.chance(0.5))?;
+        let old = self.latest_vectors(id.to_integer()).nth(1).filter(|_| rng.chance(0.5))?;
         Some(search(old.clone(), rng))
     }
 
@@ -107,8 +107,8 @@ impl Workload {
 
     fn write(&mut self, id: u64, rng: &mut SeededRng) -> Write {
         match rng.chance(0.3) {
-            true => Write::Delete { id },
-            false => Write::Upsert { id, vector: self.vector_for(id, rng) },
+            true => Write::Delete { id: id.into() },
+            false => Write::Upsert { id: id.into(), vector: self.vector_for(id, rng) },
         }
     }
 

@@ -105,7 +105,7 @@ fn import(blobs: &Blobs, rng: &mut SeededRng) -> Result<Manifest> {
     for cell in (0..rng.cells).map(CellId) {
         let mut parts = Vec::new();
         for _ in 0..CELL_VERTICES {
-            parts.push((rng.point(), rng.neighbours(cell), segment.push(0, 0, VECTOR)?));
+            parts.push((rng.point(), rng.neighbours(cell), segment.push(0.into(), 0, VECTOR)?));
         }
         let vertices = parts.iter().map(|(point, neighbours, place)| BuiltVertex {
             point,
@@ -120,7 +120,7 @@ fn import(blobs: &Blobs, rng: &mut SeededRng) -> Result<Manifest> {
 fn churn(VectorIndex { graph, records, .. }: &mut VectorIndex, rng: &mut SeededRng) {
     for insert in 0..INSERTS_PER_CHECKPOINT {
         let cell = CellId(rng.below(rng.cells));
-        let address = graph.insert(cell, &rng.point(), records.append(0, 0, VECTOR));
+        let address = graph.insert(cell, &rng.point(), records.append(0.into(), 0, VECTOR));
         let live = rng.neighbours(cell).into_iter().filter(|&to| graph.state(to).is_live());
         let chosen: Vec<_> = live.map(|address| Neighbour { address, distance: 0.0 }).collect();
         graph.link(address, &chosen);

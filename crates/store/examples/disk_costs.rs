@@ -73,7 +73,7 @@ fn main() -> Result {
 fn write_segment(blobs: &Blobs) -> Result<Manifest> {
     let mut writer = SegmentWriter::new(blobs, &SCHEMA)?;
     for id in 0..ROWS {
-        writer.push(id.into(), 0, &[id as u8; 384])?;
+        writer.push(u64::from(id).into(), 0, &[id as u8; 384])?;
     }
     Ok(Manifest::first(blobs, &Graph::new(SCHEMA.dim, 2), writer.finish()?)?)
 }

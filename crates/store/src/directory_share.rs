@@ -1,13 +1,14 @@
 //! Which partition's directory lists an id. Imports and live writes must agree on it.
 
+use trellis_types::PointKey;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Divides all ids into `shares` equal shares, and returns the one that `id` falls in. The result
 /// is an index into the collection's partitions.
 ///
 /// It is Lamping and Veach's jump hash, so when shares are added an id moves only to a new one.
-pub fn directory_share(id: u64, shares: usize) -> usize {
-    let (mut hash, mut share) = (xxh3_64(&id.to_le_bytes()), 0);
+pub fn directory_share(id: PointKey, shares: usize) -> usize {
+    let (mut hash, mut share) = (xxh3_64(&id.to_integer().to_le_bytes()), 0);
     loop {
         let next = ((share + 1) << 31) / ((hash >> 33) + 1);
         if next >= shares as u64 {
@@ -25,7 +26,7 @@ mod tests {
     fn shares_are_even_and_ids_leave_them_only_for_new_ones() {
         let mut sizes = [0; 40];
         for id in 0..100_000 {
-            let (before, after) = (directory_share(id, 12), directory_share(id, 40));
+            let (before, after) = (directory_share(id.into(), 12), directory_share(id.into(), 40));
             assert!(before < 12 && (after == before || after >= 12));
             sizes[after] += 1;
         }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use trellis_types::timing::despite_drift;
-use trellis_types::{Address, Moment};
+use trellis_types::{Address, Moment, PointKey};
 use trellis_vector::{Scorer, Scoring, code_bytes, encode};
 
 /// How long a pointer is kept: at least a second by any server's clock.
@@ -28,7 +28,7 @@ const SIGMAS: f32 = 8.0;
 
 #[derive(Clone, Debug)]
 pub struct ForwardingPointer {
-    pub id: u64,
+    pub id: PointKey,
     pub version: u64,
     /// The new vector's point, from which a search tells whether the id could be among its results.
     /// It is `None` if the vector has only been reassigned, since the pointer then matters only to

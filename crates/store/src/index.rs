@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use trellis_graph::Graph;
-use trellis_types::{Address, Grantors, Moment, PartitionId, Schema};
+use trellis_types::{Address, Grantors, Moment, PartitionId, PointKey, Schema};
 use trellis_vector::Space;
 
 use crate::checkpoint::SavedLayers;
@@ -78,7 +78,7 @@ pub struct SharedIndex {
     visits: AtomicU32,
     /// The provisional vertices, by id. There are usually none, and `has_provisional` lets searches
     /// tell so without taking a lock.
-    provisional: RwLock<BTreeMap<u64, Provisional>>,
+    provisional: RwLock<BTreeMap<PointKey, Provisional>>,
     has_provisional: AtomicBool,
     /// The space of the points, if the partition's log has given it a frame.
     space: OnceLock<Arc<Space>>,
@@ -149,7 +149,7 @@ impl SharedIndex {
     /// Marks an id's new vertex as provisional, before it is inserted, or confirms it with `None`.
     /// A confirmed vertex never becomes provisional again, so a search may check the mark at any
     /// time after it has seen the vertex.
-    pub fn set_provisional(&self, id: u64, mark: Option<Provisional>) {
+    pub fn set_provisional(&self, id: PointKey, mark: Option<Provisional>) {
         let mut marks = self.provisional.write();
         match mark {
             Some(mark) => marks.insert(id, mark),
@@ -162,7 +162,7 @@ impl SharedIndex {
         self.has_provisional.load(Ordering::SeqCst)
     }
 
-    pub fn provisional(&self, id: u64, version: u64) -> Option<Provisional> {
+    pub fn provisional(&self, id: PointKey, version: u64) -> Option<Provisional> {
         self.provisional.read().get(&id).copied().filter(|mark| mark.version == version)
     }
 

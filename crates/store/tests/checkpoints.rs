@@ -41,7 +41,7 @@ impl Replica {
     fn insert(&mut self, count: usize) {
         for id in self.next_id..self.next_id + count as u64 {
             let mut index = self.shared.write();
-            let place = index.records.append(id, id + 1, &self.vector(id));
+            let place = index.records.append(id.into(), id + 1, &self.vector(id));
             let point = vec![id as f32; self.schema.dim];
             self.model.insert(index.graph.insert(CellId(id as u32 % 3), &point, place), id);
         }
@@ -97,7 +97,10 @@ impl Replica {
         assert_eq!(index.graph.counts().live(), model.len());
         for (&address, &id) in model {
             let record = index.locate(address).unwrap().read().unwrap();
-            assert_eq!((record.id, record.version, record.vector), (id, id + 1, self.vector(id)));
+            assert_eq!(
+                (record.id.to_integer(), record.version, record.vector),
+                (id, id + 1, self.vector(id))
+            );
         }
     }
 }
@@ -229,7 +232,7 @@ fn vectors_with_equal_points_are_told_apart_without_a_read_after_a_flush_a_merge
     for count in [2000, 100, 3000] {
         for id in addresses.len()..addresses.len() + count {
             let mut index = replica.shared.write();
-            let place = index.records.append(id as u64, 1, &id.to_le_bytes());
+            let place = index.records.append((id as u64).into(), 1, &id.to_le_bytes());
             addresses.push(index.graph.insert(CellId(0), &[1e9; 2], place));
         }
         assert_told_apart(&replica.shared.read(), &addresses);
@@ -322,7 +325,7 @@ fn a_partition_built_in_bulk_loads_and_takes_under_600_bytes_a_vector() {
     let vertices: Vec<_> = (0..ROWS)
         .map(|row| {
             let id = u64::from(row);
-            let place = writer.push(id, id + 1, &replica.vector(id)).unwrap();
+            let place = writer.push(id.into(), id + 1, &replica.vector(id)).unwrap();
             assert_eq!(place, SegmentWriter::place_of_row(row));
             BuiltVertex { point: &[1.0; 96], neighbours: &[], place }
         })

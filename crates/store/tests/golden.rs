@@ -56,7 +56,7 @@ fn golden_segment_files_are_unchanged() {
             let mut vector = vec![0; schema.vector_bytes()];
             for row in 1..=3 {
                 vector[0] = row as u8;
-                segment.push(10 * row, 100 * row, &vector).unwrap();
+                segment.push((10 * row).into(), 100 * row, &vector).unwrap();
             }
             segment.finish().unwrap();
         }
@@ -66,7 +66,8 @@ fn golden_segment_files_are_unchanged() {
 #[test]
 fn golden_hash_of_ids_is_unchanged() {
     let ids = || (0..40).chain([1 << 32, u64::MAX]);
-    let shares_of =
-        |count| ids().flat_map(|id| (directory_share(id, count) as u16).to_le_bytes()).collect();
+    let shares_of = |count| {
+        ids().flat_map(|id| (directory_share(id.into(), count) as u16).to_le_bytes()).collect()
+    };
     pin("id-hash", [2, 12, 1000].map(|count| (count, shares_of(count))));
 }

@@ -37,7 +37,7 @@ fn records_of(dim: usize, rows: usize) -> (TempDir, Records, Vec<RecordHandle>) 
     let blobs = Blobs::new(Arc::new(RealDisk::open(directory.path()).unwrap()), PartitionId(1));
     let mut writer = SegmentWriter::new(&blobs, &schema).unwrap();
     let places: Vec<_> =
-        (0..rows as u64).map(|id| writer.push(id, 0, &vector(dim, id)).unwrap()).collect();
+        (0..rows as u64).map(|id| writer.push(id.into(), 0, &vector(dim, id)).unwrap()).collect();
     let manifest = Manifest::first(&blobs, &Graph::new(dim, 8), writer.finish().unwrap()).unwrap();
     let records = VectorIndex::load(&blobs, schema, &manifest).unwrap().records;
     let handle = |place| match records.locate(place) {
@@ -59,7 +59,7 @@ fn cache_of(bytes: usize) -> Arc<BlockCache> {
 }
 
 fn cached_id(cache: &BlockCache, handle: &RecordHandle) -> Option<u64> {
-    cache.get(handle, &mut Vec::new()).map(|record| record.id)
+    cache.get(handle, &mut Vec::new()).map(|record| record.id.to_integer())
 }
 
 fn readers(cache: &Arc<BlockCache>) -> [Reader<usize>; 2] {
@@ -79,7 +79,9 @@ fn read(
         let patience = Timespec { tv_sec: 60, tv_nsec: 0 };
         let ready = poll(&mut [PollFd::new(reader, PollFlags::IN)], Some(&patience));
         assert_ne!(ready, Ok(0), "the descriptor never became readable");
-        reader.complete(|row, record| assert!(ids.insert(row, record.map(|r| r.id)).is_none()));
+        reader.complete(|row, record| {
+            assert!(ids.insert(row, record.map(|r| r.id.to_integer())).is_none())
+        });
     }
     ids
 }
@@ -235,7 +237,10 @@ fn a_segment_that_fits_is_preloaded_into_the_frames_of_one_that_is_gone() {
         while cache.preload() {}
         for (id, handle) in (0..).zip(&handles) {
             let cached = cache.get(handle, &mut Vec::new()).map(|record| record.into_owned());
-            assert_eq!(cached, Some(OwnedRecord { id, version: 0, vector: vector(dim, id) }));
+            assert_eq!(
+                cached,
+                Some(OwnedRecord { id: id.into(), version: 0, vector: vector(dim, id) })
+            );
         }
     }
 }

@@ -12,7 +12,7 @@ use trellis_node::{
 };
 use trellis_search::View;
 use trellis_store::MemoryDisk;
-use trellis_types::{CollectionId, Moment, Schema};
+use trellis_types::{CollectionId, Moment, PointKey, Schema};
 
 const DIM: usize = 64;
 /// After this long, a restart no longer waits for a server that has fallen silent.
@@ -246,11 +246,11 @@ impl Cluster {
     }
 
     pub fn stored(&mut self, address: &str, collection: CollectionId) -> Vec<u64> {
-        let ids = (0..10).collect();
+        let ids = (0..10).map(PointKey::integer).collect();
         let timeout = Duration::from_secs(5);
         match self.ask(address, Request::Operate(collection, Operation::Get(ids), timeout)) {
             Reply::Operated(WritePathReply::Found(found)) => {
-                found.iter().map(|found| found.id).collect()
+                found.iter().map(|found| found.id.to_integer()).collect()
             }
             other => panic!("{other:?}"),
         }
@@ -278,5 +278,5 @@ pub fn settings() -> Settings {
 }
 
 pub fn upsert(id: u64) -> Write {
-    Write::Upsert { id, vector: vec![id as f32; DIM] }
+    Write::Upsert { id: id.into(), vector: vec![id as f32; DIM] }
 }

@@ -16,7 +16,7 @@ fn informed(cluster: &Cluster, collection: CollectionId) -> usize {
 
 fn upsert(id: u64, length: f32) -> Write {
     let vector = (1..=64).map(|axis| length * ((id * axis) as f32).sin()).collect();
-    Write::Upsert { id, vector }
+    Write::Upsert { id: id.into(), vector }
 }
 
 fn save_ordinary_vectors(cluster: &mut Cluster, collection: CollectionId) {
@@ -43,7 +43,10 @@ fn a_far_group_is_known_everywhere_soon_after_it_is_saved_and_after_a_restart() 
     cluster.run_for(1);
     assert_eq!(informed(&cluster, collection), ALL.len());
 
-    assert_eq!(cluster.write("a", collection, Write::Delete { id: 1000 }), WriteOutcome::Saved);
+    assert_eq!(
+        cluster.write("a", collection, Write::Delete { id: 1000.into() }),
+        WriteOutcome::Saved
+    );
     cluster.run_for(1);
     assert_eq!(informed(&cluster, collection), 0);
 }

@@ -21,7 +21,9 @@ fn searchable(cluster: &Cluster, address: &str, of: CollectionId) -> Option<BTre
         let (index, versions) = (index.read(), versions.get_or_insert_with(BTreeMap::new));
         for state in [SlotState::Linked, SlotState::Fresh] {
             let read = |address| index.locate(address).unwrap().read().unwrap();
-            versions.extend(index.graph.addresses(state).map(read).map(|r| (r.id, r.version)));
+            versions.extend(
+                index.graph.addresses(state).map(read).map(|r| (r.id.to_integer(), r.version)),
+            );
         }
     }
     versions
@@ -34,7 +36,7 @@ fn a_restarted_replica_answers_no_search_until_it_has_replayed_its_log() {
     cluster.dim = Some(DIM);
     let collection = cluster.create();
     for id in 0..200 {
-        let write = Write::Upsert { id, vector: vec![id as f32; DIM] };
+        let write = Write::Upsert { id: id.into(), vector: vec![id as f32; DIM] };
         assert_eq!(cluster.write("a", collection, write), WriteOutcome::Saved);
     }
     let disk = cluster.kill("c");
@@ -93,7 +95,7 @@ fn a_write_that_the_network_repeats_does_not_undo_a_later_delete() {
         assert_eq!(cluster.write(address, collection, upsert(1)), WriteOutcome::Saved);
         let sent = std::mem::take(&mut cluster.sent);
         assert_eq!(
-            cluster.write(address, collection, Write::Delete { id: 1 }),
+            cluster.write(address, collection, Write::Delete { id: 1.into() }),
             WriteOutcome::Saved
         );
         // A server ignores what is addressed to another.
@@ -114,12 +116,13 @@ fn a_leader_that_was_deposed_while_it_was_paused_answers_no_get() {
         cluster.run_for(1);
         let host = cluster.hosts.remove(paused).unwrap();
         cluster.run_for(3);
-        let delete = Write::Delete { id: 1 };
+        let delete = Write::Delete { id: 1.into() };
         assert_eq!(cluster.write(others[0], collection, delete), WriteOutcome::Saved);
 
         cluster.cuts.extend(others.map(|other| (other, paused)));
         cluster.hosts.insert(paused.into(), host);
-        let get = Request::Operate(collection, Operation::Get(vec![1]), Duration::from_secs(1));
+        let get =
+            Request::Operate(collection, Operation::Get(vec![1.into()]), Duration::from_secs(1));
         let reply = cluster.ask(paused, get);
         assert!(!matches!(reply, Reply::Operated(WritePathReply::Found(_))), "{reply:?}");
     }

@@ -15,11 +15,11 @@ fn record() -> Samples {
     cluster.start("a", small, Arc::default());
     cluster.until_ready("a");
     let collection = cluster.create();
-    for write in (0..9).map(upsert).chain([Write::Delete { id: 3 }]) {
+    for write in (0..9).map(upsert).chain([Write::Delete { id: 3.into() }]) {
         assert_eq!(cluster.write("a", collection, write), WriteOutcome::Saved);
     }
     cluster.run_for(3);
-    for write in [upsert(9), Write::Delete { id: 5 }] {
+    for write in [upsert(9), Write::Delete { id: 5.into() }] {
         assert_eq!(cluster.write("a", collection, write), WriteOutcome::Saved);
     }
     let files = cluster.kill("a").files();

@@ -88,7 +88,11 @@ fn a_replica_that_has_halted_does_not_keep_the_log_long_and_loses_no_entry() {
     let (busy, _) = create(&mut cluster, "busy");
     for id in 0..10 {
         assert_eq!(
-            cluster.write("a", halted, Write::Upsert { id, vector: vec![0.5 + id as f32; 64] }),
+            cluster.write(
+                "a",
+                halted,
+                Write::Upsert { id: id.into(), vector: vec![0.5 + id as f32; 64] }
+            ),
             WriteOutcome::Saved
         );
     }
@@ -142,7 +146,7 @@ fn disks_that_are_too_full_for_upserts_still_take_deletes() {
     cluster.run_for(3);
     let outcome = cluster.write("b", collection, upsert(3));
     assert!(matches!(outcome, WriteOutcome::Refused(Refusal::DiskFull(_))), "{outcome:?}");
-    assert_eq!(cluster.write("b", collection, Write::Delete { id: 1 }), WriteOutcome::Saved);
+    assert_eq!(cluster.write("b", collection, Write::Delete { id: 1.into() }), WriteOutcome::Saved);
     assert_eq!(cluster.stored("c", collection), [2]);
 }
 
@@ -162,7 +166,7 @@ fn a_follower_with_a_small_disk_keeps_its_last_room_and_catches_up_after_deletes
         cluster.ask("a", Request::Operate(collection, writes, Duration::from_secs(5)));
         (0..30).for_each(|_| cluster.step());
     };
-    let upsert = |id| Write::Upsert { id, vector: vec![id as f32; schema.dim] };
+    let upsert = |id: u64| Write::Upsert { id: id.into(), vector: vec![id as f32; schema.dim] };
     for first in (0..800).step_by(10) {
         write(&mut cluster, (first..first + 10).map(upsert).collect());
         assert!(disk.used_bytes() < capacity, "the disk has no free byte");
@@ -173,7 +177,7 @@ fn a_follower_with_a_small_disk_keeps_its_last_room_and_catches_up_after_deletes
         "it is ready though it is behind"
     );
 
-    write(&mut cluster, (10..800).map(|id| Write::Delete { id }).collect());
+    write(&mut cluster, (10..800).map(|id| Write::Delete { id: id.into() }).collect());
     cluster.run_for(20);
     assert_eq!(cluster.warnings("a"), [""; 0]);
     cluster.kill("a");
@@ -223,7 +227,8 @@ fn a_disk_with_no_room_to_rewrite_a_segment_keeps_its_log_short_and_rewrites_it_
     let largest = disk.files().values().map(Vec::len).max().unwrap();
     let (max_file_bytes, free_bytes) = (Some(largest / 2), Some(largest as u64 / 2));
     disk.set_faults(Faults { max_file_bytes, free_bytes, ..Faults::default() });
-    let deletes = Operation::Write((0..2500).step_by(3).map(|id| Write::Delete { id }).collect());
+    let deletes =
+        Operation::Write((0..2500).step_by(3).map(|id| Write::Delete { id: id.into() }).collect());
     cluster.ask("a", Request::Operate(collection, deletes, Duration::from_secs(5)));
     overwrite(&mut cluster, "a", collection, 150);
     assert!(log_bytes(&disk) < MOST_LOG_BYTES, "{}", log_bytes(&disk));

@@ -31,7 +31,7 @@ use trellis_node::{
     WritePathReply,
 };
 use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES};
-use trellis_types::{Moment, ServerId};
+use trellis_types::{Moment, PointKey, ServerId};
 
 use self::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
 
@@ -185,7 +185,10 @@ fn cells_merge_once_a_collection_has_emptied_though_its_last_deletes_are_too_few
     assert!(full > 30, "{full} cells");
 
     for id in (0..400).filter(|id| id % 10 != 0) {
-        assert_eq!(cluster.write("a", collection, Write::Delete { id }), WriteOutcome::Saved);
+        assert_eq!(
+            cluster.write("a", collection, Write::Delete { id: id.into() }),
+            WriteOutcome::Saved
+        );
         cluster.run_for(u64::from(id % 40 == 1));
     }
     cluster.run_for(15);
@@ -264,7 +267,7 @@ fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead(
         cluster.run_for(10);
         let get = Request::Operate(
             collection,
-            Operation::Get((0..200).collect()),
+            Operation::Get((0..200).map(PointKey::integer).collect()),
             Duration::from_secs(5),
         );
         assert!(
@@ -337,7 +340,7 @@ fn a_server_whose_memory_is_full_refuses_new_vectors_but_still_deletes() {
     assert!(
         outcomes.any(|outcome| outcome == WriteOutcome::Refused(Refusal::MemoryFull(ServerId(0))))
     );
-    assert_eq!(cluster.write("a", collection, Write::Delete { id: 0 }), WriteOutcome::Saved);
+    assert_eq!(cluster.write("a", collection, Write::Delete { id: 0.into() }), WriteOutcome::Saved);
 }
 
 #[test]
@@ -400,7 +403,10 @@ fn a_write_that_meets_a_damaged_directory_waits_for_the_next_leader() {
             pages.for_each(|offset| disk.flip_bit(&blob, 8 * offset));
         }
         for id in (0..5000).step_by(500) {
-            assert_eq!(cluster.write("a", collection, Write::Delete { id }), WriteOutcome::Saved);
+            assert_eq!(
+                cluster.write("a", collection, Write::Delete { id: id.into() }),
+                WriteOutcome::Saved
+            );
         }
     }
 }

@@ -10,7 +10,7 @@ use trellis_node::{
     WritePathReply,
 };
 use trellis_replica::ReplicaFigures;
-use trellis_types::{CollectionId, PartitionId, Schema, ServerId};
+use trellis_types::{CollectionId, PartitionId, PointKey, Schema, ServerId};
 
 use crate::cluster::{Cluster, config, settings};
 
@@ -39,9 +39,9 @@ fn write(cluster: &mut Cluster, to: CollectionId, writes: impl Iterator<Item = W
 
 fn insert(cluster: &mut Cluster, to: CollectionId, ids: Range<u64>) -> usize {
     let dim = cluster.dim.unwrap_or(settings().schema.dim);
-    let upsert = |id| {
+    let upsert = |id: u64| {
         let vector = trellis_golden::floats(id as u32).take(dim).collect();
-        Write::Upsert { id, vector }
+        Write::Upsert { id: id.into(), vector }
     };
     write(cluster, to, ids.map(upsert))
 }
@@ -67,7 +67,7 @@ fn deleting_makes_room_on_a_server_whose_memory_is_full() {
     write(
         &mut cluster,
         collection,
-        (0..tried).filter(|id| id % 20 != 0).map(|id| Write::Delete { id }),
+        (0..tried).filter(|id| id % 20 != 0).map(|id| Write::Delete { id: id.into() }),
     );
     cluster.run_for(10);
     assert_eq!(insert(&mut cluster, collection, tried..tried + 200), 200);
@@ -163,7 +163,7 @@ fn a_small_server_reads_only_part_of_a_slab_to_reassign_and_misses_no_vector() {
     }
     assert!(has_changed(&cluster) && reassigned > 500, "{reassigned} were reassigned");
 
-    let get = Operation::Get((0..1000).collect());
+    let get = Operation::Get((0..1000).map(PointKey::integer).collect());
     let found = cluster.ask("a", Request::Operate(collection, get, Duration::from_secs(5)));
     let Reply::Operated(WritePathReply::Found(found)) = found else { panic!("{found:?}") };
     for (id, figures) in partitions(&mut cluster) {
@@ -374,7 +374,7 @@ fn a_server_does_not_start_with_less_memory_than_it_had_if_its_replicas_cannot_f
     let schema = Schema { dim: 4096, ..settings().schema };
     let reply = cluster.ask("a", Request::Create(Settings { schema, ..settings() }));
     let Reply::Changed { collection: Some(collection), .. } = reply else { panic!("{reply:?}") };
-    let upsert = |id| Write::Upsert { id, vector: vec![id as f32; schema.dim] };
+    let upsert = |id: u64| Write::Upsert { id: id.into(), vector: vec![id as f32; schema.dim] };
     for first in (0..800).step_by(50) {
         assert_eq!(write(&mut cluster, collection, (first..first + 50).map(upsert)), 50);
     }
@@ -384,5 +384,5 @@ fn a_server_does_not_start_with_less_memory_than_it_had_if_its_replicas_cannot_f
     assert!(refusal.to_string().contains("start it with the 64 MiB that it had"), "{refusal}");
     cluster.start("a", sized("a", 4 * MIB), disk);
     cluster.until_ready("a");
-    assert_eq!(write(&mut cluster, collection, [Write::Delete { id: 0 }].into_iter()), 1);
+    assert_eq!(write(&mut cluster, collection, [Write::Delete { id: 0.into() }].into_iter()), 1);
 }

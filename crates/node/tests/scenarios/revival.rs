@@ -627,7 +627,7 @@ fn resume_beside_an_empty_partner(stand_in: fn(&MemoryDisk) -> MemoryDisk) {
     cluster.hosts.insert("a".into(), paused);
     cluster.start("b", config("b"), Arc::default());
     cluster.run_for(30);
-    let get = Request::Operate(collection, Operation::Get(vec![2]), Duration::from_secs(5));
+    let get = Request::Operate(collection, Operation::Get(vec![2.into()]), Duration::from_secs(5));
     if let Reply::Operated(WritePathReply::Found(found)) = cluster.ask("a", get) {
         assert!(!is_saved || found.len() == 1, "a saved write is missing");
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trellis_node::{Operation, Reply, Request, Write, WriteOutcome, WritePathReply};
 use trellis_store::{Disk, PAGE_BYTES};
-use trellis_types::CollectionId;
+use trellis_types::{CollectionId, PointKey};
 
 use crate::cluster::{Cluster, config, settings, upsert};
 
@@ -48,8 +48,11 @@ fn three_replicas_with_different_bad_blocks_repair_each_other_under_writes() {
     let mut expected: BTreeMap<_, _> = (0..IDS).map(|id| (id, vec![Some(id as f32)])).collect();
     for id in (0..IDS).step_by(251) {
         let (write, value) = match id % 2 {
-            0 => (Write::Delete { id }, None),
-            _ => (Write::Upsert { id, vector: vec![-1.0; settings().schema.dim] }, Some(-1.0)),
+            0 => (Write::Delete { id: id.into() }, None),
+            _ => (
+                Write::Upsert { id: id.into(), vector: vec![-1.0; settings().schema.dim] },
+                Some(-1.0),
+            ),
         };
         match cluster.write("b", collection, write) {
             WriteOutcome::Saved => _ = expected.insert(id, vec![value]),
@@ -66,11 +69,15 @@ fn three_replicas_with_different_bad_blocks_repair_each_other_under_writes() {
         cluster.start(server, config(server), disk);
     }
     SERVERS.iter().for_each(|server| cluster.until_ready(server));
-    let got = operate(&mut cluster, collection, Operation::Get((0..IDS).collect()));
+    let got = operate(
+        &mut cluster,
+        collection,
+        Operation::Get((0..IDS).map(PointKey::integer).collect()),
+    );
     let WritePathReply::Found(found) = got else { panic!("{got:?}") };
     let found: BTreeMap<_, _> = found.iter().map(|found| (found.id, found.vector[0])).collect();
     for (id, possible) in expected {
-        assert!(possible.contains(&found.get(&id).copied()), "id {id}");
+        assert!(possible.contains(&found.get(&id.into()).copied()), "id {id}");
     }
     let checked = operate(&mut cluster, collection, Operation::Check);
     let WritePathReply::Report(report) = checked else { panic!("{checked:?}") };

@@ -7,7 +7,7 @@ use trellis_node::{
     Config, Growth, Input, Operation, Reply, Request, RequestId, Write, WriteOutcome,
     WritePathReply,
 };
-use trellis_types::CollectionId;
+use trellis_types::{CollectionId, PointKey};
 
 use crate::cluster::{Cluster, config};
 
@@ -18,7 +18,7 @@ const VECTOR_BYTES: usize = 4 * DIM;
 fn upserts(ids: std::ops::Range<u64>) -> Operation {
     let component = |id: u64, at: usize| ((id + 1) * (at as u64 + 7).pow(2) % 1009) as f32;
     let vector = |id| (0..DIM).map(|at| component(id, at)).collect();
-    Operation::Write(ids.map(|id| Write::Upsert { id, vector: vector(id) }).collect())
+    Operation::Write(ids.map(|id| Write::Upsert { id: id.into(), vector: vector(id) }).collect())
 }
 
 /// Three servers with a collection in several partitions, which grows no further.
@@ -75,7 +75,9 @@ fn a_burst_on_slow_links_is_saved_and_read_back_with_little_queued_or_sent_twice
     assert_frugal(&mut cluster, 3 * EACH as usize * 7);
 
     cluster.link_bytes_per_s = Some(1 << 20);
-    for reply in ask_all(&mut cluster, |number| ask(Operation::Get(ids(number).collect()))) {
+    for reply in ask_all(&mut cluster, |number| {
+        ask(Operation::Get(ids(number).map(PointKey::integer).collect()))
+    }) {
         let Reply::Operated(WritePathReply::Found(found)) = reply else { panic!("{reply:?}") };
         assert_eq!(found.len(), EACH as usize);
     }

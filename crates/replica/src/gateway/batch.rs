@@ -2,7 +2,7 @@
 //! results.
 
 use rustc_hash::FxHashMap;
-use trellis_types::PartitionId;
+use trellis_types::{PartitionId, PointKey};
 
 use crate::request::AcceptedRequest;
 use crate::{Error, IdPage, StoredVector, WriteOutcome, WritePathReply, Written};
@@ -13,25 +13,25 @@ pub(super) struct RequestBatch {
     pub items: Vec<u64>,
     pub unfinished: usize,
     /// The ids as the client gave them, repeats included.
-    pub ids: Vec<u64>,
+    pub ids: Vec<PointKey>,
     pub results: Results,
     /// Whether the request comes from a leader's reassigner instead of a client.
     pub is_reassign_batch: bool,
 }
 
 pub(super) enum Results {
-    Written(FxHashMap<u64, (WriteOutcome, PartitionId)>),
-    Found(FxHashMap<u64, StoredVector>),
+    Written(FxHashMap<PointKey, (WriteOutcome, PartitionId)>),
+    Found(FxHashMap<PointKey, StoredVector>),
     Listed(IdPage),
     Failed(Error),
 }
 
 impl RequestBatch {
-    pub fn new(request: AcceptedRequest, ids: Vec<u64>, results: Results) -> Self {
+    pub fn new(request: AcceptedRequest, ids: Vec<PointKey>, results: Results) -> Self {
         Self { request, items: Vec::new(), unfinished: 0, ids, results, is_reassign_batch: false }
     }
 
-    pub fn unsaved(&self) -> Vec<u64> {
+    pub fn unsaved(&self) -> Vec<PointKey> {
         let Results::Written(outcomes) = &self.results else { return Vec::new() };
         outcomes.iter().filter(|(_, end)| end.0 != WriteOutcome::Saved).map(|(&id, _)| id).collect()
     }

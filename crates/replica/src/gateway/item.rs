@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trellis_search::KeyTag;
-use trellis_types::{CellId, Moment, PartitionId, ServerId};
+use trellis_types::{CellId, Moment, PartitionId, PointKey, ServerId};
 
 use crate::context::WriteContext;
 use crate::message::{Action, ReplicaMessage, Upsert};
@@ -14,7 +14,7 @@ use crate::{Refusal, RequestId, WriteLayout};
 pub(super) struct PendingItem {
     pub request: RequestId,
     pub layout: Arc<WriteLayout>,
-    pub id: u64,
+    pub id: PointKey,
     pub task: ItemTask,
     /// The partition that is believed to own the id.
     pub directory_owner: PartitionId,
@@ -43,7 +43,7 @@ pub(super) enum ItemTask {
     /// A read of the id's vector: first located in the directory, and then fetched.
     Get,
     /// A request for one directory's page of ids.
-    List { directory: PartitionId, from: u64, shares: usize },
+    List { directory: PartitionId, from: PointKey, shares: usize },
 }
 
 /// Each flow of items has its own queues, so that a flood of one does not hold up the others.

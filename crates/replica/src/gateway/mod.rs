@@ -20,7 +20,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use trellis_search::has_room;
 use trellis_types::timing::LONGEST_ELECTION;
-use trellis_types::{Moment, PartitionId};
+use trellis_types::{Moment, PartitionId, PointKey};
 
 use self::batch::{RequestBatch, Results};
 use self::item::{Flow, ItemTask, PendingItem};
@@ -37,7 +37,7 @@ const MAX_WAITING_BYTES: usize = 32 << 20;
 const REASSIGN_BATCH_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
 
 /// What a request has to do for each of its ids.
-type Tasks = BTreeMap<u64, ItemTask>;
+type Tasks = BTreeMap<PointKey, ItemTask>;
 
 /// The gateway's queues hold the numbers of items. An item that ends stays in its queue, and is
 /// skipped when it reaches the front.
@@ -56,7 +56,7 @@ pub(crate) struct Gateway {
     windows: SharedWindows,
     /// The reassignment batches that have ended, each with the ids whose reassignments were not
     /// saved.
-    ended_reassignments: Vec<(RequestId, Vec<u64>)>,
+    ended_reassignments: Vec<(RequestId, Vec<PointKey>)>,
 }
 
 impl Gateway {
@@ -90,7 +90,7 @@ impl Gateway {
         }
     }
 
-    pub fn get(&mut self, cx: &mut WriteContext, request: AcceptedRequest, ids: Vec<u64>) {
+    pub fn get(&mut self, cx: &mut WriteContext, request: AcceptedRequest, ids: Vec<PointKey>) {
         let gets = self.waiting_bytes.iter().filter(|(flow, _)| matches!(flow, Flow::Gets(_)));
         let (used, own) = (gets.map(|(_, bytes)| bytes).sum(), Flow::Gets(request.id.key()));
         if !has_room(used, MAX_WAITING_BYTES, |much| self.holds(own, much)) {
@@ -102,10 +102,10 @@ impl Gateway {
     }
 
     /// Asks every directory for its ids from `from` on, and merges their pages.
-    pub fn list(&mut self, cx: &mut WriteContext, request: AcceptedRequest, from: u64) {
+    pub fn list(&mut self, cx: &mut WriteContext, request: AcceptedRequest, from: PointKey) {
         let directories = request.layout.directory_owners();
         let task = |&directory| ItemTask::List { directory, from, shares: directories.len() };
-        let tasks = (0..).zip(directories.iter().map(task)).collect();
+        let tasks = (0..).map(PointKey::integer).zip(directories.iter().map(task)).collect();
         let results = Results::Listed(IdPage::default());
         self.start(cx, RequestBatch::new(request, Vec::new(), results), tasks);
     }
@@ -130,7 +130,7 @@ impl Gateway {
         self.batches.values().any(|batch| !batch.is_reassign_batch)
     }
 
-    pub fn take_ended_reassignments(&mut self) -> Vec<(RequestId, Vec<u64>)> {
+    pub fn take_ended_reassignments(&mut self) -> Vec<(RequestId, Vec<PointKey>)> {
         std::mem::take(&mut self.ended_reassignments)
     }
 

@@ -17,7 +17,7 @@ use std::time::Duration;
 use trellis_consensus::{Groups, ReadId};
 use trellis_store::Result;
 use trellis_types::format::FormatVersion;
-use trellis_types::{CellId, Moment, PartitionId};
+use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use super::{LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
@@ -39,7 +39,7 @@ const FRAME_ROWS: usize = 256;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An id, and what the directory's table on disk has for it.
-pub(super) type LookedUp = (u64, Result<Option<DirectoryEntry>>);
+pub(super) type LookedUp = (PointKey, Result<Option<DirectoryEntry>>);
 
 struct Waiting {
     request: ItemRequest,
@@ -107,10 +107,10 @@ enum QueueStep {
 
 #[derive(Default)]
 pub(super) struct DirectoryOwner {
-    queues: BTreeMap<u64, IdQueue>,
+    queues: BTreeMap<PointKey, IdQueue>,
     waiting_requests: usize,
     /// The ids whose queues may be able to make progress.
-    ready: Vec<u64>,
+    ready: Vec<PointKey>,
     /// Responses that bypass the log, and so are valid only if this replica still leads. They go
     /// to `confirming` when a Raft read is started for them, and are sent when it completes.
     unconfirmed: Vec<(ItemTicket, ItemResponse)>,
@@ -118,7 +118,7 @@ pub(super) struct DirectoryOwner {
     next_expiry: Moment,
     /// The range of ids that is being handed over. Requests for the ids in it that are leaving for
     /// other directories wait.
-    held: Option<RangeInclusive<u64>>,
+    held: Option<RangeInclusive<PointKey>>,
     /// Whether [`Self::propose_frame`] has made its choice.
     has_seen_upserts: bool,
 }
@@ -136,13 +136,13 @@ impl DirectoryOwner {
     }
 
     /// Whether a request waits for `id`'s present write to finish.
-    pub fn is_awaited(&self, id: u64) -> bool {
+    pub fn is_awaited(&self, id: PointKey) -> bool {
         self.queues.get(&id).is_some_and(|queue| !queue.waiting.is_empty())
     }
 
     /// Holds back requests for the ids in this range that are leaving, until
     /// [`release`](Self::release) is called.
-    pub fn hold(&mut self, ids: RangeInclusive<u64>) {
+    pub fn hold(&mut self, ids: RangeInclusive<PointKey>) {
         self.held = Some(ids);
     }
 
@@ -154,7 +154,7 @@ impl DirectoryOwner {
 
     /// Whether any id in this range that is leaving has a write under way, or a request that may
     /// become one.
-    pub fn is_writing(&self, state: &PartitionState, ids: &RangeInclusive<u64>) -> bool {
+    pub fn is_writing(&self, state: &PartitionState, ids: &RangeInclusive<PointKey>) -> bool {
         let busy =
             self.queues.range(ids.clone()).filter(|(_, queue)| queue.step != QueueStep::Free);
         let begun = state.protocol.intents.range(ids.clone()).map(|(&id, _)| id);
@@ -162,14 +162,14 @@ impl DirectoryOwner {
     }
 
     /// Notes that the intent proposed for `id` has been applied.
-    pub fn handle_intended(&mut self, id: u64) {
+    pub fn handle_intended(&mut self, id: PointKey) {
         if let Some(queue) = self.queues.get_mut(&id) {
             queue.step = QueueStep::Free;
             self.ready.push(id);
         }
     }
 
-    pub fn handle_finished(&mut self, id: u64) {
+    pub fn handle_finished(&mut self, id: PointKey) {
         self.ready.push(id);
     }
 
@@ -259,7 +259,7 @@ impl DirectoryOwner {
 
     /// Advances `id`'s queue as far as possible. Returns the directory's table if the id must be
     /// looked up on disk.
-    fn advance(&mut self, turn: &mut LeaderTurn, id: u64) -> Option<Arc<DirectoryTable>> {
+    fn advance(&mut self, turn: &mut LeaderTurn, id: PointKey) -> Option<Arc<DirectoryTable>> {
         let state = turn.state;
         loop {
             let queue = self.queues.get_mut(&id).filter(|queue| queue.step == QueueStep::Free)?;
@@ -321,7 +321,7 @@ impl DirectoryOwner {
     fn pause_for_hung_disk(
         &mut self,
         turn: &LeaderTurn,
-        id: u64,
+        id: PointKey,
         old: Option<DirectoryEntry>,
     ) -> bool {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
@@ -336,7 +336,7 @@ impl DirectoryOwner {
         queue.hung.is_some()
     }
 
-    fn take_first(&mut self, id: u64) -> ItemRequest {
+    fn take_first(&mut self, id: PointKey) -> ItemRequest {
         let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
         queue.step = QueueStep::Free;
         self.waiting_requests -= 1;
@@ -416,7 +416,7 @@ impl DirectoryOwner {
     /// Returns the partitions that would have stored `id`'s coalesced upserts. An upsert whose
     /// partition takes no writes is refused instead, as it would have been if made in turn. Its
     /// forwarding pointer would otherwise hold up the surviving write.
-    fn admit_coalesced(&mut self, turn: &mut LeaderTurn, id: u64) -> BTreeSet<PartitionId> {
+    fn admit_coalesced(&mut self, turn: &mut LeaderTurn, id: PointKey) -> BTreeSet<PartitionId> {
         let mut partitions = BTreeSet::new();
         self.queues.entry(id).or_default().waiting.retain(|waiting| {
             let Waiting { request, is_coalesced: true, .. } = waiting else { return true };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use trellis_store::Result;
 use trellis_types::format::FormatVersion;
-use trellis_types::{Moment, Phase};
+use trellis_types::{Moment, Phase, PointKey};
 
 use super::{DirectoryOwner, LeaderEvent, LeaderTurn};
 use crate::context::WriteContext;
@@ -31,9 +31,9 @@ pub(super) struct Donor {
 
 enum HandoverStep {
     Idle,
-    Draining(RangeInclusive<u64>),
-    Reading { last: u64 },
-    Proposed { last: u64 },
+    Draining(RangeInclusive<PointKey>),
+    Reading { last: PointKey },
+    Proposed { last: PointKey },
 }
 
 impl Donor {
@@ -42,12 +42,17 @@ impl Donor {
         Self { step: HandoverStep::Idle, max_dir_entries, paused_until: Moment::ZERO }
     }
 
-    pub fn handle_read(&mut self, turn: &mut LeaderTurn, read: Result<Vec<(u64, DirectoryEntry)>>) {
+    pub fn handle_read(
+        &mut self,
+        turn: &mut LeaderTurn,
+        read: Result<Vec<(PointKey, DirectoryEntry)>>,
+    ) {
         let HandoverStep::Reading { last } = self.step else { unreachable!("one read at a time") };
         match read {
             Ok(mut dir_entries) => {
                 dir_entries.retain(|&(id, _)| turn.state.is_leaving(id));
-                let last = dir_entries.get(self.max_dir_entries).map_or(last, |&(id, _)| id - 1);
+                let last =
+                    dir_entries.get(self.max_dir_entries).map_or(last, |&(id, _)| id.previous());
                 dir_entries.truncate(self.max_dir_entries);
                 self.max_dir_entries = self.max_dir_entries.saturating_mul(4);
                 let first = turn

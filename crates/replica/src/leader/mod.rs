@@ -35,7 +35,7 @@ use std::time::Duration;
 use trellis_consensus::{Groups, ReadId};
 use trellis_search::LinkCandidate;
 use trellis_store::{Error, Result};
-use trellis_types::{LayoutVersion, Moment, PartitionId};
+use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey};
 
 use self::back_edges::BackEdgePlanner;
 pub(crate) use self::custodian::{Custodian, RevivalMessage};
@@ -88,7 +88,7 @@ pub(crate) enum LeaderEvent {
     Neighbours(LinkingTicket, Option<Vec<LinkCandidate>>),
     LookedUp(Vec<LookedUp>),
     Listed(ItemTicket, IdPage),
-    RangeRead(Result<Vec<(u64, DirectoryEntry)>>),
+    RangeRead(Result<Vec<(PointKey, DirectoryEntry)>>),
     Inspected(Result<Vec<Misplaced>>),
 }
 
@@ -171,7 +171,12 @@ impl Leader {
         self.reassigner.follow_layout(state, &mut self.proposals);
     }
 
-    pub fn handle_batch_ended(&mut self, cx: &WriteContext, request: RequestId, unsaved: &[u64]) {
+    pub fn handle_batch_ended(
+        &mut self,
+        cx: &WriteContext,
+        request: RequestId,
+        unsaved: &[PointKey],
+    ) {
         self.reassigner.handle_batch_ended(cx, request, unsaved);
     }
 
@@ -256,7 +261,7 @@ impl Leader {
 }
 
 /// Starts the job that reads a page of the directory's ids.
-fn list(turn: &mut LeaderTurn, ticket: ItemTicket, from: u64, shares: usize) {
+fn list(turn: &mut LeaderTurn, ticket: ItemTicket, from: PointKey, shares: usize) {
     let LeaderTurn { state, epoch, .. } = *turn;
     if !state.has_whole_share(shares) {
         return turn.cx.respond(ticket, ItemResponse::NotTaken);

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_types::{Moment, PartitionId, PointKey, ServerId};
 
 use super::LeaderTurn;
 use super::directory_owner::DirectoryOwner;
@@ -90,12 +90,12 @@ pub(super) struct OutboxSender {
     early: Vec<Early>,
     owed: VecDeque<Owed>,
     /// Deletes that are saved, and whose clients are told once the ack has been recorded.
-    unrecorded_deletes: BTreeMap<u64, (ItemTicket, PartitionId)>,
+    unrecorded_deletes: BTreeMap<PointKey, (ItemTicket, PartitionId)>,
 }
 
 impl OutboxSender {
     /// The last ack of `id`'s write has been recorded.
-    pub fn handle_finished(&mut self, cx: &mut WriteContext, id: u64) {
+    pub fn handle_finished(&mut self, cx: &mut WriteContext, id: PointKey) {
         if let Some((ticket, owner)) = self.unrecorded_deletes.remove(&id) {
             cx.respond(ticket, ItemResponse::Saved(owner));
         }

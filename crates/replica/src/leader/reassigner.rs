@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_graph::{SLAB_SLOTS, Slab, SlabId};
 use trellis_store::{Located, OwnedRecord, Record, RecordHandle, Result, VectorIndex};
-use trellis_types::{Address, CellId, LayoutVersion, Moment, Phase};
+use trellis_types::{Address, CellId, LayoutVersion, Moment, Phase, PointKey};
 
 use super::{LEADERS, LeaderEvent, LeaderTurn, Proposals};
 use crate::context::WriteContext;
@@ -35,7 +35,7 @@ const RESEND_PAUSE: Duration = Duration::from_millis(30);
 /// A vector that is not in its home.
 #[derive(Clone)]
 pub(crate) struct Misplaced {
-    pub id: u64,
+    pub id: PointKey,
     pub dir_entry: DirectoryEntry,
     pub vector: Bytes,
     pub home: CellId,
@@ -133,7 +133,12 @@ impl Reassigner {
         }
     }
 
-    pub fn handle_batch_ended(&mut self, cx: &WriteContext, request: RequestId, unsaved: &[u64]) {
+    pub fn handle_batch_ended(
+        &mut self,
+        cx: &WriteContext,
+        request: RequestId,
+        unsaved: &[PointKey],
+    ) {
         if let ReassignStep::Sending { rest, awaited } = &mut self.step
             && let Some(reassignments) = awaited.remove(&request)
             && !unsaved.is_empty()

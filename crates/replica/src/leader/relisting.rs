@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_store::{Located, RecordHandle, Result, VectorIndex, directory_share};
-use trellis_types::{Address, PartitionId};
+use trellis_types::{Address, PartitionId, PointKey};
 
 use super::Proposals;
 use super::custodian::RevivalMessage;
@@ -35,14 +35,14 @@ const PAGE_IDS: usize = 1024;
 pub(crate) struct WantedRecords {
     share: usize,
     shares: usize,
-    first: u64,
+    first: PointKey,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecordPage {
-    pub records: Vec<(u64, DirectoryEntry)>,
+    pub records: Vec<(PointKey, DirectoryEntry)>,
     /// The first id of the next page, if there is one.
-    next: Option<u64>,
+    next: Option<PointKey>,
     /// Whether the sender has lost all of its records.
     is_lost: bool,
     /// The first generation whose reassignments the sender may lack.
@@ -54,14 +54,14 @@ pub(crate) struct RecordPage {
 pub(crate) struct Verdict {
     /// The records of deleted ids, and of ids that have a later vector.
     pub unlisted: Vec<Address>,
-    next: Option<u64>,
+    next: Option<PointKey>,
 }
 
 /// What one partition has. Both lists are ascending by id.
 pub(crate) struct Holdings {
-    records: Vec<(u64, DirectoryEntry)>,
+    records: Vec<(PointKey, DirectoryEntry)>,
     /// The ids that its saved directory lists.
-    listed: Vec<u64>,
+    listed: Vec<PointKey>,
     in_transit: Vec<InTransit>,
 }
 
@@ -72,13 +72,13 @@ pub(super) struct Relisting {
     holdings: Option<Holdings>,
     /// Among how many directories the ids of `found` were divided.
     shares: usize,
-    found: BTreeMap<u64, DirectoryEntry>,
+    found: BTreeMap<PointKey, DirectoryEntry>,
     /// For each partition that has answered, the first id of its next page, if it has one.
-    next: BTreeMap<PartitionId, Option<u64>>,
+    next: BTreeMap<PartitionId, Option<PointKey>>,
     /// For each share of `holdings` that its directory has yet to judge in full, the next id.
-    unjudged: BTreeMap<usize, u64>,
+    unjudged: BTreeMap<usize, PointKey>,
     /// The same for each new partition's share, while the layout does not count it as a directory.
-    unscreened: BTreeMap<usize, u64>,
+    unscreened: BTreeMap<usize, PointKey>,
     /// The records of `holdings` that have been discarded since it was read.
     discarded: BTreeSet<Address>,
     /// Whether some partition has said that it is lost.
@@ -131,9 +131,11 @@ impl Relisting {
         if std::mem::replace(&mut self.shares, shares) != shares {
             self.gather_again();
             let is_untidy = state.protocol.revivals.tidied_shares != shares;
-            self.unjudged = (0..shares).filter(|_| is_untidy).map(|share| (share, 0)).collect();
+            self.unjudged =
+                (0..shares).filter(|_| is_untidy).map(|share| (share, PointKey::FIRST)).collect();
             let new = shares..state.layout.partitions.len();
-            self.unscreened = new.filter(|_| is_untidy).map(|share| (share, 0)).collect();
+            self.unscreened =
+                new.filter(|_| is_untidy).map(|share| (share, PointKey::FIRST)).collect();
         }
         self.unscreened.keys().for_each(|&share| self.ask_for_screening(cx, state, share));
         state.layout.partitions.iter().for_each(|&other| self.ask_of(cx, state, other));
@@ -169,7 +171,7 @@ impl Relisting {
     fn page(&self, state: &PartitionState, wanted: WantedRecords) -> Option<RecordPage> {
         let Holdings { records, .. } = self.holdings.as_ref().filter(|_| wanted.shares > 0)?;
         let rest = &records[records.partition_point(|&(id, _)| id < wanted.first)..];
-        let is_wanted = |&(id, entry): &(u64, DirectoryEntry)| {
+        let is_wanted = |&(id, entry): &(PointKey, DirectoryEntry)| {
             directory_share(id, wanted.shares) == wanted.share
                 && !self.discarded.contains(&entry.address)
         };
@@ -271,7 +273,7 @@ impl Relisting {
     ) {
         let is_own = state.layout.partitions.get(wanted.share) == Some(&state.partition);
         if is_own && wanted.shares == self.shares && self.is_whole(state) {
-            let has_lost = |(id, entry): &(u64, DirectoryEntry)| {
+            let has_lost = |(id, entry): &(PointKey, DirectoryEntry)| {
                 self.found.get(id).is_none_or(|newest| newest.version > entry.version)
             };
             let unlisted = page.records.into_iter().filter(has_lost).map(|(_, e)| e.address);
@@ -313,7 +315,7 @@ impl Relisting {
         }
     }
 
-    pub fn locate(&self, state: &PartitionState, id: u64) -> ItemResponse {
+    pub fn locate(&self, state: &PartitionState, id: PointKey) -> ItemResponse {
         match state.layout.directory_owner(id) {
             owner if owner != state.partition => ItemResponse::Elsewhere(owner),
             _ if !self.is_whole(state) => ItemResponse::NotTaken,
@@ -321,7 +323,7 @@ impl Relisting {
         }
     }
 
-    pub fn list(&self, state: &PartitionState, from: u64, shares: usize) -> ItemResponse {
+    pub fn list(&self, state: &PartitionState, from: PointKey, shares: usize) -> ItemResponse {
         if shares != self.shares || !self.is_whole(state) {
             return ItemResponse::NotTaken;
         }
@@ -343,14 +345,14 @@ impl Relisting {
 
     fn wanted_of(&self, state: &PartitionState, other: PartitionId) -> Option<WantedRecords> {
         let share = state.layout.partitions.iter().position(|&own| own == state.partition)?;
-        let first = self.next.get(&other).copied().unwrap_or(Some(0))?;
+        let first = self.next.get(&other).copied().unwrap_or(Some(PointKey::FIRST))?;
         Some(WantedRecords { share, shares: self.shares, first })
     }
 }
 
 impl Holdings {
     /// Whether this directory has lost nothing, and knows that the record was deleted.
-    fn shows_deleted(&self, state: &PartitionState, id: u64, record: DirectoryEntry) -> bool {
+    fn shows_deleted(&self, state: &PartitionState, id: PointKey, record: DirectoryEntry) -> bool {
         let is_sound = state.protocol.revivals.seal.is_some_and(|seal| !seal.is_behind);
         is_sound
             && match state.ownership(id) {
@@ -372,7 +374,7 @@ impl Holdings {
     fn read(
         index: &VectorIndex,
         directory: &Directory,
-        writing: &[(u64, bool)],
+        writing: &[(PointKey, bool)],
         in_transit: Vec<InTransit>,
     ) -> Result<Self> {
         let mut records = Vec::new();
@@ -391,7 +393,7 @@ impl Holdings {
         }
         records.sort_unstable_by_key(|&(id, entry)| (id, entry.version));
 
-        let (mut listed, mut next) = (Vec::new(), Some(0));
+        let (mut listed, mut next) = (Vec::new(), Some(PointKey::FIRST));
         while let Some(from) = next {
             let page = directory.page(from, writing.iter().copied()).read()?;
             listed.extend(page.ids);

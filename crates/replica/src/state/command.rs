@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{Adoption, Neighbour, Splice};
 use trellis_types::format::{self, Format, Unreadable};
-use trellis_types::{Address, PartitionId};
+use trellis_types::{Address, PartitionId, PointKey};
 use trellis_vector::Frame;
 
 use super::{Advance, DirectoryEntry, IdRange, OutboxAck, OutboxBatch, Seal};
@@ -17,7 +17,7 @@ pub(crate) enum PartitionCommand {
     /// `None`.
     Intend {
         ticket: ItemTicket,
-        id: u64,
+        id: PointKey,
         old: Option<DirectoryEntry>,
         new: Option<Upsert>,
         is_reassignment: bool,

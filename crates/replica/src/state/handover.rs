@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_store::directory_share;
 use trellis_types::format::Since;
-use trellis_types::{PartitionId, Phase};
+use trellis_types::{PartitionId, Phase, PointKey};
 
 use super::{DirectoryEntry, OutboxMessage, PartitionState};
 
@@ -20,21 +20,21 @@ use super::{DirectoryEntry, OutboxMessage, PartitionState};
 pub(crate) struct Handover {
     /// In a donor, the last id that it has handed over. `unacked` counts its `TakeOver` messages
     /// that have no recorded ack.
-    handed: Option<u64>,
+    handed: Option<PointKey>,
     pub unacked: usize,
     /// In a recipient, the last id that each donor has handed over.
-    received: BTreeMap<PartitionId, u64>,
+    received: BTreeMap<PartitionId, PointKey>,
 }
 
 /// The directory entries that change owner, among the ids after the previous range and up to
 /// `last`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct IdRange {
-    pub last: u64,
-    pub dir_entries: Vec<(u64, DirectoryEntry)>,
+    pub last: PointKey,
+    pub dir_entries: Vec<(PointKey, DirectoryEntry)>,
     /// The range's first id, if it was handed over in format 4 or later.
     #[serde(with = "Since::<4>")]
-    pub first: Option<u64>,
+    pub first: Option<PointKey>,
 }
 
 /// A range that a donor has sent, and that its recipient may not have.
@@ -47,7 +47,7 @@ pub(crate) struct InTransit {
 
 impl InTransit {
     /// Whether a record of an id that belongs to `owner` had been deleted when the range was sent.
-    pub fn shows_deleted(&self, owner: PartitionId, id: u64, version: u64) -> bool {
+    pub fn shows_deleted(&self, owner: PartitionId, id: PointKey, version: u64) -> bool {
         let IdRange { first, last, dir_entries } = &self.range;
         owner == self.to
             && first.is_some_and(|first| (first..=*last).contains(&id))
@@ -65,7 +65,7 @@ pub(crate) enum Ownership {
 }
 
 impl PartitionState {
-    pub fn ownership(&self, id: u64) -> Ownership {
+    pub fn ownership(&self, id: PointKey) -> Ownership {
         let (donor, recipient) = (self.donor(id), self.recipient(id));
         let Handover { handed, received, .. } = &self.protocol.handover;
         // `None` compares below any id, so before the first range no id has left or arrived.
@@ -92,22 +92,22 @@ impl PartitionState {
             shares == donors.len() + recipients.len() || shares == donors.len() && handed.is_none()
         } else {
             shares == donors.len() + recipients.len()
-                && donors.iter().all(|donor| received.get(donor) == Some(&u64::MAX))
+                && donors.iter().all(|donor| received.get(donor) == Some(&PointKey::LAST))
         }
     }
 
     /// Whether an id that this directory lists belongs to a new partition's share.
-    pub fn is_leaving(&self, id: u64) -> bool {
+    pub fn is_leaving(&self, id: PointKey) -> bool {
         self.recipient(id) != self.partition
     }
 
     /// The first id of the next range, if this directory has one to hand over.
-    pub fn next_to_hand_over(&self) -> Option<u64> {
+    pub fn next_to_hand_over(&self) -> Option<PointKey> {
         let (donors, recipients) = self.donors_and_recipients();
         if recipients.is_empty() || !donors.contains(&self.partition) {
             return None;
         }
-        self.protocol.handover.handed.map_or(Some(0), |last| last.checked_add(1))
+        self.protocol.handover.handed.map_or(Some(PointKey::FIRST), PointKey::next)
     }
 
     /// Whether a range that was handed over has yet to be acked.
@@ -158,12 +158,12 @@ impl PartitionState {
         self.protocol.handover.received.insert(donor, id_range.last);
     }
 
-    fn donor(&self, id: u64) -> PartitionId {
+    fn donor(&self, id: PointKey) -> PartitionId {
         let (donors, _) = self.donors_and_recipients();
         donors[directory_share(id, donors.len())]
     }
 
-    fn recipient(&self, id: u64) -> PartitionId {
+    fn recipient(&self, id: PointKey) -> PartitionId {
         self.partitions()[directory_share(id, self.partitions().len())]
     }
 

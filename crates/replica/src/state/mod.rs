@@ -23,7 +23,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trellis_store::{Provisional, SharedIndex};
 use trellis_types::format::{self, Format, Since, Unreadable};
-use trellis_types::{Address, PartitionId};
+use trellis_types::{Address, PartitionId, PointKey};
 use trellis_vector::Frame;
 
 pub(crate) use self::applied_layout::Advance;
@@ -66,11 +66,11 @@ pub(crate) struct PartitionState {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ProtocolState {
     /// The writes that have begun and not finished, by id.
-    pub intents: BTreeMap<u64, Intent>,
+    pub intents: BTreeMap<PointKey, Intent>,
     /// The highest version that this directory has given to a record, of any id.
     last_version: u64,
     /// This partition's provisional vertices, by id. Searches read a copy of this in the index.
-    pub provisional: BTreeMap<u64, Provisional>,
+    pub provisional: BTreeMap<PointKey, Provisional>,
     pub mailboxes: Mailboxes,
     pub reclaim: Reclaim,
     /// Vertices that sweeps have left with too few edges, and that are to be linked again.
@@ -114,9 +114,9 @@ pub(crate) struct Totals {
 /// Something that a command did, and that a leader must follow up.
 pub(crate) enum StateEvent {
     /// A write of the id has begun, so it is certain to finish.
-    Intended { ticket: ItemTicket, id: u64 },
+    Intended { ticket: ItemTicket, id: PointKey },
     /// The id's write has finished, so its next write may begin.
-    Finished { id: u64 },
+    Finished { id: PointKey },
     /// A message that a client waits for is in the outbox.
     Enqueued { to: PartitionId },
     /// A batch of outbox messages was applied, and is owed an ack.

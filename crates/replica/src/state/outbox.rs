@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_graph::Neighbour;
 use trellis_types::format::Since;
-use trellis_types::{Address, CellId, PartitionId};
+use trellis_types::{Address, CellId, PartitionId, PointKey};
 
 use super::{DirectoryEntry, IdRange, LogPoint};
 
@@ -21,11 +21,11 @@ pub(crate) enum OutboxMessage {
     /// Store this vector, and answer with its address.
     Put(Put),
     /// Make a tombstone of this id's vertex.
-    Remove { id: u64, address: Address },
+    Remove { id: PointKey, address: Address },
     /// No search can return this id's old vector any more, so searches may return the new one
     /// without asking. This is also the last step of an insert that sent `ForwardingPointer`s,
     /// where it changes nothing.
-    Confirm { id: u64 },
+    Confirm { id: PointKey },
     /// The destination now owns its share of this range of ids. No write of any of them has had a
     /// version above `last_version`.
     TakeOver { id_range: IdRange, last_version: u64 },
@@ -39,15 +39,15 @@ pub(crate) enum OutboxMessage {
     /// As `Remove`, for an overwrite or a reassignment. It also leaves a forwarding pointer, which
     /// tells searches that are under way where the id has gone. For a reassignment, `vector` is
     /// empty.
-    Supersede { id: u64, address: Address, new: DirectoryEntry, vector: Bytes },
+    Supersede { id: PointKey, address: Address, new: DirectoryEntry, vector: Bytes },
     /// An upsert of this id into the destination's cells was coalesced, and so never stored. Leave
     /// the forwarding pointer that superseding its vector would have left.
-    ForwardingPointer { id: u64, new: DirectoryEntry, vector: Bytes },
+    ForwardingPointer { id: PointKey, new: DirectoryEntry, vector: Bytes },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Put {
-    pub id: u64,
+    pub id: PointKey,
     pub version: u64,
     pub cell: CellId,
     pub vector: Bytes,
@@ -61,7 +61,7 @@ pub(crate) struct Put {
 
 impl OutboxMessage {
     /// The id that is being written, if the message is a step of a write.
-    pub fn id(&self) -> Option<u64> {
+    pub fn id(&self) -> Option<PointKey> {
         match *self {
             Self::Put(Put { id, .. })
             | Self::Remove { id, .. }

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_store::{ForwardingPointer, Provisional};
-use trellis_types::{Address, LayoutVersion, PartitionId};
+use trellis_types::{Address, LayoutVersion, PartitionId, PointKey};
 use trellis_vector::fingerprint;
 
 use super::{DirectoryEntry, OutboxAck, OutboxMessage, PartitionState, Put, StateEvent};
@@ -67,7 +67,11 @@ impl Intent {
 
     /// The messages of the write's next step, with their destinations. `message` belongs to the
     /// step that has just been acked.
-    fn step_after(&mut self, id: u64, message: OutboxMessage) -> Vec<(PartitionId, OutboxMessage)> {
+    fn step_after(
+        &mut self,
+        id: PointKey,
+        message: OutboxMessage,
+    ) -> Vec<(PartitionId, OutboxMessage)> {
         let mut step = Vec::new();
         if let (OutboxMessage::Put(Put { vector, .. }), Some(new)) = (message, self.new) {
             let forwarding_pointer =
@@ -88,7 +92,7 @@ impl Intent {
 
 impl PartitionState {
     /// At the directory: the version of an unfinished write that inserts `id`, which was absent.
-    pub fn version_being_inserted(&self, id: u64) -> Option<u64> {
+    pub fn version_being_inserted(&self, id: PointKey) -> Option<u64> {
         let intent = self.protocol.intents.get(&id).filter(|intent| intent.old.is_none())?;
         let mut unacked = self.protocol.mailboxes.outboxes.get(&intent.owner)?.messages_from(0);
         intent.new.map(|new| new.version).or_else(|| {
@@ -103,7 +107,7 @@ impl PartitionState {
     pub(super) fn intend(
         &mut self,
         ticket: ItemTicket,
-        id: u64,
+        id: PointKey,
         old: Option<DirectoryEntry>,
         new: Option<Upsert>,
         is_reassignment: bool,
@@ -206,7 +210,7 @@ impl PartitionState {
     /// searches already has it. `vector` is empty for a reassignment.
     pub(super) fn forward_to_settled(
         &self,
-        id: u64,
+        id: PointKey,
         new: DirectoryEntry,
         vector: &[u8],
     ) -> ForwardingPointer {
@@ -214,7 +218,7 @@ impl PartitionState {
         ForwardingPointer { id, version: new.version, point, to: new.address, there_by: 0 }
     }
 
-    pub(super) fn confirm(&mut self, id: u64) {
+    pub(super) fn confirm(&mut self, id: PointKey) {
         self.protocol.provisional.remove(&id);
         self.index.set_provisional(id, None);
     }

@@ -14,7 +14,9 @@ use trellis_replica::{
 };
 use trellis_search::{KeyTag, LinkCandidate, LinkingRequest};
 use trellis_store::{MemoryDisk, SharedIndex};
-use trellis_types::{CollectionId, Datatype, Metric, Moment, PartitionId, Schema, ServerId};
+use trellis_types::{
+    CollectionId, Datatype, Metric, Moment, PartitionId, PointKey, Schema, ServerId,
+};
 use trellis_vector::{Space, squared_distance};
 
 use crate::server::{Item, Server, Traffic};
@@ -190,14 +192,26 @@ impl Cluster {
     pub fn begin_get(&mut self, via: ServerId, ids: Vec<u64>) -> RequestId {
         let request = self.request();
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
-        partitions.handle_request(request, COLLECTION, Operation::Get(ids), TIMEOUT, self.now);
+        partitions.handle_request(
+            request,
+            COLLECTION,
+            Operation::Get(ids.into_iter().map(PointKey::integer).collect()),
+            TIMEOUT,
+            self.now,
+        );
         request
     }
 
     pub fn begin_list(&mut self, via: ServerId) -> RequestId {
         let request = self.request();
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
-        partitions.handle_request(request, COLLECTION, Operation::List(0), TIMEOUT, self.now);
+        partitions.handle_request(
+            request,
+            COLLECTION,
+            Operation::List(0.into()),
+            TIMEOUT,
+            self.now,
+        );
         request
     }
 
@@ -219,7 +233,9 @@ impl Cluster {
         let via = self.any_server();
         let request = self.begin_list(via);
         match self.wait(request) {
-            Ok(WritePathReply::Listed(page)) => page.next.is_none().then_some(page.ids),
+            Ok(WritePathReply::Listed(page)) => {
+                page.next.is_none().then(|| page.ids.iter().map(|id| id.to_integer()).collect())
+            }
             _ => None,
         }
     }

@@ -30,7 +30,7 @@ fn record() -> Samples {
     cluster.check();
     insert(&mut cluster, 50..60);
     // Upserts that are coalesced, of an id that the partition lists.
-    let id = (60..).find(|&id| cluster.layout.directory_owner(id) == PARTITION).unwrap();
+    let id = (60..).find(|&id| cluster.layout.directory_owner(id.into()) == PARTITION).unwrap();
     let vectors = [1, 2, 3].map(|partition| vector_in(&mut cluster, partition));
     begin_upserts(&mut cluster, id, &vectors).into_iter().for_each(|one| drop(cluster.wait(one)));
     cluster.check();
@@ -68,7 +68,9 @@ fn state_of(partitions: &Partitions) -> Samples {
         index.graph.addresses(SlotState::Linked).chain(index.graph.addresses(SlotState::Fresh))
     {
         let record = index.locate(address).unwrap().read().unwrap();
-        records.extend([record.id.to_le_bytes(), record.version.to_le_bytes()].as_flattened());
+        records.extend(
+            [record.id.to_integer().to_le_bytes(), record.version.to_le_bytes()].as_flattened(),
+        );
         records.extend(record.vector);
     }
     let graph = index.graph.digest().to_le_bytes().to_vec();

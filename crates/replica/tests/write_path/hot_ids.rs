@@ -21,7 +21,8 @@ pub fn vector_in(cluster: &mut Cluster, partition: u32) -> Vec<f32> {
 /// Sends an upsert of each vector through one server, all at once.
 pub fn begin_upserts(cluster: &mut Cluster, id: u64, vectors: &[Vec<f32>]) -> Vec<RequestId> {
     let begin = |vector: &Vec<f32>| {
-        cluster.begin_write(ServerId(3), vec![Write::Upsert { id, vector: vector.clone() }])
+        cluster
+            .begin_write(ServerId(3), vec![Write::Upsert { id: id.into(), vector: vector.clone() }])
     };
     vectors.iter().map(begin).collect()
 }
@@ -49,7 +50,7 @@ fn has_forwarding_pointer_to(
     replica.forwarding_pointers.for_each(|forwarding_pointer| {
         if forwarding_pointer.id == id && forwarding_pointer.point == point {
             let record = there.locate(forwarding_pointer.to).unwrap().read().unwrap();
-            leads_there |= (record.id, record.version) == (id, forwarding_pointer.version);
+            leads_there |= (record.id, record.version) == (id.into(), forwarding_pointer.version);
         }
     });
     leads_there
@@ -77,7 +78,7 @@ fn a_coalesced_upsert_leaves_a_forwarding_pointer_in_its_partition() {
 #[test]
 fn a_queued_upsert_whose_partition_has_stopped_taking_writes_is_refused_and_not_coalesced() {
     let mut cluster = Cluster::new(8);
-    let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(4)).unwrap();
+    let id = (0..).find(|&id| cluster.layout.directory_owner(id.into()) == PartitionId(4)).unwrap();
     let vectors = [4, 2, 4].map(|partition| vector_in(&mut cluster, partition));
     // The first write waits for a dead replica's lease to run out, and the others queue behind it.
     cluster.crash(ServerId(4));
@@ -96,13 +97,16 @@ fn a_queued_upsert_whose_partition_has_stopped_taking_writes_is_refused_and_not_
 #[test]
 fn a_coalesced_write_is_not_refused_as_late_once_the_write_that_stands_for_it_has_begun() {
     let mut cluster = Cluster::new(8);
-    let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(4)).unwrap();
+    let id = (0..).find(|&id| cluster.layout.directory_owner(id.into()) == PartitionId(4)).unwrap();
     let vectors = [vector_in(&mut cluster, 4)];
     // The upsert waits for a dead replica's lease, beyond the time by which the delete must begin.
     cluster.crash(ServerId(4));
     let timeout = Duration::from_millis(1400);
-    let mut requests =
-        vec![cluster.begin_write_within(ServerId(3), vec![Write::Delete { id }], timeout)];
+    let mut requests = vec![cluster.begin_write_within(
+        ServerId(3),
+        vec![Write::Delete { id: id.into() }],
+        timeout,
+    )];
     requests.extend(begin_upserts(&mut cluster, id, &vectors));
     assert_eq!(outcomes(&mut cluster, requests), [WriteOutcome::Saved; 2]);
 }
@@ -111,7 +115,7 @@ fn a_coalesced_write_is_not_refused_as_late_once_the_write_that_stands_for_it_ha
 fn an_upsert_whose_forwarding_pointer_is_held_up_ends_unknown_and_is_finished_later() {
     let mut cluster = Cluster::new(8);
     let down = [ServerId(0), ServerId(2)];
-    let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(4)).unwrap();
+    let id = (0..).find(|&id| cluster.layout.directory_owner(id.into()) == PartitionId(4)).unwrap();
     let vectors = [1, 4].map(|partition| vector_in(&mut cluster, partition));
     // No server has noticed yet that the first upsert's partition is down, so both upserts begin.
     down.into_iter().for_each(|server| cluster.crash(server));

@@ -52,7 +52,7 @@ fn a_key_whose_gets_fill_the_gateway_has_only_its_own_refused() {
 #[test]
 fn a_flood_of_gets_for_an_id_on_disk_does_not_hold_up_another_keys_get_of_it() {
     let mut cluster = cluster();
-    let directory = cluster.layout.directory_owner(7);
+    let directory = cluster.layout.directory_owner(7.into());
     cluster.run_for(Duration::from_secs(1));
     for server in &cluster.placement[&directory] {
         cluster.servers.get_mut(server).unwrap().checkpoint(directory);
@@ -78,9 +78,13 @@ fn gets_that_wait_for_a_lost_partition_hold_up_no_other_key_and_no_other_directo
     // Partition 1 is lost, and 3 and 4 keep their majorities.
     [0, 1, 2].map(ServerId).into_iter().for_each(|server| cluster.crash(server));
     cluster.run_for(Duration::from_secs(3));
-    (0..1000).for_each(|_| _ = cluster.begin_get(VIA, vec![find(1, 3), find(3, 1)]));
-    let own = cluster.begin_get(VIA, vec![find(4, 3)]);
+    (0..1000).for_each(|_| {
+        _ = cluster.begin_get(VIA, vec![find(1, 3).to_integer(), find(3, 1).to_integer()])
+    });
+    let own = cluster.begin_get(VIA, vec![find(4, 3).to_integer()]);
     cluster.run_for(PROMPT);
     assert!(cluster.wait(own).is_ok() && cluster.replies.is_empty());
-    assert_prompt_for_another_key(&mut cluster, |c| c.begin_get(VIA, vec![find(3, 3)]));
+    assert_prompt_for_another_key(&mut cluster, |c| {
+        c.begin_get(VIA, vec![find(3, 3).to_integer()])
+    });
 }

@@ -22,11 +22,11 @@ use crate::cluster::Cluster;
 use crate::hot_ids::vector_in;
 
 fn upserts(cluster: &mut Cluster, ids: impl IntoIterator<Item = u64>) -> Vec<Write> {
-    ids.into_iter().map(|id| Write::Upsert { id, vector: cluster.vector() }).collect()
+    ids.into_iter().map(|id| Write::Upsert { id: id.into(), vector: cluster.vector() }).collect()
 }
 
 fn deletes(ids: impl IntoIterator<Item = u64>) -> Vec<Write> {
-    ids.into_iter().map(|id| Write::Delete { id }).collect()
+    ids.into_iter().map(|id| Write::Delete { id: id.into() }).collect()
 }
 
 fn save(cluster: &mut Cluster, writes: Vec<Write>) -> Vec<Written> {
@@ -71,7 +71,8 @@ fn every_replica_shows_a_write_by_the_time_that_it_is_saved() {
     for id in 0..30 {
         for _ in 0..3 {
             let vector = cluster.vector();
-            let written = save(&mut cluster, vec![Write::Upsert { id, vector: vector.clone() }]);
+            let written =
+                save(&mut cluster, vec![Write::Upsert { id: id.into(), vector: vector.clone() }]);
             assert_eq!(written[0].partition, cluster.owner(&vector));
             assert_eq!(copies(&cluster, id), [(vector.clone(), 3)]);
             assert_eq!(cluster.get(vec![id])[0].vector, vector);
@@ -106,15 +107,15 @@ fn the_old_place_of_an_overwritten_id_says_for_a_second_where_it_has_gone() {
     };
     for id in 0..20 {
         let (old, new) = (cluster.vector(), cluster.vector());
-        save(&mut cluster, vec![Write::Upsert { id, vector: old.clone() }]);
-        save(&mut cluster, vec![Write::Upsert { id, vector: new.clone() }]);
+        save(&mut cluster, vec![Write::Upsert { id: id.into(), vector: old.clone() }]);
+        save(&mut cluster, vec![Write::Upsert { id: id.into(), vector: new.clone() }]);
         for index in cluster.searchable(cluster.owner(&old)) {
             let [forwarding_pointer] = &forwarding_pointers(index)[..] else {
                 panic!("not one forwarding pointer")
             };
             let there = cluster.searchable(cluster.owner(&new)).next().unwrap().read();
             let record = there.locate(forwarding_pointer.to).unwrap().read().unwrap();
-            assert_eq!((record.id, record.version), (id, forwarding_pointer.version));
+            assert_eq!((record.id.to_integer(), record.version), (id, forwarding_pointer.version));
             let point = cluster.layout.space.point_of_stored(&record.vector);
             assert!(
                 forwarding_pointer.point == Some(point.into())
@@ -140,7 +141,7 @@ fn the_last_write_to_an_id_in_a_batch_wins() {
     assert_eq!(ids, [1, 2, 1, 1, 2, 3]);
     let found = cluster.get(vec![3, 2, 1]);
     assert_eq!(
-        found.iter().map(|found| (found.id, &found.vector)).collect::<Vec<_>>(),
+        found.iter().map(|found| (found.id.to_integer(), &found.vector)).collect::<Vec<_>>(),
         [(1, &last)]
     );
 }
@@ -157,7 +158,7 @@ fn writes_that_queue_up_for_one_id_are_all_saved_by_making_the_last() {
         assert_eq!(written[0].outcome, WriteOutcome::Saved);
     }
     let vector = cluster.get(vec![1]).remove(0).vector;
-    assert_eq!(Write::Upsert { id: 1, vector }, writes[99]);
+    assert_eq!(Write::Upsert { id: 1.into(), vector }, writes[99]);
     let slots = |&partition| {
         cluster
             .searchable(partition)
@@ -174,7 +175,7 @@ fn writes_that_queue_up_for_one_id_are_all_saved_by_making_the_last() {
 fn one_bad_vector_fails_its_whole_batch() {
     let mut cluster = Cluster::new(3);
     let mut writes = upserts(&mut cluster, 0..5);
-    writes.push(Write::Upsert { id: 5, vector: vec![1.0] });
+    writes.push(Write::Upsert { id: 5.into(), vector: vec![1.0] });
     let request = cluster.begin_write(ServerId(0), writes);
     assert!(matches!(cluster.wait(request), Err(Error::Invalid(_))));
     assert_sound(&mut cluster, 0);
@@ -216,7 +217,10 @@ fn a_slow_linking_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile() {
 fn thousands_of_equal_vectors_are_all_kept_and_reachable() {
     let mut cluster = Cluster::new(6);
     let vector = cluster.vector();
-    save(&mut cluster, (0..3000).map(|id| Write::Upsert { id, vector: vector.clone() }).collect());
+    save(
+        &mut cluster,
+        (0..3000).map(|id| Write::Upsert { id: id.into(), vector: vector.clone() }).collect(),
+    );
     assert_sound(&mut cluster, 3000);
     save(&mut cluster, deletes(0..1500));
     assert_sound(&mut cluster, 1500);
@@ -227,15 +231,16 @@ fn writers_are_held_back_and_then_refused_when_linking_stalls() {
     let mut cluster = Cluster::new(7);
     cluster.search_time = Duration::from_secs(3600);
     let vector = cluster.vector();
-    let written =
-        cluster.write((0..5000).map(|id| Write::Upsert { id, vector: vector.clone() }).collect());
+    let written = cluster.write(
+        (0..5000).map(|id| Write::Upsert { id: id.into(), vector: vector.clone() }).collect(),
+    );
     let count = |outcome| written.iter().filter(|written| written.outcome == outcome).count();
     let saved = count(WriteOutcome::Saved);
     let refused = count(WriteOutcome::Refused(Refusal::Overloaded));
     assert!((1000..2500).contains(&saved) && saved + refused == 5000, "{saved} and {refused}");
     let a_saved_id =
         written.iter().find(|written| written.outcome == WriteOutcome::Saved).unwrap().id;
-    save(&mut cluster, deletes([a_saved_id]));
+    save(&mut cluster, deletes([a_saved_id.to_integer()]));
 }
 
 /// Writes some vectors while `refusal` holds for the partitions that it names.
@@ -251,7 +256,7 @@ fn assert_refused_exactly_where_needed(
     }));
     let mut saved = 0;
     for Written { id, outcome, partition } in cluster.write(writes) {
-        let owner = owners[id as usize];
+        let owner = owners[id.to_integer() as usize];
         let why = refusal(owner).or(refusal(layout.directory_owner(id)));
         assert_eq!(partition, why.and_then(Refusal::partition).unwrap_or(owner));
         assert_eq!(outcome, why.map_or(WriteOutcome::Saved, WriteOutcome::Refused));
@@ -278,7 +283,7 @@ fn a_partition_without_a_majority_refuses_only_the_writes_that_need_it() {
 fn no_partition_acts_on_another_partitions_entry_until_that_has_settled() {
     let mut cluster = Cluster::new(3);
     let (directory, owner) = (PartitionId(1), PartitionId(4));
-    let id = (0..).find(|&id| cluster.layout.directory_owner(id) == directory).unwrap();
+    let id = (0..).find(|&id| cluster.layout.directory_owner(id.into()) == directory).unwrap();
     let vectors = Vec::from_iter(std::iter::repeat_with(|| cluster.vector()).take(100));
     let vector = vectors.into_iter().find(|vector| cluster.owner(vector) == owner).unwrap();
     let is_stored = |cluster: &Cluster| {
@@ -287,7 +292,7 @@ fn no_partition_acts_on_another_partitions_entry_until_that_has_settled() {
 
     // The directory's entries commit without this replica, but settle only when its lease lapses.
     cluster.crash(ServerId(2));
-    let request = cluster.begin_write(ServerId(0), vec![Write::Upsert { id, vector }]);
+    let request = cluster.begin_write(ServerId(0), vec![Write::Upsert { id: id.into(), vector }]);
     cluster.run_for(Duration::from_millis(500));
     assert!(!is_stored(&cluster));
     let Ok(WritePathReply::Written(written)) = cluster.wait(request) else { panic!("it failed") };
@@ -306,7 +311,9 @@ fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
     let lost = |partition| partition == PartitionId(1);
     let mut vectors = std::iter::repeat_with(|| cluster.vector()).take(100).collect::<Vec<_>>();
     vectors.retain(|vector| lost(cluster.owner(vector)));
-    let doomed = (3000..4000).map(|id| Write::Upsert { id, vector: vectors[0].clone() }).collect();
+    let doomed = (3000..4000)
+        .map(|id| Write::Upsert { id: id.into(), vector: vectors[0].clone() })
+        .collect();
     let overwrites = upserts(&mut cluster, 1000..1200);
     let requests = [cluster.begin_write(via, doomed), cluster.begin_write(ServerId(4), overwrites)];
     requests.into_iter().for_each(|request| drop(cluster.wait(request)));
@@ -329,12 +336,13 @@ fn a_partition_that_an_id_has_left_is_not_needed_for_its_next_write() {
     let lost = WriteOutcome::Refused(Refusal::NoMajority(PartitionId(2)));
     for (is_deleted, expected) in [(true, WriteOutcome::Saved), (false, lost)] {
         let mut cluster = Cluster::new(14);
-        let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(3)).unwrap();
+        let id =
+            (0..).find(|&id| cluster.layout.directory_owner(id.into()) == PartitionId(3)).unwrap();
         let [in_1, in_2, in_4] = [1, 2, 4].map(|partition| {
             loop {
                 let vector = cluster.vector();
                 if cluster.owner(&vector) == PartitionId(partition) {
-                    break vec![Write::Upsert { id, vector }];
+                    break vec![Write::Upsert { id: id.into(), vector }];
                 }
             }
         });
@@ -351,9 +359,10 @@ fn an_overwrite_does_not_begin_while_its_old_vector_is_behind_hung_disks() {
     let refused = WriteOutcome::Refused(Refusal::NoMajority(PartitionId(2)));
     for (resumes, expected) in [(true, WriteOutcome::Saved), (false, refused)] {
         let mut cluster = Cluster::new(14);
-        let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(3)).unwrap();
+        let id =
+            (0..).find(|&id| cluster.layout.directory_owner(id.into()) == PartitionId(3)).unwrap();
         let [in_2, in_4] = [2, 4].map(|partition| {
-            vec![Write::Upsert { id, vector: vector_in(&mut cluster, partition) }]
+            vec![Write::Upsert { id: id.into(), vector: vector_in(&mut cluster, partition) }]
         });
         save(&mut cluster, in_2);
         cluster.disk_hung.extend([1, 2].map(ServerId));
@@ -371,13 +380,15 @@ fn an_overwrite_does_not_begin_while_its_old_vector_is_behind_hung_disks() {
 fn the_last_of_the_overwrites_that_wait_for_hung_disks_is_the_one_that_is_made() {
     for ticks in 1..=4 {
         let mut cluster = Cluster::new(14);
-        let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(3)).unwrap();
+        let id =
+            (0..).find(|&id| cluster.layout.directory_owner(id.into()) == PartitionId(3)).unwrap();
         let [old, first, last] = [2, 4, 4].map(|partition| vector_in(&mut cluster, partition));
-        save(&mut cluster, vec![Write::Upsert { id, vector: old }]);
+        save(&mut cluster, vec![Write::Upsert { id: id.into(), vector: old }]);
         cluster.disk_hung.extend([1, 2].map(ServerId));
         cluster.run_for(Duration::from_millis(200));
         let writes = [first, last.clone()].map(|vector| {
-            let write = cluster.begin_write(ServerId(0), vec![Write::Upsert { id, vector }]);
+            let write =
+                cluster.begin_write(ServerId(0), vec![Write::Upsert { id: id.into(), vector }]);
             cluster.run_for(ticks * Duration::from_millis(100));
             write
         });
@@ -444,7 +455,7 @@ fn a_flood_of_reads_neither_turns_a_write_away_nor_goes_ahead_of_it() {
 fn an_overloaded_gateway_answers_an_empty_batch_of_writes() {
     let mut cluster = Cluster::new(1);
     let via = cluster.any_server();
-    let deletes = |count| (0..count).map(|id| Write::Delete { id }).collect();
+    let deletes = |count| (0..count).map(|id| Write::Delete { id: id.into() }).collect();
     for _ in 0..50 {
         cluster.begin_write(via, deletes(10_000));
     }

@@ -280,7 +280,7 @@ impl World {
             let mut listed = Vec::new();
             for (row, address) in (0..).zip(Vec::from_iter(graph.addresses(SlotState::Linked))) {
                 let id = graph.place(address).expect("a vertex") as usize;
-                writer.push(id as u64, 0, &space.store(case.vector(id))?)?;
+                writer.push((id as u64).into(), 0, &space.store(case.vector(id))?)?;
                 graph.set_place(address, SegmentWriter::place_of_row(row));
                 listed.push((id, address));
             }

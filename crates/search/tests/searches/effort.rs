@@ -175,7 +175,7 @@ fn share_of_later_groups_found(servers: u32, later: u64, size: usize, ks: &[usiz
     let share = |&k: &usize| {
         let found = queries.chunks(DIM).zip(&nearest).filter(|(query, nearest)| {
             let answer = rig.search(request(query, k)).unwrap();
-            !answer.partial && group_of(answer.hits[0].id) == nearest[0].id
+            !answer.partial && group_of(answer.hits[0].id.to_integer()) == nearest[0].id
         });
         found.count() as f32 / nearest.len() as f32
     };
@@ -446,7 +446,7 @@ fn coarse_codes_that_score_well_by_luck_do_not_hide_the_next_servers_vectors() {
         for shared in replicas(&rig, PartitionId(1 + cell)) {
             for (id, row) in (first_id..).zip(rows.chunks(DIM)) {
                 let (mut index, space) = (shared.write(), &rig.layout.space);
-                let place = index.records.append(id, 1, &space.store(row).unwrap());
+                let place = index.records.append(id.into(), 1, &space.store(row).unwrap());
                 index.graph.insert(CellId(cell), &space.point(row), place);
             }
         }

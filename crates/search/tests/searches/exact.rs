@@ -45,7 +45,7 @@ fn an_exact_search_finds_a_vector_with_no_edges_in_any_cell() {
     for (id, cell) in (ROWS..).zip((0..cells as u32).map(CellId)) {
         for shared in replicas(&rig, partition_of(&rig, cell)) {
             let (mut index, space) = (shared.write(), &rig.layout.space);
-            let place = index.records.append(id, 1, &space.store(query).unwrap());
+            let place = index.records.append(id.into(), 1, &space.store(query).unwrap());
             let vertex = index.graph.insert(cell, &space.point(query), place);
             index.graph.link(vertex, &[]);
         }

@@ -52,7 +52,7 @@ fn sift_between_generations(id: usize, down: &[u32]) -> Answer {
     let index = |(cell, vector): (u32, &[f32])| {
         let mut index = VectorIndex::new(SCHEMA, Graph::new(DIM, 8));
         index.generation = 1;
-        let place = index.records.append(cell.into(), 1, &space.store(vector).unwrap());
+        let place = index.records.append(u64::from(cell).into(), 1, &space.store(vector).unwrap());
         index.graph.insert(CellId(cell), &space.point(vector), place);
         index
     };
@@ -94,7 +94,8 @@ fn search_around_reassignments(k: usize, moved: usize, to: u32) -> Answer {
     let space = Space::new(SCHEMA);
     let rows = Vec::from_iter(queries().take(60));
     let insert = |index: &mut VectorIndex, cell, id: usize, version| {
-        let place = index.records.append(id as u64, version, &space.store(rows[id]).unwrap());
+        let place =
+            index.records.append((id as u64).into(), version, &space.store(rows[id]).unwrap());
         index.graph.insert(CellId(cell), &space.point(rows[id]), place)
     };
     let mut indexes = vec![VectorIndex::new(SCHEMA, Graph::new(DIM, 8)); 3];
@@ -108,8 +109,13 @@ fn search_around_reassignments(k: usize, moved: usize, to: u32) -> Answer {
         let replica = |cell: u32| replicas(rig, PartitionId(cell + 1)).next().unwrap();
         for (id, &old) in addresses.iter().enumerate().skip(20).take(moved) {
             let to = insert(&mut replica(to).write(), to, id, 2);
-            let pointer =
-                ForwardingPointer { id: id as u64, version: 2, point: None, to, there_by: 0 };
+            let pointer = ForwardingPointer {
+                id: (id as u64).into(),
+                version: 2,
+                point: None,
+                to,
+                there_by: 0,
+            };
             replica(1).forwarding_pointers.leave(pointer);
             replica(1).write().graph.tombstone(old);
         }
@@ -160,7 +166,7 @@ fn both_halves_of_a_group_are_found_while_it_moves_to_a_cell_of_its_own() {
         let point = space.point(row);
         let cell = if id % 2 == 0 { new_cell } else { former.home(&point) };
         let index = &mut indexes[plan.owners[cell.0 as usize] as usize];
-        let place = index.records.append(id, 1, &space.store(row).unwrap());
+        let place = index.records.append(id.into(), 1, &space.store(row).unwrap());
         index.graph.insert(cell, &point, place);
     }
     let old = (0..new_cell.0).flat_map(|cell| former.centroid(CellId(cell))).copied();
@@ -193,7 +199,8 @@ fn a_search_passes_over_fresh_vertices_in_cells_that_its_server_has_not_heard_of
     for replica in rig.layout.partitions.iter().flat_map(|placement| replicas(&rig, placement.id)) {
         let mut index = replica.write();
         for (id, vector) in (1 << 40..).zip(queries().skip(1)) {
-            let place = index.records.append(id, 1, &rig.layout.space.store(vector).unwrap());
+            let place =
+                index.records.append(id.into(), 1, &rig.layout.space.store(vector).unwrap());
             index.graph.insert(new_cell, &rig.layout.space.point(vector), place);
         }
     }
@@ -213,7 +220,8 @@ fn every_search_looks_through_a_partition_with_misplaced_vectors_or_is_partial()
             let point = rig.layout.space.point(vector);
             let away = |&cell: &CellId| squared_distance(rig.layout.router.centroid(cell), &point);
             let cell = index.graph.cells().into_iter().min_by_key(|cell| away(cell).to_bits());
-            let place = index.records.append(id, 1, &rig.layout.space.store(vector).unwrap());
+            let place =
+                index.records.append(id.into(), 1, &rig.layout.space.store(vector).unwrap());
             let vertex = index.graph.insert(cell.unwrap(), &point, place);
             index.graph.link(vertex, &[]);
         }
@@ -242,7 +250,7 @@ fn a_sifting_looks_through_a_resumed_partition_that_it_reaches_later() {
     let mut indexes = vec![VectorIndex::new(SCHEMA, Graph::new(DIM, 8)); 2];
     for (cell, vector) in (0..3).zip(queries()) {
         let index = &mut indexes[cell.min(1) as usize];
-        let place = index.records.append(cell.into(), 1, &space.store(vector).unwrap());
+        let place = index.records.append(u64::from(cell).into(), 1, &space.store(vector).unwrap());
         index.graph.insert(CellId(cell), &space.point(vector), place);
     }
     indexes[1].misplaced = [(PartitionId(2), 0)].into();

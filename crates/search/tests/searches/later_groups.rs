@@ -235,7 +235,7 @@ fn with_oversized_cell(metric: Metric, spread: f32) -> (Collection, Vec<f32>) {
     for shared in replicas(rig, partition_of(rig, cell)) {
         let mut index = shared.write();
         for (id, row) in (60_000..).zip(filling.chunks(DIM)) {
-            let place = index.records.append(id, 1, &layout.space.store(row).unwrap());
+            let place = index.records.append(id.into(), 1, &layout.space.store(row).unwrap());
             let vertex = index.graph.insert(cell, &layout.space.point(row), place);
             assert!(index.graph.link(vertex, &[]));
         }

@@ -92,7 +92,7 @@ impl Collection {
         let (space, mut index) = (Space::new(schema), VectorIndex::new(schema, Graph::new(17, 8)));
         let stored = Vec::from_iter(rows.iter().map(|row| space.store(row).unwrap()));
         for (id, (row, stored)) in (0..).zip(rows.iter().zip(&stored)) {
-            let place = index.records.append(id, 1, stored);
+            let place = index.records.append(id.into(), 1, stored);
             index.graph.insert(CellId(0), &space.point(row), place);
         }
         let (router, placement) = (Arc::new(Router::single(17)), vec![vec![ServerId(1)]]);
@@ -503,7 +503,7 @@ fn tiny_components_beside_large_ones_are_ranked_by_dot_product_in_a_frame() {
             for query in rows_of(QUERIES, 2, |noise| row(noise, query_size, 0.0)) {
                 let answer = collection.rig.search(patient(&query, 100)).unwrap();
                 let distance = |at: &Vec<u8>| collection.space.precise_distance(&query, at);
-                let last = distance(&collection.stored[answer.hits[99].id as usize]);
+                let last = distance(&collection.stored[answer.hits[99].id.to_integer() as usize]);
                 let nearer = collection.stored.iter().filter(|at| distance(at) < last).count();
                 assert!(!answer.partial && nearer < 105, "{size:e}, {query_size:e}: {nearer}");
             }
@@ -575,7 +575,7 @@ fn copies_that_came_later_are_found_though_they_fill_their_partition() {
         let of_copies = distance(&collection.stored[8000]);
         if collection.stored.iter().filter(|at| distance(at) < of_copies).count() < 90 {
             let answer = collection.rig.search(patient(&query, 100)).unwrap();
-            found += usize::from(answer.hits.iter().any(|hit| hit.id >= 8000));
+            found += usize::from(answer.hits.iter().any(|hit| hit.id >= 8000.into()));
             wanted += 1;
         }
     }
@@ -805,7 +805,7 @@ fn linking_does_not_take_the_vectors_of_one_large_tenant_for_copies() {
     let space = Space::in_frame(schema, &frame);
     let (mut index, mut vertex) = (VectorIndex::new(schema, Graph::new(17, 8)), None);
     for (id, row) in (0..).zip(&rows) {
-        let place = index.records.append(id, 1, &space.store(row).unwrap());
+        let place = index.records.append(id.into(), 1, &space.store(row).unwrap());
         vertex = Some(index.graph.insert(CellId(0), &space.point(row), place));
     }
     let router = Arc::new(Router::single(17).in_frame(frame));
@@ -827,7 +827,7 @@ fn tiny_vectors_that_an_older_build_stored_are_found_and_ranked() {
         let bytes = |row: &Vec<f32>| Vec::from_iter(row.iter().flat_map(|x| x.to_le_bytes()));
         let (stored, empty) = (Vec::from_iter(rows.iter().map(bytes)), index.clone());
         for (id, stored) in (0..).zip(&stored) {
-            let place = index.records.append(id, 1, stored);
+            let place = index.records.append(id.into(), 1, stored);
             index.graph.insert(CellId(0), &space.point_of_stored(stored), place);
         }
         let (router, placement) = (Arc::new(Router::single(16)), vec![vec![ServerId(1)]]);
@@ -918,7 +918,7 @@ fn a_shadow_search_shows_what_wrong_codes_hide() {
     let (space, mut index) = (Space::new(schema), VectorIndex::new(schema, Graph::new(16, 8)));
     let rows = rows_of(1000, 1, |noise| noise.vector(16));
     for (id, (row, other)) in (0..).zip(rows.iter().zip(rows.iter().rev())) {
-        let place = index.records.append(id, 1, &space.store(row).unwrap());
+        let place = index.records.append(id.into(), 1, &space.store(row).unwrap());
         index.graph.insert(CellId(0), &space.point(other), place);
     }
     let (router, placement) = (Arc::new(Router::single(16)), vec![vec![ServerId(1)]]);

@@ -52,7 +52,7 @@ fn queries() -> impl Iterator<Item = &'static [f32]> {
 }
 
 fn ids(answer: &Answer) -> Vec<u64> {
-    answer.hits.iter().map(|hit| hit.id).collect()
+    answer.hits.iter().map(|hit| hit.id.to_integer()).collect()
 }
 
 fn replicas(rig: &Rig, partition: PartitionId) -> impl Iterator<Item = &SharedIndex> {
@@ -73,7 +73,7 @@ fn insert(rig: &Rig, id: u64, version: u64, vector: &[f32]) -> Address {
     let (point, stored) = (rig.layout.space.point(vector), rig.layout.space.store(vector).unwrap());
     let save = |shared: &SharedIndex| {
         let mut index = shared.write();
-        let place = index.records.append(id, version, &stored);
+        let place = index.records.append(id.into(), version, &stored);
         index.graph.insert(rig.layout.router.home(&point), &point, place)
     };
     replicas(rig, home_partition(rig, vector)).map(save).last().unwrap()
@@ -82,7 +82,11 @@ fn insert(rig: &Rig, id: u64, version: u64, vector: &[f32]) -> Address {
 fn recall(answers: &[Answer], k: usize) -> f64 {
     let truths = exact_neighbours(Metric::L2, DIM, &BASE, &QUERIES, k);
     let found = answers.iter().zip(&truths).map(|(answer, truth)| {
-        answer.hits.iter().filter(|hit| truth.iter().any(|near| near.id == hit.id)).count()
+        answer
+            .hits
+            .iter()
+            .filter(|hit| truth.iter().any(|near| near.id == hit.id.to_integer()))
+            .count()
     });
     found.sum::<usize>() as f64 / (answers.len() * k) as f64
 }
@@ -95,7 +99,7 @@ fn rig_between_generations(new: u32, informed: &[u32]) -> Rig {
     let index = |(cell, vector): (u32, &[f32])| {
         let mut index = VectorIndex::new(SCHEMA, Graph::new(DIM, 8));
         index.generation = 1;
-        let place = index.records.append(cell.into(), 1, &space.store(vector).unwrap());
+        let place = index.records.append(u64::from(cell).into(), 1, &space.store(vector).unwrap());
         index.graph.insert(CellId(cell), &space.point(vector), place);
         index
     };

@@ -25,7 +25,7 @@ fn begin_overwrite(rig: &Rig, new: &[f32]) -> (&'static [f32], Address, Partitio
     let replaces = insert(rig, ROWS, 1, old);
     let fingerprint = fingerprint(&rig.layout.space.point(new));
     let mark = Provisional { version: 2, fingerprint, replaces };
-    replicas(rig, home).for_each(|shared| shared.set_provisional(ROWS, Some(mark)));
+    replicas(rig, home).for_each(|shared| shared.set_provisional(ROWS.into(), Some(mark)));
     insert(rig, ROWS, 2, new);
     (old, replaces, home_partition(rig, old))
 }
@@ -83,7 +83,7 @@ fn an_overwritten_id_does_not_vanish_when_its_old_slot_is_reused_before_the_conf
         index.graph.tombstone(replaces);
         index.graph.free(replaces);
         index.last_removal = 7;
-        let place = index.records.append(ROWS + 1, 1, &stored);
+        let place = index.records.append((ROWS + 1).into(), 1, &stored);
         assert_eq!(index.graph.insert(replaces.cell, &point, place), replaces);
     }
 
@@ -91,7 +91,7 @@ fn an_overwritten_id_does_not_vanish_when_its_old_slot_is_reused_before_the_conf
     assert!(unsettled.is_err() || unsettled.is_ok_and(|answer| answer.partial));
     replicas(&rig, old_home).next().unwrap().raise_settled(7);
     let answer = rig.search(request(new, 10)).unwrap();
-    assert_eq!((answer.partial, answer.hits[0].id), (false, ROWS));
+    assert_eq!((answer.partial, answer.hits[0].id.to_integer()), (false, ROWS));
 }
 
 /// All steps of an overwrite but the confirmation. Returns the new vertex.
@@ -99,9 +99,9 @@ fn overwrite(rig: &Rig, id: u64, version: u64, replaces: Address, new: &[f32]) -
     let space = &rig.layout.space;
     let mark = Provisional { version, fingerprint: fingerprint(&space.point(new)), replaces };
     replicas(rig, home_partition(rig, new))
-        .for_each(|shared| shared.set_provisional(id, Some(mark)));
+        .for_each(|shared| shared.set_provisional(id.into(), Some(mark)));
     let (to, point) = (insert(rig, id, version, new), Some(space.point(new).into()));
-    let forwarding_pointer = ForwardingPointer { id, version, point, to, there_by: 0 };
+    let forwarding_pointer = ForwardingPointer { id: id.into(), version, point, to, there_by: 0 };
     for shared in replicas(rig, partition_of(rig, replaces.cell)) {
         shared.forwarding_pointers.leave(forwarding_pointer.clone());
         assert!(shared.write().graph.tombstone(replaces));
@@ -116,7 +116,8 @@ fn searches_of_two_places() -> Vec<(&'static [f32], ServerId, &'static [f32])> {
         let answer = rig.search(request(query, 10)).unwrap();
         let first = answer.trace.servers[0];
         let local = &rig.views[&first].collections[&COLLECTION].local;
-        let mut rows = answer.hits[..5].iter().map(|hit| &BASE[hit.id as usize * DIM..][..DIM]);
+        let mut rows =
+            answer.hits[..5].iter().map(|hit| &BASE[hit.id.to_integer() as usize * DIM..][..DIM]);
         Some((query, first, rows.find(|row| !local.contains_key(&home_partition(&rig, row)))?))
     };
     let searches: Vec<_> = queries().filter_map(of_two_places).take(20).collect();
@@ -134,7 +135,11 @@ fn a_search_keeps_an_id_that_goes_from_where_it_has_yet_to_look_to_where_it_has_
                 (2..2 + overwrites).for_each(|v| address = overwrite(rig, ROWS, v, address, query));
             });
             let answer = answer.unwrap();
-            assert_eq!((answer.partial, answer.hits[0].id), (false, ROWS), "{overwrites}");
+            assert_eq!(
+                (answer.partial, answer.hits[0].id.to_integer()),
+                (false, ROWS),
+                "{overwrites}"
+            );
         }
     }
 }
@@ -157,9 +162,9 @@ fn a_search_that_outlasts_a_forwarding_pointer_has_the_id_or_is_partial() {
         assert!(answer.partial || answer.hits[0].id == ROWS, "{answer:?}");
 
         let home = home_partition(&rig, query);
-        replicas(&rig, home).for_each(|shared| shared.set_provisional(ROWS, None));
+        replicas(&rig, home).for_each(|shared| shared.set_provisional(ROWS.into(), None));
         let later = rig.search_via(first, patient()).unwrap();
-        assert_eq!((later.partial, later.hits[0].id), (false, ROWS));
+        assert_eq!((later.partial, later.hits[0].id.to_integer()), (false, ROWS));
     }
 }
 
@@ -196,7 +201,13 @@ fn a_search_whose_forwarding_pointer_is_crowded_out_has_the_id_or_is_partial() {
         overwrite(&rig, ROWS, 2, address, query);
         rig.now += Duration::from_millis(1);
         let point = Some(Box::from(rig.layout.space.point(old)));
-        let later = ForwardingPointer { id: ROWS + 1, version: 1, point, to: address, there_by: 0 };
+        let later = ForwardingPointer {
+            id: (ROWS + 1).into(),
+            version: 1,
+            point,
+            to: address,
+            there_by: 0,
+        };
         for shared in replicas(&rig, old_home) {
             (0..(8 << 20) / (4 * DIM))
                 .for_each(|_| shared.forwarding_pointers.leave(later.clone()));
@@ -352,7 +363,7 @@ fn a_search_whose_coordinator_is_paused_at_any_hand_off_loses_no_overwritten_id(
 #[test]
 fn a_search_whose_coordinator_is_paused_for_less_than_a_pointer_lasts_is_full() {
     for answer in (Pause { length: PAUSE.length / 5, ..PAUSE }).answers(&searches_of_two_places()) {
-        assert_eq!((answer.partial, answer.hits[0].id), (false, ROWS));
+        assert_eq!((answer.partial, answer.hits[0].id.to_integer()), (false, ROWS));
     }
 }
 
@@ -452,7 +463,7 @@ fn an_id_that_is_met_on_two_servers_does_not_leave_the_reply_a_hit_short() {
 fn overwrite_and_link(rig: &Rig, query: &[f32], new: &[f32]) -> Address {
     let address = overwrite(rig, ROWS, 2, insert(rig, ROWS, 1, query), new);
     for shared in replicas(rig, home_partition(rig, new)) {
-        shared.set_provisional(ROWS, None);
+        shared.set_provisional(ROWS.into(), None);
         shared.write().graph.link(address, &[]);
     }
     replicas(rig, home_partition(rig, query))
@@ -478,7 +489,7 @@ fn a_search_follows_an_overwritten_id_that_has_since_moved_to_another_cell() {
         let from = overwrite_and_link(&rig, query, new);
         let to = insert(&rig, ROWS, 3, new);
         let forwarding_pointer =
-            ForwardingPointer { id: ROWS, version: 3, point: None, to, there_by: 0 };
+            ForwardingPointer { id: ROWS.into(), version: 3, point: None, to, there_by: 0 };
         for shared in replicas(&rig, home_partition(&rig, new)) {
             shared.write().graph.link(to, &[]);
             shared.forwarding_pointers.leave(forwarding_pointer.clone());
@@ -499,7 +510,7 @@ fn a_search_that_meets_more_forwarding_pointers_than_it_can_carry_is_partial() {
         for id in ROWS + 1..ROWS + 1000 {
             let point = Some(rig.layout.space.point(query).into());
             shared.forwarding_pointers.leave(ForwardingPointer {
-                id,
+                id: id.into(),
                 version: 1,
                 point,
                 to: deleted,
@@ -525,13 +536,13 @@ fn overwrite_unsettled(rig: &Rig, query: &[f32], removed_on: usize) -> Vec<Serve
     for (id, replaces) in Vec::from_iter(olds.map(|(id, old)| (id, insert(rig, id, 1, &old)))) {
         for shared in servers[..removed_on].iter().map(replica) {
             let mark = Provisional { version: 2, fingerprint: fingerprint(&point), replaces };
-            shared.set_provisional(id, Some(mark));
+            shared.set_provisional(id.into(), Some(mark));
             let mut index = shared.write();
-            let place = index.records.append(id, 2, &stored);
+            let place = index.records.append(id.into(), 2, &stored);
             let to = index.graph.insert(rig.layout.router.home(&point), &point, place);
             let point = Some(point.clone().into());
             shared.forwarding_pointers.leave(ForwardingPointer {
-                id,
+                id: id.into(),
                 version: 2,
                 point,
                 to,

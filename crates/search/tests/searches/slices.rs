@@ -38,7 +38,7 @@ fn free(rig: &Rig, is_doomed: impl Fn(u64) -> bool) {
         let mut index = shared.write();
         let addresses: Vec<Address> = index.graph.addresses(SlotState::Linked).collect();
         for address in addresses {
-            if is_doomed(index.locate(address).unwrap().read().unwrap().id) {
+            if is_doomed(index.locate(address).unwrap().read().unwrap().id.to_integer()) {
                 index.graph.tombstone(address);
                 index.graph.free(address);
                 index.graph.release_if_empty(address.cell);
@@ -139,7 +139,7 @@ fn a_replica_that_loses_its_lease_between_slices_gives_no_hits() {
     let (point, stored) = (rig.layout.space.point(query), rig.layout.space.store(query).unwrap());
     let home = home_partition(&rig, query);
     let stale = rig.views[&SERVER].collections[&COLLECTION].local[&home].clone();
-    let place = stale.write().records.append(ROWS, 1, &stored);
+    let place = stale.write().records.append(ROWS.into(), 1, &stored);
     stale.write().graph.insert(rig.layout.router.home(&point), &point, place);
 
     let answer = search_around(&mut rig, query, |_| stale.set_lease_until(Moment::ZERO));

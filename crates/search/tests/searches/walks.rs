@@ -74,7 +74,7 @@ fn tombstones_do_not_crowd_out_the_living() {
             let mut index = shared.write();
             let addresses: Vec<Address> = index.graph.addresses(SlotState::Linked).collect();
             for address in addresses {
-                if index.locate(address).unwrap().read().unwrap().id % 500 != 0 {
+                if index.locate(address).unwrap().read().unwrap().id.to_integer() % 500 != 0 {
                     index.graph.tombstone(address);
                 }
             }
@@ -147,7 +147,7 @@ fn a_revoked_edge_is_followed_neither_on_its_own_server_nor_after_a_hand_off() {
         let (owner, stored) = (partition_of(&rig, cell), rig.layout.space.store(query).unwrap());
         let tenants = replicas(&rig, owner).map(|shared| {
             let mut index = shared.write();
-            let place = index.records.append(ROWS + 1, 1, &stored);
+            let place = index.records.append((ROWS + 1).into(), 1, &stored);
             let tenant = index.graph.insert(cell, &point, place);
             index.graph.link(tenant, &[]);
             tenant

@@ -98,7 +98,10 @@ impl Service {
         self.metrics.count_search(answer.as_ref().ok(), began.elapsed());
         let Answer { hits, partial, missing_partitions, trace: path } = answer.map_err(refusal)?;
         Ok(SearchReply {
-            hits: hits.iter().map(|hit| Hit { id: hit.id, distance: hit.distance }).collect(),
+            hits: hits
+                .iter()
+                .map(|hit| Hit { id: hit.id.to_integer(), distance: hit.distance })
+                .collect(),
             partial,
             missing_partitions: missing_partitions.iter().map(|partition| partition.0).collect(),
             trace: trace.then(|| Trace {

@@ -15,7 +15,7 @@ use trellis_api::{
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{StoredVector, Write, WriteOutcome, Written};
 use trellis_types::timing::LOOKUP_TIMEOUT;
-use trellis_types::{CollectionId, Schema};
+use trellis_types::{CollectionId, PointKey, Schema};
 use trellis_vector::Space;
 
 use super::call::{Call, UNCLAIMED_BYTES};
@@ -59,7 +59,8 @@ impl Service {
         let copy_bytes = |point: &Point| BYTES_PER_ID + size_of_val(&point.vector[..]);
         let bytes = points.iter().map(copy_bytes).sum();
         call.claim(if bytes > UNCLAIMED_BYTES { bytes + WRITE_PATH_BYTES } else { bytes }).await?;
-        let writes = points.into_iter().map(|Point { id, vector }| Write::Upsert { id, vector });
+        let writes =
+            points.into_iter().map(|Point { id, vector }| Write::Upsert { id: id.into(), vector });
         self.write(call, name, id, writes.collect()).await
     }
 
@@ -67,7 +68,13 @@ impl Service {
         limits::batch("ids", ids.len())?;
         call.reserve(ids.len() * BYTES_PER_ID).await?;
         let id = self.resolve_for(name, ids.len(), |_| Ok(())).await?;
-        self.write(call, name, id, ids.into_iter().map(|id| Write::Delete { id }).collect()).await
+        self.write(
+            call,
+            name,
+            id,
+            ids.into_iter().map(|id| Write::Delete { id: id.into() }).collect(),
+        )
+        .await
     }
 
     pub async fn get(&self, call: &Call, name: &str, ids: Vec<u64>) -> Result<GetReply> {
@@ -89,11 +96,12 @@ impl Service {
         // A reply that is large enough for this to matter is sent in pieces.
         call.claim(id_bytes + floats * size_of::<f32>()).await?;
         let handle = self.handle.clone();
+        let ids = ids.into_iter().map(PointKey::integer).collect();
         let found =
             call.detach(async move { handle.operate(id, Operation::Get(ids)).await }).await?;
         let WritePathReply::Found(found) = found.map_err(about(name))? else { unreachable!() };
         let point = |StoredVector { id, vector, partition }| StoredPoint {
-            id,
+            id: id.to_integer(),
             vector,
             partition: partition.0,
         };
@@ -104,7 +112,7 @@ impl Service {
 
     pub async fn list_ids(&self, name: &str, from: u64, allow_partial: bool) -> Result<IdPage> {
         let id = self.resolve(name, LOOKUP_TIMEOUT, |_| Ok(())).await?;
-        let listed = self.handle.operate(id, Operation::List(from)).await;
+        let listed = self.handle.operate(id, Operation::List(from.into())).await;
         let WritePathReply::Listed(page) = listed.map_err(about(name))? else { unreachable!() };
         if page.is_partial && !allow_partial {
             return Err(Error::new(
@@ -113,7 +121,11 @@ impl Service {
             ));
         }
         let partial = page.is_partial.then_some(true);
-        Ok(IdPage { ids: page.ids.into_iter().collect(), next: page.next, partial })
+        Ok(IdPage {
+            ids: page.ids.into_iter().map(PointKey::to_integer).collect(),
+            next: page.next.map(PointKey::to_integer),
+            partial,
+        })
     }
 
     pub async fn check(&self, name: &str) -> Result<CheckReport> {
@@ -158,7 +170,7 @@ impl Service {
 
 fn turned_away(write: &Write) -> WriteResult {
     let reason = Some("the server is overloaded; send fewer requests, or add servers".into());
-    WriteResult { id: write.id(), outcome: Outcome::Refused, partition: None, reason }
+    WriteResult { id: write.id().to_integer(), outcome: Outcome::Refused, partition: None, reason }
 }
 
 fn result(Written { id, outcome, partition }: Written) -> WriteResult {
@@ -169,7 +181,7 @@ fn result(Written { id, outcome, partition }: Written) -> WriteResult {
             (Outcome::Unknown, Some("it was not confirmed in time, and may yet take effect".into()))
         }
     };
-    WriteResult { id, outcome, partition: Some(partition.0), reason }
+    WriteResult { id: id.to_integer(), outcome, partition: Some(partition.0), reason }
 }
 
 /// Names the collection in an error that says that it does not exist.

@@ -6,6 +6,7 @@
 //! a get that saw nothing.
 
 use rustc_hash::FxHashSet;
+use trellis_types::PointKey;
 
 use super::{Breach, Rule};
 use crate::history::{IdHistory, RecordedRead, Time};
@@ -28,7 +29,11 @@ struct Linearization {
     deletes_used: usize,
 }
 
-pub(super) fn check(id: u64, id_history: &IdHistory, hits: &[RecordedRead]) -> Result<(), Breach> {
+pub(super) fn check(
+    id: PointKey,
+    id_history: &IdHistory,
+    hits: &[RecordedRead],
+) -> Result<(), Breach> {
     let mut steps = Vec::new();
     for reading in id_history.readings.iter().chain(hits) {
         let mut changes = id_history.changes.iter();

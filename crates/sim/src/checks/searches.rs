@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use trellis_search::{Answer, EngineHit};
-use trellis_types::Metric;
+use trellis_types::{Metric, PointKey};
 
 use super::{Breach, Rule};
 use crate::history::{
@@ -15,11 +15,11 @@ use crate::history::{
 /// How long an overwritten vector's forwarding pointer lasts.
 const FORWARDED_FOR: Time = Time::from_secs(1);
 
-type IdHistories<'a> = BTreeMap<u64, IdHistory<'a>>;
+type IdHistories<'a> = BTreeMap<PointKey, IdHistory<'a>>;
 
 /// For an id and one of its changes, when a client first had proof that the change had taken
 /// effect.
-struct Proofs(BTreeMap<(u64, usize), Time>);
+struct Proofs(BTreeMap<(PointKey, usize), Time>);
 
 pub(super) fn check(
     history: &History,
@@ -47,7 +47,7 @@ pub(super) fn check(
                 return Rule::DeletedStaysOut.broken(format!("{hit:?} of {search:?}"));
             }
         }
-        let is_there = |&&(id, number): &&(u64, usize)| {
+        let is_there = |&&(id, number): &&(PointKey, usize)| {
             proofs.is_current(id, &id_histories[&id], number, search.sent..answered, |_| false)
         };
         if matches!(search.call, ClientCall::Search { k, .. } if !answer.partial && answer.hits.len() < k && upserts.values().filter(is_there).count() >= k)
@@ -96,8 +96,8 @@ pub(super) fn readings<'a>(
     history: &History,
     id_histories: &IdHistories<'a>,
     metric: Metric,
-) -> BTreeMap<u64, Vec<RecordedRead<'a>>> {
-    let mut readings = BTreeMap::<u64, Vec<RecordedRead>>::new();
+) -> BTreeMap<PointKey, Vec<RecordedRead<'a>>> {
+    let mut readings = BTreeMap::<PointKey, Vec<RecordedRead>>::new();
     for (search, query, answered, answer) in history.searches() {
         for hit in &answer.hits {
             if let [number] =
@@ -112,7 +112,7 @@ pub(super) fn readings<'a>(
 }
 
 fn check_order(search: &Operation, answer: &Answer) -> Result<(), Breach> {
-    let ids: BTreeSet<u64> = answer.hits.iter().map(|hit| hit.id).collect();
+    let ids: BTreeSet<PointKey> = answer.hits.iter().map(|hit| hit.id).collect();
     let too_many = matches!(search.call, ClientCall::Search { k, .. } if answer.hits.len() > k);
     if too_many || ids.len() < answer.hits.len() || !answer.hits.is_sorted_by_key(|h| h.distance) {
         return Rule::HitsAreOrdered.broken(format!("{search:?}"));
@@ -151,7 +151,7 @@ impl Proofs {
 
     /// Whether change `number` was certainly replaced before `time`: a later write had been saved,
     /// or a later get had seen something else.
-    fn is_replaced(&self, id: u64, id_history: &IdHistory, number: usize, time: Time) -> bool {
+    fn is_replaced(&self, id: PointKey, id_history: &IdHistory, number: usize, time: Time) -> bool {
         let (effective, vector) = (self.0[&(id, number)], id_history.changes[number].vector);
         id_history.changes.iter().any(|later| effective < later.sent && later.saved < time)
             || (id_history.readings.iter())
@@ -162,7 +162,7 @@ impl Proofs {
     /// it by the end of `span`, except those that are `allowed`.
     fn is_current(
         &self,
-        id: u64,
+        id: PointKey,
         id_history: &IdHistory,
         number: usize,
         span: Range<Time>,

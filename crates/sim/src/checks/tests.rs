@@ -33,25 +33,27 @@ fn operation(sent_s: f32, call: ClientCall, response: Response) -> Operation {
 }
 
 fn put(sent_s: f32, value: f32, outcome: WriteOutcome) -> Operation {
-    let write = Write::Upsert { id: 7, vector: vec![value] };
+    let write = Write::Upsert { id: 7.into(), vector: vec![value] };
     operation(sent_s, ClientCall::Write(vec![write]), Response::Written(vec![outcome]))
 }
 
 fn delete(sent_s: f32, outcome: WriteOutcome) -> Operation {
     operation(
         sent_s,
-        ClientCall::Write(vec![Write::Delete { id: 7 }]),
+        ClientCall::Write(vec![Write::Delete { id: 7.into() }]),
         Response::Written(vec![outcome]),
     )
 }
 
 fn get(sent_s: f32, value: Option<f32>) -> Operation {
-    operation(sent_s, ClientCall::Get(7), Response::Got(value.map(|value| vec![value])))
+    operation(sent_s, ClientCall::Get(7.into()), Response::Got(value.map(|value| vec![value])))
 }
 
 fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {
-    let hits =
-        found.iter().map(|value| EngineHit { id: 7, distance: (value - query).powi(2) }).collect();
+    let hits = found
+        .iter()
+        .map(|value| EngineHit { id: 7.into(), distance: (value - query).powi(2) })
+        .collect();
     let answer = Answer { hits, partial, missing_partitions: vec![], trace: Trace::default() };
     operation(sent_s, ClientCall::Search { vector: vec![query], k: 10 }, Response::Hits(answer))
 }

@@ -54,9 +54,9 @@ impl World {
         let ClientCall::Write(writes) = &self.history.operations[operation].call else { return };
         let id = writes[self.rng.below(writes.len())].id();
         if self.history.operations[operation].collection != self.workload.collection {
-            return self.follow_up_under_second_name(id);
+            return self.follow_up_under_second_name(id.to_integer());
         }
-        for call in self.workload.probes(id, &mut self.rng) {
+        for call in self.workload.probes(id.to_integer(), &mut self.rng) {
             self.call_any_server(call);
         }
     }

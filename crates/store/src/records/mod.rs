@@ -15,7 +15,7 @@ mod tail;
 
 use std::sync::Arc;
 
-use trellis_types::Schema;
+use trellis_types::{PointKey, Schema};
 
 pub use self::digests::Sought;
 pub use self::in_ram::RecordsInRam;
@@ -46,7 +46,7 @@ fn split(place: u32) -> (u8, u32) {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record<'a> {
-    pub id: u64,
+    pub id: PointKey,
     pub version: u64,
     /// The vector in its stored form. The bytes are not aligned.
     pub vector: &'a [u8],
@@ -54,7 +54,7 @@ pub struct Record<'a> {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OwnedRecord {
-    pub id: u64,
+    pub id: PointKey,
     pub version: u64,
     pub vector: Vec<u8>,
 }
@@ -63,11 +63,11 @@ impl<'a> Record<'a> {
     pub(crate) fn parse(bytes: &'a [u8]) -> Self {
         let (header, vector) = bytes.split_first_chunk().expect("a record has a header");
         let header = u128::from_le_bytes(*header);
-        Self { id: header as u64, version: (header >> 64) as u64, vector }
+        Self { id: (header as u64).into(), version: (header >> 64) as u64, vector }
     }
 
     fn header(&self) -> [u8; HEADER_BYTES] {
-        (u128::from(self.version) << 64 | u128::from(self.id)).to_le_bytes()
+        (u128::from(self.version) << 64 | u128::from(self.id.to_integer())).to_le_bytes()
     }
 
     pub fn into_owned(self) -> OwnedRecord {
@@ -125,7 +125,7 @@ impl Records {
     }
 
     /// Adds a record and returns its place.
-    pub fn append(&mut self, id: u64, version: u64, vector: &[u8]) -> u32 {
+    pub fn append(&mut self, id: PointKey, version: u64, vector: &[u8]) -> u32 {
         assert_eq!(vector.len(), self.schema.vector_bytes());
         self.lengths = self.lengths.and_then(|lengths| lengths.with(vector));
         place(TAIL, self.tail.push(Record { id, version, vector }))

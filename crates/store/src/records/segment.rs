@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use trellis_types::Schema;
 use trellis_types::format::Unreadable;
+use trellis_types::{PointKey, Schema};
 
 use super::{HEADER_BYTES, LAST_SEGMENT, OwnedRecord, ROW_MASK, Record, TAIL, place};
 use crate::blob::CHECKSUM_BYTES;
@@ -204,7 +204,7 @@ impl SegmentWriter {
     }
 
     /// Adds a record and returns its place.
-    pub fn push(&mut self, id: u64, version: u64, vector: &[u8]) -> Result<u32> {
+    pub fn push(&mut self, id: PointKey, version: u64, vector: &[u8]) -> Result<u32> {
         assert_eq!(HEADER_BYTES + vector.len(), self.layout.record_bytes);
         if self.rows == Self::MAX_ROWS {
             return Err(Error::io("segment", "a partition cannot hold this many vectors"));

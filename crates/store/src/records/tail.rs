@@ -73,7 +73,7 @@ mod tests {
     fn a_few_records_take_little_memory() {
         let mut tail = RecordTail::new(17);
         for rows in 1..200 {
-            tail.push(Record { id: 1, version: 1, vector: &[7] });
+            tail.push(Record { id: 1.into(), version: 1, vector: &[7] });
             assert!((17 * rows..2 * 17 * rows).contains(&tail.memory_bytes()), "at {rows} rows");
         }
     }
@@ -82,13 +82,14 @@ mod tests {
     fn rows_stay_distinct_when_their_numbers_wrap_around() {
         let start = u64::from(ROW_MASK) + 1 - CHUNK_ROWS as u64;
         let mut tail = RecordTail { first_row: start, end_row: start, ..RecordTail::new(17) };
-        let rows: Vec<u32> =
-            (0..200).map(|id| tail.push(Record { id, version: 1, vector: &[7] })).collect();
+        let rows: Vec<u32> = (0..200)
+            .map(|id| tail.push(Record { id: id.into(), version: 1, vector: &[7] }))
+            .collect();
         assert!(rows.contains(&ROW_MASK) && rows.contains(&0));
         tail.release_before(start + 100);
         for (id, &row) in rows.iter().enumerate() {
             let expected = (id >= CHUNK_ROWS).then_some(id as u64);
-            assert_eq!(tail.get(row).map(|record| record.id), expected);
+            assert_eq!(tail.get(row).map(|record| record.id.to_integer()), expected);
         }
     }
 }

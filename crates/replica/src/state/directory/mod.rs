@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_store::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Error, Result};
 use trellis_types::format::{Format, Unreadable};
-use trellis_types::{Address, CellId};
+use trellis_types::{Address, CellId, PointKey};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::page::IdPage;
@@ -41,16 +41,16 @@ pub(crate) struct DirectoryEntry {
 
 type Row = [u8; ROW_BYTES];
 
-fn encode_row(id: u64, DirectoryEntry { address, version }: DirectoryEntry) -> Row {
+fn encode_row(id: PointKey, DirectoryEntry { address, version }: DirectoryEntry) -> Row {
     let address = u64::from(address.cell.0) << 32 | u64::from(address.slot);
-    let words = [id, address, version].map(u64::to_le_bytes);
+    let words = [id.to_integer(), address, version].map(u64::to_le_bytes);
     words.as_flattened().try_into().expect("a row is three words")
 }
 
-fn decode_row(row: &Row) -> (u64, DirectoryEntry) {
+fn decode_row(row: &Row) -> (PointKey, DirectoryEntry) {
     let word = |at: usize| u64::from_le_bytes(row.as_chunks().0[at]);
     let address = Address { cell: CellId((word(1) >> 32) as u32), slot: word(1) as u32 };
-    (word(0), DirectoryEntry { address, version: word(2) })
+    (word(0).into(), DirectoryEntry { address, version: word(2) })
 }
 
 /// The count and checksum of a set of directory entries. They do not depend on how the entries are
@@ -72,7 +72,7 @@ impl DirectorySummary {
     }
 
     /// What an entry adds to a checksum, by exclusive or.
-    pub fn checksum_of(id: u64, dir_entry: DirectoryEntry) -> u64 {
+    pub fn checksum_of(id: PointKey, dir_entry: DirectoryEntry) -> u64 {
         xxh3_64(&encode_row(id, dir_entry))
     }
 
@@ -91,10 +91,10 @@ impl DirectorySummary {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Fences {
     /// The first id of each block.
-    first_ids: Vec<u64>,
+    first_ids: Vec<PointKey>,
     /// The table's highest id. Ids often rise with time, and a new one is then known to be absent
     /// without a read.
-    last_id: u64,
+    last_id: PointKey,
     summary: DirectorySummary,
 }
 
@@ -114,12 +114,12 @@ impl DirectoryTable {
         Self { blob, fences, restored_blocks: BTreeSet::new(), is_abandoned: false }
     }
 
-    fn block_of(&self, id: u64) -> Option<usize> {
+    fn block_of(&self, id: PointKey) -> Option<usize> {
         let after = self.fences.first_ids.partition_point(|&first| first <= id);
         after.checked_sub(1).filter(|_| id <= self.fences.last_id)
     }
 
-    fn read(&self, first_block: usize, blocks: usize) -> Result<Vec<(u64, DirectoryEntry)>> {
+    fn read(&self, first_block: usize, blocks: usize) -> Result<Vec<(PointKey, DirectoryEntry)>> {
         let wanted = first_block..first_block + blocks;
         if self.restored_blocks.range(wanted.clone()).next().is_some() {
             let sound = wanted.filter(|block| !self.restored_blocks.contains(block));
@@ -135,7 +135,7 @@ impl DirectoryTable {
     }
 
     /// Looks an id up, blocking on at most one read.
-    pub fn find(&self, id: u64) -> Result<Option<DirectoryEntry>> {
+    pub fn find(&self, id: PointKey) -> Result<Option<DirectoryEntry>> {
         let Some(block) = self.block_of(id) else { return Ok(None) };
         let mut rows = self.read(block, 1)?.into_iter();
         Ok(rows.find(|&(listed, _)| listed == id).map(|(_, dir_entry)| dir_entry))
@@ -152,7 +152,7 @@ impl TableWriter {
         Ok(Self { writer: blobs.writer()?, fences: Fences::default() })
     }
 
-    pub fn push(&mut self, id: u64, dir_entry: DirectoryEntry) -> Result<()> {
+    pub fn push(&mut self, id: PointKey, dir_entry: DirectoryEntry) -> Result<()> {
         let count = self.fences.summary.count;
         assert!(count == 0 || id > self.fences.last_id, "ids must be strictly ascending");
         if count.is_multiple_of(ROWS_PER_BLOCK as u64) {
@@ -177,7 +177,7 @@ pub(crate) enum DirectoryLookup {
 }
 
 /// An id and its directory entry, or `None` if it was deleted.
-type DirectoryChange = (u64, Option<DirectoryEntry>);
+type DirectoryChange = (PointKey, Option<DirectoryEntry>);
 
 /// What a checkpoint saves of a directory, beside its table.
 #[derive(Clone, Serialize, Deserialize)]
@@ -193,7 +193,7 @@ pub(crate) struct Directory {
     /// Changes that override the table, ascending by id.
     patch: Arc<[DirectoryChange]>,
     /// Changes that override the patch. `None` marks a deleted id.
-    recent: FxHashMap<u64, Option<DirectoryEntry>>,
+    recent: FxHashMap<PointKey, Option<DirectoryEntry>>,
     summary: DirectorySummary,
 }
 
@@ -230,7 +230,7 @@ impl Directory {
         fences + (self.patch.len() + self.recent.capacity()) * size_of::<DirectoryChange>()
     }
 
-    pub fn lookup(&self, id: u64) -> DirectoryLookup {
+    pub fn lookup(&self, id: PointKey) -> DirectoryLookup {
         let patched = || {
             let found = self.patch.binary_search_by_key(&id, |&(id, _)| id);
             found.ok().map(|at| &self.patch[at].1)
@@ -246,7 +246,12 @@ impl Directory {
 
     /// Sets or removes an id's entry. `old` must be its present entry, which the summary needs. The
     /// leader has looked that up, so that no other replica need read the disk.
-    pub fn replace(&mut self, id: u64, old: Option<DirectoryEntry>, new: Option<DirectoryEntry>) {
+    pub fn replace(
+        &mut self,
+        id: PointKey,
+        old: Option<DirectoryEntry>,
+        new: Option<DirectoryEntry>,
+    ) {
         if let Some(old) = old {
             self.summary.remove(&encode_row(id, old));
         }
@@ -260,7 +265,7 @@ impl Directory {
     /// patch is then too large, rewrites the table, which blocks. A `patience` below 1 lowers the
     /// limit on the patch.
     pub fn write(&self, blobs: &Blobs, patience: f64) -> Result<Self> {
-        let patch: Arc<[_]> = self.changes_in(&(0..=u64::MAX)).collect();
+        let patch: Arc<[_]> = self.changes_in(&(PointKey::FIRST..=PointKey::LAST)).collect();
         let limit =
             |table: &DirectoryTable| patience * MAX_PATCH_SHARE * table.fences.summary.count as f64;
         let table = self.table.clone();
@@ -280,7 +285,8 @@ impl Directory {
 
     /// Like [`Self::write`], but keeps the table however large the patch is. It needs a table.
     pub fn keeping_table(&self) -> Option<Self> {
-        let (table, patch) = (self.table.clone()?, self.changes_in(&(0..=u64::MAX)).collect());
+        let (table, patch) =
+            (self.table.clone()?, self.changes_in(&(PointKey::FIRST..=PointKey::LAST)).collect());
         Some(Self { table: Some(table), patch, summary: self.summary, ..Self::default() })
     }
 
@@ -343,15 +349,16 @@ mod tests {
 
     use super::*;
 
-    fn all_ids(directory: &Directory) -> impl Iterator<Item = u64> {
+    fn all_ids(directory: &Directory) -> impl Iterator<Item = PointKey> {
         let page = |from| directory.page(from, std::iter::empty()).read().unwrap();
-        std::iter::successors(Some(page(0)), move |last| last.next.map(page)).flat_map(|p| p.ids)
+        std::iter::successors(Some(page(0.into())), move |last| last.next.map(page))
+            .flat_map(|p| p.ids)
     }
 
-    fn in_id_ranges(directory: &Directory) -> Vec<Vec<(u64, DirectoryEntry)>> {
+    fn in_id_ranges(directory: &Directory) -> Vec<Vec<(PointKey, DirectoryEntry)>> {
         let next =
-            |ids: &RangeInclusive<u64>| Some(directory.id_range_from(ids.end().checked_add(1)?));
-        let id_ranges = std::iter::successors(Some(directory.id_range_from(0)), next);
+            |ids: &RangeInclusive<PointKey>| Some(directory.id_range_from(ids.end().next()?));
+        let id_ranges = std::iter::successors(Some(directory.id_range_from(0.into())), next);
         id_ranges.map(|ids| directory.range_scan(ids).read().unwrap()).collect()
     }
 
@@ -364,7 +371,7 @@ mod tests {
         // These end up in the table, in the patch, and among the recent changes.
         for ids in [0..100_000, 100_000..106_000, 106_000..112_000] {
             directory.install(&directory.clone(), directory.write(&blobs, 1.0).unwrap());
-            ids.for_each(|id| directory.replace(id, None, Some(dir_entry)));
+            ids.for_each(|id| directory.replace(id.into(), None, Some(dir_entry)));
         }
         let sizes: Vec<_> = in_id_ranges(&directory).iter().map(Vec::len).collect();
         assert_eq!((directory.patch.len(), sizes.iter().sum::<usize>()), (6000, 112_000));
@@ -377,7 +384,7 @@ mod tests {
         let dir_entry =
             DirectoryEntry { address: Address { cell: CellId(0), slot: 0 }, version: 1 };
         let mut directory = Directory::default();
-        (0..2).for_each(|_| directory.replace(7, None, Some(dir_entry)));
+        (0..2).for_each(|_| directory.replace(7.into(), None, Some(dir_entry)));
         assert!(matches!(directory.write(&blobs, 1.0), Err(Error::Unreadable(_))));
     }
 
@@ -390,21 +397,23 @@ mod tests {
         let mut tables = BTreeSet::new();
         for version in 0..60_000 {
             let id = rng.random_range(0..20_000);
-            let old = match directory.lookup(id) {
+            let old = match directory.lookup(id.into()) {
                 DirectoryLookup::Known(dir_entry) => dir_entry,
-                DirectoryLookup::OnDisk(table) => table.find(id).unwrap(),
+                DirectoryLookup::OnDisk(table) => table.find(id.into()).unwrap(),
             };
             assert_eq!(old, model.get(&id).copied().flatten());
             let address = Address { cell: CellId(rng.random()), slot: rng.random() };
             let new = rng.random_bool(0.8).then_some(DirectoryEntry { address, version });
-            directory.replace(id, old, new);
+            directory.replace(id.into(), old, new);
             model.insert(id, new);
             if version % 2000 == 100 {
                 let listed = model.iter().filter(|(_, dir_entry)| dir_entry.is_some());
-                assert!(listed.map(|(&id, _)| id).eq(all_ids(&directory)));
+                assert!(listed.map(|(&id, _)| PointKey::integer(id)).eq(all_ids(&directory)));
             }
             if version % 1009 == 0 {
-                let listed = model.iter().filter_map(|(&id, &dir_entry)| Some((id, dir_entry?)));
+                let listed = model
+                    .iter()
+                    .filter_map(|(&id, &dir_entry)| Some((PointKey::integer(id), dir_entry?)));
                 assert_eq!(in_id_ranges(&directory).concat(), Vec::from_iter(listed));
             }
             match version % 250 {

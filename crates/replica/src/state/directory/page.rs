@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::Result;
+use trellis_types::PointKey;
 use trellis_types::format::Since;
 
 use super::range_scan::ID_RANGE_ROWS;
@@ -13,8 +14,8 @@ use super::{Directory, RangeScan};
 /// is `None`, this is the last page.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdPage {
-    pub ids: BTreeSet<u64>,
-    pub next: Option<u64>,
+    pub ids: BTreeSet<PointKey>,
+    pub next: Option<PointKey>,
     /// A partition of the collection is lost, and its vectors' ids are missing from every page.
     #[serde(with = "Since::<4>")]
     pub is_partial: bool,
@@ -29,7 +30,7 @@ impl IdPage {
         self.end_before(other.next);
     }
 
-    fn end_before(&mut self, id: Option<u64>) {
+    fn end_before(&mut self, id: Option<PointKey>) {
         self.next = self.next.into_iter().chain(id).min();
         if let Some(next) = &self.next {
             self.ids.split_off(next);
@@ -40,18 +41,22 @@ impl IdPage {
 /// A page whose part in RAM has been gathered, and whose part on disk is yet to be read.
 pub(crate) struct UnreadPage {
     range_scan: RangeScan,
-    writing: Vec<(u64, bool)>,
-    next: Option<u64>,
+    writing: Vec<(PointKey, bool)>,
+    next: Option<PointKey>,
 }
 
 impl Directory {
     /// Prepares the page that starts at `from`. `writing` has the ids with a write under way, and
     /// whether each exists after it. Such a write is certain to finish and may already have been
     /// acknowledged, so it overrides the directory's entry.
-    pub fn page(&self, from: u64, writing: impl Iterator<Item = (u64, bool)>) -> UnreadPage {
+    pub fn page(
+        &self,
+        from: PointKey,
+        writing: impl Iterator<Item = (PointKey, bool)>,
+    ) -> UnreadPage {
         let id_range = self.id_range_from(from);
         let writing = writing.filter(|(id, _)| id_range.contains(id)).collect();
-        let next = id_range.end().checked_add(1);
+        let next = id_range.end().next();
         UnreadPage { range_scan: self.range_scan(id_range), writing, next }
     }
 }

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use trellis_store::Result;
+use trellis_types::PointKey;
 
 use super::{Directory, DirectoryChange, DirectoryEntry, DirectoryTable, ROWS_PER_BLOCK, overlay};
 
@@ -15,35 +16,36 @@ pub(super) const ID_RANGE_ROWS: usize = ID_RANGE_BLOCKS * ROWS_PER_BLOCK;
 /// A snapshot of the directory entries for a range of ids. The entries in the table have yet to be
 /// read from disk.
 pub(crate) struct RangeScan {
-    ids: RangeInclusive<u64>,
+    ids: RangeInclusive<PointKey>,
     table: Option<Arc<DirectoryTable>>,
     changes: Vec<DirectoryChange>,
 }
 
 impl Directory {
     /// The range of ids that starts at `first` and is small enough for one range scan.
-    pub fn id_range_from(&self, first: u64) -> RangeInclusive<u64> {
+    pub fn id_range_from(&self, first: PointKey) -> RangeInclusive<PointKey> {
         let in_table = self.table.as_ref().filter(|table| first <= table.fences.last_id);
         let after_table = in_table.and_then(|table| {
             let block = table.block_of(first).unwrap_or(0);
             table.fences.first_ids.get(block + ID_RANGE_BLOCKS).copied()
         });
         let after_patch = self.patch_from(first).get(ID_RANGE_ROWS).map(|&(id, _)| id);
-        let mut recent: Vec<u64> = self.recent.keys().copied().filter(|&id| id >= first).collect();
+        let mut recent: Vec<PointKey> =
+            self.recent.keys().copied().filter(|&id| id >= first).collect();
         let after_recent =
             (recent.len() > ID_RANGE_ROWS).then(|| *recent.select_nth_unstable(ID_RANGE_ROWS).1);
         let after = [after_table, after_patch, after_recent].into_iter().flatten().min();
-        first..=after.map_or(u64::MAX, |after| after - 1)
+        first..=after.map_or(PointKey::LAST, PointKey::previous)
     }
 
-    pub fn range_scan(&self, ids: RangeInclusive<u64>) -> RangeScan {
+    pub fn range_scan(&self, ids: RangeInclusive<PointKey>) -> RangeScan {
         RangeScan { changes: self.changes_in(&ids).collect(), table: self.table.clone(), ids }
     }
 
     /// All changes to `ids` since the table was written, in order.
     pub(super) fn changes_in(
         &self,
-        ids: &RangeInclusive<u64>,
+        ids: &RangeInclusive<PointKey>,
     ) -> impl Iterator<Item = DirectoryChange> {
         let patched = self.patch_from(*ids.start()).iter().take_while(|(id, _)| ids.contains(id));
         let recent = self.recent.iter().filter(|(id, _)| ids.contains(id));
@@ -52,14 +54,14 @@ impl Directory {
         overlay(patched.copied(), recent)
     }
 
-    fn patch_from(&self, first: u64) -> &[DirectoryChange] {
+    fn patch_from(&self, first: PointKey) -> &[DirectoryChange] {
         &self.patch[self.patch.partition_point(|&(id, _)| id < first)..]
     }
 }
 
 impl RangeScan {
     /// Returns the directory entries, ascending by id. Blocks on a read of the table.
-    pub fn read(self) -> Result<Vec<(u64, DirectoryEntry)>> {
+    pub fn read(self) -> Result<Vec<(PointKey, DirectoryEntry)>> {
         let Self { ids, table, changes } = self;
         let mut rows = Vec::new();
         if let Some(table) = table.filter(|table| *ids.start() <= table.fences.last_id) {

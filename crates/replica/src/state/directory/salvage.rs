@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use trellis_store::BlobId;
+use trellis_types::PointKey;
 
 use super::{Directory, DirectoryEntry, DirectoryLookup, DirectoryTable};
 
@@ -11,7 +12,7 @@ use super::{Directory, DirectoryEntry, DirectoryLookup, DirectoryTable};
 pub(crate) struct LostRows {
     table: BlobId,
     block: usize,
-    pub ids: RangeInclusive<u64>,
+    pub ids: RangeInclusive<PointKey>,
 }
 
 impl Directory {
@@ -23,7 +24,8 @@ impl Directory {
         let (id, first_ids) = (*table.blob.id(), &table.fences.first_ids);
         let lost = (0..first_ids.len()).filter(|&block| table.read(block, 1).is_err());
         let rows = lost.take(most).map(|block| {
-            let last = first_ids.get(block + 1).map_or(table.fences.last_id, |next| next - 1);
+            let last =
+                first_ids.get(block + 1).map_or(table.fences.last_id, |next| next.previous());
             LostRows { table: id, block, ids: first_ids[block]..=last }
         });
         let rows: Vec<_> = rows.collect();
@@ -32,7 +34,7 @@ impl Directory {
     }
 
     /// Puts a peer's entries in place of a bad block, except where later changes override it.
-    pub fn restore(&mut self, lost: &LostRows, entries: Vec<(u64, DirectoryEntry)>) {
+    pub fn restore(&mut self, lost: &LostRows, entries: Vec<(PointKey, DirectoryEntry)>) {
         let Some(table) = self.table.clone().filter(|table| *table.blob.id() == lost.table) else {
             return;
         };

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, despite_drift, ticks};
-use trellis_types::{ClockReading, Moment, ServerId};
+use trellis_types::{Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::GroupId;
@@ -41,8 +41,6 @@ pub struct PeerStatus<'a> {
     pub silent_for: Duration,
     pub incarnation: Incarnation,
     pub payload: &'a Bytes,
-    /// When this server sent a recent heartbeat, and what the peer's clock read when it arrived.
-    pub last_trip: Option<(Moment, ClockReading)>,
 }
 
 #[derive(Debug, Default)]
@@ -477,9 +475,6 @@ impl Peers {
             silent_for: TICK * peer.silent_ticks,
             incarnation: *incarnation,
             payload: &heartbeat.payload,
-            last_trip: peer.last_trip.map(|(sent, Stamp { boot_id, at })| {
-                (sent, ClockReading { server, boot: boot_id.0, at })
-            }),
         })
     }
 

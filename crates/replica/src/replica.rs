@@ -62,10 +62,6 @@ impl Replica {
         index.revoked = protocol.reclaim.revoked_edges();
         index.misplaced = protocol.revivals.misplaced.clone();
         let index = Arc::new(SharedIndex::new(index).behind(cx.gate.clone()));
-        // Pointers are not saved, so those of the removals that a checkpoint covers are gone.
-        if protocol.totals.deletes > 0 {
-            index.forwarding_pointers.forget_until(cx.now);
-        }
         for (&id, &mark) in &protocol.provisional {
             index.set_provisional(id, Some(mark));
         }
@@ -74,7 +70,8 @@ impl Replica {
             PartitionState { partition, layout, index, directory, protocol, applied, events };
         state.set_frame(state.protocol.frame.clone());
         state.index.write().generation = state.layout_version().generation;
-        state.index.raise_written_generation(state.layout_version().written_generation());
+        state.index.set_applied(state.log_position().index);
+        state.index.forwarding_pointers.start_without(state.pointers_left());
         let saver = Saver::new(cx.number(), &state);
         Self {
             long_vectors: LongVectorTracker::new(&state),

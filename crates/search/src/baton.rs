@@ -10,13 +10,14 @@ use parking_lot::RwLockReadGuard;
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
 use trellis_store::{SharedIndex, VectorIndex};
-use trellis_types::{Address, ClockReading, CollectionId, Datatype, Grantors, MAX_K};
+use trellis_types::{Address, CollectionId, Datatype, Grantors, MAX_K, PartitionId};
 use trellis_vector::Scoring;
 
 use crate::effort::Effort;
 use crate::forwarded_hit::ForwardedHits;
 use crate::message::{SearchTicket, ThreadId};
 use crate::provisional::{PendingHit, Resolution};
+use crate::read_positions::{ReadPositions, ReplicaRead};
 use crate::request::{EngineRequest, LinkingRequest, Reason};
 use crate::result_set::ResultSet;
 use crate::route::Detours;
@@ -52,8 +53,7 @@ pub(crate) struct Query {
     /// The vertex that is being linked.
     pub ignore: Option<Address>,
     /// The longest that the search can run by any server's clock: its whole deadline, plus an
-    /// eighth as slack. A forwarding pointer that is older than this was left before the search
-    /// began, so a second visit to a partition skips it.
+    /// eighth as slack.
     pub lifetime: Duration,
 }
 
@@ -77,8 +77,7 @@ pub(crate) struct Progress {
     /// The time until the deadline. It is a duration and not a clock reading, so that clock skew
     /// between servers cannot stretch it.
     pub time_left: Duration,
-    /// Readings of servers' clocks that were taken after the search began. They confirm leases.
-    pub clock_readings: Vec<ClockReading>,
+    pub read: ReadPositions,
 
     /// Hits that are set aside, because they are the new vectors of overwrites under way.
     pub pending_hits: Vec<PendingHit>,
@@ -96,8 +95,6 @@ pub(crate) struct Visit {
     pub leases_used: Vec<Arc<Grantors>>,
     /// The number of the [check](crate::lease_checks) for which the present visit must wait.
     pub lease_check: Option<u64>,
-    /// Whether the present holder's replicas may have reassigned vectors before its view says so.
-    pub has_outrun_view: bool,
     /// The least [fine score](trellis_vector::Space::fine_score_of) of the records that the present
     /// holder has measured. It is kept only where scores may be tied by a large coordinate.
     pub finest: Option<f32>,
@@ -169,14 +166,21 @@ impl Baton {
     }
 
     /// Locks a replica whose lease has been checked, and notes that the visit relies on that lease.
-    pub fn read<'a>(&mut self, replica: &'a SharedIndex) -> RwLockReadGuard<'a, VectorIndex> {
-        self.rely_on(replica.grantors());
+    pub fn read<'a>(
+        &mut self,
+        partition: PartitionId,
+        replica: &'a SharedIndex,
+    ) -> RwLockReadGuard<'a, VectorIndex> {
+        self.rely_on(ReplicaRead::begin(partition, replica));
         replica.read()
     }
 
     /// A linking search need not be up to date.
-    pub fn rely_on(&mut self, grantors: Arc<Grantors>) {
-        if self.query.purpose == Purpose::Hits && !self.visit.leases_used.contains(&grantors) {
+    pub fn rely_on(&mut self, ReplicaRead { grantors, position }: ReplicaRead) {
+        if self.query.purpose == Purpose::Hits
+            && self.progress.read.note(position)
+            && !self.visit.leases_used.contains(&grantors)
+        {
             self.visit.leases_used.push(grantors);
         }
     }

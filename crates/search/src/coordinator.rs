@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use trellis_routing::{Diagnosis, FailureDetector, Hedger, OWN_PAUSE};
-use trellis_types::timing::despite_drift;
 use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
 use crate::message::SearchTicket;
-use crate::request::{Reason, SearchError};
+use crate::request::SearchError;
 use crate::result_set::ResultSet;
 use crate::route::Detours;
 use crate::view::View;
@@ -55,7 +54,6 @@ struct CoordinatedSearch {
     /// The hits that another holder has reported, if they took more work than any before.
     found: Option<Box<ResultSet>>,
     holder: ServerId,
-    admitted: Moment,
     /// When the newest baton was started.
     started: Moment,
     restarts: u32,
@@ -109,7 +107,6 @@ impl Coordinator {
             baton: baton.clone(),
             found: None,
             holder: self.me,
-            admitted: now,
             started: now,
             restarts: 0,
             batons_out: 1,
@@ -176,7 +173,7 @@ impl Coordinator {
     pub fn finish(
         &mut self,
         ticket: SearchTicket,
-        outcome: &mut Result<ResultSet, SearchError>,
+        outcome: &Result<ResultSet, SearchError>,
         now: Moment,
     ) -> Option<Baton> {
         let search = self.searches.get_mut(&ticket)?;
@@ -187,12 +184,6 @@ impl Coordinator {
         }
         let search = self.searches.remove(&ticket)?;
         self.alarms.remove(&(search.alarm, ticket));
-        if let Ok(result_set) = outcome {
-            let age = despite_drift(now - search.admitted);
-            if result_set.pointers_go_back_ms.is_some_and(|ms| u128::from(ms) <= age.as_millis()) {
-                result_set.mark_partial(Reason::Moved);
-            }
-        }
         if let (Ok(result_set), true) = (outcome, search.baton.is_for_client()) {
             const WEIGHT: f32 = 1.0 / 64.0;
             let error = (now - search.started).as_secs_f32() - self.mean_s;

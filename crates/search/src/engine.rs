@@ -15,13 +15,13 @@ use std::time::Duration;
 
 use trellis_routing::{OWN_PAUSE, RoutingLayout};
 use trellis_store::BlockCache;
-use trellis_types::{ClockReading, Moment, Phase, ServerId};
+use trellis_types::{ClockReading, Moment, ServerId};
 
 use crate::baton::{Baton, Purpose};
 use crate::coordinator::{Coordinator, MIN_HEDGE_DELAY, Overdue};
 use crate::gain;
 use crate::io::{Output, Read, RecordReadId, WorkCounts};
-use crate::lease_checks::{Checked, LeaseChecks, keep_earliest};
+use crate::lease_checks::{Checked, LeaseChecks};
 use crate::local_graph::Scratch;
 use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
 use crate::provisional::{self, BatonStep};
@@ -237,7 +237,7 @@ impl Engine {
             }
             MessageBody::News { ticket, news } => self.handle_news(ticket, news, now),
             MessageBody::Probe { from, round } => {
-                let reading = self.read_clock(view, now);
+                let reading = ClockReading { server: self.me.server, boot: view.boot_id, at: now };
                 self.send(view, from, MessageBody::Reading { round, reading });
             }
             MessageBody::Reading { round, reading } => {
@@ -433,8 +433,6 @@ impl Engine {
     }
 
     fn start(&mut self, view: &View, mut baton: Baton, now: Moment) {
-        // From this reading, holders can tell the search's age even if this clock stops.
-        self.add_clock_reading(view, &mut baton, now);
         self.coordinator.admit(&mut baton, view, now);
         self.pass(view, Box::new(baton), LocalVisit::AtOnce, now);
     }
@@ -458,13 +456,6 @@ impl Engine {
             Some(BatonStep::Go(server))
                 if baton.progress.time_left > baton.reserve_before_visit(turn) =>
             {
-                // A vector that is being reassigned must be in its new home by the time that it is
-                // missed in the old, so it is not enough to have what was saved before the search.
-                let phase = collection.layout.version.phase;
-                let is_moving = matches!(phase, Phase::Switched | Phase::Reassigning);
-                if take(&mut baton.visit.has_outrun_view) || is_moving && server != self.me.server {
-                    baton.progress.clock_readings.clear();
-                }
                 if server == self.me.server && local == LocalVisit::AtOnce {
                     self.hold(view, baton, now);
                 } else {
@@ -504,7 +495,12 @@ impl Engine {
             baton.progress.resolution = None;
             return Some(BatonStep::Go(server));
         }
-        if let Some(step) = provisional::next_step(baton, layout, view, me) {
+        // With no pending hit to fill it, a short reply would be padded with far forwarded hits.
+        let begins_again_first = !baton.progress.is_second_try
+            && baton.progress.resolution.is_none()
+            && baton.progress.pending_hits.is_empty()
+            && baton.is_short_of_hits();
+        if !begins_again_first && let Some(step) = provisional::next_step(baton, layout, view, me) {
             return Some(step);
         }
         if baton.is_short_of_hits() && baton.begin_again(layout) {
@@ -516,8 +512,9 @@ impl Engine {
     /// Sends the baton to `server`, and lets its coordinator know if the coordinator is tracking
     /// it.
     fn hand_off(&mut self, view: &View, mut baton: Box<Baton>, server: ServerId, now: Moment) {
-        // This may spare the next holder a probe.
-        self.add_clock_reading(view, &mut baton, now);
+        if server != self.me.server {
+            baton.progress.read.leave_server();
+        }
         if baton.query.coordinator == self.me {
             self.coordinator.record_departure(&baton, server);
         } else if baton.progress.report_hand_offs && server != self.me.server {
@@ -711,11 +708,10 @@ impl Engine {
         if !baton.progress.walk.searched.is_empty() && servers.last() != Some(&self.me.server) {
             servers.push(self.me.server);
         }
-        baton.visit.has_outrun_view |= collection.is_behind_replicas();
         let deadline = now + baton.progress.time_left;
         self.lease_checks.add(&mut baton, deadline, now);
         self.next_reranking += 1;
-        let reranking = Reranking::new(baton, point, shortlist, collection, &view.peer_clocks, now);
+        let reranking = Reranking::new(baton, point, shortlist, collection, now);
         let number = self.next_reranking | if reranking.is_long() { LONG } else { 0 };
         self.keep_reranking(number, reranking);
         self.rerank(view, number, now);
@@ -843,16 +839,6 @@ impl Engine {
         }
     }
 
-    fn read_clock(&self, view: &View, now: Moment) -> ClockReading {
-        ClockReading { server: self.me.server, boot: view.boot_id, at: now }
-    }
-
-    fn add_clock_reading(&self, view: &View, baton: &mut Baton, now: Moment) {
-        if baton.query.purpose == Purpose::Hits {
-            keep_earliest(&mut baton.progress.clock_readings, self.read_clock(view, now));
-        }
-    }
-
     fn tell_coordinator(&mut self, view: &View, baton: &Baton, news: News, now: Moment) {
         if baton.query.coordinator == self.me {
             self.handle_news(baton.query.ticket, news, now);
@@ -871,8 +857,8 @@ impl Engine {
             News::HandedOff(server) => self.coordinator.record_hand_off(ticket, server),
             News::FoundSoFar(found) => self.coordinator.record_found(ticket, found),
             News::Abandoned(server) => self.coordinator.record_abandoned(ticket, server, now),
-            News::Finished(mut outcome) => {
-                if let Some(baton) = self.coordinator.finish(ticket, &mut outcome, now) {
+            News::Finished(outcome) => {
+                if let Some(baton) = self.coordinator.finish(ticket, &outcome, now) {
                     self.answer(&baton, outcome, now);
                 }
             }

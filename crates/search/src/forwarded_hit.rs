@@ -7,21 +7,18 @@
 //! record that the pointer leads to, unless it has found the id by then. That record may be
 //! provisional, and is set aside like any other.
 //!
-//! A vector that is reassigned to a new cell can slip past a search in the same way. Its pointer has
-//! no point, so it is followed only by a search that [needs every vector](Baton::needs_every_vector).
+//! A vector that is reassigned to a new cell can slip past a search in the same way. Its pointer is
+//! followed like any other. [`crate::read_positions`] covers the pointers that are gone.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
-use trellis_store::{ForwardingPointer, ForwardingPointers, SharedIndex};
-use trellis_types::timing::despite_drift;
+use trellis_store::{ForwardingPointer, SharedIndex};
 use trellis_types::{Address, Moment, PointKey, ServerId};
 use trellis_vector::Space;
 
 use crate::baton::{Baton, Progress, Purpose};
-use crate::peer_clocks::PeerClocks;
 use crate::provisional::ReplicaLookup;
 use crate::request::Reason;
 use crate::shortlist::Shortlist;
@@ -45,18 +42,13 @@ pub(crate) struct ForwardedHits {
     partitions_seen: usize,
 }
 
-/// The distance of a forwarded hit to a reassigned vector. Only a short reply has room at it.
-const UNMEASURED: f32 = f32::INFINITY;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct ForwardedHit {
     id: PointKey,
     version: u64,
     distance: f32,
     to: Address,
-    /// A replica of `to` has the new vertex if its last removal is at this log index or later.
-    /// That works because an overwrite within one partition stores the new vertex and removes the
-    /// old in one entry. Between partitions this is 0, since the new vertex has settled already.
+    /// A replica of `to` has the new vertex once it has applied this.
     there_by: u64,
     /// `None` once the forwarded hit has ended. The entry stays in the list, so that the same
     /// forwarding pointer is not collected again.
@@ -79,11 +71,6 @@ impl ForwardedHits {
         }
     }
 
-    fn drop_unmeasured(&mut self) {
-        self.list.retain(|forwarded_hit| forwarded_hit.distance != UNMEASURED);
-        self.nearest_left_out.take_if(|distance| *distance == UNMEASURED);
-    }
-
     /// The lookups of the forwarded hits that have yet to be followed, each with its id.
     pub fn lookups(&mut self) -> impl Iterator<Item = (PointKey, &mut ReplicaLookup)> {
         self.list
@@ -94,13 +81,9 @@ impl ForwardedHits {
 
 /// The forwarding pointers that a search must look through at the end of one visit.
 pub(crate) struct PointerSources {
-    /// Each replica, with the age of the oldest of its forwarding pointers that may matter.
-    replicas: Vec<(Arc<SharedIndex>, Duration)>,
+    /// Each replica, with the log index up to which an earlier visit has been through its pointers.
+    replicas: Vec<(Arc<SharedIndex>, Option<u64>)>,
     query_point: Vec<f32>,
-    /// Whether no earlier visit has looked anywhere.
-    is_first: bool,
-    /// When the search began by this server's clock, if that is known and this is a later visit.
-    began: Option<Moment>,
 }
 
 impl PointerSources {
@@ -109,61 +92,42 @@ impl PointerSources {
     pub fn after_walk(
         baton: &mut Baton,
         collection: &CollectionView,
-        clocks: &PeerClocks,
         point: &[f32],
-        now: Moment,
     ) -> Option<Self> {
         if baton.query.purpose != Purpose::Hits {
             return None;
         }
+        let progress = &mut baton.progress;
         let seen_before = std::mem::replace(
-            &mut baton.progress.forwarded_hits.partitions_seen,
-            baton.progress.walk.searched.len(),
+            &mut progress.forwarded_hits.partitions_seen,
+            progress.walk.searched.len(),
         );
-        let is_first = seen_before == 0;
-        let start = baton
-            .progress
-            .clock_readings
-            .iter()
-            .find(|at| at.server == baton.query.coordinator.server);
-        let began = start.filter(|_| !is_first).and_then(|start| clocks.earliest(start));
-        // A search outlives its lifetime if its coordinator is paused with its clock.
-        let lifetime = baton.query.lifetime.max(age_since(began, now));
-        let span_of =
-            |partition| match baton.progress.walk.searched.iter().position(|&id| id == partition) {
+        let mut replicas = Vec::new();
+        for (&partition, replica) in &collection.local {
+            let seen_through = match progress.walk.searched.iter().position(|&id| id == partition) {
                 // An id may have been overwritten again by the time that its forwarded hit is followed.
-                _ if baton.progress.resolution.is_some() => Some(Duration::MAX),
-                // An earlier holder has been through this partition's older forwarding pointers.
-                Some(position) if position < seen_before && !baton.progress.is_second_try => {
-                    Some(lifetime)
+                _ if progress.resolution.is_some() => None,
+                Some(position) if position < seen_before && !progress.is_second_try => {
+                    progress.read.earliest.get(partition)
                 }
-                Some(_) => Some(Duration::MAX),
-                None => None,
+                Some(_) => None,
+                None => continue,
             };
-        let may_matter = |pointers: &ForwardingPointers| {
-            let is_recent = |until| now - until < lifetime;
-            !pointers.is_empty() || pointers.forgotten_until().is_some_and(is_recent)
-        };
-        let replicas =
-            collection.local.iter().filter(|(_, replica)| may_matter(&replica.forwarding_pointers));
-        let replicas = replicas.filter_map(|(&id, replica)| Some((replica.clone(), span_of(id)?)));
-        let replicas: Vec<_> = replicas.collect();
-        (!replicas.is_empty()).then(|| Self {
-            replicas,
-            query_point: point.to_vec(),
-            is_first,
-            began,
-        })
+            if replica.forwarding_pointers.is_empty() {
+                check_forgotten(progress, replica);
+            } else {
+                replicas.push((replica.clone(), seen_through));
+            }
+        }
+        (!replicas.is_empty()).then(|| Self { replicas, query_point: point.to_vec() })
     }
 
     /// Records a forwarded hit for each forwarding pointer whose new vector would be a result.
-    /// `now` is when the visit began.
     ///
     /// Once the walk is over, a forwarding pointer can only update a forwarded hit that the search
     /// has already. If it could add new ones, writers that kept overwriting the query's neighbours
     /// could keep the search from ending.
-    pub fn collect_hits(&self, baton: &mut Baton, space: &Space, now: Moment) {
-        let needs_every_vector = baton.needs_every_vector();
+    pub fn collect_hits(&self, baton: &mut Baton, space: &Space) {
         let k = &baton.query.k;
         let Progress { forwarded_hits, results, resolution, .. } = &mut baton.progress;
         let (scoring, distance_per_score) = (space.scoring(), space.to_score(1.0).recip());
@@ -173,70 +137,49 @@ impl PointerSources {
             distance - ROUNDING * distance.abs()
         };
         let is_walking = resolution.is_none();
-        let unmeasured = (is_walking && needs_every_vector).then_some(UNMEASURED);
         let kth = results.hits.get(*k - 1).map_or(f32::INFINITY, |kth| kth.hit.distance);
-        let mut collect =
-            |&ForwardingPointer { id, version, ref point, to, there_by }: &ForwardingPointer| {
-                let known = || forwarded_hits.list.iter().find(|known| known.id == id);
-                let distance = match point {
-                    None => known().map(|known| known.distance).or(unmeasured),
-                    Some(_) if !is_walking && known().is_none() => None,
-                    Some(point) => Some(measure(point)),
-                };
-                // An overwrite's pointer matters to any search, so it displaces an unmeasured one.
-                if let Some(distance) = distance
-                    && results.would_gain(id, distance, *k)
-                    && known().is_none_or(|known| {
-                        known.version < version
-                            || known.distance == UNMEASURED && distance < UNMEASURED
-                    })
-                {
-                    let lookup = Some(ReplicaLookup::at(to.cell));
-                    forwarded_hits
-                        .add(ForwardedHit { id, version, distance, to, there_by, lookup }, *k);
-                }
-            };
+        let mut collect = |pointer: &ForwardingPointer| {
+            let &ForwardingPointer { id, version, to, .. } = pointer;
+            let known = || forwarded_hits.list.iter().find(|known| known.id == id);
+            if !is_walking && known().is_none() {
+                return;
+            }
+            let distance = measure(&pointer.point);
+            if results.would_gain(id, distance, *k)
+                && known().is_none_or(|known| known.version < version)
+            {
+                let (there_by, lookup) = (pointer.there_by.index, Some(ReplicaLookup::at(to.cell)));
+                forwarded_hits
+                    .add(ForwardedHit { id, version, distance, to, there_by, lookup }, *k);
+            }
+        };
         let scorer = self.replicas[0].0.forwarding_pointers.scorer(scoring, &self.query_point);
-        for (replica, span) in &self.replicas {
+        for (replica, seen_through) in &self.replicas {
             if is_walking {
                 let near = (&scorer, space.to_score(kth));
-                replica.forwarding_pointers.for_each_near(near, *span, now, &mut collect);
+                replica.forwarding_pointers.for_each_near(near, *seen_through, &mut collect);
             } else {
                 replica.forwarding_pointers.for_each(&mut collect);
             }
         }
-    }
-
-    /// Records how far back these replicas' pointers go, if the search may be older than that. Call
-    /// this after [`Self::collect_hits`], once the baton has been charged for its visit.
-    pub fn note_forgotten(&self, baton: &mut Baton, now: Moment) {
-        // A replica that has just arrived has no older pointers, but no search has relied on it.
-        let used = self.replicas.iter().filter(|(at, _)| at.has_had_lease());
-        let forgotten = used.map(|(at, _)| at.forwarding_pointers.forgotten_until());
-        let Some(memory) = forgotten.flatten().max().map(|until| now - until) else { return };
-        if memory <= baton.age().max(age_since(self.began, now)) {
-            baton.mark_partial(Reason::Moved);
-        }
-        // A baton is not charged for its time on the network, so only its coordinator knows its age.
-        if !self.is_first && memory < baton.query.lifetime {
-            let known = baton.progress.results.pointers_go_back_ms.get_or_insert(u32::MAX);
-            *known = memory.as_millis().min((*known).into()) as u32;
-        }
+        self.replicas.iter().for_each(|(replica, _)| check_forgotten(&mut baton.progress, replica));
     }
 }
 
-/// How old a search may be that began at about `began`. Zero if that is not known.
-fn age_since(began: Option<Moment>, now: Moment) -> Duration {
-    began.map_or(Duration::ZERO, |began| despite_drift(now - began))
+/// Marks the results as partial if a replica has forgotten a pointer that the search may need. Call this
+/// after looking through those that it has.
+fn check_forgotten(progress: &mut Progress, replica: &SharedIndex) {
+    // A replica that has just arrived has no older pointers, but no search has relied on it.
+    if replica.forwarding_pointers.has_forgotten_since(&progress.read.earliest)
+        && replica.has_had_lease()
+    {
+        progress.results.mark_partial(Reason::Moved);
+    }
 }
 
 /// Gives up the forwarded hits that are no longer worth following. Marks the results as partial if
 /// one that still matters cannot be followed, or did not fit in the list.
 pub(crate) fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
-    // Any other search that is short of hits begins again, so as not to be padded with far vectors.
-    if !baton.needs_every_vector() {
-        baton.progress.forwarded_hits.drop_unmeasured();
-    }
     let k = &baton.query.k;
     let Progress { forwarded_hits, pending_hits, results, .. } = &mut baton.progress;
     forwarded_hits.list.retain_mut(|forwarded_hit| {
@@ -281,8 +224,8 @@ pub(crate) fn follow(
         let Some((partition, replica)) = collection.leased(forwarded_hit.to.cell, now) else {
             continue;
         };
-        let index = baton.read(replica);
-        if index.last_removal >= forwarded_hit.there_by {
+        if replica.applied() >= forwarded_hit.there_by {
+            let index = baton.read(partition, replica);
             forwarded_hit.lookup = None;
             if let Some(record) = index.locate(forwarded_hit.to) {
                 let space = &collection.layout.space;

@@ -2,8 +2,8 @@
 //!
 //! A lease that looks good may have run out while the machine was paused with its clock. So the
 //! holder *probes* a few of its [grantors](Grantors), which answer with readings of their clocks.
-//! The records are read meanwhile. One round of probes serves all visits that began before it, and
-//! the baton keeps the readings, since they serve any later visit of its search as well.
+//! The records are read meanwhile. One round of probes serves all visits that began before it. No
+//! reading serves a later holder, for the reason that [`crate::read_positions`] gives.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -47,7 +47,6 @@ struct LeaseCheck {
     unconfirmed: Vec<Arc<Grantors>>,
     readings: Vec<ClockReading>,
     asked: Vec<ServerId>,
-    answered: Vec<ServerId>,
     /// How often it has asked since it last had an answer or a new lease to check.
     tries: u32,
     has_failed: bool,
@@ -73,7 +72,6 @@ impl LeaseChecks {
     /// Takes on the leases that a visit has used since the last call.
     pub fn add(&mut self, baton: &mut Baton, deadline: Moment, now: Moment) {
         let mut leases = std::mem::take(&mut baton.visit.leases_used);
-        leases.retain(|grantors| !grantors.are_confirmed_by(&baton.progress.clock_readings));
         if leases.is_empty() {
             return;
         }
@@ -82,9 +80,8 @@ impl LeaseChecks {
             let check = LeaseCheck {
                 first_round: self.next_round,
                 unconfirmed: Vec::new(),
-                readings: baton.progress.clock_readings.clone(),
+                readings: Vec::new(),
                 asked: Vec::new(),
-                answered: Vec::new(),
                 tries: 0,
                 has_failed: false,
                 alarm: Moment::NEVER,
@@ -122,9 +119,8 @@ impl LeaseChecks {
         self.late.remove(&reading.server);
         for number in self.undecided() {
             let check = self.checks.get_mut(&number).expect("an alarm has a check");
-            if check.first_round <= round && !check.answered.contains(&reading.server) {
-                check.answered.push(reading.server);
-                keep_earliest(&mut check.readings, reading);
+            if check.first_round <= round && !check.has_answer_of(reading.server) {
+                check.readings.push(reading);
                 self.review(number, now);
             }
         }
@@ -225,12 +221,9 @@ impl LeaseChecks {
         }
     }
 
-    fn conclude(&mut self, number: u64, mut baton: Box<Baton>) -> Checked {
+    fn conclude(&mut self, number: u64, baton: Box<Baton>) -> Checked {
         match self.checks.remove(&number).filter(|check| !check.has_failed) {
-            Some(check) => {
-                baton.progress.clock_readings = check.readings;
-                Checked::Confirmed(baton)
-            }
+            Some(_) => Checked::Confirmed(baton),
             None => Checked::Unconfirmed(baton),
         }
     }
@@ -243,13 +236,17 @@ impl LeaseChecks {
 }
 
 impl LeaseCheck {
+    fn has_answer_of(&self, server: ServerId) -> bool {
+        self.readings.iter().any(|reading| reading.server == server)
+    }
+
     fn quorums(&self) -> impl Iterator<Item = &Quorum> {
         self.unconfirmed.iter().flat_map(|grantors| &grantors.0)
     }
 
     /// The grantors whose answers may yet help a quorum.
     fn candidates(&self, quorum: &Quorum) -> impl Iterator<Item = ServerId> {
-        quorum.unconfirmed(&self.readings).filter(|server| !self.answered.contains(server))
+        quorum.unconfirmed(&self.readings).filter(|&server| !self.has_answer_of(server))
     }
 
     fn can_fill(&self, quorum: &Quorum, will_answer: impl Fn(ServerId) -> bool) -> bool {
@@ -284,18 +281,13 @@ impl LeaseCheck {
     }
 }
 
-/// Keeps one reading for each server. An earlier one confirms more, unless it is of another boot.
-pub(crate) fn keep_earliest(readings: &mut Vec<ClockReading>, reading: ClockReading) {
-    match readings.iter_mut().find(|known| known.server == reading.server) {
-        Some(known) if known.is_of_same_clock(&reading) => {}
-        Some(known) => *known = reading,
-        None => readings.push(reading),
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use trellis_store::LogPosition;
+    use trellis_types::PartitionId;
+
     use super::*;
+    use crate::read_positions::ReplicaRead;
 
     const START: Moment = Moment::from_nanos(1 << 40);
 
@@ -305,9 +297,10 @@ mod tests {
 
     /// Ends a visit that has used a replica for each pair of grantors, whose grants end at 1,000 ms.
     fn visit(checks: &mut LeaseChecks, mut baton: Baton, pairs: &[[u32; 2]]) -> Option<Checked> {
-        for pair in pairs {
+        for (partition, pair) in (0..).map(PartitionId).zip(pairs) {
             let ends = pair.map(|server| reading(server, 1000)).into();
-            baton.rely_on(Arc::new(Grantors(vec![Quorum { needed: 1, ends }])));
+            let grantors = Arc::new(Grantors(vec![Quorum { needed: 1, ends }]));
+            baton.rely_on(ReplicaRead { grantors, position: LogPosition { partition, index: 1 } });
         }
         checks.add(&mut baton, START + TICK, START);
         checks.end_visit(Box::new(baton), START)
@@ -346,13 +339,14 @@ mod tests {
     }
 
     #[test]
-    fn few_servers_are_probed_and_a_search_needs_each_reading_only_once() {
+    fn few_servers_are_probed_and_a_holder_confirms_each_replica_only_once() {
         let pairs = [[1, 2], [1, 3], [1, 4]];
         let mut checks = waiting_for(&pairs);
         assert!(visit(&mut checks, Baton::default(), &pairs[..1]).is_none());
         let (round, servers) = probe(&mut checks, START);
         assert_eq!(servers, [1]);
         checks.handle_reading(round, reading(1, 1), START);
+        assert!(matches!(checks.poll_decided(), Some(Checked::Confirmed(_))));
         let Some(Checked::Confirmed(baton)) = checks.poll_decided() else { panic!() };
         assert!(matches!(visit(&mut checks, *baton, &pairs), Some(Checked::Confirmed(_))));
         assert_eq!(checks.next_alarm(), Moment::NEVER);

@@ -19,7 +19,7 @@
 //! | It makes sure of the leases that it has used. | `lease_checks` |
 //! | The baton is handed off, or the results go to the coordinator. | `gain`, `route` |
 //! | Seldom, codes cannot rank the results, and records are read instead. | `sifting` |
-//! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `forwarded_hit`, `peer_clocks` |
+//! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `forwarded_hit`, `read_positions` |
 //!
 //! `recall_monitor` measures the recall of live searches.
 
@@ -38,8 +38,8 @@ mod local_graph;
 mod message;
 mod neighbours;
 mod numbering;
-mod peer_clocks;
 mod provisional;
+mod read_positions;
 mod recall_monitor;
 mod request;
 mod rerank;
@@ -57,7 +57,6 @@ mod walk;
 pub use engine::Engine;
 pub use io::{Output, Read, RecordReadId, WorkCounts};
 pub use message::{SearchMessage, SearchTicket, ThreadId};
-pub use peer_clocks::PeerClocks;
 pub use recall_monitor::{RecallMonitor, recall};
 pub use request::{
     Answer, EngineHit, EngineRequest, LinkCandidate, LinkingRequest, Reason, SearchError, Trace,

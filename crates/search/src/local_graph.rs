@@ -15,10 +15,11 @@ use rustc_hash::FxHashMap;
 use trellis_graph::{SLAB_SLOTS, Slab, SlabId, SlotState};
 use trellis_routing::RoutingLayout;
 use trellis_store::{Located, SharedIndex, VectorIndex};
-use trellis_types::{Address, CellId, Grantors, Moment, PartitionId};
+use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scorer, Scoring, dot, prefetch};
 
 use crate::numbering::SlabNumbering;
+use crate::read_positions::ReplicaRead;
 use crate::view::CollectionView;
 
 /// The replicas that may be searched, each locked from its first use until this is dropped.
@@ -27,7 +28,7 @@ pub(crate) struct LockedReplicas<'a>(Vec<LockedReplica<'a>>);
 struct LockedReplica<'a> {
     partition: PartitionId,
     shared: &'a SharedIndex,
-    guard: OnceCell<(Arc<Grantors>, RwLockReadGuard<'a, VectorIndex>)>,
+    guard: OnceCell<(ReplicaRead, RwLockReadGuard<'a, VectorIndex>)>,
 }
 
 impl<'a> LockedReplicas<'a> {
@@ -50,11 +51,12 @@ impl<'a> LockedReplicas<'a> {
 
     pub fn get(&self, partition: PartitionId) -> Option<&VectorIndex> {
         let replica = self.0.iter().find(|replica| replica.partition == partition)?;
-        Some(&replica.guard.get_or_init(|| (replica.shared.grantors(), replica.shared.read())).1)
+        let lock = || (ReplicaRead::begin(partition, replica.shared), replica.shared.read());
+        Some(&replica.guard.get_or_init(lock).1)
     }
 
-    /// Unlocks the replicas, and returns the grantors of those that were read.
-    pub fn into_grantors(self) -> impl Iterator<Item = Arc<Grantors>> {
+    /// Unlocks the replicas, and returns those that were read.
+    pub fn into_reads(self) -> impl Iterator<Item = ReplicaRead> {
         self.0.into_iter().filter_map(|replica| Some(replica.guard.into_inner()?.0))
     }
 }

@@ -264,7 +264,7 @@ pub(crate) fn resolve(
             baton.progress.pending_hits.push(pending_hit);
             continue;
         };
-        let index = baton.read(replica);
+        let index = baton.read(partition, replica);
         let occupant = index.locate(pending_hit.replaces);
         // An empty slot proves that this replica has removed the old vertex. An occupied slot
         // proves nothing until its record has been read, because the replica may be behind.

@@ -16,7 +16,6 @@ use trellis_vector::Space;
 use crate::baton::Baton;
 use crate::forwarded_hit::PointerSources;
 use crate::io::Read;
-use crate::peer_clocks::PeerClocks;
 use crate::provisional::{self, ProvisionalFilter};
 use crate::request::Reason;
 use crate::shortlist::{self, Shortlist};
@@ -66,7 +65,6 @@ impl Reranking {
         point: &[f32],
         shortlist: Shortlist,
         collection: &CollectionView,
-        clocks: &PeerClocks,
         now: Moment,
     ) -> Self {
         let is_usual = shortlist.len() <= shortlist::usual_length(baton.query.k);
@@ -78,7 +76,7 @@ impl Reranking {
             space: collection.layout.space.clone(),
             shortlist,
             filter: ProvisionalFilter::after_walk(&baton, collection, point),
-            pointer_sources: PointerSources::after_walk(&mut baton, collection, clocks, point, now),
+            pointer_sources: PointerSources::after_walk(&mut baton, collection, point),
             round: VecDeque::new(),
             reads_asked: if baton.progress.walk.sifting.as_ref().is_some_and(Sifting::has_read) {
                 LONG_READS
@@ -172,12 +170,9 @@ impl Reranking {
     /// Gives the baton back, charged with the time that it has spent here.
     pub fn end(mut self, now: Moment) -> Box<Baton> {
         if let Some(pointer_sources) = &self.pointer_sources {
-            pointer_sources.collect_hits(&mut self.baton, &self.space, self.arrived);
+            pointer_sources.collect_hits(&mut self.baton, &self.space);
         }
         self.baton.progress.time_left = self.time_left(now);
-        if let Some(pointer_sources) = &self.pointer_sources {
-            pointer_sources.note_forgotten(&mut self.baton, now);
-        }
         self.baton
     }
 

@@ -27,9 +27,6 @@ pub(crate) struct ResultSet {
     pub neighbours: PackedNeighbours,
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,
-    /// The shortest time for which a replica that the search visited had kept all forwarding
-    /// pointers. A search that has taken longer may have lost an id that was overwritten meanwhile.
-    pub pointers_go_back_ms: Option<u32>,
 }
 
 /// A hit, and which write of its id it comes from.

@@ -374,7 +374,7 @@ pub(crate) fn sift(
             at += 1;
             continue;
         };
-        let index = baton.read(replica);
+        let index = baton.read(partition, replica);
         // The replica may have sent vectors to cells that are not on the list.
         if index.generation > layout.version.generation {
             at += 1;

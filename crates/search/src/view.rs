@@ -10,8 +10,6 @@ use trellis_store::SharedIndex;
 use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId};
 
-use crate::peer_clocks::PeerClocks;
-
 /// The cluster as one server sees it.
 ///
 /// A stale view costs time but never a right answer, because a replica is searched only while its
@@ -28,8 +26,6 @@ pub struct View {
     pub loads: BTreeMap<ServerId, f32>,
     /// For each server that is up but that this one has no link to, a server that reaches both.
     pub relays: BTreeMap<ServerId, ServerId>,
-    /// Like the replicas, these change without a new view.
-    pub peer_clocks: Arc<PeerClocks>,
 }
 
 #[derive(Clone)]
@@ -56,12 +52,6 @@ impl CollectionView {
         };
         let layout = RoutingLayout { space: space.clone(), ..self.layout.clone() };
         Cow::Owned(Self { layout, ..self.clone() })
-    }
-
-    /// Whether a replica has switched to a generation's homes, and the layout has yet to.
-    pub(crate) fn is_behind_replicas(&self) -> bool {
-        let written = self.layout.version.written_generation();
-        self.local.values().any(|replica| replica.written_generation() > written)
     }
 
     /// This server's replica of a cell's partition, if the replica holds a read lease.

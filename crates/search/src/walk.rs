@@ -173,7 +173,7 @@ pub(crate) fn walk(
 ) -> Walked {
     let replicas = LockedReplicas::leased(collection, now);
     let walked = walk_over(&replicas, baton, point, collection, progress, tools);
-    replicas.into_grantors().for_each(|grantors| baton.rely_on(grantors));
+    replicas.into_reads().for_each(|read| baton.rely_on(read));
     walked
 }
 

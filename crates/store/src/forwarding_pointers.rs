@@ -5,17 +5,22 @@
 //! for a second, and the search follows that. Forwarding pointers are kept only in RAM. They only
 //! say where to look, and never put an id in the results themselves.
 //!
+//! No answer depends on that second. A replica remembers up to which log positions it has *forgotten*
+//! pointers, so a search can tell whether it needed one that is gone.
+//!
 //! Every search of the partition scans the pointers, so their codes are stored in one contiguous
 //! array.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
 use trellis_types::timing::despite_drift;
 use trellis_types::{Address, Moment, PointKey};
 use trellis_vector::{Scorer, Scoring, code_bytes, encode};
+
+use crate::{LogPosition, LogPositions};
 
 /// How long a pointer is kept: at least a second by any server's clock.
 const KEPT_FOR: Duration = despite_drift(Duration::from_secs(1));
@@ -31,18 +36,17 @@ pub struct ForwardingPointer {
     pub id: PointKey,
     pub version: u64,
     /// The new vector's point, from which a search tells whether the id could be among its results.
-    /// It is `None` if the vector has only been reassigned, since the pointer then matters only to
-    /// a search that is already following the id, or that needs every vector.
-    pub point: Option<Box<[f32]>>,
+    pub point: Box<[f32]>,
     pub to: Address,
-    /// An index in the log of the partition of `to`. A replica there has the new vertex if its
-    /// [`last_removal`](crate::VectorIndex) is at least this.
-    pub there_by: u64,
+    /// A replica of the partition of `to` has the new vertex once it has applied this.
+    pub there_by: LogPosition,
+    /// The entry that left the pointer.
+    pub left_at: LogPosition,
 }
 
 impl ForwardingPointer {
     fn bytes(&self) -> usize {
-        size_of::<Self>() + self.point.as_deref().map_or(0, size_of_val)
+        size_of::<Self>() + size_of_val(&*self.point)
     }
 }
 
@@ -51,8 +55,7 @@ impl ForwardingPointer {
 pub struct ForwardingPointers {
     kept: RwLock<Kept>,
     has_any: AtomicBool,
-    /// See [`Self::forgotten_until`].
-    forgotten_until_nanos: AtomicU64,
+    has_forgotten_any: AtomicBool,
     /// The anchor of all codes.
     origin: Vec<f32>,
 }
@@ -66,6 +69,8 @@ struct Kept {
     /// which are removed in bulk.
     codes: Vec<u8>,
     bytes: usize,
+    /// The latest `there_by` and `left_at` of the pointers that are gone.
+    forgotten: LogPositions,
 }
 
 impl ForwardingPointers {
@@ -73,7 +78,7 @@ impl ForwardingPointers {
         Self {
             kept: RwLock::default(),
             has_any: AtomicBool::new(false),
-            forgotten_until_nanos: AtomicU64::new(0),
+            has_forgotten_any: AtomicBool::new(false),
             origin: vec![0.0; dim],
         }
     }
@@ -82,7 +87,7 @@ impl ForwardingPointers {
     /// age until [`date`](Self::date) gives it a time.
     pub fn leave(&self, pointer: ForwardingPointer) {
         let mut code = vec![0; self.code_bytes()];
-        pointer.point.iter().for_each(|point| encode(point, &self.origin, &mut code));
+        encode(&pointer.point, &self.origin, &mut code);
         let mut kept = self.kept.write();
         kept.codes.extend(code);
         kept.bytes += pointer.bytes();
@@ -99,24 +104,25 @@ impl ForwardingPointers {
         let mut kept = self.kept.write();
         let undated = kept.pointers.iter_mut().rev().take_while(|(at, _)| *at == Moment::NEVER);
         undated.for_each(|(at, _)| *at = now);
-        if self.forgotten_until() == Some(Moment::NEVER) {
-            self.forget_until(now);
-        }
         self.forget_while(&mut kept, |at, _| at + KEPT_FOR < now);
     }
 
-    /// If any pointer is missing, a time that is no earlier than the last removal that has none. A
-    /// search that began before it may have lost an id.
-    pub fn forgotten_until(&self) -> Option<Moment> {
-        let nanos = self.forgotten_until_nanos.load(Ordering::SeqCst);
-        (nanos > 0).then(|| Moment::from_nanos(nanos))
+    /// Whether a pointer is gone that a search may need, which has read partitions as early as
+    /// `read`: the search read the new place before the vertex was there, or this one before it left.
+    /// Ask after looking through the pointers.
+    #[inline]
+    pub fn has_forgotten_since(&self, read: &LogPositions) -> bool {
+        self.has_forgotten_any.load(Ordering::SeqCst)
+            && self.kept.read().forgotten.is_anywhere_past(read)
     }
 
-    /// Records that removals until `moment` may have no pointers.
-    pub fn forget_until(&self, moment: Moment) {
-        self.forgotten_until_nanos.store(moment.as_nanos(), Ordering::SeqCst);
+    /// Says which pointers a replica lacks that has just been loaded from a checkpoint.
+    pub fn start_without(&self, forgotten: LogPositions) {
+        self.has_forgotten_any.store(!forgotten.is_empty(), Ordering::SeqCst);
+        self.kept.write().forgotten = forgotten;
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         !self.has_any.load(Ordering::SeqCst)
     }
@@ -131,17 +137,16 @@ impl ForwardingPointers {
         Scorer::new(scoring, query, &self.origin)
     }
 
-    /// Calls `visit` with every pointer that may have been added in the last `span`, and whose
+    /// Calls `visit` with every pointer that was left after the log index `after`, and whose
     /// score may be `bound` or better.
     pub fn for_each_near(
         &self,
         (scorer, bound): (&Scorer, f32),
-        span: Duration,
-        now: Moment,
+        after: Option<u64>,
         mut visit: impl FnMut(&ForwardingPointer),
     ) {
         let Kept { pointers, codes, .. } = &*self.kept.read();
-        let first = pointers.partition_point(|(at, _)| now - *at > span);
+        let first = pointers.partition_point(|(_, pointer)| Some(pointer.left_at.index) <= after);
         let codes = &codes[codes.len() - (pointers.len() - first) * self.code_bytes()..];
         let mut scores = Vec::new();
         scorer.scan(codes, self.code_bytes(), &mut scores);
@@ -159,9 +164,11 @@ impl ForwardingPointers {
     /// Removes the oldest pointer for as long as `is_due`, which is given that pointer's time and
     /// the total size of all pointers.
     fn forget_while(&self, kept: &mut Kept, is_due: impl Fn(Moment, usize) -> bool) {
-        let Kept { pointers, codes, bytes } = kept;
-        while let Some((at, oldest)) = pointers.pop_front_if(|(at, _)| is_due(*at, *bytes)) {
-            self.forget_until(at);
+        let Kept { pointers, codes, bytes, forgotten } = kept;
+        while let Some((_, oldest)) = pointers.pop_front_if(|(at, _)| is_due(*at, *bytes)) {
+            forgotten.raise(oldest.there_by);
+            forgotten.raise(oldest.left_at);
+            self.has_forgotten_any.store(true, Ordering::SeqCst);
             *bytes -= oldest.bytes();
         }
         let needed = pointers.len() * self.code_bytes();

@@ -71,7 +71,7 @@ pub struct SharedIndex {
     /// Searches do not trust a lease that ends by this time.
     doubted_until_nanos: AtomicU64,
     settled: AtomicU64,
-    written_generation: AtomicU32,
+    applied: AtomicU64,
     leads: AtomicBool,
     has_had_lease: AtomicBool,
     is_withheld: AtomicBool,
@@ -96,7 +96,7 @@ impl SharedIndex {
             grantors: Mutex::default(),
             doubted_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
-            written_generation: AtomicU32::new(0),
+            applied: AtomicU64::new(0),
             leads: AtomicBool::new(false),
             has_had_lease: AtomicBool::new(false),
             is_withheld: AtomicBool::new(false),
@@ -176,14 +176,15 @@ impl SharedIndex {
         self.settled.fetch_max(index, Ordering::SeqCst);
     }
 
-    /// The newest generation to whose homes this replica has switched its writes. No vector has been
-    /// reassigned out of it for a later one. Ask after reading the index.
-    pub fn written_generation(&self) -> u32 {
-        self.written_generation.load(Ordering::SeqCst)
+    /// The index of the last entry that has been applied whole, with the log's revivals counted in its
+    /// high bits. Ask before reading the index.
+    #[inline]
+    pub fn applied(&self) -> u64 {
+        self.applied.load(Ordering::SeqCst)
     }
 
-    pub fn raise_written_generation(&self, generation: u32) {
-        self.written_generation.fetch_max(generation, Ordering::SeqCst);
+    pub fn set_applied(&self, index: u64) {
+        self.applied.store(index, Ordering::SeqCst);
     }
 
     /// Whether this replica leads its partition. A search that needs an index to settle waits at

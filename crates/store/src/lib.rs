@@ -16,6 +16,7 @@ mod forwarding_pointers;
 mod gate;
 mod index;
 mod log;
+mod log_positions;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "only a host makes one")]
 mod reader;
 mod records;
@@ -33,6 +34,7 @@ pub use forwarding_pointers::{ForwardingPointer, ForwardingPointers};
 pub use gate::{Gate, NoGate};
 pub use index::{Provisional, SharedIndex, VectorIndex};
 pub use log::{Log, Replay, Signature};
+pub use log_positions::{LogPosition, LogPositions};
 pub use reader::{Reader, read_depth};
 pub use records::{
     Located, LostRecord, OwnedRecord, Record, RecordHandle, Records, RecordsInRam, SegmentEntry,

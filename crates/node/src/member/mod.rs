@@ -286,7 +286,6 @@ impl Member {
     }
 
     fn tick(&mut self) {
-        self.published.update_peer_clocks(&self.cx);
         // The last version may have been in doubt when it was applied.
         self.offer_applied_metadata();
         let cx = &mut self.cx;

@@ -39,16 +39,8 @@ impl Published {
             cx.collections.iter().map(|(&id, open)| (id, searchable(cx, open, long))).collect();
         let relays = cx.messenger.relay_routes.relays().clone();
         let (format, boot_id) = (cx.format, cx.groups.boot_id());
-        let (loads, peer_clocks) = (loads(cx), self.view.peer_clocks.clone());
-        self.set_view(cx, View { format, boot_id, collections, loads, relays, peer_clocks });
-    }
-
-    /// Call this at each tick.
-    pub fn update_peer_clocks(&self, cx: &MemberContext) {
-        let clocks = &self.view.peer_clocks;
-        clocks.retain(|server| cx.groups.peer(server).is_some());
-        let trips = cx.liveness.live_peers().filter_map(|peer| cx.groups.peer(peer)?.last_trip);
-        trips.for_each(|(sent, arrived)| clocks.record_trip(sent, arrived));
+        let loads = loads(cx);
+        self.set_view(cx, View { format, boot_id, collections, loads, relays });
     }
 
     pub fn update_loads(&mut self, cx: &mut MemberContext) {

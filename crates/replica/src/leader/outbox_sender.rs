@@ -57,6 +57,7 @@ struct Owed {
     index: u64,
     to: PartitionId,
     next: u64,
+    there_by: u64,
 }
 
 /// The messages to `to` before number `end` may be sent once the entry at `index` has settled.
@@ -163,7 +164,8 @@ impl OutboxSender {
     pub fn owe_ack(&mut self, state: &PartitionState, to: PartitionId) {
         let next = state.protocol.mailboxes.expected(to);
         if !self.owed.iter().any(|owed| owed.to == to && owed.next == next) {
-            self.owed.push_back(Owed { index: state.applied, to, next });
+            let there_by = state.log_position().index;
+            self.owed.push_back(Owed { index: state.applied, to, next, there_by });
         }
     }
 
@@ -218,10 +220,13 @@ impl OutboxSender {
     /// Sends the acks that are owed for entries up to `settled`.
     pub fn send_acks(&mut self, cx: &mut WriteContext, state: &PartitionState, settled: u64) {
         let from = state.partition;
-        while let Some(Owed { index, to, next }) = self.owed.pop_front_if(|o| o.index <= settled) {
+        while let Some(Owed { index, to, next, there_by }) =
+            self.owed.pop_front_if(|o| o.index <= settled)
+        {
             if let Some(server) = cx.topology.leader(to) {
                 let follows = state.protocol.epochs.point_at(index).filter(|_| to != from);
-                let ack = OutboxAck { follows, ..state.protocol.mailboxes.inboxes[&to].ack(next) };
+                let ack = state.protocol.mailboxes.inboxes[&to].ack(next);
+                let ack = OutboxAck { follows, there_by, ..ack };
                 cx.send(server, ReplicaMessage::Ack { from, to, ack });
             }
         }

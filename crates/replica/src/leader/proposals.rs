@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use trellis_consensus::{Groups, Urgency};
-use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId};
 
 use crate::context::WriteContext;
@@ -82,7 +81,7 @@ impl Proposals {
             return None;
         }
         let (mut entry, mut count, mut urgency) = (Vec::new(), 0, Urgency::Lazy);
-        let begins_epoch = !self.has_begun_epoch && cx.format >= FormatVersion::SAFEGUARDS;
+        let begins_epoch = !self.has_begun_epoch;
         if begins_epoch {
             PartitionCommand::BeginEpoch(cx.number()).encode(&mut entry);
         }

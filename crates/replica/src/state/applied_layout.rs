@@ -65,7 +65,6 @@ impl PartitionState {
         }
         let mut index = self.index.write();
         index.generation = applied_layout.version.generation;
-        self.index.raise_written_generation(applied_layout.version.written_generation());
         opened.into_iter().for_each(|(cell, centroid)| index.graph.open_cell(cell, centroid));
         self.protocol.applied_layout = applied_layout;
     }

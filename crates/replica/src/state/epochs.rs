@@ -19,7 +19,7 @@ const SEEN_EPOCHS: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogPoint {
     epoch: u64,
-    index: u64,
+    pub index: u64,
 }
 
 /// The entries that one leader proposed, by the indexes of the first and the last.

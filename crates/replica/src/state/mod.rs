@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_store::{Provisional, SharedIndex};
+use trellis_store::{LogPositions, Provisional, SharedIndex};
 use trellis_types::format::{self, Format, Since, Unreadable};
 use trellis_types::{Address, PartitionId, PointKey};
 use trellis_vector::Frame;
@@ -90,6 +90,9 @@ pub(crate) struct ProtocolState {
     pub revivals: Revivals,
     #[serde(with = "Since::<4>")]
     pub epochs: Epochs,
+    /// The latest `there_by` of the forwarding pointers that messages have left here.
+    #[serde(with = "Since::<7>")]
+    forwarded_to: LogPositions,
 }
 
 impl Format for ProtocolState {
@@ -146,6 +149,7 @@ impl PartitionState {
             self.apply_command(command);
         }
         self.protocol.epochs.extend_to(index);
+        self.index.set_applied(self.log_position().index);
         self.index.begin_activity("raft");
         Ok(())
     }
@@ -215,11 +219,12 @@ impl PartitionState {
                     self.protocol.mailboxes.inbox(sender).keep_answer(number, address);
                 }
                 OutboxMessage::Remove { address, .. } => self.remove_vertex(address),
-                OutboxMessage::Supersede { id, address, new, vector } => {
-                    self.supersede(address, self.forward_to_settled(id, new, &vector));
+                OutboxMessage::Supersede { id, address, new, vector, there_by } => {
+                    self.forward(id, new, &vector, there_by);
+                    self.remove_vertex(address);
                 }
-                OutboxMessage::ForwardingPointer { id, new, vector } => {
-                    self.index.forwarding_pointers.leave(self.forward_to_settled(id, new, &vector));
+                OutboxMessage::ForwardingPointer { id, new, vector, there_by } => {
+                    self.forward(id, new, &vector, there_by);
                 }
                 OutboxMessage::Confirm { id } => self.confirm(id),
                 OutboxMessage::TakeOver { id_range, last_version } => {

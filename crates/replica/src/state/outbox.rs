@@ -37,12 +37,25 @@ pub(crate) enum OutboxMessage {
     /// The sender has no edges left to the slots that the destination condemned in this epoch.
     Swept { epoch: u64 },
     /// As `Remove`, for an overwrite or a reassignment. It also leaves a forwarding pointer, which
-    /// tells searches that are under way where the id has gone. For a reassignment, `vector` is
-    /// empty.
-    Supersede { id: PointKey, address: Address, new: DirectoryEntry, vector: Bytes },
+    /// tells searches that are under way where the id has gone. `there_by` is from the ack of the
+    /// `Put`. Before format 7, a reassignment's `vector` was empty.
+    Supersede {
+        id: PointKey,
+        address: Address,
+        new: DirectoryEntry,
+        vector: Bytes,
+        #[serde(with = "Since::<7>")]
+        there_by: u64,
+    },
     /// An upsert of this id into the destination's cells was coalesced, and so never stored. Leave
     /// the forwarding pointer that superseding its vector would have left.
-    ForwardingPointer { id: PointKey, new: DirectoryEntry, vector: Bytes },
+    ForwardingPointer {
+        id: PointKey,
+        new: DirectoryEntry,
+        vector: Bytes,
+        #[serde(with = "Since::<7>")]
+        there_by: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,6 +137,10 @@ pub(crate) struct OutboxAck {
     /// An entry of the destination's log by which it had applied those messages.
     #[serde(with = "Since::<4>")]
     pub follows: Option<LogPoint>,
+    /// The same as the index of a [`LogPosition`](trellis_store::LogPosition). It is zero in an ack
+    /// that was logged before format 7.
+    #[serde(with = "Since::<7>")]
+    pub there_by: u64,
 }
 
 impl OutboxAck {
@@ -235,7 +252,7 @@ impl Inbox {
     pub fn ack(&self, next: u64) -> OutboxAck {
         assert!(next <= self.next, "an ack is only for messages that have been applied");
         let answers = self.answers.iter().copied().take_while(|&(number, _)| number < next);
-        OutboxAck { next, answers: answers.collect(), follows: None }
+        OutboxAck { next, answers: answers.collect(), follows: None, there_by: 0 }
     }
 }
 

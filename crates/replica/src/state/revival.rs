@@ -15,9 +15,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use trellis_store::LogPosition;
 use trellis_types::{Address, LayoutVersion, PartitionId, Phase};
 
 use super::{LogPoint, PartitionState};
+
+/// How many low bits of a [`LogPosition`] are the entry's index. The rest count revivals.
+const INDEX_BITS: u32 = 48;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Revivals {
@@ -68,6 +72,27 @@ impl PartitionState {
     pub fn may_contradict_gets(&self, revivals: u32) -> bool {
         let Revivals { harmless, seal, tidied_shares, .. } = self.protocol.revivals;
         if seal.is_some() { tidied_shares == 0 || self.is_lost() } else { revivals > harmless }
+    }
+
+    /// How far the log has been applied, as searches compare it. Replicas with equal states give the
+    /// same answer, since entries without commands do not count.
+    ///
+    /// A revival may shorten the log, but must not take this back. So it counts the revivals too,
+    /// and a sealed partition, which has every vertex that it will ever have, is past all entries.
+    pub fn log_position(&self) -> LogPosition {
+        self.position_of(self.protocol.epochs.point_at(self.applied).map(|point| point.index))
+    }
+
+    /// The position of the entry that is being applied.
+    pub(super) fn entry_position(&self) -> LogPosition {
+        self.position_of(self.protocol.epochs.point_at(self.applied).map(|_| self.applied))
+    }
+
+    /// `None` stands for the entries before the first epoch, which are older than any search.
+    fn position_of(&self, index: Option<u64>) -> LogPosition {
+        let revivals = u64::from(self.protocol.revivals.harmless) << INDEX_BITS;
+        let index = if self.is_sealed() { u64::MAX } else { revivals | index.unwrap_or(0) };
+        LogPosition { partition: self.partition, index }
     }
 
     pub fn position_with(&self, other: PartitionId) -> Position {
@@ -178,7 +203,7 @@ mod tests {
 
     use super::*;
     use crate::WriteLayout;
-    use crate::state::{OutboxBatch, OutboxMessage, Put};
+    use crate::state::{OutboxBatch, OutboxMessage, PartitionCommand, Put};
 
     const REVIVED: PartitionId = PartitionId(1);
     const HOME: PartitionId = PartitionId(2);
@@ -202,6 +227,21 @@ mod tests {
             let (directory, protocol, events) = Default::default();
             Self { partition, layout, index, directory, protocol, applied: 0, events }
         }
+    }
+
+    #[test]
+    fn a_log_that_a_revival_has_shortened_is_past_all_that_searches_read_before() {
+        let position_after = |index, command: PartitionCommand| {
+            let (mut state, mut entry) = (PartitionState::empty(REVIVED), Vec::new());
+            [PartitionCommand::BeginEpoch(1), command].iter().for_each(|c| c.encode(&mut entry));
+            state.apply(index, &entry).unwrap();
+            state.index.applied()
+        };
+        let lost = position_after(1000, PartitionCommand::Placed);
+        let seal = Seal { is_behind: true, is_lost: false };
+        assert!(position_after(5, PartitionCommand::Placed) < lost);
+        assert!(position_after(5, PartitionCommand::Resume { revivals: 1 }) > lost);
+        assert!(position_after(5, PartitionCommand::Seal(seal)) > lost);
     }
 
     #[test]

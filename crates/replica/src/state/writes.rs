@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_store::{ForwardingPointer, Provisional};
+use trellis_store::{ForwardingPointer, LogPosition, LogPositions, Provisional};
 use trellis_types::{Address, LayoutVersion, PartitionId, PointKey};
 use trellis_vector::fingerprint;
 
@@ -66,20 +66,24 @@ impl Intent {
     }
 
     /// The messages of the write's next step, with their destinations. `message` belongs to the
-    /// step that has just been acked.
+    /// step that `ack` has just completed.
     fn step_after(
         &mut self,
         id: PointKey,
         message: OutboxMessage,
+        ack: &OutboxAck,
     ) -> Vec<(PartitionId, OutboxMessage)> {
         let mut step = Vec::new();
         if let (OutboxMessage::Put(Put { vector, .. }), Some(new)) = (message, self.new) {
-            let forwarding_pointer =
-                |&to| (to, OutboxMessage::ForwardingPointer { id, new, vector: vector.clone() });
+            let there_by = ack.there_by;
+            let forwarding_pointer = |&to| {
+                (to, OutboxMessage::ForwardingPointer { id, new, vector: vector.clone(), there_by })
+            };
             step.extend(self.coalesced_in.iter().map(forwarding_pointer));
             if let Some((to, DirectoryEntry { address, .. })) = self.removes_in.zip(self.old) {
-                let vector = if self.confirms { vector } else { Bytes::new() };
-                step.push((to, OutboxMessage::Supersede { id, address, new, vector }));
+                // An ack from before format 7 must have the effect that it had then.
+                let vector = if self.confirms || there_by > 0 { vector } else { Bytes::new() };
+                step.push((to, OutboxMessage::Supersede { id, address, new, vector, there_by }));
             }
         }
         if step.is_empty() {
@@ -168,7 +172,7 @@ impl PartitionState {
                 self.protocol.intents.remove(&id);
                 self.events.push(StateEvent::Finished { id });
             } else if intent.unacked == 0 {
-                let step = intent.step_after(id, message);
+                let step = intent.step_after(id, message, ack);
                 intent.unacked = step.len() as u32;
                 step.into_iter().for_each(|(to, message)| self.enqueue(to, message));
             }
@@ -193,29 +197,46 @@ impl PartitionState {
         self.protocol.totals.inserts += 1;
         self.events.push(StateEvent::Inserted(address));
         if let Some(old) = replaces.filter(|old| self.owner(old.cell) == self.partition) {
-            let (point, there_by) = (is_provisional.then(|| point.into()), self.applied);
-            self.supersede(old, ForwardingPointer { id, version, point, to: address, there_by });
+            let (point, left_at) = (point.into(), self.entry_position());
+            let pointer =
+                ForwardingPointer { id, version, point, to: address, there_by: left_at, left_at };
+            self.index.forwarding_pointers.leave(pointer);
+            self.remove_vertex(old);
         }
         address
     }
 
-    /// Removes a vertex that has been overwritten or reassigned. The forwarding pointer is left
-    /// first, so that a search which meets the tombstone is sure to find the pointer.
-    pub(super) fn supersede(&mut self, old: Address, forwarding_pointer: ForwardingPointer) {
-        self.index.forwarding_pointers.leave(forwarding_pointer);
-        self.remove_vertex(old);
-    }
-
-    /// Makes a forwarding pointer to a vertex that has settled, so that every replica that answers
-    /// searches already has it. `vector` is empty for a reassignment.
-    pub(super) fn forward_to_settled(
-        &self,
+    /// Leaves a forwarding pointer to a vertex that has been stored. Call this before removing the old
+    /// vertex, so that a search which meets the tombstone is sure to find the pointer.
+    pub(super) fn forward(
+        &mut self,
         id: PointKey,
         new: DirectoryEntry,
         vector: &[u8],
-    ) -> ForwardingPointer {
-        let point = (!vector.is_empty()).then(|| self.space().point_of_stored(vector).into());
-        ForwardingPointer { id, version: new.version, point, to: new.address, there_by: 0 }
+        there_by: u64,
+    ) {
+        let DirectoryEntry { address: to, version } = new;
+        let there_by = LogPosition { partition: self.owner(to.cell), index: there_by };
+        // A message from before format 7 lacks the index, and for a reassignment the vector too. Its
+        // vertex had settled when all servers were restarted, so every search finds it in place.
+        if there_by.index > 0 {
+            self.protocol.forwarded_to.raise(there_by);
+        }
+        if !vector.is_empty() {
+            let (point, left_at) =
+                (self.space().point_of_stored(vector).into(), self.entry_position());
+            let pointer = ForwardingPointer { id, version, point, to, there_by, left_at };
+            self.index.forwarding_pointers.leave(pointer);
+        }
+    }
+
+    /// Positions that no forwarding pointer that this partition has ever left is past.
+    pub fn pointers_left(&self) -> LogPositions {
+        let mut positions = self.protocol.forwarded_to.clone();
+        if self.protocol.totals.deletes > 0 || !positions.is_empty() {
+            positions.raise(self.log_position());
+        }
+        positions
     }
 
     pub(super) fn confirm(&mut self, id: PointKey) {

@@ -45,7 +45,7 @@ fn has_forwarding_pointer_to(
     let there = cluster.searchable(cluster.owner(vector)).next().unwrap().read();
     let space = &cluster.layout.space;
     let stored = space.store(vector).unwrap();
-    let point = Some(space.point_of_stored(&stored).into());
+    let point = space.point_of_stored(&stored).into();
     let mut leads_there = false;
     replica.forwarding_pointers.for_each(|forwarding_pointer| {
         if forwarding_pointer.id == id && forwarding_pointer.point == point {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod forgotten_pointers;
 mod golden;
 mod hot_ids;
 mod keys;
@@ -117,9 +118,11 @@ fn the_old_place_of_an_overwritten_id_says_for_a_second_where_it_has_gone() {
             let record = there.locate(forwarding_pointer.to).unwrap().read().unwrap();
             assert_eq!((record.id.to_integer(), record.version), (id, forwarding_pointer.version));
             let point = cluster.layout.space.point_of_stored(&record.vector);
+            assert_eq!(*forwarding_pointer.point, point);
+            let there_by = forwarding_pointer.there_by;
+            assert_eq!(there_by.partition, cluster.owner(&new));
             assert!(
-                forwarding_pointer.point == Some(point.into())
-                    && there.last_removal >= forwarding_pointer.there_by
+                cluster.searchable(there_by.partition).all(|at| at.applied() >= there_by.index)
             );
         }
         cluster.run_for(Duration::from_millis(1300));

@@ -308,13 +308,6 @@ impl Baton {
             && !self.progress.results.is_partial()
     }
 
-    /// Whether the search has found so few vertices that any other may be a result. If it ends so, a
-    /// short reply claims to hold the whole collection.
-    pub fn needs_every_vector(&self) -> bool {
-        self.vertices_found()
-            < if self.progress.is_second_try { self.ranks_to_list() } else { self.query.k }
-    }
-
     fn vertices_found(&self) -> usize {
         self.progress.walk.beam.len().saturating_add(self.progress.walk.copies)
     }

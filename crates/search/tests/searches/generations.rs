@@ -6,8 +6,8 @@ use trellis_graph::{Graph, Router};
 use trellis_import::Plan;
 use trellis_search::{Answer, EngineRequest, FormerLayout};
 use trellis_standin::{DIM, exact_neighbours};
-use trellis_store::{ForwardingPointer, VectorIndex};
-use trellis_types::{Address, CellId, LayoutVersion, Metric, PartitionId, Phase, ServerId};
+use trellis_store::VectorIndex;
+use trellis_types::{CellId, LayoutVersion, Metric, PartitionId, Phase, ServerId};
 use trellis_vector::{Space, squared_distance};
 
 use crate::effort::{noise, perturbed};
@@ -86,63 +86,6 @@ fn a_sifting_names_a_new_home_that_is_out_of_reach() {
     assert_eq!(missing, [PartitionId(2), PartitionId(3)]);
     // This one finds its own vector in the old home, and so sifts nothing more.
     assert_eq!(sift_between_generations(0, &[3]).missing_partitions, [PartitionId(3)]);
-}
-
-/// Cell n is partition n + 1 on server n + 1, and holds ids 20n to 20n + 19. A search begins in cell 0.
-/// Once it has been there, `moved` of cell 1's vectors are reassigned to cell `to`.
-fn search_around_reassignments(k: usize, moved: usize, to: u32) -> Answer {
-    let space = Space::new(SCHEMA);
-    let rows = Vec::from_iter(queries().take(60));
-    let insert = |index: &mut VectorIndex, cell, id: usize, version| {
-        let place =
-            index.records.append((id as u64).into(), version, &space.store(rows[id]).unwrap());
-        index.graph.insert(CellId(cell), &space.point(rows[id]), place)
-    };
-    let mut indexes = vec![VectorIndex::new(SCHEMA, Graph::new(DIM, 8)); 3];
-    let addresses: Vec<Address> =
-        (0..60).map(|id| insert(&mut indexes[id / 20], id as u32 / 20, id, 1)).collect();
-    let centroids = [[0.0; DIM], [1e3; DIM], [2e3; DIM]].concat();
-    let router = Arc::new(Router::of_cells(DIM, centroids, |_| false));
-    let placement = (1..=3).map(|server| vec![ServerId(server)]).collect();
-    let mut rig = Rig::new(SCHEMA, &Plan { router, owners: vec![0, 1, 2], placement }, &indexes);
-    let reassign = |rig: &Rig| {
-        let replica = |cell: u32| replicas(rig, PartitionId(cell + 1)).next().unwrap();
-        for (id, &old) in addresses.iter().enumerate().skip(20).take(moved) {
-            let to = insert(&mut replica(to).write(), to, id, 2);
-            let pointer = ForwardingPointer {
-                id: (id as u64).into(),
-                version: 2,
-                point: None,
-                to,
-                there_by: 0,
-            };
-            replica(1).forwarding_pointers.leave(pointer);
-            replica(1).write().graph.tombstone(old);
-        }
-    };
-    rig.search_around(ServerId(1), request(rows[0], k), reassign).unwrap()
-}
-
-#[test]
-fn a_reply_is_not_short_of_vectors_that_are_reassigned_to_where_its_search_has_been() {
-    for (k, moved) in [(1000, 1), (1000, 20), (61, 3), (60, 1), (59, 3), (45, 20)] {
-        let answer = search_around_reassignments(k, moved, 0);
-        assert_eq!((answer.hits.len(), answer.partial), (k.min(60), false), "k = {k}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue W18")]
-fn known_issue_w18_a_search_that_finds_enough_others_misses_no_reassigned_vector() {
-    let ids = |answer: &Answer| Vec::from_iter(answer.hits.iter().map(|hit| hit.id));
-    let [calm, raced] = [0, 10].map(|moved| search_around_reassignments(45, moved, 0));
-    assert!(raced.partial || ids(&raced) == ids(&calm), "known issue W18");
-}
-
-#[test]
-fn vectors_that_are_reassigned_to_where_a_search_has_yet_to_go_cost_it_no_trip() {
-    let answer = search_around_reassignments(1000, 20, 2);
-    assert_eq!((answer.hits.len(), answer.partial, answer.trace.servers.len()), (60, false, 3));
 }
 
 /// Half of a dense group has left an ordinary cell for a new one on another server. No edge leads from

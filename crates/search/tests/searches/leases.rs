@@ -33,16 +33,12 @@ fn assert_searches_are_full(rig: &mut Rig, via: ServerId) {
     assert!(recall(&answers, 10) >= 0.95);
 }
 
-/// How many probes the queries take while views are in `phase` of generation 1, and replicas write
-/// to the homes of `written_generation`.
-fn probes_in(phase: Phase, written_generation: u32) -> usize {
+/// How many probes the queries take while views are in `phase` of generation 1.
+fn probes_in(phase: Phase) -> usize {
     let [with, without] = [rig_with_grants(Moment::NEVER), rig_of(&BUILT)].map(|mut rig| {
         for view in rig.views.values_mut() {
             let collection = view.collections.get_mut(&COLLECTION).unwrap();
             collection.layout.version = LayoutVersion { generation: 1, phase };
-            for replica in collection.local.values() {
-                replica.raise_written_generation(written_generation);
-            }
         }
         assert_searches_are_full(&mut rig, ServerId(1));
         rig.messages_sent
@@ -51,18 +47,9 @@ fn probes_in(phase: Phase, written_generation: u32) -> usize {
 }
 
 #[test]
-fn a_change_of_cells_costs_no_probes_until_vectors_can_move() {
-    let usual = probes_in(Phase::Stable, 1);
-    assert_eq!([Phase::Preparing, Phase::Announced].map(|phase| probes_in(phase, 0)), [usual; 2]);
-}
-
-#[test]
-fn each_holder_probes_afresh_once_vectors_can_move_even_if_its_view_is_behind() {
-    let (usual, afresh) = (probes_in(Phase::Stable, 1), probes_in(Phase::Reassigning, 1));
-    assert!(afresh > usual, "{afresh} against {usual}");
-    for phase in [Phase::Preparing, Phase::Announced, Phase::Switched] {
-        assert!(probes_in(phase, 1) >= afresh, "{phase:?}");
-    }
+fn a_change_of_cells_costs_no_probes() {
+    let phases = [Phase::Preparing, Phase::Announced, Phase::Switched];
+    assert_eq!(phases.map(probes_in), [probes_in(Phase::Stable); 3]);
 }
 
 #[test]

@@ -11,17 +11,19 @@ mod later_groups;
 mod leases;
 mod magnitudes;
 mod overwrites;
+mod reassignments;
 mod rig;
 mod slices;
 mod walks;
 
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use trellis_graph::{Graph, Router};
 use trellis_import::{BuildOptions, BuiltCollection, Plan, build_in_process};
 use trellis_search::{Answer, FormerLayout};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
-use trellis_store::{SharedIndex, VectorIndex};
+use trellis_store::{ForwardingPointer, LogPosition, SharedIndex, VectorIndex};
 use trellis_types::{
     Address, CellId, Datatype, LayoutVersion, Metric, PartitionId, Phase, Schema, ServerId,
 };
@@ -72,11 +74,45 @@ fn partition_of(rig: &Rig, cell: CellId) -> PartitionId {
 fn insert(rig: &Rig, id: u64, version: u64, vector: &[f32]) -> Address {
     let (point, stored) = (rig.layout.space.point(vector), rig.layout.space.store(vector).unwrap());
     let save = |shared: &SharedIndex| {
+        shared.set_applied(shared.applied() + 1);
         let mut index = shared.write();
         let place = index.records.append(id.into(), version, &stored);
         index.graph.insert(rig.layout.router.home(&point), &point, place)
     };
     replicas(rig, home_partition(rig, vector)).map(save).last().unwrap()
+}
+
+/// The pointer that the next entry of the partition `from` would leave, to a vertex that is stored.
+fn pointer_to(rig: &Rig, from: PartitionId, to: Address) -> ForwardingPointer {
+    let newest = |partition| replicas(rig, partition).max_by_key(|at| at.applied()).unwrap();
+    let partition = partition_of(rig, to.cell);
+    let record = newest(partition).read().locate(to).unwrap().read().unwrap();
+    ForwardingPointer {
+        id: record.id,
+        version: record.version,
+        point: rig.layout.space.point_of_stored(&record.vector).into(),
+        to,
+        there_by: LogPosition { partition, index: newest(partition).applied() },
+        left_at: LogPosition { partition: from, index: newest(from).applied() + 1 },
+    }
+}
+
+/// Replaces the vertex `old` by a pointer to `new`, on every replica.
+fn supersede(rig: &Rig, old: Address, new: Address) {
+    let pointer = pointer_to(rig, partition_of(rig, old.cell), new);
+    for shared in replicas(rig, pointer.left_at.partition) {
+        shared.forwarding_pointers.leave(pointer.clone());
+        assert!(shared.write().graph.tombstone(old));
+        shared.set_applied(pointer.left_at.index);
+    }
+}
+
+/// Lets time pass, and a partition's pointers expire.
+fn wait(rig: &mut Rig, partition: PartitionId, span: Duration) {
+    for step in [Duration::ZERO, span] {
+        rig.now += step;
+        replicas(rig, partition).for_each(|shared| shared.forwarding_pointers.date(rig.now));
+    }
 }
 
 fn recall(answers: &[Answer], k: usize) -> f64 {

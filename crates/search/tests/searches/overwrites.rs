@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trellis_search::{Answer, EngineRequest};
 use trellis_standin::{DIM, exact_neighbours};
-use trellis_store::{ForwardingPointer, Provisional, SharedIndex};
+use trellis_store::{ForwardingPointer, LogPosition, LogPositions, Provisional, SharedIndex};
 use trellis_types::{
     Address, ClockReading, Grantors, Metric, Moment, PartitionId, Phase, Quorum, ServerId,
 };
@@ -13,8 +13,8 @@ use trellis_vector::fingerprint;
 
 use crate::rig::{COLLECTION, Rig, request};
 use crate::{
-    BASE, BUILT, QUERIES, ROWS, home_partition, ids, insert, partition_of, queries, replicas,
-    rig_of,
+    BASE, BUILT, QUERIES, ROWS, home_partition, ids, insert, pointer_to, queries, replicas, rig_of,
+    supersede, wait,
 };
 
 /// Saves a vector for the id `ROWS` outside the partition of `new`, and then saves `new` as its
@@ -100,12 +100,8 @@ fn overwrite(rig: &Rig, id: u64, version: u64, replaces: Address, new: &[f32]) -
     let mark = Provisional { version, fingerprint: fingerprint(&space.point(new)), replaces };
     replicas(rig, home_partition(rig, new))
         .for_each(|shared| shared.set_provisional(id.into(), Some(mark)));
-    let (to, point) = (insert(rig, id, version, new), Some(space.point(new).into()));
-    let forwarding_pointer = ForwardingPointer { id: id.into(), version, point, to, there_by: 0 };
-    for shared in replicas(rig, partition_of(rig, replaces.cell)) {
-        shared.forwarding_pointers.leave(forwarding_pointer.clone());
-        assert!(shared.write().graph.tombstone(replaces));
-    }
+    let to = insert(rig, id, version, new);
+    supersede(rig, replaces, to);
     to
 }
 
@@ -176,7 +172,9 @@ fn a_replica_that_arrives_during_a_search_makes_it_partial_only_if_it_could_be_r
         begin_overwrite(&rig, new);
         rig.now += Duration::from_millis(1);
         let arrival = Arc::new(SharedIndex::new(BUILT.partitions[0].index().unwrap()));
-        arrival.forwarding_pointers.forget_until(rig.now);
+        let mut forgotten = LogPositions::default();
+        forgotten.raise(LogPosition { partition: home_partition(&rig, new), index: 7 });
+        arrival.forwarding_pointers.start_without(forgotten);
         if is_leased {
             // A search may have read it before it gave the lease up.
             arrival.set_lease_until(Moment::NEVER);
@@ -198,19 +196,19 @@ fn a_search_whose_forwarding_pointer_is_crowded_out_has_the_id_or_is_partial() {
         let mut rig = rig_of(&BUILT);
         let (address, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
         let ticket = rig.begin(first, request(query, 10));
-        overwrite(&rig, ROWS, 2, address, query);
-        rig.now += Duration::from_millis(1);
-        let point = Some(Box::from(rig.layout.space.point(old)));
+        let later = pointer_to(&rig, old_home, overwrite(&rig, ROWS, 2, address, query));
         let later = ForwardingPointer {
             id: (ROWS + 1).into(),
-            version: 1,
-            point,
+            point: rig.layout.space.point(old).into(),
             to: address,
-            there_by: 0,
+            there_by: LogPosition { partition: old_home, index: 0 },
+            ..later
         };
+        rig.now += Duration::from_millis(1);
         for shared in replicas(&rig, old_home) {
             (0..(8 << 20) / (4 * DIM))
                 .for_each(|_| shared.forwarding_pointers.leave(later.clone()));
+            shared.set_applied(later.left_at.index);
             shared.forwarding_pointers.date(rig.now);
         }
         let answer = rig.finish(first, ticket).unwrap();
@@ -246,36 +244,17 @@ fn a_machine_that_was_paused_with_its_clock_returns_no_deleted_vector() {
     }
 }
 
-/// Lets time pass, and pointers expire.
-fn wait(rig: &mut Rig, partition: PartitionId, span: Duration) {
-    for step in [Duration::ZERO, span] {
-        rig.now += step;
-        replicas(rig, partition).for_each(|shared| shared.forwarding_pointers.date(rig.now));
-    }
-}
-
 /// A coordinator that is its search's first holder is paused with its clock, and an id is overwritten.
 #[derive(Clone, Copy, Debug)]
 struct Pause {
     length: Duration,
     /// Otherwise the baton is about to leave.
     is_during_reads: bool,
-    /// Whether the next holder has had a heartbeat from before the search, and one from after the pause.
-    is_heard_before: bool,
-    is_heard_after: bool,
     are_cells_changing: bool,
-    /// Whether the other servers' clocks stood still too, shortly before the search.
-    were_others_paused: bool,
 }
 
-const PAUSE: Pause = Pause {
-    length: Duration::from_secs(4),
-    is_during_reads: false,
-    is_heard_before: true,
-    is_heard_after: false,
-    are_cells_changing: false,
-    were_others_paused: false,
-};
+const PAUSE: Pause =
+    Pause { length: Duration::from_secs(4), is_during_reads: false, are_cells_changing: false };
 
 impl Pause {
     fn answers(self, searches: &[(&[f32], ServerId, &[f32])]) -> Vec<Answer> {
@@ -287,26 +266,12 @@ impl Pause {
                 view.collections.get_mut(&COLLECTION).unwrap().layout.version.phase =
                     Phase::Switched;
             }
-            if self.were_others_paused {
-                // The coordinator's clock gains on theirs after this heartbeat.
-                rig.stopped_clock = Some((first, rig.now));
-                rig.now += self.length;
-                rig.exchange_heartbeats();
-                rig.stopped_clock = None;
-            }
-            if self.is_heard_before {
-                rig.exchange_heartbeats();
-            }
             rig.now += Duration::from_millis(500);
             rig.stalled_reads = self.is_during_reads.then(Vec::new);
             let (began, ticket) = (rig.now, rig.begin(first, request(query, 10)));
             overwrite(&rig, ROWS, 2, address, query);
             wait(&mut rig, old_home, self.length);
             rig.stopped_clock = Some((first, began + moment));
-            if self.is_heard_after {
-                rig.exchange_heartbeats();
-            }
-            rig.stopped_clock = Some((first, began + 2 * moment));
             let reads = rig.stalled_reads.take().unwrap_or_default();
             rig.answer_reads(reads);
             rig.finish(first, ticket).unwrap()
@@ -324,8 +289,8 @@ fn a_search_that_is_paused_with_its_coordinator_loses_no_overwritten_id() {
     let searches = searches_of_two_places();
     for length in [1150, 4000, 600_000].map(Duration::from_millis) {
         for is_during_reads in [false, true] {
-            for is_heard_after in [false, true] {
-                let pause = Pause { length, is_during_reads, is_heard_after, ..PAUSE };
+            for are_cells_changing in [false, true] {
+                let pause = Pause { length, is_during_reads, are_cells_changing };
                 assert!(pause.loses_no_id(&searches), "{pause:?}");
             }
         }
@@ -341,7 +306,6 @@ fn a_search_whose_coordinator_is_paused_at_any_hand_off_loses_no_overwritten_id(
             for length in [PAUSE.length / 5, PAUSE.length] {
                 let mut rig = rig_of(&BUILT);
                 let (address, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
-                rig.exchange_heartbeats();
                 rig.now += Duration::from_millis(50);
                 let ticket = rig.begin(via, request(query, 10));
                 for _ in 0..delivered {
@@ -368,36 +332,12 @@ fn a_search_whose_coordinator_is_paused_for_less_than_a_pointer_lasts_is_full() 
 }
 
 #[test]
-#[should_panic(expected = "known issue W9")]
-fn known_issue_w9_a_holder_that_restarted_during_the_pause_loses_no_overwritten_id() {
-    let pause = Pause { is_heard_before: false, is_heard_after: true, ..PAUSE };
-    assert!(pause.loses_no_id(&searches_of_two_places()), "known issue W9");
-}
-
-#[test]
-#[should_panic(expected = "known issue W9")]
-fn known_issue_w9_a_pause_while_cells_are_changing_loses_no_overwritten_id() {
-    let pause =
-        Pause { are_cells_changing: true, is_during_reads: true, is_heard_after: true, ..PAUSE };
-    assert!(pause.loses_no_id(&searches_of_two_places()), "known issue W9");
-}
-
-#[test]
-#[should_panic(expected = "known issue W9")]
-fn known_issue_w9_a_holder_that_had_just_been_paused_itself_loses_no_overwritten_id() {
-    let pause = Pause { were_others_paused: true, ..PAUSE };
-    assert!(pause.loses_no_id(&searches_of_two_places()), "known issue W9");
-}
-
-#[test]
-fn a_coordinator_that_has_long_been_silent_has_full_searches_though_pointers_have_just_gone() {
+fn a_search_that_begins_just_after_pointers_have_gone_is_full() {
     for (query, first, old) in searches_of_two_places() {
         let mut rig = rig_of(&BUILT);
-        rig.exchange_heartbeats();
-        rig.now += Duration::from_secs(30);
-        replicas(&rig, home_partition(&rig, old))
-            .for_each(|shared| shared.forwarding_pointers.forget_until(rig.now));
-        rig.now += Duration::from_millis(1);
+        supersede(&rig, insert(&rig, ROWS, 1, old), insert(&rig, ROWS, 2, query));
+        let old_home = home_partition(&rig, old);
+        wait(&mut rig, old_home, Duration::from_secs(30));
         assert!(!rig.search_via(first, request(query, 10)).unwrap().partial);
     }
 }
@@ -459,6 +399,22 @@ fn an_id_that_is_met_on_two_servers_does_not_leave_the_reply_a_hit_short() {
     }
 }
 
+#[test]
+fn a_reply_that_is_short_of_hits_is_not_padded_with_far_vectors_that_have_moved() {
+    let mut rig = rig_of(&BUILT);
+    let scaled = |factor: f32| Vec::from_iter(BASE[..DIM].iter().map(|x| x * factor));
+    for (id, version) in (ROWS..ROWS + 8).flat_map(|id| [(id, 1), (id, 2)]) {
+        insert(&rig, id, version, &scaled(1.0));
+    }
+    let far = ROWS + 8;
+    supersede(&rig, insert(&rig, far, 1, &scaled(1.0)), insert(&rig, far, 2, &scaled(-9.0)));
+    let answer = rig.search(request(&scaled(1.0), 10)).unwrap();
+    assert!(
+        !answer.partial && answer.hits.len() == 10 && !ids(&answer).contains(&far),
+        "{answer:?}"
+    );
+}
+
 /// A finished overwrite of the id `ROWS`, from `query` to `new`. No edge leads to the new vertex.
 fn overwrite_and_link(rig: &Rig, query: &[f32], new: &[f32]) -> Address {
     let address = overwrite(rig, ROWS, 2, insert(rig, ROWS, 1, query), new);
@@ -488,13 +444,8 @@ fn a_search_follows_an_overwritten_id_that_has_since_moved_to_another_cell() {
         let mut rig = rig_of(&BUILT);
         let from = overwrite_and_link(&rig, query, new);
         let to = insert(&rig, ROWS, 3, new);
-        let forwarding_pointer =
-            ForwardingPointer { id: ROWS.into(), version: 3, point: None, to, there_by: 0 };
-        for shared in replicas(&rig, home_partition(&rig, new)) {
-            shared.write().graph.link(to, &[]);
-            shared.forwarding_pointers.leave(forwarding_pointer.clone());
-            shared.write().graph.tombstone(from);
-        }
+        replicas(&rig, home_partition(&rig, new)).for_each(|at| _ = at.write().graph.link(to, &[]));
+        supersede(&rig, from, to);
         let answer = rig.search_via(first, request(query, 10)).unwrap();
         assert!(!answer.partial && ids(&answer).contains(&ROWS));
     }
@@ -505,17 +456,13 @@ fn a_search_that_meets_more_forwarding_pointers_than_it_can_carry_is_partial() {
     let (query, first, new) = searches_of_two_places()[0];
     let mut rig = rig_of(&BUILT);
     let deleted = insert(&rig, ROWS + 1, 1, query);
+    let pointer = pointer_to(&rig, home_partition(&rig, query), deleted);
     for shared in replicas(&rig, home_partition(&rig, query)) {
         shared.write().graph.tombstone(deleted);
         for id in ROWS + 1..ROWS + 1000 {
-            let point = Some(rig.layout.space.point(query).into());
-            shared.forwarding_pointers.leave(ForwardingPointer {
-                id: id.into(),
-                version: 1,
-                point,
-                to: deleted,
-                there_by: 0,
-            });
+            shared
+                .forwarding_pointers
+                .leave(ForwardingPointer { id: id.into(), ..pointer.clone() });
         }
     }
     overwrite_and_link(&rig, query, new);
@@ -540,16 +487,19 @@ fn overwrite_unsettled(rig: &Rig, query: &[f32], removed_on: usize) -> Vec<Serve
             let mut index = shared.write();
             let place = index.records.append(id.into(), 2, &stored);
             let to = index.graph.insert(rig.layout.router.home(&point), &point, place);
-            let point = Some(point.clone().into());
+            let (point, left_at) =
+                (point.clone().into(), LogPosition { partition: home, index: 7 });
             shared.forwarding_pointers.leave(ForwardingPointer {
                 id: id.into(),
                 version: 2,
                 point,
                 to,
-                there_by: 7,
+                there_by: left_at,
+                left_at,
             });
             index.graph.tombstone(replaces);
             index.last_removal = 7;
+            shared.set_applied(7);
         }
     }
     replica(&servers[0]).raise_settled(3);

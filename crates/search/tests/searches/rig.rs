@@ -12,7 +12,7 @@ use trellis_search::{
 };
 use trellis_store::{BlockCache, RecordHandle, SharedIndex, VectorIndex};
 use trellis_types::format;
-use trellis_types::{ClockReading, CollectionId, Moment, PartitionId, Schema, ServerId};
+use trellis_types::{CollectionId, Moment, PartitionId, Schema, ServerId};
 
 pub const COLLECTION: CollectionId = CollectionId(1);
 
@@ -210,16 +210,6 @@ impl Rig {
             self.carry_out(server);
         }
         self.deliver();
-    }
-
-    /// Lets every server learn what the others' clocks read.
-    pub fn exchange_heartbeats(&self) {
-        for (&sender, view) in &self.views {
-            for &server in self.views.keys().filter(|&&server| server != sender) {
-                let arrived = ClockReading { server, boot: 0, at: self.clock_of(server) };
-                view.peer_clocks.record_trip(self.clock_of(sender), arrived);
-            }
-        }
     }
 
     pub fn reads(&self) -> u64 {

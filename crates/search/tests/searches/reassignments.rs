@@ -1,0 +1,121 @@
+//! Searches past which vectors are reassigned.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_graph::{Graph, Router};
+use trellis_import::Plan;
+use trellis_search::{Answer, EngineRequest};
+use trellis_standin::DIM;
+use trellis_store::{SharedIndex, VectorIndex};
+use trellis_types::{Address, CellId, ClockReading, Grantors, PartitionId, Quorum, ServerId};
+
+use crate::rig::{COLLECTION, Rig, request};
+use crate::{QUERIES, SCHEMA, ids, queries, replicas, supersede, wait};
+
+const SECOND: Duration = Duration::from_secs(1);
+const OLD: PartitionId = PartitionId(2);
+
+/// Cell n is partition n + 1, on the nth list of servers, and holds ids 20n to 20n + 19. Searches go
+/// through the cells in that order.
+fn rig_on(servers: [&[u32]; 3]) -> Rig {
+    let centroids = [[0.0; DIM], [1e3; DIM], [2e3; DIM]].concat();
+    let router = Arc::new(Router::of_cells(DIM, centroids, |_| false));
+    let placement = servers.map(|servers| servers.iter().copied().map(ServerId).collect()).into();
+    let indexes = vec![VectorIndex::new(SCHEMA, Graph::new(DIM, 8)); 3];
+    let rig = Rig::new(SCHEMA, &Plan { router, owners: vec![0, 1, 2], placement }, &indexes);
+    for id in 0..60 {
+        replicas(&rig, PartitionId(id / 20 + 1)).for_each(|at| _ = put(&rig, at, id / 20, id, 1));
+    }
+    rig
+}
+
+fn put(rig: &Rig, replica: &SharedIndex, cell: u32, id: u32, version: u64) -> Address {
+    let (space, row) = (&rig.layout.space, queries().nth(id as usize).unwrap());
+    replica.set_applied(replica.applied() + 1);
+    let mut index = replica.write();
+    let place = index.records.append(u64::from(id).into(), version, &space.store(row).unwrap());
+    index.graph.insert(CellId(cell), &space.point(row), place)
+}
+
+/// Reassigns the first `count` of cell 1's vectors to the cell `to`.
+fn reassign(rig: &Rig, count: u32, to: u32) {
+    for slot in 0..count {
+        let new = replicas(rig, PartitionId(to + 1)).map(|at| put(rig, at, to, 20 + slot, 2));
+        supersede(rig, Address { cell: CellId(1), slot }, new.last().unwrap());
+    }
+}
+
+fn patient(k: usize) -> EngineRequest {
+    EngineRequest { deadline: 20 * SECOND, ..request(&QUERIES[..DIM], k) }
+}
+
+/// The vectors are reassigned once the search has been in cell 0, and then `pause` passes.
+fn search_around_reassignments(k: usize, moved: u32, to: u32, pause: Duration) -> Answer {
+    let mut rig = rig_on([&[1], &[2], &[3]]);
+    let ticket = rig.begin(ServerId(1), request(&QUERIES[..DIM], k));
+    reassign(&rig, moved, to);
+    rig.stopped_clock = Some((ServerId(1), rig.now));
+    wait(&mut rig, OLD, pause);
+    rig.finish(ServerId(1), ticket).unwrap()
+}
+
+#[test]
+fn a_reply_is_not_short_of_vectors_that_are_reassigned_to_where_its_search_has_been() {
+    for (k, moved) in [(1000, 1), (1000, 20), (61, 3), (60, 1), (59, 3), (45, 20)] {
+        let answer = search_around_reassignments(k, moved, 0, Duration::ZERO);
+        assert_eq!((answer.hits.len(), answer.partial), (k.min(60), false), "k = {k}");
+    }
+}
+
+#[test]
+fn a_search_that_finds_enough_others_misses_no_reassigned_vector() {
+    let [calm, raced] =
+        [0, 10].map(|moved| search_around_reassignments(45, moved, 0, Duration::ZERO));
+    assert_eq!((ids(&raced), raced.partial), (ids(&calm), false));
+}
+
+#[test]
+fn a_search_is_partial_if_vectors_went_to_where_it_had_been_and_their_pointers_are_gone() {
+    assert!(search_around_reassignments(45, 10, 0, 4 * SECOND).partial);
+}
+
+#[test]
+fn vectors_that_are_reassigned_to_where_a_search_has_yet_to_go_cost_it_no_trip() {
+    for pause in [Duration::ZERO, 4 * SECOND] {
+        let answer = search_around_reassignments(1000, 20, 2, pause);
+        assert_eq!((answer.hits.len(), answer.partial, answer.trace.servers.len()), (60, false, 3));
+    }
+}
+
+/// Server 3 is paused with its clock during the search, and misses the move. Its lease would have been
+/// confirmed when the search began, and no pointer is left to show that it is behind.
+#[test]
+fn a_search_that_comes_to_a_stale_new_home_after_the_pointer_has_gone_goes_elsewhere() {
+    let mut rig = rig_on([&[1], &[2], &[3, 4]]);
+    let replica = |server| rig.views[&ServerId(server)].collections[&COLLECTION].local.values();
+    let [stale, current] = [3, 4].map(|server| replica(server).next().unwrap().clone());
+    let ends = vec![ClockReading { server: ServerId(1), boot: 0, at: rig.now + SECOND }];
+    stale.set_grantors(Arc::new(Grantors(vec![Quorum { needed: 1, ends }])));
+    rig.views.values_mut().for_each(|view| _ = view.loads.insert(ServerId(4), 1.0));
+
+    let ticket = rig.begin(ServerId(1), patient(1000));
+    supersede(&rig, Address { cell: CellId(1), slot: 0 }, put(&rig, &current, 2, 20, 2));
+    wait(&mut rig, OLD, 4 * SECOND);
+    let answer = rig.finish(ServerId(1), ticket).unwrap();
+    assert_eq!((answer.hits.len(), answer.partial), (60, false));
+    assert!(rig.engine(ServerId(3)).work().visits > 0);
+}
+
+/// The replica has just replayed its log. The new home has long forgotten later pointers of its own.
+#[test]
+fn a_pointer_of_a_move_long_ago_makes_no_search_partial() {
+    let mut rig = rig_on([&[1], &[2], &[3]]);
+    reassign(&rig, 2, 0);
+    let home = replicas(&rig, PartitionId(1)).next().unwrap();
+    assert!(home.write().graph.tombstone(Address { cell: CellId(0), slot: 20 }));
+    supersede(&rig, Address { cell: CellId(0), slot: 0 }, put(&rig, home, 0, 0, 2));
+    wait(&mut rig, PartitionId(1), 4 * SECOND);
+    let answer = rig.search_via(ServerId(1), patient(1000)).unwrap();
+    assert_eq!((answer.hits.len(), answer.partial), (59, false));
+}

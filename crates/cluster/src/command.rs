@@ -136,10 +136,15 @@ impl Metadata {
             _ => None,
         };
         match command {
-            Admit(server) if server.build.reads(self.format) => self.admit(ticket, server),
+            Admit(server) if server.build.reads(self.format_with(&server.build)) => {
+                self.format = self.format_with(&server.build);
+                self.admit(ticket, server)
+            }
             Admit(_) => return Err(Rejection::OutOfOrder),
             Describe(id, server) => {
-                *self.servers.get_mut(&id).ok_or(Rejection::OutOfOrder)? = server
+                let format = self.format_with(&server.build);
+                *self.servers.get_mut(&id).ok_or(Rejection::OutOfOrder)? = server;
+                self.format = format;
             }
             Create { settings, placement, origin } => {
                 collection = Some(self.create(settings, placement, origin)?)

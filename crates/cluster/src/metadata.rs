@@ -57,8 +57,8 @@ pub struct Metadata {
     pub cluster: ClusterId,
     /// Rises with every change, so of two copies the one with the higher version is newer.
     pub version: u64,
-    /// The newest format that servers may write or send. Every member can read it.
-    pub format: FormatVersion,
+    /// The version that the log has reached. Servers go by [`Self::format`].
+    pub(crate) format: FormatVersion,
     /// An operator has asked that `format` stay as it is.
     pub is_format_held: bool,
     pub settings: ClusterSettings,

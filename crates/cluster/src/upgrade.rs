@@ -17,7 +17,7 @@ use crate::{Metadata, Rejection};
 pub struct Build {
     /// The build's name, which is only shown to operators. No decision depends on it.
     pub name: String,
-    /// The format versions that the build can read and write.
+    /// The format versions in which the build can run.
     pub formats: RangeInclusive<FormatVersion>,
 }
 
@@ -44,6 +44,23 @@ impl fmt::Display for Build {
 }
 
 impl Metadata {
+    /// The newest format that servers may write or send. Every member can read it. Metadata from
+    /// before the floor counts as at the floor, since no older build is heard.
+    pub fn format(&self) -> FormatVersion {
+        self.format.max(FormatVersion::FLOOR)
+    }
+
+    /// The version that the log has reached, which may be below the floor.
+    pub fn logged_format(&self) -> FormatVersion {
+        self.format
+    }
+
+    /// The version that the log reaches by recording a server with this build. The first build that
+    /// cannot run below the floor raises it to that. An old log has none, so it replays as it did.
+    pub(crate) fn format_with(&self, build: &Build) -> FormatVersion {
+        if *build.formats.start() >= FormatVersion::FLOOR { self.format() } else { self.format }
+    }
+
     /// The newest format that every member can read, if that is newer than the cluster's. A member
     /// that is down counts with the build that it last ran.
     pub fn next_format(&self) -> Option<FormatVersion> {

@@ -10,7 +10,7 @@ mod sample;
 
 use std::path::{Path, PathBuf};
 
-use trellis_types::format::{self, Format};
+use trellis_types::format::{self, Format, FormatVersion};
 
 pub use self::bytes::Samples;
 pub use self::layout::{Additions, FieldLayout};
@@ -108,7 +108,9 @@ impl Store {
         for (label, bytes) in self.released().read_samples(name) {
             let value = format::decode::<T>(&bytes)
                 .map_err(|error| format!("released sample {label}: {error}; {GUIDE}"))?;
-            samples.insert(label, format::encode(&value));
+            let mut again = Vec::new();
+            format::append_in(FormatVersion(bytes[0].into()), &value, &mut again);
+            samples.insert(label, again);
         }
         self.reconcile_layout(name, &layout, Additions::NeedNewVersion)?;
         self.reconcile_samples(name, samples)

@@ -4,7 +4,7 @@
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use trellis_store::SegmentWriter;
-use trellis_types::format::Format;
+use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{Address, CellId};
 use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unaligned};
 
@@ -33,6 +33,7 @@ pub struct Sealed {
 
 impl Format for Sealed {
     const NAME: &'static str = "import seal reply";
+    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 impl Sealed {

@@ -29,6 +29,8 @@ pub struct Config {
     /// Whether this disk is to take its server's place at a new address, even if it is a copy or is
     /// out of date.
     pub moved: bool,
+    /// Whether a log from before format 4, whose last batch a client could have forged, may be read.
+    pub trust_old_log: bool,
     /// Servers that are gone for good. This one does not wait for them to vouch for its disk.
     pub without_witnesses: Vec<ServerId>,
     /// How fast this server may fetch blobs to rebuild its replicas.
@@ -81,6 +83,7 @@ impl Config {
             finalize_after: Duration::from_secs(600),
             revive: false,
             moved: false,
+            trust_old_log: false,
             without_witnesses: Vec::new(),
             rebuild_bytes_per_s: 64 << 20,
             reserved_disk_bytes: 32 << 20,

@@ -6,14 +6,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_cluster::{Build, Metadata, REPLICAS};
+use trellis_cluster::{Metadata, REPLICAS};
 use trellis_consensus::{BadLog, Checkpoint, Groups, Recovery};
 use trellis_import::graph_bytes;
 use trellis_store::{Blobs, Disk, Error, Log, Manifest, read_small_file, write_small_file};
-use trellis_types::format::{self, Format, FormatVersion};
+use trellis_types::format::{self, Format};
 use trellis_types::{Moment, ServerId};
 
 use crate::member::lost_lists::SavedLists;
+use crate::migration::{self, Incompatible, UntrustedLog};
 use crate::unread_log::UnreadLog;
 use crate::waivers::{self, Waiver};
 use crate::{Config, wire};
@@ -25,11 +26,6 @@ const FILES: [&str; 2] = ["enrolment-a", "enrolment-b"];
 /// An empty file that is written once. The file system's identity for it distinguishes the data
 /// directory from a copy.
 const IDENTITY_FILE: &str = "identity";
-
-/// The start of the name of an empty marker file. The name ends in the newest format version that
-/// the disk may hold. A build checks this before it reads anything else, since it might mistake a
-/// newer file for a damaged one.
-const FORMAT_PREFIX: &str = "format-";
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -45,29 +41,13 @@ pub enum OpenError {
     UnreadLog(Error, Box<UnreadLog>),
     #[error(transparent)]
     Incompatible(#[from] Incompatible),
+    #[error(transparent)]
+    UntrustedLog(#[from] UntrustedLog),
     #[error(
         "its replicas need over {needed_mib} MiB, which is more than --memory; start it with the \
          {before_mib} MiB that it had, and delete vectors or add servers before lowering that"
     )]
     TooLittleMemory { needed_mib: u64, before_mib: u64 },
-}
-
-/// This build cannot read the format that a disk or a cluster has reached.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error(
-    "{subject} in format {format}, and this is build {build}; run a build that reads format \
-     {format} (see \"Restarting and upgrading\" in docs/operations.md)"
-)]
-pub struct Incompatible {
-    subject: &'static str,
-    format: FormatVersion,
-    build: Build,
-}
-
-impl Incompatible {
-    pub(crate) fn new(subject: &'static str, config: &Config, format: FormatVersion) -> Self {
-        Self { subject, format, build: config.server.build.clone() }
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -94,7 +74,7 @@ pub struct Recovered {
 
 impl Enrolment {
     pub fn save(&self, disk: &Arc<dyn Disk>) -> Result<(), Error> {
-        mark_format(disk, self.metadata.format)?;
+        migration::mark(disk, self.metadata.format())?;
         let bytes = wire::encode(self);
         FILES.iter().try_for_each(|name| write_small_file(disk, name, &bytes))
     }
@@ -156,13 +136,11 @@ pub fn recover(
     seed: u64,
     now: Moment,
 ) -> Result<Option<Recovered>, OpenError> {
-    if let Some(format) = marked_formats(&**disk)?.into_iter().max() {
-        check_format(config, format)?;
-        // Opening a file makes it private. Only the identity file must stay untouched.
-        let _ = disk.open(&format!("{FORMAT_PREFIX}{format}"));
-    }
+    let marked = migration::marked_format(&**disk)?;
+    marked.map_or(Ok(()), |format| migration::check_readable(config, format))?;
     let Some(enrolment) = Enrolment::load(disk)? else { return Ok(None) };
-    check_format(config, enrolment.metadata.format)?;
+    migration::check_readable(config, enrolment.metadata.format())?;
+    migration::check_trusted(config, marked, &enrolment.metadata)?;
     let open = || open_log(config, disk, enrolment.server, seed, now);
     let (log, groups) = match open() {
         Err(damage @ (Error::Damaged { .. } | Error::ReadFailed { .. })) => {
@@ -187,6 +165,7 @@ pub fn recover(
         opened => opened?,
     };
     check_memory(config, &enrolment, &groups)?;
+    migration::migrate(disk, marked, &enrolment.metadata)?;
     let lost_lists = SavedLists::load(disk, enrolment.metadata.cluster);
     let waivers = waivers::in_force(config, &**disk)?;
     let has_old_log = Log::has_set_aside(&**disk)?;
@@ -211,27 +190,6 @@ fn check_memory(config: &Config, enrolment: &Enrolment, groups: &Groups) -> Resu
         }),
         false => Ok(()),
     }
-}
-
-fn check_format(config: &Config, format: FormatVersion) -> Result<(), Incompatible> {
-    let refusal = || Incompatible::new("its files are", config, format);
-    config.server.build.reads(format).then_some(()).ok_or_else(refusal)
-}
-
-/// The versions that the disk is marked with. A crash in [`mark_format`] can leave two.
-fn marked_formats(disk: &dyn Disk) -> Result<Vec<FormatVersion>, Error> {
-    let version = |name: &String| name.strip_prefix(FORMAT_PREFIX)?.parse().ok();
-    Ok(disk.list()?.iter().filter_map(version).map(FormatVersion).collect())
-}
-
-fn mark_format(disk: &Arc<dyn Disk>, format: FormatVersion) -> Result<(), Error> {
-    let name = |format| format!("{FORMAT_PREFIX}{format}");
-    let marked = marked_formats(&**disk)?;
-    if !marked.contains(&format) {
-        write_small_file(disk, &name(format), &[])?;
-    }
-    let mut others = marked.into_iter().filter(|&other| other != format);
-    others.try_for_each(|other| disk.remove(&name(other)))
 }
 
 fn directory_identity(disk: &Arc<dyn Disk>) -> Result<u64, Error> {

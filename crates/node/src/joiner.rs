@@ -21,7 +21,8 @@ use trellis_types::format::{self, Unreadable};
 use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, ticks};
 use trellis_types::{Moment, ServerId};
 
-use crate::enrolment::{Enrolment, Incompatible};
+use crate::enrolment::Enrolment;
+use crate::migration::Incompatible;
 use crate::wire::{self, Envelope, Header, cookie_of};
 use crate::{Channel, Config, Failure, Output};
 

@@ -10,10 +10,11 @@ use trellis_store::{Disk, Log};
 use trellis_types::{Moment, PartitionId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::enrolment::{self, Enrolment, Incompatible, OpenError, Recovered};
+use crate::enrolment::{self, Enrolment, OpenError, Recovered};
 use crate::job::JobResult;
 use crate::joiner::Joiner;
 use crate::member::{Member, MemberEnding};
+use crate::migration::Incompatible;
 use crate::mover::{Mover, former_address};
 use crate::unread_log::UnreadLog;
 use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply, founding, waivers};

@@ -48,6 +48,7 @@ pub enum Envelope {
 
 impl Format for Envelope {
     const NAME: &'static str = "peer envelope";
+    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 impl Envelope {
@@ -103,7 +104,7 @@ impl Header {
             to_boot_id: 0,
             sequence,
             metadata_version: metadata.version,
-            format: metadata.format,
+            format: metadata.format(),
             requires_witness: metadata.settings.require_witness,
             unheard: Vec::new(),
         }
@@ -135,6 +136,7 @@ pub enum Message {
 
 impl Format for Message {
     const NAME: &'static str = "peer message";
+    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -290,6 +292,7 @@ pub struct HeartbeatPayload {
 
 impl Format for HeartbeatPayload {
     const NAME: &'static str = "heartbeat payload";
+    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 /// The part of a [`HeartbeatPayload`] that seldom changes.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::format::Format;
+use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{ClockReading, ServerId};
 
 use crate::baton::Baton;
@@ -46,6 +46,7 @@ pub struct SearchMessage {
 
 impl Format for SearchMessage {
     const NAME: &'static str = "search message";
+    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -106,6 +106,10 @@ pub struct Config {
     #[serde(skip)]
     #[arg(long)]
     pub moved: bool,
+    /// Open a log from before format 4, although a client that could write could have forged its last
+    /// batch; this is needed once
+    #[arg(long, env = "TRELLIS_TRUST_OLD_LOG")]
+    pub trust_old_log: bool,
     /// Do not wait for this server, which is gone for good, to confirm that this one's disk is not
     /// old; if it is old, saved writes may be lost
     #[serde(skip)]
@@ -188,6 +192,7 @@ impl Config {
                 .map_or(defaults.finalize_after, Duration::from_secs),
             revive: self.revive,
             moved: self.moved,
+            trust_old_log: self.trust_old_log,
             without_witnesses: self.without_witness.iter().copied().map(ServerId).collect(),
             rebuild_bytes_per_s: self
                 .rebuild_rate

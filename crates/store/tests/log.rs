@@ -310,14 +310,6 @@ fn damage_or_a_read_error_among_obsolete_records_is_harmless() {
     assert!(matches!(open(&disk), Err(Error::ReadFailed { .. })));
 }
 
-#[test]
-#[should_panic(expected = "known issue L7")]
-fn known_issue_l7_a_decoy_that_an_older_build_left_just_where_the_log_ends_is_believed() {
-    let disk = ten_batches();
-    overwrite(&disk, "log-000000000002", 2, &forged(2, 2, 10, b"forged"));
-    assert_eq!(open(&disk).unwrap().1.records.len(), 10, "known issue L7");
-}
-
 /// The decoy aims at every place and position that a later end of the log could have.
 #[test]
 fn a_decoy_that_an_older_build_left_is_harmless_after_one_append() {
@@ -334,7 +326,7 @@ fn a_decoy_that_an_older_build_left_is_harmless_after_one_append() {
             page,
             &forged(file, page, first, b"forged"),
         );
-        // What the first start makes of it is the known issue.
+        // The first start may believe it, which is why that needs `--trust-old-log`.
         let Ok((mut log, mut replay)) = open(&disk) else { continue };
         for n in 10..24 {
             log.append(&[[n; 100]]).unwrap();

@@ -52,13 +52,14 @@ impl Args {
     /// Takes the settings from `file`, except those that `command` or the environment gives.
     fn lay_over(&mut self, file: Config, command: impl Iterator<Item = OsString>) {
         // A switch that is not given counts as off, and would undo the file's.
-        let Config { insecure, log_json, share_files, .. } = file;
+        let Config { insecure, log_json, share_files, trust_old_log, .. } = file;
         self.settings = file;
         self.update_from(command);
         let is_unset = |variable| env::var_os(variable).is_none();
         self.settings.insecure |= insecure && is_unset("TRELLIS_INSECURE");
         self.settings.log_json |= log_json && is_unset("TRELLIS_LOG_JSON");
         self.settings.share_files |= share_files && is_unset("TRELLIS_SHARE_FILES");
+        self.settings.trust_old_log |= trust_old_log && is_unset("TRELLIS_TRUST_OLD_LOG");
     }
 }
 

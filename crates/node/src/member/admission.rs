@@ -29,7 +29,9 @@ pub fn handle_join_request(
 ) {
     let right_cookie = cookie_of(cx.metadata.cluster, &server.endpoint);
     let answer = match cx.metadata.server_at(&server.endpoint) {
-        _ if !server.build.reads(cx.metadata.format) => Envelope::Incompatible(cx.metadata.format),
+        _ if !server.build.reads(cx.metadata.format()) => {
+            Envelope::Incompatible(cx.metadata.format())
+        }
         Some(listed) => match vacant_id(cx, listed, &server.endpoint) {
             Some(id) if id == listed => Envelope::Welcome(cx.metadata.clone()),
             Some(id) => return welcome_as(cx, id, server.endpoint),

@@ -70,7 +70,7 @@ impl MemberContext {
         now: Moment,
     ) -> Self {
         Self {
-            format: metadata.format,
+            format: metadata.format(),
             collections: BTreeMap::new(),
             liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
             partitions: Partitions::new(me, seed, config.gate.clone())

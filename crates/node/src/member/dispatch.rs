@@ -267,7 +267,7 @@ impl Member {
             JobResult::LogRead(recovery) => self.log.handle_read(cx, recovery),
             JobResult::MetadataSaved { metadata, is_saved } => {
                 if is_saved {
-                    cx.use_format(metadata.format);
+                    cx.use_format(metadata.format());
                 }
                 // The version is adopted even if it could not be saved, since a server with a full
                 // disk must still learn of the deletion that will make room.
@@ -324,7 +324,7 @@ impl Member {
 
     fn offer_metadata(&mut self, metadata: Arc<Metadata>) {
         if self.gossip.is_news(&metadata)
-            && !self.stop_if_outdated(metadata.format)
+            && !self.stop_if_outdated(metadata.format())
             && !self.stop_if_given_up(&metadata)
         {
             self.gossip.accept(&mut self.cx, metadata);

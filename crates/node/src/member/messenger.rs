@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{Endpoint, Metadata};
-use trellis_types::format::{self, FormatVersion};
+use trellis_types::format;
 use trellis_types::{Moment, ServerId};
 
 use super::relay_routes::RelayRoutes;
@@ -214,15 +214,14 @@ impl Messenger {
             to_boot_id: peer.boot_ids.front().map_or(0, |&(boot_id, _)| boot_id),
             sequence: if is_urgent { 0 } else { peer.sent },
             metadata_version: self.metadata.version,
-            format: self.metadata.format,
+            format: self.metadata.format(),
             requires_witness: self.metadata.settings.require_witness,
             unheard: self.relay_routes.unheard().to_vec(),
         };
         let mut envelope = Vec::with_capacity(1024);
         format::append(&Envelope::Messages(header), &mut envelope);
-        let Metadata { format, ref servers, history, .. } = *self.metadata;
-        if format >= FormatVersion::FURTHER_SAFEGUARDS && servers.len() > 1 {
-            format::append(&Message::History(history), &mut envelope);
+        if self.metadata.servers.len() > 1 {
+            format::append(&Message::History(self.metadata.history), &mut envelope);
         }
         envelope
     }

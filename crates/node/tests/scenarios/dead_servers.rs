@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use trellis_cluster::{METADATA_GROUP, MetadataCommand, Settings};
 use trellis_node::{Config, Reply, Request, WriteOutcome};
-use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use crate::cluster::{Cluster, LONG_DEAD_S, config, settings, upsert};
+use crate::migration::THREE_SERVERS;
 
 const ADDRESSES: [&str; 5] = ["a", "b", "c", "d", "e"];
 
@@ -16,11 +16,16 @@ fn impatient(address: &str) -> Config {
     Config { rebuild_after: Duration::from_secs(3), ..config(address) }
 }
 
-fn in_format_5(address: &str) -> Config {
-    let mut config = config(address);
-    let formats = &mut config.server.build.formats;
-    *formats = *formats.start()..=FormatVersion::FURTHER_SAFEGUARDS;
-    config
+fn six_new() -> Cluster {
+    let mut cluster = Cluster::default();
+    cluster.add(&["a", "b", "c", "d", "e", "f"], config);
+    cluster
+}
+
+fn six_from_format_3() -> Cluster {
+    let mut cluster = Cluster::migrated(THREE_SERVERS, &["a", "b", "c"]);
+    cluster.add(&["d", "e", "f"], config);
+    cluster
 }
 
 /// The address begins with the name of the zone.
@@ -216,10 +221,9 @@ fn a_dead_server_is_not_removed_on_the_word_of_a_leader_that_missed_its_getting_
 #[test]
 fn a_dead_server_is_not_removed_by_a_leader_that_saved_its_vote_and_the_undoing_at_once() {
     // It is elected during the save, or leads all along.
-    let configs = [config, in_format_5];
-    for (first_leader, config) in ["b", "a"].into_iter().flat_map(|s| configs.map(|c| (s, c))) {
-        let mut cluster = Cluster::default();
-        cluster.add(&["a", "b", "c", "d", "e", "f"], config);
+    let starts = [six_new, six_from_format_3];
+    for (first_leader, start) in ["b", "a"].into_iter().flat_map(|at| starts.map(|s| (at, s))) {
+        let mut cluster = start();
         cluster.create();
         cluster.elect(first_leader);
         let partition = *cluster.metadata("b").partitions.keys().next().unwrap();
@@ -249,9 +253,7 @@ fn a_dead_server_is_not_removed_by_a_leader_that_saved_its_vote_and_the_undoing_
 
 /// A partition's leader takes so long to save the undoing of a change that it still makes the change. Returns
 /// whether the server that so got a vote is removed when it has died, beside the one that lost the vote.
-fn removes_a_late_voter(config: fn(&str) -> Config, is_drained_alive: bool) -> bool {
-    let mut cluster = Cluster::default();
-    cluster.add(&["a", "b", "c", "d", "e", "f"], config);
+fn removes_a_late_voter(mut cluster: Cluster, is_drained_alive: bool) -> bool {
     cluster.create();
     let partition = *cluster.metadata("b").partitions.keys().next().unwrap();
     cluster.place(partition, [3, 2, 4]);
@@ -284,13 +286,11 @@ fn removes_a_late_voter(config: fn(&str) -> Config, is_drained_alive: bool) -> b
 
 #[test]
 fn a_dead_server_is_not_removed_after_a_leader_that_was_behind_gave_it_a_vote() {
-    let are_removed = [false, true].map(|is_alive| removes_a_late_voter(config, is_alive));
+    let are_removed = [false, true].map(|is_alive| removes_a_late_voter(six_new(), is_alive));
     assert_eq!(are_removed, [false; 2]);
 }
 
-/// That format has no report from a partition's leader.
 #[test]
-#[should_panic(expected = "known issue H18")]
-fn a_dead_server_is_not_removed_after_such_a_leader_gave_it_a_vote_in_format_5() {
-    assert!(!removes_a_late_voter(in_format_5, false), "known issue H18");
+fn a_dead_server_is_not_removed_after_such_a_leader_gave_it_a_vote_just_after_a_migration() {
+    assert!(!removes_a_late_voter(six_from_format_3(), false));
 }

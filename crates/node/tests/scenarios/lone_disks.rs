@@ -6,7 +6,6 @@ use std::time::Duration;
 use trellis_cluster::{MetadataCommand, Settings};
 use trellis_node::{Config, Failure, Input, Reply, Request, WriteOutcome};
 use trellis_store::{Faults, MemoryDisk};
-use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, ServerId};
 
 use crate::cluster::{Cluster, config, settings, upsert};
@@ -29,13 +28,8 @@ struct Grown {
 
 impl Grown {
     fn new() -> Self {
-        Self::in_format(FormatVersion::NEWEST)
-    }
-
-    fn in_format(format: FormatVersion) -> Self {
-        let (mut cluster, mut first) = (Cluster::default(), config("a"));
-        first.server.build.formats = FormatVersion::OLDEST..=format;
-        cluster.start("a", first, Arc::default());
+        let mut cluster = Cluster::default();
+        cluster.start("a", config("a"), Arc::default());
         cluster.until_ready("a");
         let collection = cluster.create();
         assert_eq!(cluster.write("a", collection, upsert(0)), WriteOutcome::Saved);
@@ -210,9 +204,8 @@ fn a_lone_disk_that_has_saved_writes_is_kept_and_harms_nothing_when_the_others_r
 #[test]
 fn a_lone_disk_that_has_admitted_new_servers_deletes_no_collection_when_the_others_return() {
     let cases = [(&["x"][..], true), (&["x"], false), (&["x", "y"], true), (&["x", "y"], false)];
-    let formats = [FormatVersion::SAFEGUARDS, FormatVersion::NEWEST];
-    for ((new, stay), format) in cases.into_iter().flat_map(|case| formats.map(|f| (case, f))) {
-        let mut grown = Grown::in_format(format);
+    for (new, stay) in cases {
+        let mut grown = Grown::new();
         grown.cluster.start("a", config("a"), grown.disks[0].clone());
         grown.start_others();
         grown.cluster.until_ready("a");
@@ -247,9 +240,8 @@ fn a_lone_disk_that_has_admitted_new_servers_deletes_no_collection_when_the_othe
 #[test]
 fn a_lone_disk_that_has_admitted_new_servers_and_the_others_both_keep_their_writes() {
     let cases = [(&["x"][..], 0, 0), (&["x"], 0, 5), (&["x", "y"], 20, 0), (&["x", "y"], 20, 5)];
-    let formats = [FormatVersion::SAFEGUARDS, FormatVersion::NEWEST];
-    for ((new, creates, restarts), format) in cases.iter().flat_map(|&c| formats.map(|f| (c, f))) {
-        let mut grown = Grown::in_format(format);
+    for (new, creates, restarts) in cases {
+        let mut grown = Grown::new();
         grown.start_old(Config { finalize_after: Duration::ZERO, ..config("a") }, 5);
         grown.fork(new, creates);
         (0..restarts).for_each(|_| grown.start_old(config("a"), 3));
@@ -347,18 +339,4 @@ fn known_issue_l1_a_disk_from_when_the_cluster_had_one_server_does_not_answer_al
     grown.start_old(config("a"), 10);
     let is_right = !grown.is_ready() || grown.cluster.stored("a", grown.collection) == [0, 1];
     assert!(is_right, "known issue L1");
-}
-
-/// Without marks, the others look to the old disk like the server that it admitted after a move, and one that
-/// joined later.
-#[test]
-#[should_panic(expected = "known issue L1")]
-fn known_issue_l1_a_lone_disk_that_has_admitted_a_server_before_format_5_is_kept() {
-    let mut grown = Grown::in_format(FormatVersion::SAFEGUARDS);
-    grown.fork(&["x"], 0);
-    grown.start_others();
-    grown.cluster.run_for(30);
-    let has_stopped = grown.cluster.hosts["a"].node.failure().is_some();
-    let is_kept = has_stopped || grown.cluster.stored("a", grown.collection).contains(&2);
-    assert!(is_kept, "known issue L1");
 }

@@ -7,7 +7,6 @@ use trellis_cluster::Settings;
 use trellis_node::{
     Config, Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
 };
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::LONGEST_HOLD;
 use trellis_types::{CollectionId, Metric};
 
@@ -571,19 +570,6 @@ fn known_issue_w15_a_saved_list_is_not_used_if_the_majority_saved_more_while_the
     rest.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
     cluster.run_for(5);
     assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue W15");
-}
-
-#[test]
-#[should_panic(expected = "known issue W15")]
-fn known_issue_w15_an_old_list_is_not_accepted_before_an_upgrade_is_finalized() {
-    let in_format_3 = |address: &str| {
-        let mut config = config(address);
-        config.server.build.formats = FormatVersion::OLDEST..=FormatVersion(3);
-        config
-    };
-    for steps in 0..32 {
-        assert_eq!(after_a_pause(steps, in_format_3), [None; 2], "known issue W15");
-    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod lone_disks;
 mod long_logs;
 mod lost_lists;
 mod memory;
+mod migration;
 mod revival;
 mod salvage;
 mod slow_links;

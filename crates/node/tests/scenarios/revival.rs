@@ -9,10 +9,10 @@ use trellis_node::{
     WritePathReply,
 };
 use trellis_store::{Disk, MemoryDisk};
-use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, ServerId};
 
 use crate::cluster::{Cluster, config, settings, upsert};
+use crate::migration::THREE_SERVERS;
 
 fn create(cluster: &mut Cluster, address: &str, name: &str) -> CollectionId {
     match cluster.ask(address, Request::Create(Settings { name: name.into(), ..settings() })) {
@@ -48,21 +48,13 @@ fn the_metadata_is_revived_from_two_survivors_of_four() {
 }
 
 #[test]
-fn a_revival_in_the_oldest_format_does_not_wait_out_the_time_for_a_roll_back() {
-    let mut cluster = Cluster::default();
-    for address in ["a", "b", "c"] {
-        let mut config = config(address);
-        config.server.build.formats = FormatVersion::OLDEST..=FormatVersion::OLDEST;
-        cluster.start(address, config, Arc::default());
-        cluster.until_ready(address);
-    }
-    let collection = cluster.create();
-    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
+fn a_cluster_that_lost_its_majority_in_format_3_is_revived_by_this_build() {
+    let mut cluster = Cluster::migrated(THREE_SERVERS, &["a"]);
     let disk = cluster.kill("a");
-    cluster.hosts.clear();
     start_reviving(&mut cluster, "a", "b", disk);
     ["b", "c"].iter().for_each(|at| start_reviving(&mut cluster, at, "a", Arc::default()));
     ["a", "b", "c"].iter().for_each(|address| cluster.until_ready(address));
+    let (collection, _) = cluster.metadata("a").collection_named("c").unwrap();
     assert_eq!(cluster.write("b", collection, upsert(2)), WriteOutcome::Saved);
     assert_eq!(cluster.stored("c", collection), [1, 2]);
 }
@@ -210,22 +202,14 @@ fn changes_that_were_never_committed_do_not_outbid_one_that_gives_out_no_id() {
     }
 }
 
-/// That format counts no revivals, and has no command to go on from a copy.
+/// `a` and `f` in format 3, as `depose_and_lose(idle_changes(5), &["kept"])` leaves them.
+const DEPOSED_IN_FORMAT_3: &str = "deposed-leader-in-format-3";
+
 #[test]
-#[should_panic(expected = "known issue L17")]
-fn changes_that_were_never_committed_do_not_outbid_a_copy_in_the_oldest_format() {
-    let mut cluster = Cluster::default();
-    for address in ["a", "b", "c", "d", "e", "f"] {
-        let mut config = config(address);
-        config.server.build.formats = FormatVersion::OLDEST..=FormatVersion::OLDEST;
-        cluster.start(address, config, Arc::default());
-        cluster.until_ready(address);
-    }
-    depose(&mut cluster, idle_changes(5));
-    create(&mut cluster, "f", "kept");
-    lose_the_other_voters(&mut cluster);
+fn changes_that_were_never_committed_in_format_3_do_not_outbid_a_copy() {
+    let mut cluster = Cluster::migrated(DEPOSED_IN_FORMAT_3, &["a", "f"]);
     revive_the_deposed(&mut cluster, None, false);
-    assert_eq!(agreed_names(&mut cluster), ["kept", "new"], "known issue L17");
+    assert_eq!(agreed_names(&mut cluster), ["kept", "new"]);
 }
 
 /// Has one collection, "second", with its replicas on `d`, `e` and `f`.
@@ -335,20 +319,15 @@ fn the_metadata_is_revived_from_a_copy_when_no_voter_survives() {
 
 #[test]
 fn the_metadata_is_revived_from_a_copy_in_the_oldest_format() {
-    let (mut cluster, voters) = (Cluster::default(), ["a", "b", "c", "d", "e"]);
-    for address in voters.into_iter().chain(["f"]) {
-        let mut config = config(address);
-        config.server.build.formats = FormatVersion::OLDEST..=FormatVersion::OLDEST;
-        cluster.start(address, config, Arc::default());
-        cluster.until_ready(address);
-    }
+    let mut cluster = Cluster::migrated(DEPOSED_IN_FORMAT_3, &["f"]);
+    let voters = ["a", "b", "c", "d", "e"];
     let disk = cluster.kill("f");
     cluster.hosts.clear();
     start_reviving(&mut cluster, "f", "a", disk);
     voters.iter().for_each(|at| start_reviving(&mut cluster, at, "f", Arc::default()));
     cluster.run_for(20);
     create(&mut cluster, "b", "new");
-    assert_eq!(cluster.metadata("b").format, FormatVersion::OLDEST);
+    assert_eq!(names(&cluster, "b"), ["kept", "new"]);
 }
 
 #[test]

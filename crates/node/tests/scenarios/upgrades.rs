@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use trellis_cluster::MetadataCommand;
 use trellis_node::{Config, Node, Reply, Request, WriteOutcome};
-use trellis_store::{Disk, Faults, MemoryDisk};
+use trellis_store::Faults;
 use trellis_types::ServerId;
 use trellis_types::format::FormatVersion;
 
 use crate::cluster::{Cluster, LONG_DEAD_S, config, upsert};
+use crate::migration::marks;
 
 const OLD: RangeInclusive<u16> = 10..=10;
 const NEW: RangeInclusive<u16> = 10..=11;
@@ -44,7 +45,7 @@ impl Cluster {
 
     fn format_after_long_enough(&mut self) -> u16 {
         self.run_for(2 * FINALIZE_AFTER_S);
-        self.metadata("a").format.0
+        self.metadata("a").format().0
     }
 
     fn change(&mut self, command: MetadataCommand) {
@@ -57,10 +58,6 @@ impl Cluster {
         self.until("it stops", |cluster| cluster.hosts[address].node.failure().is_some());
         self.hosts[address].node.failure().unwrap().to_string()
     }
-}
-
-fn marks(disk: &MemoryDisk) -> Vec<String> {
-    disk.list().unwrap().into_iter().filter(|name| name.starts_with("format-")).collect()
 }
 
 #[test]
@@ -114,7 +111,7 @@ fn an_operator_can_hold_the_format_back() {
 
     cluster.change(MetadataCommand::HoldFormat(false));
     cluster.run_for(3);
-    assert_eq!(cluster.metadata("a").format.0, 11);
+    assert_eq!(cluster.metadata("a").format().0, 11);
 }
 
 #[test]
@@ -160,7 +157,7 @@ fn a_server_uses_a_new_format_only_once_its_disk_is_marked_with_it() {
     cluster.roll(&ALL, NEW);
     cluster.hosts["d"].disk.set_faults(Faults { full: true, ..Faults::default() });
     assert_eq!(cluster.format_after_long_enough(), 11);
-    assert_eq!((cluster.metadata("d").format.0, cluster.hosts["d"].view.format.0), (11, 10));
+    assert_eq!((cluster.metadata("d").format().0, cluster.hosts["d"].view.format.0), (11, 10));
 
     cluster.hosts["d"].disk.set_faults(Faults::default());
     cluster.until("it uses the format", |cluster| cluster.hosts["d"].view.format.0 == 11);

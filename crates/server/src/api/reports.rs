@@ -105,7 +105,7 @@ impl Service {
         let servers = servers.collect();
         let partitions = partitions.collect();
         let settings = Some(shown_settings(&metadata));
-        let format = metadata.format.0.into();
+        let format = metadata.format().0.into();
         let cluster = metadata.cluster.to_string();
         Ok(ClusterStatus { servers, partitions, settings, format, warnings, cluster })
     }

@@ -31,6 +31,7 @@ pub enum ImportCommand {
 
 impl Format for ImportCommand {
     const NAME: &'static str = "import request";
+    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 /// What a worker needs beyond the collection's layout, which comes with the metadata.
@@ -66,6 +67,7 @@ pub struct WorkDone(pub u64);
 
 impl Format for WorkDone {
     const NAME: &'static str = "import progress reply";
+    const READ_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 /// A connection to one server, for one import.
@@ -113,7 +115,7 @@ impl ImportConnection {
 
 /// Whether every server's build gives its messages a checksum.
 pub fn requires_checksums(handle: &Handle) -> Result<bool> {
-    Ok(handle.metadata()?.format >= FormatVersion::SAFEGUARDS)
+    Ok(handle.metadata()?.format() >= FormatVersion::SAFEGUARDS)
 }
 
 pub fn decode<T: Format>(bytes: &[u8]) -> Result<T> {

@@ -40,7 +40,7 @@ pub async fn servers_with_room(
 /// Sets memory aside for partitions of these sizes, or fails if one of their servers lacks it.
 pub async fn claim(handle: &Handle, sizes: Vec<(PartitionId, u64)>) -> Result<()> {
     verify(handle, &sizes).await?;
-    if handle.metadata()?.format < FormatVersion::SAFEGUARDS {
+    if handle.metadata()?.format() < FormatVersion::SAFEGUARDS {
         return Ok(());
     }
     handle.commit(MetadataCommand::Expect(sizes.clone())).await?;

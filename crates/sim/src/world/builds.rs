@@ -1,6 +1,6 @@
 //! Which build each machine runs, in a run that upgrades its cluster amid the faults.
 //!
-//! Both builds are this program, but the old one claims to read only the oldest format. The
+//! Both builds are this program, but the new one claims to read a later format too. The
 //! checks are that the cluster's version rises only when every member can read the new one, and
 //! that nothing is encoded in the new one before then.
 
@@ -14,12 +14,12 @@ use super::{World, machine_at};
 use crate::checks::{Breach, Rule};
 use crate::run::wait_until_whole;
 
-/// While there is only one real version, the upgrade is to an imaginary one that changes nothing.
+const OLD_FORMAT: FormatVersion = FormatVersion::FLOOR;
+/// While no version follows the floor, the upgrade is to an imaginary one that changes nothing.
 const NEW_FORMAT: FormatVersion = match FormatVersion::NEWEST {
-    FormatVersion::OLDEST => FormatVersion(FormatVersion::OLDEST.0 + 1),
+    OLD_FORMAT => FormatVersion(OLD_FORMAT.0 + 1),
     newest => newest,
 };
-const OLD_FORMAT: FormatVersion = FormatVersion::OLDEST;
 
 /// How far the operator has got with the upgrade.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -99,7 +99,7 @@ impl World {
     pub(super) fn set_build(&self, server: usize, config: &mut Config) {
         if self.scenario.upgrades {
             let newest = if self.machines[server].has_new_build { NEW_FORMAT } else { OLD_FORMAT };
-            config.server.build.formats = FormatVersion::OLDEST..=newest;
+            config.server.build.formats = OLD_FORMAT..=newest;
             config.finalize_after = Duration::ZERO;
         }
     }
@@ -107,7 +107,7 @@ impl World {
     /// Checks that `used`, the newest version in which a server has just encoded anything, is not
     /// ahead of the cluster's.
     pub(super) fn check_encoded(&mut self, server: usize, used: FormatVersion) {
-        if self.scenario.upgrades && used > self.format.max(OLD_FORMAT) && self.inspected.is_ok() {
+        if self.scenario.upgrades && used > self.format && self.inspected.is_ok() {
             let now = self.now();
             self.inspected = Rule::FormatWaitsForAll
                 .broken(format!("at {now:?}, {server} used format {used} too early"));
@@ -129,8 +129,8 @@ impl World {
     /// Checks that the format version has not risen too early, in metadata that some server has
     /// begun to use.
     pub(super) fn check_format(&mut self, metadata: &Metadata) {
-        self.format = self.format.max(metadata.format);
-        if !self.scenario.upgrades || metadata.format == OLD_FORMAT || self.inspected.is_err() {
+        self.format = self.format.max(metadata.format());
+        if !self.scenario.upgrades || metadata.format() == OLD_FORMAT || self.inspected.is_err() {
             return;
         }
         let mut members = metadata.servers.values().map(|server| machine_at(&server.endpoint));

@@ -101,7 +101,7 @@ impl World {
             layout: None,
             is_reviving: false,
             upgrade: UpgradeProgress::NotBegun,
-            format: FormatVersion::OLDEST,
+            format: FormatVersion::FLOOR,
             event_queue: EventQueue::default(),
             operator_replies: BTreeMap::new(),
             next_number: 0,

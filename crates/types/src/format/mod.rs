@@ -1,9 +1,9 @@
 //! How values are encoded for a disk or for another server, and how those encodings are versioned.
 //!
 //! An encoded value is a [`FormatVersion`] followed by the value in postcard. The version is the
-//! oldest that can hold the value, so equal values have equal bytes in every build, and a value
-//! that uses nothing new stays readable by older builds. `docs/formats.md` says how to change a
-//! format.
+//! oldest that can hold the value, from [`Format::WRITTEN_FROM`] on. So equal values have equal
+//! bytes in every build of a cluster, and a value that uses nothing new stays readable by all of them.
+//! `docs/formats.md` says how to change a format.
 
 mod since;
 
@@ -22,7 +22,7 @@ pub use self::since::Since;
 pub struct FormatVersion(pub u16);
 
 impl FormatVersion {
-    /// The oldest version that this build reads, and so can upgrade from.
+    /// The oldest version that this build reads from a disk.
     pub const OLDEST: Self = Self(3);
 
     // Name each later version here, after what it adds.
@@ -43,13 +43,13 @@ impl FormatVersion {
 
     pub const NEWEST: Self = Self::FLOOR;
 
-    /// The versions that this build can read and write.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;
+    /// The versions in which this build can run.
+    pub const SUPPORTED: RangeInclusive<Self> = Self::FLOOR..=Self::NEWEST;
 }
 
 impl Default for FormatVersion {
     fn default() -> Self {
-        Self::OLDEST
+        Self::FLOOR
     }
 }
 
@@ -63,6 +63,12 @@ impl fmt::Display for FormatVersion {
 pub trait Format: Serialize + DeserializeOwned {
     /// The format's name in error messages. Its golden files have this name too.
     const NAME: &'static str;
+    /// The oldest version that is decoded. A message between servers sets this to
+    /// [`FormatVersion::FLOOR`], so that it is never exchanged with a build from before then.
+    const READ_FROM: FormatVersion = FormatVersion::OLDEST;
+    /// The oldest version that is encoded. A value that needs a newer one is encoded twice, so a type
+    /// that is often stored raises this.
+    const WRITTEN_FROM: FormatVersion = Self::READ_FROM;
 }
 
 /// Bytes that arrived intact, but that this build does not understand. Unlike damage, this is not
@@ -93,10 +99,10 @@ pub fn encode(value: &impl Format) -> Vec<u8> {
 }
 
 /// Encodes a value at the end of `bytes`.
-pub fn append(value: &impl Format, bytes: &mut Vec<u8>) {
+pub fn append<T: Format>(value: &T, bytes: &mut Vec<u8>) {
     let start = bytes.len();
-    let needed = append_in(FormatVersion::OLDEST, value, bytes);
-    if needed > FormatVersion::OLDEST {
+    let needed = append_in(T::WRITTEN_FROM, value, bytes);
+    if needed > T::WRITTEN_FROM {
         bytes.truncate(start);
         append_in(needed, value, bytes);
         NEWEST_ENCODED.set(NEWEST_ENCODED.get().max(needed));
@@ -117,7 +123,11 @@ pub fn newest_encoded_by<T>(run: impl FnOnce() -> T) -> (T, FormatVersion) {
 
 /// Encodes a value in `version`, and returns the version that the value needs. If that is newer
 /// than `version`, fields were left out and the value must be encoded again.
-fn append_in(version: FormatVersion, value: &impl Format, bytes: &mut Vec<u8>) -> FormatVersion {
+pub fn append_in(
+    version: FormatVersion,
+    value: &impl Format,
+    bytes: &mut Vec<u8>,
+) -> FormatVersion {
     let serialize = || postcard::to_io(&(version, value), bytes);
     let (result, needed) = since::in_version(version, serialize);
     result.expect("plain data can always be encoded");
@@ -135,7 +145,7 @@ pub fn decode<T: Format>(mut bytes: &[u8]) -> Result<T, Unreadable> {
 
 /// Decodes the value at the front of `bytes`, and moves past it.
 pub fn take<T: Format>(bytes: &mut &[u8]) -> Result<T, Unreadable> {
-    take_within(FormatVersion::SUPPORTED, bytes)
+    take_within(T::READ_FROM..=FormatVersion::NEWEST, bytes)
 }
 
 fn take_within<T: Format>(
@@ -146,8 +156,14 @@ fn take_within<T: Format>(
     let (version, body) = postcard::take_from_bytes(bytes).map_err(malformed)?;
     if !supported.contains(&version) {
         let (oldest, newest) = supported.into_inner();
-        let reason =
-            format!("it is in format {version}, and this build reads {oldest} to {newest}");
+        let reason = if (FormatVersion::OLDEST..oldest).contains(&version) {
+            format!(
+                "it is from a build older than format {oldest}, which cannot run beside this one; \
+                 stop all servers, and start them all with this build"
+            )
+        } else {
+            format!("it is in format {version}, and this build reads {oldest} to {newest}")
+        };
         return Err(Unreadable::new(T::NAME, reason));
     }
     let (result, _) = since::in_version(version, || postcard::take_from_bytes(body));

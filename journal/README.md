@@ -86,7 +86,8 @@ availability. Each page says how the bug showed, what caused it, how it was fixe
 page names no format changed none. The README's
 [known issues](../docs/known-issues.md) are what is still open.
 
-- [bug-L1-old-disk.md](bug-L1-old-disk.md): an old disk lost saved writes (open for a disk from a cluster of one, and for a false `--without-witness`).
+- [bug-L1-old-disk.md](bug-L1-old-disk.md): an old disk lost saved writes.
+- [lone-disk.md](lone-disk.md): why the only server of a cluster needs `--alone` to restart.
 - [bug-L2-revival-that-missed-writes.md](bug-L2-revival-that-missed-writes.md): reviving a replica that had missed writes lost new writes and crashed servers.
 - [bug-L3-revival-during-a-rebuild.md](bug-L3-revival-during-a-rebuild.md): `--revive` did nothing during a rebuild.
 - [bug-L4-second-cluster.md](bug-L4-second-cluster.md): an emptied server founded a second cluster.

@@ -112,6 +112,9 @@ func (n *Node) arguments(bootstrapServer bool) []string {
 	if c.Zones > 0 {
 		args = append(args, "--zone", fmt.Sprint("zone-", n.Zone()))
 	}
+	if len(c.Nodes) == 1 && !bootstrapServer {
+		args = append(args, "--alone")
+	}
 	for _, other := range c.Nodes {
 		if other != n && !bootstrapServer {
 			args = append(args, "--join", other.advertise)

@@ -112,6 +112,7 @@ impl LocalCluster {
         let mut file = ClusterFile {
             servers: Vec::new(),
             cluster: None,
+            alone: false,
             memory_bytes: options.memory.map_or(host_bytes / 2 / count as u64, |size| size.0),
             threads: options
                 .threads
@@ -240,6 +241,8 @@ impl LocalCluster {
         if self.state(index) != ProcessState::Gone {
             return Ok(());
         }
+        // A first start needs no `--alone`, and without it the cluster grows with no restart.
+        self.file.alone = self.servers()[index].pid != 0 && self.peers_of(index).next().is_none();
         let child = self.command(index)?.spawn();
         let child = child.with_context(|| format!("cannot run {}", self.binary.display()))?;
         self.file.servers[index].pid = child.id();
@@ -286,7 +289,11 @@ impl LocalCluster {
             ensure!(!data_dir.exists(), "{} is in the way; remove it", data_dir.display());
             let scheme = if self.credentials().is_some() { "https" } else { "http" };
             let url = format!("{scheme}://127.0.0.1:{port}");
+            // A server that runs alone admits nobody, until it is restarted with another to join.
+            let lone = self.indexes().find(|&old| self.file.alone && !self.servers()[old].drained);
+            lone.map_or(Ok(()), |lone| self.stop(lone))?;
             self.file.servers.push(LocalServer { id: 0, pid: 0, url, data_dir, drained: false });
+            lone.map_or(Ok(()), |lone| self.launch(lone))?;
             if index == 0 {
                 init(&self.servers()[0].data_dir)?;
             }
@@ -317,10 +324,11 @@ impl LocalCluster {
         command.args(["--threads", &self.file.threads.to_string()]);
         let depth = read_depth(self.file.threads * self.servers().len());
         command.args(["--read-depth", &depth.to_string()]);
-        for peer in self.servers().iter().filter(|peer| peer.url != server.url && !peer.drained) {
+        for peer in self.peers_of(index) {
             command.args(["--join", peer.address()]);
         }
-        // This is not a flag, which an older build would refuse.
+        // These are not flags, which an older build would refuse.
+        command.env("TRELLIS_ALONE", self.file.alone.to_string());
         match &self.file.cluster {
             Some(cluster) => command.env("TRELLIS_CLUSTER", cluster),
             None => command.env_remove("TRELLIS_CLUSTER"),
@@ -341,6 +349,11 @@ impl LocalCluster {
         // it.
         command.stdout(log.try_clone()?).stderr(log).process_group(0);
         Ok(command)
+    }
+
+    fn peers_of(&self, index: usize) -> impl Iterator<Item = &LocalServer> {
+        let url = &self.servers()[index].url;
+        self.servers().iter().filter(move |peer| peer.url != *url && !peer.drained)
     }
 
     fn kill_together(&mut self, mut indexes: Range<usize>) -> Result<()> {

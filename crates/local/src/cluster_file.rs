@@ -17,6 +17,9 @@ pub struct ClusterFile {
     /// The cluster's id, once a server has given it. Its servers may join no other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster: Option<String>,
+    /// Whether the server that was last started was told that it is the only one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub alone: bool,
     /// The memory budget of each server.
     pub memory_bytes: u64,
     /// The search threads of each server.

@@ -14,6 +14,9 @@ pub struct Config {
     pub server: ServerMetadata,
     /// The servers of the cluster to join.
     pub join: Vec<Endpoint>,
+    /// Whether this is its cluster's only server. It then restarts without waiting for any other, and
+    /// admits none.
+    pub alone: bool,
     /// The only cluster that a server with an empty disk may join.
     pub cluster: Option<ClusterId>,
     /// This server's data directory, if blobs may be hard-linked between it and its peers'.
@@ -77,6 +80,7 @@ impl Config {
                 build: Build::current(env!("CARGO_PKG_VERSION")),
             },
             join: Vec::new(),
+            alone: false,
             cluster: None,
             shared_dir: None,
             rebuild_after: Duration::from_secs(300),

@@ -64,6 +64,8 @@ pub struct Joiner {
     /// The error from the last message that could not be decoded, which may have been the awaited
     /// `Welcome`.
     unreadable: Option<Unreadable>,
+    /// Why a server has turned this one away since the last complaint.
+    refusal: Option<String>,
 }
 
 struct Offer {
@@ -93,6 +95,7 @@ impl Joiner {
             complain_at: now + ANSWER_WITHIN,
             failure: None,
             unreadable: None,
+            refusal: None,
             config,
         }
     }
@@ -115,6 +118,10 @@ impl Joiner {
             Ok(Envelope::Incompatible(format)) => {
                 let failure = Incompatible::new("the cluster is", &self.config, format);
                 self.failure = Some(failure.into());
+            }
+            Ok(Envelope::Refused(reason)) => {
+                self.found_at = Moment::NEVER;
+                self.refusal = Some(reason);
             }
             Ok(Envelope::JoinRequest { server, .. }) if self.listed.contains(&server.endpoint) => {
                 self.hear_joining_peer(server.endpoint.clone(), server.endpoint, now)
@@ -291,7 +298,9 @@ impl Joiner {
             tracing::error!("this server could not read a message: {error}");
         }
         let (asking, endpoint) = (&self.listed, &self.config.server.endpoint);
-        if self.offers.len() > 1 {
+        if let Some(reason) = self.refusal.take() {
+            tracing::error!("this server cannot join, and keeps asking: {reason}");
+        } else if self.offers.len() > 1 {
             tracing::error!(
                 ?asking,
                 "servers of different clusters answer, so this server joins none; correct --join, \

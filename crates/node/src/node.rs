@@ -55,6 +55,8 @@ pub enum Failure {
          server with an empty one; see \"Two histories\" in docs/operations.md"
     )]
     Outgrown { caller: Endpoint },
+    #[error("this server's cluster has other servers; start it without --alone")]
+    NotAlone,
     #[error(
         "this data directory has a replica of partition {partition}, which --revive has given up for \
          lost, so it is kept. Move it away, and start this server with an empty one; to get its \
@@ -83,6 +85,8 @@ pub struct Node {
     gave_way_to: Option<(ClusterId, Endpoint)>,
     /// Whether the disk's enrolment is one that the cluster has just given it.
     has_just_joined: bool,
+    /// Whether this process's last member was known to be its cluster's only server.
+    was_only_server: bool,
 }
 
 enum NodeState {
@@ -122,6 +126,7 @@ impl Node {
             log_position: None,
             gave_way_to: None,
             has_just_joined: false,
+            was_only_server: false,
         };
         let seed = node.next_seed();
         let recovered = match read_disk(&node.config, &node.disk, false, seed, now) {
@@ -192,6 +197,7 @@ impl Node {
             }
             NodeState::Member(member) => {
                 if let Some(ending) = member.poll(now, &mut self.outputs) {
+                    self.was_only_server = member.is_only_server();
                     if ending.keeps_disk() {
                         // The disk must stay as it is, and no peer may learn of it.
                         self.outputs.retain(|output| matches!(output, Output::Reply(..)));
@@ -203,6 +209,7 @@ impl Node {
                             .fail(Incompatible::new("the cluster is", &self.config, format).into()),
                         MemberEnding::OldCopy(from) => self.fail(Failure::Copied { from }),
                         MemberEnding::Outgrown(caller) => self.fail(Failure::Outgrown { caller }),
+                        MemberEnding::NotAlone => self.fail(Failure::NotAlone),
                         MemberEnding::GivenUp(partition) => {
                             self.fail(Failure::GivenUp { partition })
                         }
@@ -291,6 +298,7 @@ impl Node {
             self.config.clone(),
             self.disk.clone(),
             recovered,
+            self.was_only_server,
             now,
         )))
     }

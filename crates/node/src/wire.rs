@@ -44,6 +44,8 @@ pub enum Envelope {
     /// The answer to a join request from a build that cannot read the cluster's format. It names
     /// that format.
     Incompatible(FormatVersion),
+    /// The answer to a join request from a server that admits nobody. It says why, for the operator.
+    Refused(String),
 }
 
 impl Format for Envelope {

@@ -38,6 +38,9 @@ pub struct Config {
     /// Servers of the cluster to join; for a new cluster's first server, see `trellis init`
     #[arg(long, env = "TRELLIS_JOIN", value_name = "ADDR", value_delimiter = ',')]
     pub join: Vec<String>,
+    /// This is its cluster's only server, which needs the flag to restart; it then admits no other
+    #[arg(long, env = "TRELLIS_ALONE")]
+    pub alone: bool,
     /// The id of the only cluster that this server may join, as `trellis status` shows it
     #[arg(long, env = "TRELLIS_CLUSTER", value_name = "ID")]
     pub cluster: Option<String>,
@@ -164,7 +167,11 @@ impl Config {
 
         let data_dir = self.data_dir()?;
         let shared_dir = self.share_files.then(|| std::path::absolute(data_dir));
-        let join = self.peers().map(self::endpoint);
+        let join: Vec<_> = self.peers().map(self::endpoint).collect::<Result<_>>()?;
+        ensure!(
+            !self.alone || join.iter().all(|peer| *peer == endpoint),
+            "--alone says that there is no other server, but --join names one; remove either"
+        );
         let cluster = self.cluster.as_deref().map(str::parse).transpose();
         let log_bytes = (memory_bytes / 8).min(256 << 20);
         let reserve = self
@@ -183,7 +190,8 @@ impl Config {
                 threads: threads as u32,
                 build: Build::current(build),
             },
-            join: join.collect::<Result<_>>()?,
+            join,
+            alone: self.alone,
             cluster: cluster.context("--cluster must be an id of 16 hexadecimal digits")?,
             shared_dir: shared_dir.transpose().context("cannot resolve the data directory")?,
             rebuild_after: self.rebuild_after_s.map_or(defaults.rebuild_after, Duration::from_secs),

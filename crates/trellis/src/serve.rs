@@ -52,10 +52,11 @@ impl Args {
     /// Takes the settings from `file`, except those that `command` or the environment gives.
     fn lay_over(&mut self, file: Config, command: impl Iterator<Item = OsString>) {
         // A switch that is not given counts as off, and would undo the file's.
-        let Config { insecure, log_json, share_files, trust_old_log, .. } = file;
+        let Config { alone, insecure, log_json, share_files, trust_old_log, .. } = file;
         self.settings = file;
         self.update_from(command);
         let is_unset = |variable| env::var_os(variable).is_none();
+        self.settings.alone |= alone && is_unset("TRELLIS_ALONE");
         self.settings.insecure |= insecure && is_unset("TRELLIS_INSECURE");
         self.settings.log_json |= log_json && is_unset("TRELLIS_LOG_JSON");
         self.settings.share_files |= share_files && is_unset("TRELLIS_SHARE_FILES");
@@ -84,6 +85,12 @@ mod tests {
         assert_eq!((config.zone.as_deref(), config.memory), (Some("b"), Some(ByteSize::gib(2))));
         assert_eq!([config.join, config.allow_host], [["a:1"], ["b"]]);
         assert!(config.insecure && config.log_json && config.revive && !config.share_files);
+    }
+
+    #[test]
+    fn a_server_is_alone_only_if_a_flag_or_the_file_says_so() {
+        assert!(settings("serve --alone", "").alone && settings("serve", "alone = true").alone);
+        assert!(!settings("serve", "").alone);
     }
 
     #[test]

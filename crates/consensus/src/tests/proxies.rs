@@ -316,10 +316,10 @@ fn a_proxy_ends_before_a_new_group_names_a_later_incarnation_of_its_author() {
     cluster.assert_waits(2, &[0]);
 }
 
-/// The others see just what they would if server 0 had died when it was cut off.
+/// The others see just what they would if server 0 had died when it was cut off. This is a limit
+/// that docs/guarantees.md states: the operator vouched that servers 1 and 3 were gone.
 #[test]
-#[should_panic(expected = "known issue L1")]
-fn known_issue_l1_a_proxy_ends_when_its_author_does_without_all_of_its_running_witnesses() {
+fn a_false_without_witness_can_let_an_old_disk_through() {
     let mut cluster = Cluster::with_one_cut_off(4);
     cluster.isolate(0);
     cluster.kill(0);
@@ -327,8 +327,9 @@ fn known_issue_l1_a_proxy_ends_when_its_author_does_without_all_of_its_running_w
     cluster.do_without(0, &[1, 3]);
     cluster.save_unheard_and_roll_back();
     // In short steps, since a stale replica has its lease a millisecond later.
-    for _ in 0..20_000 {
-        assert!(!cluster.groups(2).is_admitted(), "known issue L1");
+    let is_admitted = |_| {
         cluster.run_for(ms(1) / 2);
-    }
+        cluster.groups(2).is_admitted()
+    };
+    assert!((0..20_000).any(is_admitted));
 }

@@ -7,8 +7,8 @@ use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{Endpoint, MetadataCommand, ServerMetadata};
 use trellis_types::{Moment, ServerId};
 
-use super::MemberContext;
 use super::changes::MetadataChanges;
+use super::{MemberContext, lone_disk};
 use crate::wire::{self, Envelope, Header, cookie_of};
 use crate::{Channel, Output};
 
@@ -27,6 +27,9 @@ pub fn handle_join_request(
     server: ServerMetadata,
     cookie: Option<u64>,
 ) {
+    if let Some(reason) = lone_disk::refusal(cx) {
+        return cx.outputs.push(Envelope::Refused(reason).send_to(server.endpoint));
+    }
     let right_cookie = cookie_of(cx.metadata.cluster, &server.endpoint);
     let answer = match cx.metadata.server_at(&server.endpoint) {
         _ if !server.build.reads(cx.metadata.format()) => {

@@ -1,13 +1,13 @@
 //! What all parts of a member share: what the server knows of its cluster, the two state machines
 //! that it hosts (`Groups` and `Partitions`), and the means to send, to reply and to start jobs.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_cluster::Metadata;
 use trellis_cluster::planner::ClusterHealth;
-use trellis_cluster::{Endpoint, Metadata};
 use trellis_consensus::Groups;
 use trellis_replica::Partitions;
 use trellis_store::{Blobs, Disk};
@@ -18,6 +18,7 @@ use super::collections::Open;
 use super::disk_watch::DiskWatch;
 use super::known_voters::KnownVoters;
 use super::liveness::LivenessTable;
+use super::lone_disk::LoneWait;
 use super::messenger::Messenger;
 use super::sizes::PartitionSizes;
 use super::unreadable::Unreadables;
@@ -40,8 +41,7 @@ pub struct MemberContext {
     pub collections: BTreeMap<CollectionId, Open>,
     pub liveness: LivenessTable,
     pub known_voters: KnownVoters,
-    /// The addresses that a restarted server has yet to hear from. See `lone_disk`.
-    pub awaited_addresses: BTreeSet<Endpoint>,
+    pub lone_wait: LoneWait,
     /// Whether the disk has a log that was set aside.
     pub has_old_log: bool,
     pub sizes: PartitionSizes,
@@ -77,7 +77,7 @@ impl MemberContext {
                 .with_memory(config.server.memory_bytes),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
             known_voters: KnownVoters::default(),
-            awaited_addresses: BTreeSet::new(),
+            lone_wait: LoneWait::default(),
             has_old_log: false,
             sizes: PartitionSizes::default(),
             free_disk_bytes: 0,

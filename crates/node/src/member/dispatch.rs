@@ -10,7 +10,7 @@ use trellis_consensus::{GroupEvent, Output as Event};
 use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
-use super::{Member, MemberEnding, admission, growth, known_voters, lone_disk, metadata_voter};
+use super::{Member, MemberEnding, admission, growth, known_voters, metadata_voter};
 use crate::job::JobResult;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
 use crate::{Done, Error, Input, Output, Reply, Request, RequestId};
@@ -67,7 +67,9 @@ impl Member {
             Ok(Envelope::JoinRequest { .. })
                 if self.lone_disk.is_alone(&self.cx) && self.gossip.is_unsaved() => {}
             Ok(Envelope::JoinRequest { server, cookie }) => {
-                self.witnesses.stop_awaiting(&mut self.cx, &server.endpoint);
+                if self.cx.lone_wait.hear_joiner(&server.endpoint) {
+                    self.witnesses.require(&mut self.cx);
+                }
                 admission::handle_join_request(&mut self.cx, &mut self.changes, server, cookie)
             }
             Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, true),
@@ -75,14 +77,18 @@ impl Member {
             Ok(Envelope::Relayed) => match format::take(&mut bytes) {
                 Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, false),
                 Ok(Envelope::Cookie(cookie)) => {
-                    if let Some(name) = lone_disk::own_name(&self.cx, cookie) {
-                        self.witnesses.stop_awaiting(&mut self.cx, &name);
-                    }
+                    self.cx.lone_wait.hear_own_cookie(self.cx.metadata.cluster, cookie);
+                    self.witnesses.require(&mut self.cx);
                 }
                 Ok(_) => {}
                 Err(error) => self.cx.report_unreadable("a relayed message", &error),
             },
-            Ok(Envelope::Welcome(_) | Envelope::Cookie(_) | Envelope::Incompatible(_)) => {}
+            Ok(
+                Envelope::Welcome(_)
+                | Envelope::Cookie(_)
+                | Envelope::Incompatible(_)
+                | Envelope::Refused(_),
+            ) => {}
             Err(error) => self.cx.report_unreadable("a message", &error),
         }
     }

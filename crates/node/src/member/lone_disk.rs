@@ -1,15 +1,19 @@
 //! A server whose disk says that it is the only one of its cluster.
 //!
-//! The disk may have been rolled back to before the others joined, and then it names no witness. But
-//! the `join` list is not on the disk. So after a restart the server waits until each other address of
-//! the list has asked to join, and so has no data, or until it has the metadata of a larger cluster.
+//! The disk may have been rolled back to before the others joined. It then names no witness, and has the
+//! same bytes as the disk of a cluster that never grew. So after a restart the settings decide. The server
+//! waits until it has the metadata of a larger cluster, unless:
 //!
-//! With no such list it must go on alone. If servers that it has never known then call, it stops
-//! rather than be rebuilt, unless it is sure to have no writes that they lack.
+//! - it has `--alone`. It then admits nobody, so a cluster that has grown is not left with that flag; or
+//! - its `join` list names other servers, and each has asked to join, and so has no data.
+//!
+//! The settings may be false. If servers that it has never known then call, it stops rather than be
+//! rebuilt, unless it is sure to have no writes that they lack.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use trellis_cluster::{Endpoint, METADATA_GROUP};
+use trellis_cluster::{ClusterId, Endpoint, METADATA_GROUP};
 use trellis_consensus::Incarnation;
 use trellis_types::Moment;
 
@@ -19,6 +23,37 @@ use crate::{Channel, Output};
 
 const COMPLAIN_FIRST_AFTER: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+/// What keeps a restarted server from going on with a lone disk.
+#[derive(Default)]
+pub struct LoneWait {
+    /// The addresses of the `join` list that have yet to be heard from.
+    addresses: BTreeSet<Endpoint>,
+    /// Neither `--alone` nor any server of the list has shown that the cluster never grew.
+    may_have_grown: bool,
+}
+
+impl LoneWait {
+    pub fn is_over(&self) -> bool {
+        self.addresses.is_empty() && !self.may_have_grown
+    }
+
+    /// Notes that the server at this address has no data. Returns whether it was awaited.
+    pub fn hear_joiner(&mut self, address: &Endpoint) -> bool {
+        let was_awaited = self.addresses.remove(address);
+        self.may_have_grown &= !was_awaited;
+        was_awaited
+    }
+
+    /// Notes a cookie from [`seek_own_names`], whose address has turned out to be this server's.
+    pub fn hear_own_cookie(&mut self, cluster: ClusterId, cookie: u64) {
+        self.addresses.retain(|name| cookie_of(cluster, name) != cookie);
+    }
+
+    fn needs_other_settings(&self) -> bool {
+        self.addresses.is_empty() && self.may_have_grown
+    }
+}
 
 #[derive(Default)]
 pub struct LoneDisk {
@@ -30,12 +65,16 @@ pub struct LoneDisk {
 }
 
 impl LoneDisk {
-    pub fn new(cx: &mut MemberContext) -> Self {
+    /// `was_only_server` says that this very process was serving alone, and has only read its disk again.
+    pub fn new(cx: &mut MemberContext, was_only_server: bool) -> Self {
         if cx.metadata.servers.len() > 1 {
             return Self::default();
         }
-        let others = cx.config.join.iter().filter(|&other| *other != cx.config.server.endpoint);
-        cx.awaited_addresses = others.filter(|_| cx.groups.has_restarted()).cloned().collect();
+        if cx.groups.has_restarted() && !was_only_server {
+            let others = cx.config.join.iter().filter(|&other| *other != cx.config.server.endpoint);
+            cx.lone_wait =
+                LoneWait { addresses: others.cloned().collect(), may_have_grown: !cx.config.alone };
+        }
         Self {
             incarnation: Some(cx.groups.incarnation()),
             is_outgrown: false,
@@ -46,6 +85,11 @@ impl LoneDisk {
     /// Whether the server began alone, and has yet to hear from one that it has admitted.
     pub fn is_alone(&self, cx: &MemberContext) -> bool {
         self.incarnation == Some(cx.groups.incarnation())
+    }
+
+    /// Whether the cluster is known to have no other server.
+    pub fn is_only_server(&self, cx: &MemberContext) -> bool {
+        cx.metadata.servers.len() == 1 && cx.lone_wait.is_over() && !self.is_outgrown
     }
 
     /// Notes an envelope from this cluster, before it is acted on. Returns whether the server must stop.
@@ -76,27 +120,46 @@ impl LoneDisk {
 /// The list may have this server itself, under another name. So each awaited address is sent its
 /// cookie, wrapped in a way that every other server ignores.
 pub fn seek_own_names(cx: &mut MemberContext) {
-    for to in cx.awaited_addresses.iter().cloned() {
+    for to in cx.lone_wait.addresses.iter().cloned() {
         let cookie = Envelope::Cookie(cookie_of(cx.metadata.cluster, &to));
         let message = [Envelope::Relayed, cookie].map(|part| wire::encode(&part)).concat().into();
         cx.outputs.push(Output::Send { to, channel: Channel::Control, message, is_urgent: false });
     }
 }
 
-/// The awaited address at which such a cookie has reached this server.
-pub fn own_name(cx: &MemberContext, cookie: u64) -> Option<Endpoint> {
-    cx.awaited_addresses.iter().find(|name| cookie_of(cx.metadata.cluster, name) == cookie).cloned()
+/// Why this server admits no other, if that is so until its settings change.
+pub fn refusal(cx: &MemberContext) -> Option<String> {
+    let (state, remedy) = if cx.config.alone {
+        ("runs with --alone", "without --alone, and ")
+    } else if cx.lone_wait.needs_other_settings() {
+        ("has restarted, and its disk may be from before other servers joined", "")
+    } else {
+        return None;
+    };
+    Some(format!(
+        "the server at {} {state}, so it admits nobody; to add servers, restart it {remedy}with \
+         their addresses in its --join",
+        cx.config.server.endpoint,
+    ))
 }
 
 pub fn warning(cx: &MemberContext) -> Option<String> {
-    let addresses = Vec::from_iter(cx.awaited_addresses.iter().map(Endpoint::to_string));
-    (!addresses.is_empty()).then(|| {
-        format!(
-            "server {} takes no part until it hears from {}, since its disk may be from before they \
-             joined; start them, or if they never joined, take them out of its --join; see \
-             \"Requiring a witness\" in docs/operations.md",
-            cx.me,
+    if cx.lone_wait.is_over() {
+        return None;
+    }
+    let addresses = Vec::from_iter(cx.lone_wait.addresses.iter().map(Endpoint::to_string));
+    let why = match cx.lone_wait.needs_other_settings() {
+        true => {
+            "because its disk may be from before other servers joined; if any did, start them. If \
+                 it is the only server, restart it with --alone, or to add servers, with their \
+                 addresses in its --join"
+                .into()
+        }
+        false => format!(
+            "until it hears from {}, since its disk may be from before they joined; start them, or \
+             if they never joined, take them out of its --join, and give it --alone if none is left",
             addresses.join(", "),
-        )
-    })
+        ),
+    };
+    Some(format!("server {} takes no part {why}; see \"One server\" in docs/operations.md", cx.me))
 }

@@ -85,6 +85,8 @@ pub enum MemberEnding {
     GaveWay(ClusterId, Endpoint),
     /// The server may have saved writes alone, on a disk from before the server at this address joined.
     Outgrown(Endpoint),
+    /// The server has `--alone`, but its cluster has others.
+    NotAlone,
     /// The cluster is in this format, which the server's build cannot read.
     Incompatible(FormatVersion),
     /// The server has a replica from before this partition was given up for lost.
@@ -133,7 +135,13 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(config: Arc<Config>, disk: Arc<dyn Disk>, found: Recovered, now: Moment) -> Self {
+    pub fn new(
+        config: Arc<Config>,
+        disk: Arc<dyn Disk>,
+        found: Recovered,
+        was_only_server: bool,
+        now: Moment,
+    ) -> Self {
         let Recovered { enrolment, log, groups, lost_lists, waivers, has_old_log, seed } = found;
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
@@ -145,7 +153,7 @@ impl Member {
             addresses,
             strangers: Default::default(),
             witnesses: witnesses::Witnesses::new(waivers),
-            lone_disk: lone_disk::LoneDisk::new(&mut cx),
+            lone_disk: lone_disk::LoneDisk::new(&mut cx, was_only_server),
             departure: Default::default(),
             upgrade: Default::default(),
             changes: changes::MetadataChanges::new(cx.me, seed),
@@ -190,6 +198,9 @@ impl Member {
         if let Some(to) = self.addresses.gives_way_to.take() {
             self.ending.get_or_insert(MemberEnding::GaveWay(self.cx.metadata.cluster, to));
         }
+        if self.cx.config.alone && self.cx.metadata.servers.len() > 1 {
+            self.ending.get_or_insert(MemberEnding::NotAlone);
+        }
         let is_tick = now >= self.cx.groups.next_tick();
         self.cx.groups.handle_tick(now);
         self.drain_groups();
@@ -227,6 +238,10 @@ impl Member {
         outputs.append(&mut self.cx.outputs);
         self.cx.messenger.flush(outputs);
         self.ending.clone()
+    }
+
+    pub fn is_only_server(&self) -> bool {
+        self.lone_disk.is_only_server(&self.cx)
     }
 
     pub fn inspect(&self) -> (&Groups, &impl ClusterHealth) {

@@ -11,7 +11,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trellis_cluster::Endpoint;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_consensus::RequiredWitnesses;
 use trellis_types::{Moment, ServerId};
@@ -89,25 +88,18 @@ impl Witnesses {
         }
     }
 
-    /// Notes that the server at this address has no data, or is this one, and so is no witness.
-    pub fn stop_awaiting(&self, cx: &mut MemberContext, address: &Endpoint) {
-        if cx.awaited_addresses.remove(address) {
-            self.require(cx);
-        }
-    }
-
     /// Tells Raft which servers to wait for, and which are gone.
     pub fn require(&self, cx: &mut MemberContext) {
-        let MemberContext { me, metadata, config, groups, awaited_addresses, .. } = cx;
+        let MemberContext { me, metadata, config, groups, lone_wait, .. } = cx;
         if metadata.servers.len() > 1 {
-            awaited_addresses.clear();
+            *lone_wait = Default::default();
         }
         let others = metadata.servers.keys().copied().filter(|server| server != me);
         let newer = || self.versions.values().filter(|(version, _)| *version > metadata.version);
         let is_waived = |&server: &ServerId| self.waivers.contains(&Waiver::Witness(server));
         let required = RequiredWitnesses {
             servers: others.filter(|_| metadata.settings.require_witness).collect(),
-            is_incomplete: !awaited_addresses.is_empty()
+            is_incomplete: !lone_wait.is_over()
                 || newer().any(|&(_, requires_witness)| requires_witness),
             may_lack_servers: newer().next().is_some(),
             draining: metadata.draining.clone(),

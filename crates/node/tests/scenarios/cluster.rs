@@ -272,6 +272,11 @@ pub fn config(endpoint: &str) -> Config {
     Config { join: vec!["a".into()], log_file_bytes: 1 << 16, ..Config::new(endpoint) }
 }
 
+/// What a cluster's only server needs for a restart.
+pub fn alone(endpoint: &str) -> Config {
+    Config { alone: true, join: Vec::new(), ..config(endpoint) }
+}
+
 pub fn settings() -> Settings {
     let schema = Schema { dim: DIM, metric: Default::default(), datatype: Default::default() };
     Settings { name: "c".into(), schema, target_recall: 0.95 }

@@ -8,7 +8,7 @@ use trellis_node::{Config, Input, Node, WriteOutcome};
 use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES, Pages};
 use trellis_types::{CollectionId, Moment};
 
-use crate::cluster::{Cluster, config, upsert};
+use crate::cluster::{Cluster, alone, config, upsert};
 
 const FIRST_FILE: &str = "log-000000000000";
 
@@ -107,7 +107,7 @@ fn a_copy_of_the_enrolment_that_cannot_be_read_is_replaced_by_the_other() {
     }
     assert!(Node::open(config("a"), disk.clone(), 0, Moment::ZERO).is_err());
     disk.set_unreadable("enrolment-b", false);
-    cluster.start("a", config("a"), disk.clone());
+    cluster.start("a", alone("a"), disk.clone());
     assert!(disk.files().contains_key("enrolment-a"));
     cluster.until_ready("a");
     assert_eq!(cluster.stored("a", collection), [1]);
@@ -152,7 +152,7 @@ fn a_log_file_that_takes_no_more_writes_is_left_for_a_new_one() {
     assert_eq!(cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
 
     cluster.kill("a");
-    cluster.start("a", config("a"), disk);
+    cluster.start("a", alone("a"), disk);
     cluster.until_ready("a");
     assert_eq!(cluster.stored("a", collection), [1, 2]);
 }

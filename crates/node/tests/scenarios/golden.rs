@@ -6,7 +6,7 @@ use trellis_golden::{Samples, recorded};
 use trellis_node::{Config, Write, WriteOutcome};
 use trellis_store::{MemoryDisk, PAGE_BYTES};
 
-use crate::cluster::{Cluster, config, upsert};
+use crate::cluster::{Cluster, alone, config, upsert};
 
 /// Some of the writes are in a checkpoint, and the last only in the log.
 fn record() -> Samples {
@@ -31,7 +31,7 @@ fn record() -> Samples {
 fn golden_data_directory_still_serves_what_was_saved_in_it() {
     let disk = MemoryDisk::with_files(&recorded("data-directory", record));
     let mut cluster = Cluster { counter: 100, ..Cluster::default() };
-    cluster.start("a", Config { trust_old_log: true, ..config("a") }, Arc::new(disk));
+    cluster.start("a", Config { trust_old_log: true, ..alone("a") }, Arc::new(disk));
     cluster.until_ready("a");
     let (collection, _) = cluster.metadata("a").collection_named("c").unwrap();
     assert_eq!(cluster.stored("a", collection), [0, 1, 2, 4, 6, 7, 8, 9]);

@@ -8,13 +8,18 @@ use trellis_node::{Config, Failure, Input, Reply, Request, WriteOutcome};
 use trellis_store::{Faults, MemoryDisk};
 use trellis_types::{CollectionId, ServerId};
 
-use crate::cluster::{Cluster, config, settings, upsert};
+use crate::cluster::{Cluster, alone, config, settings, upsert};
 
 const ALL: [&str; 3] = ["a", "b", "c"];
 
 /// The settings of the guide, in which every server lists all.
 fn listing_all(address: &str) -> Config {
     Config { join: ALL.map(Into::into).into(), ..config(address) }
+}
+
+/// The settings with which a lone server is restarted, to admit `new` ones.
+fn expecting(new: &[&str]) -> Config {
+    Config { join: new.iter().map(|&address| address.into()).collect(), ..config("a") }
 }
 
 /// A cluster that has saved id 0 on one server and id 1 on three, and has then lost power.
@@ -57,7 +62,7 @@ impl Grown {
 
     /// The old disk admits `new` servers, saves id 2 with them, and changes its metadata.
     fn fork(&mut self, new: &[&str], creates: usize) {
-        self.start_old(config("a"), 3);
+        self.start_old(new.first().map_or(alone("a"), |first| expecting(&[first])), 3);
         for address in new {
             self.cluster.start(address, config(address), Arc::default());
             self.cluster.until_ready(address);
@@ -76,6 +81,10 @@ impl Grown {
 
     fn is_ready(&self) -> bool {
         self.cluster.hosts["a"].api_view.as_ref().is_some_and(|api_view| api_view.ready)
+    }
+
+    fn was_sent(&self, text: &str) -> bool {
+        self.cluster.sent.iter().any(|message| String::from_utf8_lossy(message).contains(text))
     }
 
     fn assert_whole(&mut self) {
@@ -116,22 +125,29 @@ fn a_lone_server_goes_on_once_all_of_its_join_list_are_known_to_be_new() {
 }
 
 #[test]
-fn a_lone_server_that_has_restarted_and_saved_writes_can_still_grow() {
+fn a_server_that_runs_alone_admits_nobody_until_it_is_restarted_with_a_join_list() {
     let mut grown = Grown::new();
-    grown.start_old(config("a"), 3);
+    grown.start_old(alone("a"), 3);
     assert_eq!(grown.cluster.write("a", grown.collection, upsert(2)), WriteOutcome::Saved);
     ["b", "c"].iter().for_each(|at| grown.cluster.start(at, config(at), Arc::default()));
+    grown.cluster.run_for(10);
+    assert_eq!(grown.cluster.metadata("a").servers.len(), 1);
+    assert!(grown.was_sent("runs with --alone, so it admits nobody"));
+
+    grown.start_old(expecting(&["b", "c"]), 0);
     ALL.iter().for_each(|address| grown.cluster.until_ready(address));
     assert_eq!(grown.cluster.stored("c", grown.collection), [0, 2]);
 }
 
 #[test]
-fn a_lone_server_does_not_wait_for_itself_under_another_name() {
-    for (join, goes_on) in [(&["alias"][..], true), (&["alias", "b"], false)] {
+fn a_lone_server_neither_awaits_nor_vouches_for_itself_under_another_name() {
+    for (join, goes_on) in [(&["alias"][..], false), (&["alias", "b"], true)] {
         let mut grown = Grown::new();
         grown.cluster.alias = Some(("alias", "a"));
-        let join = join.iter().map(|&address| address.into()).collect();
-        grown.start_old(Config { join, ..config("a") }, 3);
+        grown.start_old(expecting(join), 3);
+        assert!(!grown.is_ready());
+        grown.cluster.start("b", config("b"), Arc::default());
+        grown.cluster.run_for(10);
         assert_eq!(grown.is_ready(), goes_on);
     }
 }
@@ -139,15 +155,21 @@ fn a_lone_server_does_not_wait_for_itself_under_another_name() {
 #[test]
 fn a_lone_server_that_grows_while_its_disk_is_full_is_not_taken_for_an_old_one() {
     let mut grown = Grown::new();
-    grown.start_old(config("a"), 3);
+    grown.start_old(alone("a"), 3);
     assert_eq!(grown.cluster.write("a", grown.collection, upsert(2)), WriteOutcome::Saved);
+    grown.start_old(expecting(&["b"]), 1);
+    // The newcomer's request ends the wait, but it hears no answer yet.
+    grown.cluster.cuts.push(("a", "b"));
+    grown.cluster.start("b", config("b"), Arc::default());
+    grown.cluster.until_ready("a");
+    grown.cluster.cuts.clear();
     grown.old.set_faults(Faults { full: true, ..Faults::default() });
     grown.cluster.start("b", config("b"), Arc::default());
     grown.cluster.run_for(3);
     grown.cluster.sent.clear();
     grown.cluster.run_for(1);
     // It is called before it has replayed its log.
-    grown.start_old(config("a"), 0);
+    grown.start_old(expecting(&["b"]), 0);
     for message in std::mem::take(&mut grown.cluster.sent) {
         grown.cluster.give("a", Input::Message(message));
     }
@@ -164,8 +186,12 @@ fn a_lone_server_that_grows_while_its_disk_is_full_is_not_taken_for_an_old_one()
 fn a_lone_disk_that_has_saved_nothing_is_rebuilt_however_often_it_has_started() {
     for starts in [1, 60] {
         let mut grown = Grown::new();
-        (0..starts).for_each(|_| grown.start_old(config("a"), 2));
+        (0..starts).for_each(|_| grown.start_old(alone("a"), 2));
         grown.start_others();
+        grown.cluster.run_for(10);
+        let failure = grown.cluster.hosts["a"].node.failure();
+        assert!(matches!(failure, Some(Failure::NotAlone)), "{failure:?}");
+        grown.start_old(config("a"), 0);
         grown.assert_whole();
     }
 }
@@ -174,7 +200,7 @@ fn a_lone_disk_that_has_saved_nothing_is_rebuilt_however_often_it_has_started() 
 fn a_lone_disk_that_has_saved_writes_is_kept_and_harms_nothing_when_the_others_return() {
     for (is_running, creates) in [(true, 0), (false, 0), (true, 20), (false, 20)] {
         let mut grown = Grown::new();
-        grown.start_old(config("a"), 3);
+        grown.start_old(alone("a"), 3);
         assert_eq!(grown.cluster.write("a", grown.collection, upsert(2)), WriteOutcome::Saved);
         // These give its metadata a higher version than the cluster's.
         for name in (0..creates).map(|n| format!("alone-{n}")) {
@@ -195,7 +221,7 @@ fn a_lone_disk_that_has_saved_writes_is_kept_and_harms_nothing_when_the_others_r
         // These are the steps of the guide.
         grown.cluster.start("a", listing_all("a"), Arc::default());
         grown.assert_whole();
-        grown.cluster.start("x", Config { join: Vec::new(), ..config("x") }, grown.old.clone());
+        grown.cluster.start("x", alone("x"), grown.old.clone());
         grown.cluster.until_ready("x");
         assert_eq!(grown.cluster.stored("x", grown.collection), [0, 2]);
     }
@@ -242,7 +268,7 @@ fn a_lone_disk_that_has_admitted_new_servers_and_the_others_both_keep_their_writ
     let cases = [(&["x"][..], 0, 0), (&["x"], 0, 5), (&["x", "y"], 20, 0), (&["x", "y"], 20, 5)];
     for (new, creates, restarts) in cases {
         let mut grown = Grown::new();
-        grown.start_old(Config { finalize_after: Duration::ZERO, ..config("a") }, 5);
+        grown.start_old(Config { finalize_after: Duration::ZERO, ..alone("a") }, 5);
         grown.fork(new, creates);
         (0..restarts).for_each(|_| grown.start_old(config("a"), 3));
         grown.start_others();
@@ -333,10 +359,31 @@ fn a_disk_from_between_init_and_the_first_start_never_passes_for_the_cluster() {
 
 /// With no `join` list, the server has the same disk and settings as one whose cluster never grew.
 #[test]
-#[should_panic(expected = "known issue L1")]
-fn known_issue_l1_a_disk_from_when_the_cluster_had_one_server_does_not_answer_alone() {
+fn a_disk_from_when_the_cluster_had_one_server_does_not_answer_alone() {
     let mut grown = Grown::new();
-    grown.start_old(config("a"), 10);
-    let is_right = !grown.is_ready() || grown.cluster.stored("a", grown.collection) == [0, 1];
-    assert!(is_right, "known issue L1");
+    // A server that the settings do not name proves nothing, so it is not admitted.
+    grown.cluster.start("x", config("x"), Arc::default());
+    for _ in 0..2 {
+        grown.start_old(config("a"), 40);
+        assert!(!grown.is_ready());
+        assert_ne!(grown.cluster.write("a", grown.collection, upsert(2)), WriteOutcome::Saved);
+    }
+    let warnings = grown.cluster.warnings("a");
+    assert!(warnings.iter().any(|text| text.contains("restart it with --alone")), "{warnings:?}");
+    assert!(grown.was_sent("so it admits nobody"));
+    assert!(grown.cluster.kill("x").files().is_empty());
+    grown.start_others();
+    grown.assert_whole();
+}
+
+/// Left in place, the flag would let a later rollback through.
+#[test]
+fn a_server_of_a_larger_cluster_does_not_run_with_alone() {
+    let mut grown = Grown::new();
+    grown.cluster.start("a", alone("a"), grown.disks[0].clone());
+    grown.cluster.run_for(1);
+    assert!(matches!(grown.cluster.hosts["a"].node.failure(), Some(Failure::NotAlone)));
+    grown.cluster.start("a", config("a"), grown.disks[0].clone());
+    grown.start_others();
+    grown.assert_whole();
 }

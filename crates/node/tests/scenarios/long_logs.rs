@@ -239,7 +239,7 @@ fn a_disk_with_no_room_to_rewrite_a_segment_keeps_its_log_short_and_rewrites_it_
     cluster.run_for(5);
     assert!(blob_bytes() < before - largest / 5, "{before} to {}", blob_bytes());
     cluster.kill("a");
-    cluster.start("a", short_log("a"), disk);
+    cluster.start("a", Config { alone: true, ..short_log("a") }, disk);
     cluster.until_ready("a");
     assert_eq!(cluster.stored("a", collection), Vec::from_iter(0..10));
 }
@@ -264,7 +264,7 @@ fn a_damaged_replica_that_nobody_can_repair_does_not_keep_the_log_long() {
     assert!(log_bytes(&disk) < MOST_LOG_BYTES, "{}", log_bytes(&disk));
 
     cluster.kill("a");
-    cluster.start("a", short_log("a"), disk);
+    cluster.start("a", Config { alone: true, ..short_log("a") }, disk);
     cluster.run_for(10);
     assert!(cluster.warnings("a").concat().contains("damaged"));
     assert_eq!(cluster.stored("a", collection), Vec::from_iter(0..10));

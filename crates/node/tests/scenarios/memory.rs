@@ -81,7 +81,7 @@ fn a_change_of_cells_ends_even_though_memory_is_full() {
     assert_eq!(insert(&mut cluster, collection, 0..2000), 2000);
     let disk = cluster.kill("a");
     let growth = Some(Growth { min_writes: 1000, ..Growth::default() });
-    cluster.start("a", Config { growth, ..sized("a", 100_000) }, disk);
+    cluster.start("a", Config { growth, alone: true, ..sized("a", 100_000) }, disk);
     cluster.until_ready("a");
     cluster.until("the cells have changed", |cluster| {
         let layout = cluster.metadata("a").collections[&collection].layout.as_ref().unwrap();
@@ -119,7 +119,7 @@ fn a_server_keeps_back_more_memory_for_the_work_on_long_vectors() {
         cluster.ask("a", Request::Create(empty));
     }
     let disk = cluster.kill("a");
-    cluster.start("a", sized("a", 128 * MIB), disk);
+    cluster.start("a", Config { alone: true, ..sized("a", 128 * MIB) }, disk);
     cluster.until_ready("a");
     let mut tried = 0;
     while insert(&mut cluster, collection, tried..tried + 128) == 128 {
@@ -143,7 +143,7 @@ fn a_small_server_reads_only_part_of_a_slab_to_reassign_and_misses_no_vector() {
     assert_eq!(insert(&mut cluster, collection, 0..1000), 1000);
     let disk = cluster.kill("a");
     let growth = Some(Growth { min_writes: 500, magnification: 100, ..Growth::default() });
-    cluster.start("a", Config { growth, ..sized("a", 64 * MIB) }, disk);
+    cluster.start("a", Config { growth, alone: true, ..sized("a", 64 * MIB) }, disk);
     cluster.until_ready("a");
     let has_changed = |cluster: &Cluster| {
         let layout = cluster.metadata("a").collections[&collection].layout.as_ref().unwrap();
@@ -382,7 +382,7 @@ fn a_server_does_not_start_with_less_memory_than_it_had_if_its_replicas_cannot_f
     let disk = cluster.kill("a");
     let refusal = Node::open(sized("a", MIB / 2), disk.clone(), 0, cluster.now).err().unwrap();
     assert!(refusal.to_string().contains("start it with the 64 MiB that it had"), "{refusal}");
-    cluster.start("a", sized("a", 4 * MIB), disk);
+    cluster.start("a", Config { alone: true, ..sized("a", 4 * MIB) }, disk);
     cluster.until_ready("a");
     assert_eq!(write(&mut cluster, collection, [Write::Delete { id: 0.into() }].into_iter()), 1);
 }

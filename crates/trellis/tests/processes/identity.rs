@@ -14,10 +14,11 @@ use crate::harness::{BINARY, Cluster, Http, eventually, fail, scratch_dir, succe
 struct Lone(Child);
 
 impl Lone {
-    fn start(data_dir: &Path, address: &str) -> Self {
+    fn start(data_dir: &Path, address: &str, flags: &[&str]) -> Self {
         let log = File::options().create(true).append(true).open(data_dir.with_extension("log"));
         let mut command = trellis(["serve", "--exit-with-stdin", "--threads", "1"]);
         command.args(["--memory", "256MiB", "--listen", address, "--data"]).arg(data_dir);
+        command.args(flags);
         let lone = Self(command.stdin(Stdio::piped()).stderr(log.unwrap()).spawn().unwrap());
         eventually("it listens", || std::net::TcpStream::connect(address).is_ok());
         lone
@@ -39,15 +40,44 @@ fn a_server_waits_for_a_cluster_unless_init_has_prepared_its_directory() {
     fail(trellis(["init", "--data"]).arg(&server.data_dir), "already holds");
 
     fs::remove_dir_all(&server.data_dir).unwrap();
-    let emptied = Lone::start(&server.data_dir, server.address());
+    let emptied = Lone::start(&server.data_dir, server.address(), &[]);
     let log = || fs::read_to_string(server.log_path()).unwrap();
     eventually("it says what to run", || log().contains("`trellis init --data DIR`"));
     assert_eq!(http.get("/readyz").status, 503);
     drop(emptied);
 
     succeed(trellis(["init", "--data"]).arg(&server.data_dir));
-    let _founder = Lone::start(&server.data_dir, server.address());
+    let _founder = Lone::start(&server.data_dir, server.address(), &[]);
     eventually("it is ready", || Http::new(&server.url).get("/readyz").status == 200);
+}
+
+#[test]
+fn a_lone_server_needs_a_flag_to_restart_which_the_local_commands_give_and_take_away() {
+    let (mut cluster, mut other) = (Cluster::up(1), Cluster::up(1));
+    let (server, http) = (cluster.servers()[0].clone(), cluster.http(0));
+    http.create("c", json!({"dim": 1})).ok();
+    http.post("c", "upsert", json!({"points": [{"id": 7, "vector": [1.0]}]})).ok();
+    cluster.kill(0).unwrap();
+    let says = |log: &Path, text| fs::read_to_string(log).unwrap().contains(text);
+
+    let unflagged = Lone::start(&server.data_dir, server.address(), &[]);
+    eventually("it names the flag", || says(&server.log_path(), "restart it with --alone"));
+    assert_eq!(cluster.http(0).get("/readyz").status, 503);
+    assert_eq!(cluster.http(0).post("c", "get", json!({"ids": [7]})).status, 503);
+    assert_eq!(cluster.http(0).describe("later").status, 503);
+    drop(unflagged);
+    cluster.start().unwrap();
+
+    other.kill(0).unwrap();
+    let (empty, address) = (other.path("empty"), other.servers()[0].address());
+    let refused = Lone::start(&empty, address, &["--join", server.address()]);
+    eventually("the joiner is told why", || says(&other.path("empty.log"), "runs with --alone"));
+    drop(refused);
+
+    cluster.add(2).unwrap();
+    cluster.kill_all().unwrap();
+    cluster.start().unwrap();
+    assert_eq!(cluster.http(2).post("c", "get", json!({"ids": [7]})).ok()["points"][0]["id"], 7);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -60,7 +90,8 @@ async fn no_call_or_command_reaches_another_cluster_at_a_dead_servers_address() 
     let pinned = Client::pinned(ours.url(2)).await.unwrap();
     ours.kill(2).unwrap();
     theirs.stop(0).unwrap();
-    let _stranger = Lone::start(&theirs.servers()[0].data_dir, ours.servers()[2].address());
+    let _stranger =
+        Lone::start(&theirs.servers()[0].data_dir, ours.servers()[2].address(), &["--alone"]);
     eventually("the stranger is ready", || ours.http(2).get("/readyz").status == 200);
 
     let point = || vec![Point { id: 1, vector: vec![1.0] }];

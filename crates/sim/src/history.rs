@@ -47,6 +47,8 @@ pub struct Operation {
     /// Whether the server was stalled during the operation. Only the client library, which is not
     /// simulated, could then keep the deadline.
     pub stalled: bool,
+    /// Whether this is a search that must score every vector.
+    pub is_exact: bool,
     /// For each id of a write or a get, the partitions that it may need. For a search, the
     /// partitions of its home cells.
     pub involves: Vec<Vec<PartitionId>>,
@@ -136,9 +138,8 @@ pub struct History {
     pub operations: Vec<Operation>,
     pub name_operations: Vec<NameOperation>,
     pub calm: Vec<Calm>,
-    /// The times, in order, at which a server loaded a replica or moved to another layout version
-    /// of a generation. After that, a search may miss the forwarding pointers that were left
-    /// before.
+    /// The times, in order, at which a server loaded a replica. After that, a search may miss the
+    /// forwarding pointers that were left before.
     pub reloads: Vec<(CollectionId, Time)>,
 }
 

@@ -166,6 +166,7 @@ impl Import {
             sent: Time::ZERO,
             deadline: Time::ZERO,
             stalled: false,
+            is_exact: false,
             involves: Vec::new(),
         });
 

@@ -84,6 +84,12 @@ fn main() -> ExitCode {
         total(|run| run.handoffs),
     );
     println!(
+        "{} searches were partial, {} for a pointer that was gone; {} clocks stopped while cells changed",
+        total(|run| run.partial_searches),
+        total(|run| run.outlasted_pointers),
+        total(|run| run.reshaping.stopped_clocks),
+    );
+    println!(
         "disks: {} volumes were rolled back, {} of them with every witness down; \
          {} writes to blobs and {} to logs were lost",
         total(|run| run.losses.rollbacks),

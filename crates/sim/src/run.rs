@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use trellis_cluster::{ClusterSettings, MetadataCommand, REPLICAS};
 use trellis_node::{Operation, PartitionStatus, Reply, Request, WritePathReply};
+use trellis_search::Reason;
 use trellis_types::CollectionId;
 use trellis_types::Metric;
 
@@ -37,6 +38,9 @@ pub struct RunSummary {
     pub refused_writes: u64,
     pub unknown_writes: u64,
     pub searches: u64,
+    pub partial_searches: u64,
+    /// Those of them that may have needed a forwarding pointer that was gone.
+    pub outlasted_pointers: u64,
     pub handoffs: u64,
     /// How many times the collection's cells changed.
     pub generations: u64,
@@ -243,6 +247,8 @@ fn summarise(world: &World) -> RunSummary {
     }
     for (.., answer) in world.history.searches() {
         summary.searches += 1;
+        summary.partial_searches += u64::from(answer.partial);
+        summary.outlasted_pointers += u64::from(answer.trace.partial == Some(Reason::Moved));
         summary.handoffs += answer.trace.handoffs() as u64;
     }
     summary

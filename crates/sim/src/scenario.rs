@@ -9,6 +9,7 @@ use trellis_types::{Datatype, Metric, Schema};
 
 use crate::nemesis::Fault;
 use crate::rng::SeededRng;
+use crate::world::Stall;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -101,6 +102,9 @@ impl Scenario {
                 magnification: rng.pick(&[4, 8, 12]),
             }),
         };
+        if scenario.stalls_stop_clocks && scenario.growth.is_some() {
+            scenario.fault_kinds.push(Fault::Stall(Stall::Everything));
+        }
         // Only a few seeds rank by dot product, because under it no search is required to find its
         // own vector, so less is checked.
         if seed % 53 >= 48 {

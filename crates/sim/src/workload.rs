@@ -58,11 +58,17 @@ impl Workload {
                 ClientCall::Write(ids.into_iter().map(|id| self.write(id, rng)).collect())
             }
             5..7 => ClientCall::Get(id.into()),
-            _ => {
-                let latest = self.latest_vectors(id).next().cloned();
-                search(latest.unwrap_or_else(|| self.new_vector(rng)), rng)
-            }
+            _ => self.search_for(id, rng),
         }
+    }
+
+    pub fn next_search(&mut self, rng: &mut SeededRng) -> ClientCall {
+        self.search_for(self.id(rng), rng)
+    }
+
+    fn search_for(&mut self, id: u64, rng: &mut SeededRng) -> ClientCall {
+        let latest = self.latest_vectors(id).next().cloned();
+        search(latest.unwrap_or_else(|| self.new_vector(rng)), rng)
     }
 
     /// Requests that check an id after a write: searches for its last two vectors, and sometimes a

@@ -55,19 +55,29 @@ pub(super) fn check(
             return Rule::FullHasAllHits.broken(format!("{search:?}"));
         }
         let has_its_homes = |calm: &Calm| calm.obstacles(search, 0).is_empty();
+        let is_near = |vector: &[f32]| {
+            let last = answer.hits.last().map_or(f64::MAX, |hit| hit.distance.into());
+            distance(metric, query, vector) < last - tolerance(last)
+        };
+        let lacks = |id| answer.hits.iter().all(|hit| hit.id != id);
+        let stays_near = |change: &RecordedWrite| change.vector.is_some_and(is_near);
+        for &(id, number) in upserts.values().filter(|_| search.is_exact && !answer.partial) {
+            let id_history = &id_histories[&id];
+            if lacks(id)
+                && stays_near(&id_history.changes[number])
+                && proofs.is_current(id, id_history, number, search.sent..answered, stays_near)
+            {
+                return Rule::SavedIsFound
+                    .broken(format!("id {id} is not in the exact {search:?}"));
+            }
+        }
         // Whether an overwrite still obliges this search to return the id: the new vector must be
-        // near enough to be a result, and the forwarding pointer must still exist. A stalled
-        // coordinator is excused, because it may answer after the pointer has expired.
+        // near enough to be a result, and the forwarding pointer must have existed when it began.
         let keeps_it_a_result = |change: &RecordedWrite| {
-            let is_near = |vector| {
-                let last = answer.hits.last().map_or(f64::MAX, |hit| hit.distance.into());
-                distance(metric, query, vector) < last - tolerance(last)
-            };
             let has_forwarding_pointer = change.sent >= search.sent
                 || answered < change.sent + FORWARDED_FOR
                     && !history.has_reload_between(change.sent, answered);
-            let is_watched = !answer.partial && !search.stalled && has_forwarding_pointer;
-            is_watched && change.vector.is_some_and(is_near)
+            !answer.partial && has_forwarding_pointer && stays_near(change)
         };
         // Under the dot product a vector need not be its own nearest.
         if let Some(&(id, number)) = upserts.get(&bits(query))
@@ -82,7 +92,7 @@ pub(super) fn check(
             )
         {
             obligations += 1;
-            if !answer.hits.iter().any(|hit| hit.id == id) {
+            if lacks(id) {
                 return Rule::SavedIsFound.broken(format!("id {id} is not in {search:?}"));
             }
         }

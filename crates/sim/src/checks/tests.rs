@@ -28,6 +28,7 @@ fn operation(sent_s: f32, call: ClientCall, response: Response) -> Operation {
         deadline,
         responses,
         stalled: false,
+        is_exact: false,
         involves: vec![],
     }
 }
@@ -143,6 +144,25 @@ fn an_overwrite_that_begins_during_a_search_does_not_excuse_the_loss_of_its_id()
     let history = |at| [put(0., 1., SAVED), put(at, 2., SAVED), search(2., 1., &[], false)];
     assert_eq!(broken(history(1.5)), None);
     assert_eq!(broken(history(2.5)), Some(Rule::SavedIsFound));
+}
+
+#[test]
+fn a_stalled_coordinator_does_not_excuse_the_loss_of_an_overwritten_id() {
+    let stalled = Operation { stalled: true, ..search(2., 1., &[], false) };
+    assert_eq!(
+        broken([put(0., 1., SAVED), put(2.5, 2., SAVED), stalled]),
+        Some(Rule::SavedIsFound)
+    );
+}
+
+#[test]
+fn a_full_exact_search_must_find_every_vector_that_is_nearer_than_its_last_hit() {
+    let history = |is_exact, partial| {
+        [put(0., 1., SAVED), Operation { is_exact, ..search(2., 0., &[], partial) }]
+    };
+    assert_eq!(broken(history(false, false)), None);
+    assert_eq!(broken(history(true, true)), None);
+    assert_eq!(broken(history(true, false)), Some(Rule::SavedIsFound));
 }
 
 #[test]

@@ -121,7 +121,12 @@ impl Nemesis {
             Fault::ShutDown => world.shut_down(server),
             Fault::PowerCut => world.cut_power(server),
             Fault::Blackout => (0..servers).for_each(|server| world.cut_power(server)),
-            Fault::Stall(stall) => world.set_stall(server, Some(stall)),
+            Fault::Stall(stall) => {
+                if stall == Stall::Everything && world.scenario.stalls_stop_clocks {
+                    world.begin_searches_at(server);
+                }
+                world.set_stall(server, Some(stall));
+            }
             Fault::Isolation => {
                 world.network.cuts.extend(links.filter(|&(a, b)| (a == server) != (b == server)));
             }

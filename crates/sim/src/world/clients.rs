@@ -19,9 +19,13 @@ const SEARCH_DEADLINE: Duration = Duration::from_millis(50);
 /// This share of searches are shadow searches, like those of the recall monitor. They are checked
 /// like the others.
 const SHADOW_SHARE: f64 = 0.05;
-/// How many disk delays a shadow search that must succeed is allowed. It reads every record, in up to
+/// This share of the others are exact, and so may miss no vector, however it moves.
+const EXACT_SHARE: f64 = 0.1;
+/// How many disk delays such a search that must succeed is allowed. It reads every record, in up to
 /// eight batches in a row, and the slowest read of a batch takes about one. A real one has 2 s.
 const SHADOW_STEPS: u32 = 10;
+/// How many searches a machine has just begun when it is paused with its clock.
+const PAUSED_SEARCHES: usize = 100;
 /// Deadlines for writes and gets: one shorter than an election, and one longer.
 const WRITE_DEADLINES: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(3)];
 /// How many network and disk delays a write that must succeed is allowed. A write is some twenty
@@ -61,6 +65,17 @@ impl World {
         }
     }
 
+    /// Begins searches, and lets them get part of the way. If their coordinator is then paused with
+    /// its clock, they outlast forwarding pointers, which few searches would by chance.
+    pub fn begin_searches_at(&mut self, server: usize) {
+        for _ in 0..PAUSED_SEARCHES {
+            let search = self.workload.next_search(&mut self.rng);
+            self.call(server, self.workload.collection, search);
+        }
+        let head_start = self.rng.up_to(self.scenario.network_delay);
+        self.run_for(head_start);
+    }
+
     fn call_any_server(&mut self, call: ClientCall) {
         self.call_about(self.workload.collection, call);
     }
@@ -91,6 +106,7 @@ impl World {
             let input = Input::Request(RequestId(operation as u64), request);
             (timeout, ServerEvent::Control(ControlEvent::Input(input)))
         };
+        let mut is_exact = false;
         let (deadline, server_event) = match call.clone() {
             ClientCall::Write(writes) => to_node(Request::Operate(
                 collection,
@@ -104,14 +120,15 @@ impl World {
             )),
             ClientCall::Search { vector, k } => {
                 let is_shadow = self.rng.chance(SHADOW_SHARE);
+                is_exact = !is_shadow && self.rng.chance(EXACT_SHARE);
                 let mut deadline = SEARCH_DEADLINE + 20 * self.scenario.network_delay;
-                if is_shadow && !self.history.calm.is_empty() {
+                if (is_shadow || is_exact) && !self.history.calm.is_empty() {
                     deadline = deadline.max(SHADOW_STEPS * self.scenario.disk_delay);
                 }
                 let mut request =
                     trellis_search::EngineRequest::new(collection, vector, k, deadline);
-                request.is_shadow = is_shadow;
-                if !request.is_shadow && self.rng.chance(0.5) {
+                (request.is_shadow, request.is_exact) = (is_shadow, is_exact);
+                if !is_shadow && !is_exact && self.rng.chance(0.5) {
                     request.beam = Some(self.scenario.beam);
                 }
                 (deadline, ServerEvent::Search(SearchEvent::Request { operation, request }))
@@ -128,6 +145,7 @@ impl World {
             deadline,
             responses,
             stalled,
+            is_exact,
             involves,
         });
         self.schedule(server, Duration::ZERO, server_event);

@@ -120,7 +120,7 @@ impl World {
                 let is_kept = |(partition, replica)| {
                     old.local.get(partition).is_some_and(|known| Arc::ptr_eq(known, replica))
                 };
-                old.layout.version == new.layout.version && new.local.iter().all(is_kept)
+                new.local.iter().all(is_kept)
             });
             if !is_as_before {
                 self.history.reloads.push((id, self.now()));

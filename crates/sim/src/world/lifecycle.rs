@@ -137,7 +137,12 @@ impl World {
         };
         process.stall = stall;
         match stall {
-            Some(Stall::Everything) if self.scenario.stalls_stop_clocks => clock.stop(now),
+            Some(Stall::Everything) if self.scenario.stalls_stop_clocks => {
+                clock.stop(now);
+                let is_changing =
+                    self.layout.as_ref().is_some_and(|layout| !layout.version.is_stable());
+                self.reshaping.stopped_clocks += u64::from(is_changing);
+            }
             _ => clock.go_on(now),
         }
         if stall.is_some_and(|stall| stall != Stall::Disk) {

@@ -16,6 +16,8 @@ pub struct Reshaping {
     pub merges: u64,
     /// Vectors that were reassigned to new cells.
     pub reassignments: u64,
+    /// Machines that were paused with their clocks while cells were changing.
+    pub stopped_clocks: u64,
 }
 
 impl Reshaping {

@@ -52,3 +52,19 @@ impl ReplicaRead {
         Self { grantors, position: LogPosition { partition, index: replica.applied() } }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_holder_confirms_a_replica_once_and_the_earliest_read_counts() {
+        let (mut read, partition) = (ReadPositions::default(), PartitionId(1));
+        let at = |index| LogPosition { partition, index };
+        // The last is of a replica that has been loaded again, from an older checkpoint.
+        assert_eq!([5, 5, 9, 4].map(|index| read.note(at(index))), [true, false, false, true]);
+        read.leave_server();
+        assert!(read.note(at(9)));
+        assert_eq!(read.earliest.get(partition), Some(4));
+    }
+}

@@ -253,3 +253,54 @@ impl PartitionState {
         self.protocol.totals.edits += 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trellis_types::{CellId, ServerId};
+
+    use super::*;
+    use crate::state::OutboxBatch;
+
+    const DIRECTORY: PartitionId = PartitionId(1);
+    const OLD: PartitionId = PartitionId(2);
+
+    /// The old partition of a reassignment whose `Put` was acked with `there_by`.
+    fn after_reassignment(there_by: u64) -> PartitionState {
+        let mut old = PartitionState::empty(OLD);
+        let vector = Bytes::copy_from_slice(&old.space().store(&[1.0]).unwrap());
+        let (id, cell) = (PointKey::from(7), CellId(0));
+        let put = Put { id, version: 1, cell, vector, replaces: None, is_provisional: false };
+        let mut intent = Intent {
+            ticket: ItemTicket { gateway: ServerId(1), number: 1 },
+            owner: DIRECTORY,
+            layout_version: LayoutVersion::default(),
+            old: Some(DirectoryEntry { address: old.put(put.clone()), version: 1 }),
+            new: Some(DirectoryEntry { address: Address { cell, slot: 9 }, version: 2 }),
+            removes_in: Some(OLD),
+            coalesced_in: BTreeSet::new(),
+            unacked: 0,
+            confirms: false,
+            is_delete: false,
+        };
+        let ack = OutboxAck { next: 1, answers: Vec::new(), follows: None, there_by };
+        let step = intent.step_after(id, OutboxMessage::Put(put), &ack);
+        let messages = step.into_iter().map(|(_, message)| message).collect();
+        old.deliver(DIRECTORY, OutboxBatch { first: 0, messages, recorded: 0, follows: None });
+        assert_eq!(old.index.read().graph.counts().live(), 0);
+        old
+    }
+
+    #[test]
+    fn a_reassignment_leaves_a_pointer_with_its_point() {
+        let (old, mut left) = (after_reassignment(5), Vec::new());
+        let pointers = &old.index.forwarding_pointers;
+        pointers.for_each(|pointer| left.push((pointer.point.to_vec(), pointer.there_by.index)));
+        assert_eq!(left, [(old.space().point(&[1.0]), 5)]);
+    }
+
+    #[test]
+    fn a_reassignment_that_was_acked_before_format_7_finishes_and_adds_nothing_to_the_state() {
+        let old = after_reassignment(0);
+        assert!(old.index.forwarding_pointers.is_empty() && old.protocol.forwarded_to.is_empty());
+    }
+}

@@ -119,3 +119,16 @@ fn a_pointer_of_a_move_long_ago_makes_no_search_partial() {
     let answer = rig.search_via(ServerId(1), patient(1000)).unwrap();
     assert_eq!((answer.hits.len(), answer.partial), (59, false));
 }
+
+/// The replica on server 3, the last holder, is behind.
+#[test]
+fn a_pointer_is_followed_only_at_a_replica_that_has_the_new_vertex() {
+    let mut rig = rig_on([&[1, 3], &[2], &[3]]);
+    let answer = rig.search_around(ServerId(1), patient(1000), |rig| {
+        let ahead = replicas(rig, PartitionId(1)).next().unwrap();
+        supersede(rig, Address { cell: CellId(1), slot: 0 }, put(rig, ahead, 0, 20, 2));
+    });
+    let answer = answer.unwrap();
+    assert_eq!((answer.hits.len(), answer.partial), (60, false));
+    assert_eq!(answer.trace.servers, [1, 2, 3, 1].map(ServerId));
+}

@@ -87,6 +87,7 @@ page names no format changed none. The README's
 [known issues](../docs/known-issues.md) are what is still open.
 
 - [bug-L1-old-disk.md](bug-L1-old-disk.md): an old disk lost saved writes.
+- [dropping-witnesses.md](dropping-witnesses.md): two wedges in which a dropped witness could never be taken back.
 - [lone-disk.md](lone-disk.md): why the only server of a cluster needs `--alone` to restart.
 - [bug-L2-revival-that-missed-writes.md](bug-L2-revival-that-missed-writes.md): reviving a replica that had missed writes lost new writes and crashed servers.
 - [bug-L3-revival-during-a-rebuild.md](bug-L3-revival-during-a-rebuild.md): `--revive` did nothing during a rebuild.

@@ -85,6 +85,11 @@ impl Peer {
         self.live_heartbeat().is_some()
     }
 
+    /// Whether the peer is up, and its disk is neither stuck nor nearly full.
+    fn can_save(&self) -> bool {
+        self.live_heartbeat().is_some_and(|last| peer_latency::undue(last.disk_wait).is_zero())
+    }
+
     /// Whether the peer's heartbeats have stopped for a moment, while those of others still come.
     fn is_stalling(&self) -> bool {
         let is_due = self.live_heartbeat().is_some_and(|last| last.period_ticks == 1);
@@ -142,6 +147,23 @@ impl Peers {
 
     pub fn is_up(&self, server: ServerId) -> bool {
         self.peers.get(&server).is_some_and(Peer::is_up)
+    }
+
+    pub fn can_save(&self, server: ServerId) -> bool {
+        self.peers.get(&server).is_some_and(Peer::can_save)
+    }
+
+    /// Whether this server and the peers that are up outnumber those that fell silent with `server` or
+    /// since. One that was silent over `margin_ticks` sooner counts on neither side, as it is probably dead.
+    pub fn outnumber_those_lost_with(&self, server: ServerId, margin_ticks: u32) -> bool {
+        let silence = self.peers.get(&server).map_or(0, |peer| peer.silent_ticks);
+        let is_recent = |peer: &&Peer| peer.silent_ticks.saturating_sub(margin_ticks) <= silence;
+        let lost = self
+            .peers
+            .values()
+            .filter(|peer| peer.heard.is_some() && !peer.is_up())
+            .filter(is_recent);
+        1 + self.peers.values().filter(|peer| peer.is_up()).count() > lost.count()
     }
 
     /// Whether a server's heartbeats arrive, even if it does not get this one's.
@@ -514,11 +536,7 @@ impl Peers {
     pub fn outside_witnesses(&self, group: GroupId, membership: &Membership) -> Vec<ServerId> {
         let first = ServerId(group.0 % (self.peers.len() as u32 + 1));
         let peers = self.peers.range(first..).chain(self.peers.range(..first));
-        let is_fit = |peer: &Peer| {
-            peer.live_heartbeat()
-                .is_some_and(|heartbeat| peer_latency::undue(heartbeat.disk_wait).is_zero())
-        };
-        let outside = peers.filter(|&(&id, peer)| is_fit(peer) && membership.on(id).is_none());
+        let outside = peers.filter(|&(&id, peer)| peer.can_save() && membership.on(id).is_none());
         let outside = outside.map(|(&server, _)| server);
         // One that spikes may be late, but is better than none.
         let spikes = |server: &ServerId| self.known_spiking_peers.contains(server);

@@ -219,13 +219,14 @@ impl WitnessSet {
         }
     }
 
-    /// Drops witnesses only while a confirmed one is running, since only such a one can confirm
-    /// their return. So a server that is cut off drops nobody.
+    /// Drops witnesses only while a confirmed one is running with a working disk, since only such a one
+    /// can confirm their return. The smaller side of a split drops nobody: the others are probably alive,
+    /// and one death on this side could leave no witness to take them back.
     fn drop_idle(&mut self, peers: &Peers) {
         let Some(list) = &mut self.list else { return };
-        let mut running = list.confirmed.keys().filter(|&&witness| peers.is_up(witness)).count();
+        let mut running = list.confirmed.keys().filter(|&&witness| peers.can_save(witness)).count();
         for (witness, _) in Vec::from_iter(list.all()) {
-            let counts = peers.is_up(witness) && list.confirmed.contains_key(&witness);
+            let counts = peers.can_save(witness) && list.confirmed.contains_key(&witness);
             if running <= if counts { MIN_RUNNING } else { 0 } {
                 continue;
             }
@@ -233,7 +234,8 @@ impl WitnessSet {
             *idle_ticks += 1;
             let is_brief =
                 peers.has_hung_up(witness) || !peers.is_heard(witness) && running >= MIN_RUNNING;
-            if *idle_ticks >= if is_brief { BRIEF_TICKS } else { IDLE_TICKS } {
+            let is_due = *idle_ticks >= if is_brief { BRIEF_TICKS } else { IDLE_TICKS };
+            if is_due && peers.outnumber_those_lost_with(witness, IDLE_TICKS) {
                 tracing::info!(%witness, "a restart will no longer wait for this server");
                 list.confirmed.remove(&witness);
                 list.pending.remove(&witness);

@@ -121,6 +121,51 @@ fn a_server_that_was_cut_off_has_dropped_no_witness() {
     assert!(cluster.write() < GRACE);
 }
 
+#[test]
+fn a_server_is_taken_back_although_the_one_that_was_cut_off_with_it_has_died() {
+    for (size, has_many_partners) in [(4, false), (5, false), (5, true), (9, true)] {
+        let mut cluster = Cluster::with_group(size, &[0, 1, 2]);
+        if has_many_partners {
+            cluster.create(PartitionId(1), &[0, 3, 4]);
+        }
+        cluster.run_for(LONG);
+        let across = (2..size).flat_map(|other| [(0, other), (1, other), (other, 0), (other, 1)]);
+        cluster.cuts.extend(across);
+        cluster.run_for(2 * LONG);
+        cluster.hang_up(1);
+        cluster.run_for(GRACE);
+        cluster.cuts.clear();
+        assert!(cluster.write() < GRACE);
+    }
+}
+
+#[test]
+fn a_restart_waits_for_neither_of_two_servers_in_four_that_died_long_apart() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    for dead in [3, 2] {
+        cluster.hang_up(dead);
+        cluster.run_for(LONG);
+    }
+    cluster.kill(1);
+    cluster.start(1);
+    assert!(cluster.write() < GRACE);
+}
+
+#[test]
+fn a_server_restarts_beside_one_whose_disk_hangs() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(GRACE);
+    cluster.servers[2].sync_time = 100 * LONG;
+    cluster.write();
+    cluster.run_for(LONG);
+    for restarted in [1, 0] {
+        cluster.hang_up(restarted);
+        cluster.run_for(LONG);
+        cluster.start(restarted);
+        assert!(cluster.write() < GRACE);
+    }
+}
+
 /// Were 1 and 2 to save a write, and 1 to be rolled back, 0 and 1 would resume without it.
 #[test]
 fn a_dropped_server_makes_no_majority_until_a_witness_knows_of_its_return() {

@@ -82,7 +82,7 @@ impl Graph {
     /// evicted.
     pub fn splice(&mut self, from: Address, to: Address, splice: Splice) {
         let Some((slab, index)) = self.slab_for_back_edge(from, to) else { return };
-        let degree = slab.edges(index).len();
+        let degree = slab.each_edge(index).len();
         let planned = || splice.evicted.and_then(|evicted| slab.position_of_edge(index, evicted));
         let evicted = (degree == self.max_degree()).then(|| planned().unwrap_or(degree - 1));
         self.add_edge(from, to, evicted, splice.position.into());

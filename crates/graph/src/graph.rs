@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrayvec::ArrayVec;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use trellis_types::{Address, CellId};
@@ -13,7 +12,8 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::anchor;
 use crate::cell_refs::CellRefCounts;
 use crate::journal::Journal;
-use crate::slab::{DEGREE_LIMIT, Edge, Slab, SlabChanges, SlabId, SlotCounts, SlotState};
+use crate::radius::Radius;
+use crate::slab::{DEGREE_LIMIT, Slab, SlabChanges, SlabId, SlotCounts, SlotState};
 
 /// The part of a collection's graph that one partition holds.
 ///
@@ -152,9 +152,7 @@ impl Graph {
     }
 
     pub fn neighbours(&self, address: Address) -> impl Iterator<Item = Address> {
-        let found = self.find(address).map(|(slab, index)| (slab.edges(index), slab.dictionary()));
-        let (edges, dictionary) = found.unwrap_or_default();
-        edges.iter().map(|edge| edge.target(dictionary))
+        self.find(address).into_iter().flat_map(|(slab, index)| slab.neighbours(index))
     }
 
     /// The addresses of all slots in `state`, in ascending order.
@@ -189,6 +187,15 @@ impl Graph {
     pub fn set_place(&mut self, address: Address, place: u32) {
         let (id, index) = SlabId::of(address);
         self.slab_mut(id).set_place(index, place);
+    }
+
+    /// Gives a vertex its radius, if it is live and the radius is known.
+    pub fn set_radius(&mut self, address: Address, radius: Radius) {
+        if radius != Radius::UNKNOWN && self.state(address).is_live() {
+            let (id, index) = SlabId::of(address);
+            self.slab_mut(id).set_radius(index, radius);
+            self.note(id, |changes, _| changes.set_radius(index, radius));
+        }
     }
 
     /// Marks a vertex as deleted. Returns whether it was live.
@@ -238,12 +245,12 @@ impl Graph {
 
     pub(crate) fn set_neighbours(&mut self, address: Address, targets: &[Address]) {
         let (id, index) = SlabId::of(address);
-        let slab = self.slab_mut(id);
-        let old: ArrayVec<Edge, DEGREE_LIMIT> = slab.edges(index).iter().copied().collect();
+        let slab = self.slab_for_edges(id);
+        let old = slab.edges(index);
         let old_entries = slab.dictionary().len();
         slab.set_neighbours(index, targets);
         self.note_new_entries(id, old_entries);
-        self.note(id, |changes, slab| changes.set_edges(index, &old, slab.edges(index)));
+        self.note(id, |changes, slab| changes.set_edges(slab, index, &old));
     }
 
     /// Adds one edge, as [`Slab::add_edge`] does, and records it in the journal. Nearly all changes
@@ -256,15 +263,15 @@ impl Graph {
         position: usize,
     ) {
         let (id, index) = SlabId::of(from);
-        let slab = self.slab_mut(id);
+        let slab = self.slab_for_edges(id);
         let old_entries = slab.dictionary().len();
-        let Some(position) = slab.add_edge(index, to, evicted, position) else { return };
+        let Some((edge, position)) = slab.add_edge(index, to, evicted, position) else { return };
         if slab.dictionary().len() > old_entries {
             self.note_new_entries(id, old_entries);
         }
         self.note(id, |changes, slab| {
             evicted.into_iter().for_each(|evicted| changes.remove_edge(index, evicted as u8));
-            changes.add_edge(index, position as u8, slab.edges(index)[position]);
+            changes.add_edge(slab, index, position as u8, edge);
         });
     }
 
@@ -286,6 +293,14 @@ impl Graph {
         if let Some(journal) = &mut self.journal {
             journal.note(id, |changes| write(changes, &self.cells[&id.cell][id.number as usize]));
         }
+    }
+
+    /// A slab, with room in its dictionary for one vertex's edges.
+    fn slab_for_edges(&mut self, id: SlabId) -> &mut Slab {
+        if self.slab(id).is_some_and(Slab::is_dictionary_full) {
+            self.compact_dictionary(id);
+        }
+        self.slab_mut(id)
     }
 
     fn slab_mut(&mut self, id: SlabId) -> &mut Slab {

@@ -7,6 +7,7 @@
 //! Every change is a pure function of the graph and its arguments, so replicas that apply the same
 //! changes in the same order stay identical.
 
+mod access;
 mod anchor;
 mod back_edge;
 mod cell_refs;
@@ -15,17 +16,20 @@ mod graph;
 mod journal;
 mod linking;
 mod longest;
+mod radius;
 mod reach;
 mod router;
 mod slab;
 mod sweep;
 
+pub use access::{AccessScratch, Accessor, Hit, Presence, Scored};
 pub use back_edge::Splice;
 pub use far_groups::{FarGroups, GroupSurvey};
 pub use graph::Graph;
 pub use journal::Journal;
 pub use linking::{LINKING_CANDIDATES, Neighbour, prune};
 pub use longest::{LongVectors, Longest};
+pub use radius::Radius;
 pub use reach::{Adoption, OrphanSearch};
 pub use router::Router;
 pub use slab::{

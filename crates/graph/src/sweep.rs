@@ -31,7 +31,7 @@ impl Slab {
         }
         let mut edge_refs = Vec::new();
         for source in 0..self.slots() {
-            for (entry, index) in self.edges(source).iter().map(|e| (e.entry(), e.index())) {
+            for (entry, index) in self.each_edge(source).map(|e| (e.entry(), e.index())) {
                 if bits[entry][index / 64] >> (index % 64) & 1 == 1 {
                     let to = self.dictionary()[entry].address(index);
                     edge_refs.push(EdgeRef { from: self.id().address(source), to });

@@ -46,3 +46,11 @@ pub struct Address {
     pub cell: CellId,
     pub slot: u32,
 }
+
+impl Address {
+    /// The address as one integer, which sorts as the address does.
+    #[inline]
+    pub fn packed(self) -> u64 {
+        u64::from(self.cell.0) << 32 | u64::from(self.slot)
+    }
+}

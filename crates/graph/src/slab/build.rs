@@ -7,7 +7,6 @@ use rustc_hash::FxHashMap;
 use trellis_types::{Address, CellId};
 use trellis_vector::mean;
 
-use super::edges::FOREIGN_ENTRIES;
 use super::{Edge, SLAB_SLOTS, Slab, SlabId, SlotState};
 
 /// A vertex whose edges are already chosen.
@@ -31,6 +30,7 @@ pub fn build_cell(cell: CellId, max_degree: usize, vertices: &[BuiltVertex]) -> 
 
 /// One slab of [`build_cell`], from each vertex's neighbours and place. The points are eight times
 /// the size of the slab, so they need not all be in memory: `points` is called for each pass over them.
+/// Give the vertices their radii afterwards, with [`Slab::set_radius`].
 pub fn build_slab<I: Iterator<Item: AsRef<[f32]>>>(
     id: SlabId,
     dim: usize,
@@ -39,8 +39,9 @@ pub fn build_slab<I: Iterator<Item: AsRef<[f32]>>>(
     points: impl Fn() -> I,
 ) -> Slab {
     let mut slab = Slab::new(id, mean(dim, points()), max_degree);
-    slab.reserve(vertices.len());
+    slab.has_radii = true;
     slab.set_dictionary(&most_used_slabs(vertices));
+    slab.reserve(vertices.len());
     let entries: FxHashMap<SlabId, usize> = slab.dictionary.iter().copied().zip(0..).collect();
     for (point, &(neighbours, place)) in points().zip(vertices) {
         let (index, _) = slab.insert(point.as_ref(), place);
@@ -59,7 +60,7 @@ pub fn build_slab<I: Iterator<Item: AsRef<[f32]>>>(
     slab
 }
 
-/// The slabs that edges lead to. If a dictionary cannot hold them all, the rarest are left out.
+/// The slabs that edges lead to. The most used come first, and so share a few cache lines.
 fn most_used_slabs(vertices: &[(&[Address], u32)]) -> Vec<SlabId> {
     let mut uses = FxHashMap::<SlabId, u32>::default();
     for &target in vertices.iter().flat_map(|&(neighbours, _)| neighbours) {
@@ -67,6 +68,5 @@ fn most_used_slabs(vertices: &[(&[Address], u32)]) -> Vec<SlabId> {
     }
     let mut slabs: Vec<SlabId> = uses.keys().copied().collect();
     slabs.sort_by_cached_key(|slab| (Reverse(uses[slab]), *slab));
-    slabs.truncate(FOREIGN_ENTRIES);
     slabs
 }

@@ -3,6 +3,7 @@
 //!
 //! A change begins with two bytes, which hold its kind and a vertex's index. The payload follows,
 //! as described at each kind below. A back-edge that evicts another edge takes nine bytes in all.
+//! An edge takes three bytes, or four while its slab's dictionary has over 4,096 entries.
 
 use arrayvec::ArrayVec;
 use trellis_types::CellId;
@@ -13,6 +14,7 @@ use super::format::{CUT_SHORT, fill};
 use super::{
     ANCHOR_AT, BadSlab, DEGREE_LIMIT, Edge, INDEX_BITS, SLAB_SLOTS, Slab, SlabId, SlotState,
 };
+use crate::radius::Radius;
 
 /// A length, and the whole slab. An image supersedes all earlier changes.
 const IMAGE: u16 = 0;
@@ -33,6 +35,8 @@ const COMPACT_DICTIONARY: u16 = 8;
 const SET_ANCHOR: u16 = 9;
 /// Erases the free slots. It is since format 4.
 const PACK: u16 = 10;
+/// The vertex's radius. It is since format 7.
+const SET_RADIUS: u16 = 11;
 
 /// If more edges than this are added or removed, the whole list is recorded, which is faster to
 /// replay.
@@ -41,8 +45,6 @@ const MAX_SINGLE_EDITS: usize = 6;
 const STATES: [SlotState; 4] =
     [SlotState::Free, SlotState::Fresh, SlotState::Linked, SlotState::Tombstone];
 const OUT_OF_RANGE: BadSlab = BadSlab("a change is out of range");
-
-type EdgeList = ArrayVec<Edge, DEGREE_LIMIT>;
 
 /// Changes to one slab, oldest first. Two such lists are joined by joining their bytes.
 #[derive(Clone, Debug, Default)]
@@ -76,6 +78,10 @@ impl SlabChanges {
         self.begin(SET_STATE, index).put(&(state as u8));
     }
 
+    pub(crate) fn set_radius(&mut self, index: usize, radius: Radius) {
+        self.begin(SET_RADIUS, index).put(&radius);
+    }
+
     pub(crate) fn extend_dictionary(&mut self, entries: &[SlabId]) {
         for entry in entries {
             self.begin(EXTEND_DICTIONARY, 0).put(&[entry.cell.0, entry.number]);
@@ -90,9 +96,10 @@ impl SlabChanges {
         self.begin(PACK, 0);
     }
 
-    /// Records that a vertex's edges changed from `old` to `new`: as single edits if there are few,
+    /// Records that a vertex's edges changed from `old`: as single edits if there are few,
     /// and otherwise as the whole list.
-    pub(crate) fn set_edges(&mut self, index: usize, old: &[Edge], new: &[Edge]) {
+    pub(crate) fn set_edges(&mut self, slab: &Slab, index: usize, old: &[Edge]) {
+        let new = slab.edges(index);
         let mut removed = ArrayVec::<u8, DEGREE_LIMIT>::new();
         let mut added = removed.clone();
         let (mut from, mut to) = (0, 0);
@@ -108,14 +115,15 @@ impl SlabChanges {
             }
         }
         if removed.len() + added.len() > MAX_SINGLE_EDITS {
-            self.begin(SET_EDGES, index).put(&(new.len() as u8)).put(new);
+            self.begin(SET_EDGES, index).put(&(new.len() as u8));
+            new.iter().for_each(|&edge| self.put_edge(slab, edge));
             return;
         }
         for &position in removed.iter().rev() {
             self.remove_edge(index, position);
         }
         for position in added {
-            self.add_edge(index, position, new[usize::from(position)]);
+            self.add_edge(slab, index, position, new[usize::from(position)]);
         }
     }
 
@@ -123,8 +131,12 @@ impl SlabChanges {
         self.begin(REMOVE_EDGE, index).put(&position);
     }
 
-    pub(crate) fn add_edge(&mut self, index: usize, position: u8, edge: Edge) {
-        self.begin(ADD_EDGE, index).put(&position).put(&edge);
+    pub(crate) fn add_edge(&mut self, slab: &Slab, index: usize, position: u8, edge: Edge) {
+        self.begin(ADD_EDGE, index).put(&position).put_edge(slab, edge);
+    }
+
+    fn put_edge(&mut self, slab: &Slab, edge: Edge) {
+        self.put(&edge.0.to_le_bytes()[..slab.edge_bytes()]);
     }
 
     fn begin(&mut self, kind: u16, index: usize) -> &mut Self {
@@ -184,6 +196,7 @@ impl Slab {
                 self.set_state(index, *state);
             }
             SET_PLACE => self.set_place(index, take(rest)?),
+            SET_RADIUS => self.set_radius(index, take(rest)?),
             SET_EDGES | REMOVE_EDGE | ADD_EDGE => self.redo_edges(kind, index, rest)?,
             _ => return Err(OUT_OF_RANGE),
         }
@@ -191,11 +204,14 @@ impl Slab {
     }
 
     fn redo_edges(&mut self, kind: u16, index: usize, rest: &mut &[u8]) -> Result<(), BadSlab> {
-        let mut edges =
-            EdgeList::try_from(self.edges(index)).expect("the degree is within its limit");
+        let mut edges = self.edges(index);
         let number = take_small(rest)?;
         let is_known = |edge: &Edge| edge.entry() < self.dictionary.len();
-        let mut take_edge = || Some(take(rest)?).filter(is_known).ok_or(OUT_OF_RANGE);
+        let mut take_edge = || {
+            let mut edge = Edge(0);
+            fill(&mut edge.0.as_mut_bytes()[..self.edge_bytes()], rest)?;
+            Some(edge).filter(is_known).ok_or(OUT_OF_RANGE)
+        };
         match kind {
             SET_EDGES if number <= self.max_degree => {
                 edges = (0..number).map(|_| take_edge()).collect::<Result<_, _>>()?;

@@ -1,42 +1,47 @@
 //! Edges in three bytes each. The vertices of a slab lie close together, so their edges lead to
-//! few other slabs: the slab lists those once, in its dictionary, and an edge names an entry.
+//! few other slabs: the slab lists those once, in its dictionary, and an edge names an entry. Each
+//! time that a dictionary doubles beyond 4,096 entries, the slab's edges grow by one bit.
 
 use arrayvec::ArrayVec;
 use trellis_types::Address;
 use trellis_vector::prefetch;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::IntoBytes;
 
-use super::{DEGREE_LIMIT, INDEX_BITS, SLAB_SLOTS, Slab, SlabId};
+use super::{Aligned, DEGREE_LIMIT, INDEX_BITS, LINE_BYTES, SLAB_SLOTS, Slab, SlabId};
 
-pub(super) const DICTIONARY_ENTRIES: usize = 1 << (24 - INDEX_BITS);
+/// The most entries that a dictionary may have. It is compacted before it gets there, which leaves
+/// at most one entry for each edge.
+pub(super) const DICTIONARY_ENTRIES: usize = 2 * SLAB_SLOTS * DEGREE_LIMIT;
+const NARROW_BITS: usize = 24;
 
-/// A dictionary with this many entries takes no more slabs of other cells. The rest is reserved so
-/// that an orphan can always be adopted within its own cell.
-pub(super) const FOREIGN_ENTRIES: usize = DICTIONARY_ENTRIES - 512;
+/// The limits of formats 3 to 6, for a slab of the same cell and for one of another. They hold until
+/// a slab gets its first radius, so that an old log has the effect that it had.
+pub(super) const OLD_ENTRIES: usize = 1 << (NARROW_BITS - INDEX_BITS as usize);
+const OLD_FOREIGN_ENTRIES: usize = OLD_ENTRIES - 512;
 
 const DICTIONARY_GROWTH: usize = 16;
 
+type EdgeList = ArrayVec<Edge, DEGREE_LIMIT>;
+
 /// An edge, as its source's slab stores it: a dictionary entry and an index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
-#[repr(transparent)]
-pub struct Edge([u8; 3]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Edge(pub(super) u32);
 
 impl Edge {
     pub(super) fn new(entry: usize, index: usize) -> Self {
-        let [a, b, c, ..] = (entry << INDEX_BITS | index).to_le_bytes();
-        Self([a, b, c])
+        Self((entry << INDEX_BITS | index) as u32)
     }
 
     /// The position of the target's slab in [`Slab::dictionary`].
     #[inline]
     pub fn entry(self) -> usize {
-        self.bits() >> INDEX_BITS
+        (self.0 >> INDEX_BITS) as usize
     }
 
     /// The target's index on its slab.
     #[inline]
     pub fn index(self) -> usize {
-        self.bits() % SLAB_SLOTS
+        self.0 as usize % SLAB_SLOTS
     }
 
     #[inline]
@@ -44,15 +49,38 @@ impl Edge {
         dictionary[self.entry()].address(self.index())
     }
 
+    /// Reads an edge from a list, which is a byte for the degree and then `bits` for each edge.
     #[inline]
-    fn bits(self) -> usize {
-        let [a, b, c] = self.0;
-        u32::from_le_bytes([a, b, c, 0]) as usize
+    fn read(list: &[u8], bits: usize, position: usize) -> Self {
+        if bits == NARROW_BITS {
+            let with_byte_before = list[3 * position..].first_chunk().expect("a whole edge");
+            return Self(u32::from_le_bytes(*with_byte_before) >> 8);
+        }
+        let start = 8 + position * bits;
+        let bytes = list[start / 8..(start + bits).div_ceil(8)].iter();
+        let word = bytes.rfold(0, |word, &byte| word << 8 | u64::from(byte));
+        Self((word >> (start % 8) & ((1 << bits) - 1)) as u32)
     }
 }
 
-fn packed(address: Address) -> u64 {
-    u64::from(address.cell.0) << 32 | u64::from(address.slot)
+fn write_list(list: &mut [u8], bits: usize, edges: &[Edge]) {
+    list.fill(0);
+    list[0] = edges.len() as u8;
+    for (start, edge) in (8..).step_by(bits).zip(edges) {
+        let word = u64::from(edge.0) << (start % 8);
+        let bytes = &mut list[start / 8..(start + bits).div_ceil(8)];
+        bytes.iter_mut().zip(word.to_le_bytes()).for_each(|(byte, part)| *byte |= part);
+    }
+}
+
+/// The width of the edges that a dictionary of this size needs.
+pub(super) fn edge_bits(entries: usize) -> u8 {
+    (INDEX_BITS + entries.max(OLD_ENTRIES).next_power_of_two().ilog2()) as u8
+}
+
+#[inline]
+pub(super) fn list_bytes(max_degree: usize, edge_bits: u8) -> usize {
+    1 + (max_degree * usize::from(edge_bits)).div_ceil(8)
 }
 
 /// As `Iterator::position`, but with no branch inside a chunk, so that the compiler vectorises the
@@ -73,15 +101,20 @@ impl Slab {
     }
 
     #[inline]
-    pub fn edges(&self, index: usize) -> &[Edge] {
-        let (&degree, room) = self.list(index).split_first().expect("a list has a degree");
-        <[Edge]>::ref_from_prefix_with_elems(room, degree.into()).expect("a degree that fits").0
+    pub fn edges(&self, index: usize) -> EdgeList {
+        self.each_edge(index).collect()
+    }
+
+    #[inline]
+    pub(crate) fn each_edge(&self, index: usize) -> impl ExactSizeIterator<Item = Edge> + Clone {
+        let (list, bits) = (self.list(index), usize::from(self.edge_bits));
+        (0..usize::from(list[0])).map(move |position| Edge::read(list, bits, position))
     }
 
     /// The addresses that the vertex's edges lead to.
     #[inline]
     pub fn neighbours(&self, index: usize) -> impl ExactSizeIterator<Item = Address> {
-        self.edges(index).iter().map(|edge| edge.target(&self.dictionary))
+        self.each_edge(index).map(|edge| edge.target(&self.dictionary))
     }
 
     #[inline]
@@ -93,42 +126,41 @@ impl Slab {
     /// edges whose index matches.
     pub(crate) fn position_of_edge(&self, index: usize, target: Address) -> Option<usize> {
         let (slab, wanted) = SlabId::of(target);
-        let is_it = |edge: &Edge| edge.index() == wanted && self.dictionary[edge.entry()] == slab;
-        self.edges(index).iter().position(is_it)
+        let is_it = |edge: Edge| edge.index() == wanted && self.dictionary[edge.entry()] == slab;
+        self.each_edge(index).position(is_it)
     }
 
     /// Removes the edge at position `evicted`, and adds one to `target` as near to `position` as
-    /// possible. Returns the new edge's position, or `None`, with nothing changed, if the
-    /// dictionary has no room.
+    /// possible. Returns the new edge and its position, or `None`, with nothing changed, if
+    /// an old format's limit on the dictionary holds.
     pub(crate) fn add_edge(
         &mut self,
         index: usize,
         target: Address,
         evicted: Option<usize>,
         position: usize,
-    ) -> Option<usize> {
+    ) -> Option<(Edge, usize)> {
         let edge = self.edge_to(target)?;
-        let mut edges = ArrayVec::<Edge, DEGREE_LIMIT>::try_from(self.edges(index))
-            .expect("the degree is within its limit");
+        let mut edges = self.edges(index);
         if let Some(evicted) = evicted {
             edges.remove(evicted);
         }
         let position = position.min(edges.len());
         edges.insert(position, edge);
         self.set_edges(index, &edges);
-        Some(position)
+        Some((edge, position))
     }
 
-    /// Replaces a vertex's edges. An edge is left out if the dictionary has no room for its
-    /// target's slab.
+    /// Replaces a vertex's edges. An edge is left out only under an old format's limit.
     pub(crate) fn set_neighbours(&mut self, index: usize, targets: &[Address]) {
         assert!(targets.len() <= self.max_degree);
-        let before: ArrayVec<u64, DEGREE_LIMIT> = self.neighbours(index).map(packed).collect();
-        let mut edges = ArrayVec::<Edge, DEGREE_LIMIT>::new();
+        let before: ArrayVec<u64, DEGREE_LIMIT> =
+            self.neighbours(index).map(Address::packed).collect();
+        let (old, mut edges) = (self.edges(index), EdgeList::new());
         for &target in targets {
             // Most changes keep most edges, and a kept edge needs no search of the dictionary.
-            let kept = position_of(&before, packed(target));
-            edges.extend(kept.map(|at| self.edges(index)[at]).or_else(|| self.edge_to(target)));
+            let kept = position_of(&before, target.packed());
+            edges.extend(kept.map(|at| old[at]).or_else(|| self.edge_to(target)));
         }
         self.set_edges(index, &edges);
     }
@@ -139,20 +171,23 @@ impl Slab {
         }
         let (position, bytes) = (self.own_position(index), self.list_bytes());
         let list = &mut self.lists.as_mut_bytes()[position * bytes..][..bytes];
-        list.fill(0);
-        list[0] = edges.len() as u8;
-        list[1..][..size_of_val(edges)].copy_from_slice(edges.as_bytes());
+        write_list(list, self.edge_bits.into(), edges);
+    }
+
+    /// Whether the dictionary must be compacted before a vertex is given edges.
+    pub(crate) fn is_dictionary_full(&self) -> bool {
+        self.dictionary.len() + DEGREE_LIMIT > DICTIONARY_ENTRIES
     }
 
     /// Whether compacting the dictionary is worth rewriting every edge.
     pub(crate) fn is_dictionary_wasteful(&self) -> bool {
-        let mut is_used = [false; DICTIONARY_ENTRIES];
+        let mut is_used = vec![false; self.dictionary.len()];
         for index in 0..self.slots() {
-            self.edges(index).iter().for_each(|edge| is_used[edge.entry()] = true);
+            self.each_edge(index).for_each(|edge| is_used[edge.entry()] = true);
         }
         let entries = self.dictionary.len();
-        let unused = is_used[..entries].iter().filter(|&&is_used| !is_used).count();
-        unused > if entries < FOREIGN_ENTRIES { entries / 8 } else { 0 }
+        let unused = is_used.iter().filter(|&&is_used| !is_used).count();
+        unused > if self.has_radii || entries < OLD_FOREIGN_ENTRIES { entries / 8 } else { 0 }
     }
 
     /// Drops the dictionary's unused entries.
@@ -160,15 +195,14 @@ impl Slab {
         let mut renumbered = vec![None; self.dictionary.len()];
         let mut dictionary = Vec::new();
         for index in 0..self.slots() {
-            let renumber = |edge: &Edge| {
+            let renumber = |edge: Edge| {
                 let entry = *renumbered[edge.entry()].get_or_insert_with(|| {
                     dictionary.push(self.dictionary[edge.entry()]);
                     dictionary.len() - 1
                 });
                 Edge::new(entry, edge.index())
             };
-            let edges: ArrayVec<Edge, DEGREE_LIMIT> =
-                self.edges(index).iter().map(renumber).collect();
+            let edges: EdgeList = self.each_edge(index).map(renumber).collect();
             self.set_edges(index, &edges);
         }
         self.set_dictionary(&dictionary);
@@ -179,8 +213,8 @@ impl Slab {
         if let Some(entry) = position_of(&self.dictionary, slab) {
             return Some(Edge::new(entry, index));
         }
-        let limit = if slab.cell == self.id.cell { DICTIONARY_ENTRIES } else { FOREIGN_ENTRIES };
-        if self.dictionary.len() >= limit {
+        let limit = if slab.cell == self.id.cell { OLD_ENTRIES } else { OLD_FOREIGN_ENTRIES };
+        if !self.has_radii && self.dictionary.len() >= limit {
             return None;
         }
         self.extend_dictionary(slab);
@@ -192,11 +226,33 @@ impl Slab {
             self.dictionary.reserve_exact(DICTIONARY_GROWTH);
         }
         self.dictionary.push(slab);
+        self.fit_edges();
+    }
+
+    pub(super) fn set_dictionary(&mut self, dictionary: &[SlabId]) {
+        self.dictionary = Aligned::from_slice(LINE_BYTES, dictionary);
+        self.fit_edges();
+    }
+
+    /// Rewrites every list, if the dictionary's size calls for edges of another width.
+    fn fit_edges(&mut self) {
+        if self.edge_bits == edge_bits(self.dictionary.len()) {
+            return;
+        }
+        let lists: Vec<EdgeList> = (0..self.slots()).map(|at| self.edges(at)).collect();
+        (self.edge_bits, self.lists) = (edge_bits(self.dictionary.len()), Vec::new());
+        self.store(self.stored);
+        lists.iter().enumerate().for_each(|(index, edges)| self.set_edges(index, edges));
+    }
+
+    /// How many bytes an edge takes in the journal.
+    pub(super) fn edge_bytes(&self) -> usize {
+        self.edge_bits.div_ceil(8).into()
     }
 
     #[inline]
     pub(super) fn list_bytes(&self) -> usize {
-        1 + self.max_degree * size_of::<Edge>()
+        list_bytes(self.max_degree, self.edge_bits)
     }
 
     #[inline]

@@ -5,10 +5,15 @@ use trellis_types::{CellId, MAX_DIM};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::edges::DICTIONARY_ENTRIES;
+use super::edges::{DICTIONARY_ENTRIES, OLD_ENTRIES};
 use super::{Aligned, DEGREE_LIMIT, LINE_BYTES, SLAB_SLOTS, STATE_AT, Slab, SlabId, SlotState};
+use crate::radius::Radius;
 
 const _: () = assert!(cfg!(target_endian = "little"), "columns are saved as they lie in memory");
+
+/// In a header's `dictionary_entries`, marks a slab of format 7. The number of entries follows the
+/// header as a `u32`, and the radii follow the last of the other columns.
+const WITH_RADII: u16 = u16::MAX;
 
 /// The error for bytes that do not encode a slab.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,14 +49,22 @@ impl Slab {
             max_degree: self.max_degree as u8,
             clumps: (self.anchors().len() - 1) as u8,
             slots: self.slots() as u16,
-            dictionary_entries: self.dictionary.len() as u16,
+            dictionary_entries: if self.has_radii {
+                WITH_RADII
+            } else {
+                self.dictionary.len() as u16
+            },
         };
         bytes.extend_from_slice(header.as_bytes());
+        if self.has_radii {
+            bytes.extend((self.dictionary.len() as u32).to_le_bytes());
+        }
         bytes.extend_from_slice(self.anchors.as_bytes());
         bytes.extend_from_slice(self.dictionary_words().as_bytes());
         (0..self.slots()).for_each(|index| bytes.extend_from_slice(self.row(index)));
         bytes.extend_from_slice(self.fingerprints.as_bytes());
         bytes.extend_from_slice(&self.all_lists());
+        bytes.extend_from_slice(self.saved_radii().as_bytes());
     }
 
     /// The inverse of [`Slab::to_bytes`]. It validates the bytes, so that no input can make a
@@ -59,16 +72,22 @@ impl Slab {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, BadSlab> {
         let (header, mut rest) = SlabHeader::read_from_prefix(bytes).map_err(|_| CUT_SHORT)?;
         let (dim, slots) = (usize::from(header.dim), usize::from(header.slots));
+        let (mut entries, mut most_entries) = (u32::from(header.dictionary_entries), OLD_ENTRIES);
+        let has_radii = header.dictionary_entries == WITH_RADII;
+        if has_radii {
+            fill(entries.as_mut_bytes(), &mut rest)?;
+            most_entries = DICTIONARY_ENTRIES.min(rest.len());
+        }
         if !(1..=MAX_DIM).contains(&dim)
             || !(2..=DEGREE_LIMIT).contains(&header.max_degree.into())
             || slots > SLAB_SLOTS
-            || usize::from(header.dictionary_entries) > DICTIONARY_ENTRIES
+            || entries as usize > most_entries
         {
             return Err(BadSlab("its header is out of range"));
         }
         let mut anchors = vec![0.0; dim * (1 + usize::from(header.clumps))];
         fill(anchors.as_mut_bytes(), &mut rest)?;
-        let mut dictionary = vec![[0; 2]; header.dictionary_entries.into()];
+        let mut dictionary = vec![[0; 2]; entries as usize];
         fill(dictionary.as_mut_bytes(), &mut rest)?;
 
         let id = |&[cell, number]: &[u32; 2]| SlabId { cell: CellId(cell), number };
@@ -84,6 +103,10 @@ impl Slab {
         fill(slab.fingerprints.as_mut_bytes(), &mut rest)?;
         let list_bytes = slots * slab.list_bytes();
         fill(&mut slab.lists.as_mut_bytes()[..list_bytes], &mut rest)?;
+        slab.has_radii = has_radii;
+        if has_radii {
+            fill(slab.radii.as_mut_bytes(), &mut rest)?;
+        }
         if !rest.is_empty() {
             return Err(BadSlab("bytes follow its last column"));
         }
@@ -105,6 +128,12 @@ impl Slab {
         }
         hasher.update(self.fingerprints.as_bytes());
         hasher.update(&self.all_lists());
+        hasher.update(self.saved_radii().as_bytes());
+    }
+
+    fn saved_radii(&self) -> Vec<Radius> {
+        let slots = if self.has_radii { self.slots() } else { 0 };
+        (0..slots).map(|index| self.radius(index)).collect()
     }
 
     fn dictionary_words(&self) -> Vec<[u32; 2]> {
@@ -119,7 +148,7 @@ impl Slab {
         if usize::from(self.anchor_number(index)) >= self.anchors().len() {
             return Err(BadSlab("a code's anchor is missing"));
         }
-        if self.edges(index).iter().any(|edge| edge.entry() >= self.dictionary.len()) {
+        if self.each_edge(index).any(|edge| edge.entry() >= self.dictionary.len()) {
             return Err(BadSlab("an edge is not in the dictionary"));
         }
         Ok(())

@@ -20,6 +20,8 @@ use trellis_types::{Address, CellId};
 use trellis_vector::{Scorer, Scoring, code_bytes, decode, encode, fingerprint, prefetch};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::radius::Radius;
+
 pub use build::{BuiltVertex, build_cell, build_slab};
 pub use changes::SlabChanges;
 pub use edges::Edge;
@@ -146,6 +148,9 @@ pub struct Slab {
     dim: u32,
     slots: u32,
     is_packed: bool,
+    /// Whether any vertex has been given a radius. Until then the slab is as formats 3 to 6 have it.
+    has_radii: bool,
+    edge_bits: u8,
     /// For each slot, its degree in one byte and then room for `max_degree` edges.
     lists: Vec<CacheLine>,
     max_degree: usize,
@@ -153,7 +158,9 @@ pub struct Slab {
     dictionary: Aligned<SlabId>,
     id: SlabId,
     fingerprints: Vec<u16>,
-    /// How many rows there are, and as many lists. Unless the slab is packed, each slot has one.
+    radii: Vec<Radius>,
+    /// How many rows there are, and as many lists and radii.
+    /// Unless the slab is packed, each slot has one.
     stored: usize,
     /// In a packed slab, where each slot's row and list are.
     positions: Vec<u16>,
@@ -175,6 +182,9 @@ impl Slab {
             rows: Vec::new(),
             slots: 0,
             is_packed: false,
+            has_radii: false,
+            edge_bits: edges::edge_bits(0),
+            radii: Vec::new(),
             stored: 0,
             positions: Vec::new(),
             fingerprints: Vec::new(),
@@ -227,6 +237,20 @@ impl Slab {
         u32::from_le_bytes(*self.row(index).first_chunk().expect("a whole row"))
     }
 
+    /// The vertex's stored radius. See [`Graph::radius`](crate::Graph::radius) for one that is unknown.
+    #[inline]
+    pub fn radius(&self, index: usize) -> Radius {
+        self.radii[self.position(index)]
+    }
+
+    pub fn set_radius(&mut self, index: usize, radius: Radius) {
+        self.has_radii = true;
+        if !self.is_blank(index) {
+            let position = self.position(index);
+            self.radii[position] = radius;
+        }
+    }
+
     /// The vertex's code. Score it with a [`Scorer`] that was prepared for [the vertex's
     /// anchor](Self::anchor_number).
     #[inline]
@@ -245,6 +269,11 @@ impl Slab {
     #[inline]
     pub fn prefetch_row(&self, index: usize) {
         prefetch(self.row(index));
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_details(&self, index: usize) {
+        prefetch(&self.radii[self.position(index)]);
     }
 
     /// The estimated scores of these slots, whatever their states. An erased slot's is infinite.
@@ -314,9 +343,12 @@ impl Slab {
         self.fingerprints[index]
     }
 
-    /// The memory of one slot: its row, its fingerprint and its list of edges.
+    /// The memory of one slot: its row, its fingerprint, its radius and its list of edges.
     pub fn slot_bytes(dim: usize, max_degree: usize) -> usize {
-        CODE_AT + code_bytes(dim) + size_of::<u16>() + 1 + max_degree * size_of::<Edge>()
+        CODE_AT
+            + code_bytes(dim)
+            + size_of::<(u16, Radius)>()
+            + edges::list_bytes(max_degree, edges::edge_bits(0))
     }
 
     /// The bytes that the slab has allocated.
@@ -328,13 +360,10 @@ impl Slab {
             allocated(&self.rows) + allocated(&self.fingerprints) + allocated(&self.lists);
         let dictionary = self.dictionary.capacity() * size_of::<SlabId>();
         let rest = dictionary
+            + allocated(&self.radii)
             + allocated(&self.positions)
             + [&self.fresh, &self.free, &self.tombstones].map(allocated).iter().sum::<usize>();
         size_of::<Self>() + size_of_val(&*self.anchors) + columns + rest
-    }
-
-    fn set_dictionary(&mut self, dictionary: &[SlabId]) {
-        self.dictionary = Aligned::from_slice(LINE_BYTES, dictionary);
     }
 
     pub(crate) fn has_free_slot(&self) -> bool {
@@ -364,6 +393,8 @@ impl Slab {
         }
         self.fingerprints[index] = fingerprint;
         self.set_state(index, SlotState::Fresh);
+        let position = self.position(index);
+        self.radii[position] = Radius::UNKNOWN;
         index
     }
 

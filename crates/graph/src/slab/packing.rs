@@ -11,6 +11,7 @@ use std::ops::Range;
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::{CacheLine, GROWTH_SLOTS, Slab, SlotState, lines_for};
+use crate::radius::Radius;
 
 /// The position of the row and the list that blank slots share.
 const BLANK: u16 = 0;
@@ -30,6 +31,7 @@ impl Slab {
     pub(super) fn pack_blanks(&mut self) {
         let is_blank = |slab: &Self, index| {
             slab.row(index).iter().chain(slab.list(index)).all(|&byte| byte == 0)
+                && slab.radius(index) == Radius::UNKNOWN
         };
         if self.free.iter().any(|&index| is_blank(self, index.into())) {
             self.repack(is_blank);
@@ -85,12 +87,14 @@ impl Slab {
     pub(super) fn store(&mut self, stored: usize) {
         self.reserve_columns(stored);
         self.stored = stored;
+        self.radii.resize(stored, Radius::UNKNOWN);
         self.rows.resize(lines_for(stored * self.row_bytes()), CacheLine::new_zeroed());
         self.lists.resize(lines_for(stored * self.list_bytes()), CacheLine::new_zeroed());
     }
 
     pub(super) fn reserve_columns(&mut self, stored: usize) {
         let room = stored.next_multiple_of(GROWTH_SLOTS);
+        self.radii.reserve_exact(room - self.radii.len());
         self.rows.reserve_exact(lines_for(room * self.row_bytes()) - self.rows.len());
         self.lists.reserve_exact(lines_for(room * self.list_bytes()) - self.lists.len());
     }
@@ -99,6 +103,7 @@ impl Slab {
         let kept = (0..self.slots()).filter(|&index| !is_blank(self, index));
         let kept: Vec<_> = kept.map(|index| (index, self.position(index))).collect();
         let (rows, lists) = (std::mem::take(&mut self.rows), std::mem::take(&mut self.lists));
+        let radii = std::mem::take(&mut self.radii);
         self.is_packed = kept.len() < self.slots();
         self.positions = vec![BLANK; if self.is_packed { self.slots() } else { 0 }];
         let first = usize::from(self.is_packed);
@@ -111,6 +116,7 @@ impl Slab {
             };
             copy(&mut self.rows, &rows, row_bytes);
             copy(&mut self.lists, &lists, list_bytes);
+            self.radii[new] = radii[old];
             if self.is_packed {
                 self.positions[index] = new as u16;
             }

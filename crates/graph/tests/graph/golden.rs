@@ -1,8 +1,9 @@
 //! The bytes of a slab and of its changes, and the cells that a router chooses.
 
 use trellis_golden::{floats, pin, recorded};
-use trellis_graph::{Graph, Neighbour, Router, Slab, SlabChanges};
+use trellis_graph::{Graph, Neighbour, Radius, Router, Slab, SlabChanges};
 use trellis_types::{Address, CellId, format};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{CELL, reclaim};
 
@@ -93,6 +94,24 @@ fn golden_router_chooses_the_same_homes() {
     let homes =
         points(4, 1000).chunks(DIM).map(|point| router.home(point).0 as u16).collect::<Vec<_>>();
     pin("router-homes", [("homes", homes.into_iter().flat_map(u16::to_le_bytes).collect())]);
+}
+
+#[test]
+fn golden_slab_with_radii_is_unchanged() {
+    let mut graph = Graph::new(DIM, 8);
+    graph.rotate_journal();
+    let all = Vec::from_iter(points(2, 600).chunks(DIM).map(|point| graph.insert(CELL, point, 0)));
+    for &vertex in &all {
+        let abroad = |nth| Address { cell: CellId(8 * vertex.slot + nth), slot: vertex.slot };
+        let edges = (1..=8).map(|nth| Neighbour { address: abroad(nth), distance: 1.0 });
+        graph.set_radius(vertex, Radius::of([vertex.slot as f32]));
+        graph.link(vertex, &Vec::from_iter(edges));
+    }
+    // The second slab's edges have grown to 25 bits. Its bytes are too many to keep whole.
+    let (journal, slab) = (graph.rotate_journal(), &graph.slabs(CELL)[1]);
+    let hashes = [xxh3_64(&slab.to_bytes()), xxh3_64(journal.changes(slab.id())), graph.digest()];
+    let hashes = hashes.map(|hash| hash.to_le_bytes().to_vec());
+    pin("graph-slab-with-radii", ["image", "changes", "digest"].into_iter().zip(hashes));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Tests of the graph and the router through their public interface.
 
+mod access;
 mod edges;
 mod far_groups;
 mod golden;

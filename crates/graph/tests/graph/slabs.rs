@@ -5,7 +5,10 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Graph, SLAB_SLOTS, Slab, build_cell};
+use trellis_graph::{
+    BuiltVertex, DEFAULT_MAX_DEGREE, EdgeRef, Graph, Neighbour, Radius, SLAB_SLOTS, Slab,
+    build_cell,
+};
 use trellis_types::{Address, CellId};
 use trellis_vector::{Scoring, squared_distance};
 
@@ -35,17 +38,65 @@ fn a_bulk_cell_keeps_its_vertices_in_order_across_slabs() {
 }
 
 #[test]
-fn a_full_dictionary_drops_rare_edges_but_still_admits_adoptions() {
-    let abroad = |cell| Address { cell: CellId(cell), slot: 0 };
-    let mut graph = line(3000, |slot| vec![abroad(2 * slot + 2), abroad(2 * slot + 3), abroad(1)]);
-    let last = Address { cell: CELL, slot: 2999 };
-    assert_eq!(graph.neighbours(last).collect::<Vec<_>>(), [abroad(1)]);
-    graph.adopt_orphans();
-    assert_eq!(graph.orphans(), []);
+fn a_slab_keeps_every_edge_however_many_slabs_they_lead_to() {
+    let edges = |slot: u32| Vec::from_iter((1..=4).map(|nth| abroad(4 * slot + nth)));
+    let graph = line(4096, edges);
+    let slab = Slab::from_bytes(&graph.slabs(CELL)[0].to_bytes()).unwrap();
+    assert_eq!(slab.dictionary().len(), 4 * 4096);
+    assert!((0..4096).all(|slot| slab.neighbours(slot).eq(edges(slot as u32))));
+}
+
+fn abroad(cell: u32) -> Address {
+    Address { cell: CellId(cell), slot: cell % 4096 }
+}
+
+/// Links 2,000 vertices of one slab, each to five slabs that no other leads to.
+fn link_widely(radius: Radius) -> (Graph, Vec<(Address, Vec<Address>)>) {
+    let mut graph = Graph::new(1, 5);
+    graph.rotate_journal();
+    let all = Vec::from_iter((0..2064).map(|slot| graph.insert(CELL, &[slot as f32], 0)));
+    let link = |&vertex: &Address| {
+        let targets = Vec::from_iter((1..=5).map(|nth| abroad(5 * vertex.slot + nth)));
+        let edges = targets.iter().map(|&address| Neighbour { address, distance: 1.0 });
+        graph.set_radius(vertex, radius);
+        graph.link(vertex, &Vec::from_iter(edges));
+        (vertex, targets)
+    };
+    let linked = all[64..].iter().map(link).collect();
+    (graph, linked)
 }
 
 #[test]
-fn a_growing_cell_takes_under_134_bytes_a_vector_and_reuses_its_slots() {
+fn edges_widen_as_a_dictionary_grows_and_narrow_again_as_it_is_swept() {
+    let (mut graph, linked) = link_widely(Radius::of([2.0, 0.0, 4.0]));
+    let wide_bytes = graph.memory_bytes();
+    let are_kept = |graph: &Graph, linked: &[(Address, Vec<Address>)]| {
+        linked.iter().all(|(vertex, targets)| graph.neighbours(*vertex).eq(targets.clone()))
+    };
+    assert!(are_kept(&graph, &linked));
+    let id = graph.slabs(CELL)[1].id();
+    let mut changes = graph.rotate_journal().changes(id).to_vec();
+    assert_eq!(Slab::replay(&changes).unwrap().to_bytes(), graph.slabs(CELL)[1].to_bytes());
+
+    let (kept, swept) = linked.split_at(500);
+    let lost =
+        swept.iter().flat_map(|(from, all)| all.iter().map(|&to| EdgeRef { from: *from, to }));
+    graph.remove_edges(&Vec::from_iter(lost));
+    assert!(are_kept(&graph, kept) && graph.memory_bytes() < wide_bytes);
+    changes.extend(graph.rotate_journal().changes(id));
+    assert_eq!(Slab::replay(&changes).unwrap().to_bytes(), graph.slabs(CELL)[1].to_bytes());
+    assert_eq!(graph.radius(kept[0].0), 3.0);
+}
+
+/// Replicas may have saved the effects of different parts of an old log.
+#[test]
+fn the_links_of_an_old_log_stop_at_the_old_limit_of_a_dictionary() {
+    let (graph, _) = link_widely(Radius::UNKNOWN);
+    assert_eq!(graph.slabs(CELL)[1].dictionary().len(), 3584);
+}
+
+#[test]
+fn a_growing_cell_takes_under_136_bytes_a_vector_and_reuses_its_slots() {
     const VECTORS: usize = 3 * SLAB_SLOTS + 1;
     let rng = &mut StdRng::seed_from_u64(1);
     let mut graph = Graph::new(96, DEFAULT_MAX_DEGREE);
@@ -53,7 +104,7 @@ fn a_growing_cell_takes_under_134_bytes_a_vector_and_reuses_its_slots() {
         (0..VECTORS).map(|_| graph.insert(CELL, &near(&[0.0; 96], 1.0, rng), 0)).collect()
     };
     let mut first = fill(&mut graph);
-    assert!(graph.memory_bytes() < 134 * VECTORS, "{} bytes", graph.memory_bytes());
+    assert!(graph.memory_bytes() < 136 * VECTORS, "{} bytes", graph.memory_bytes());
     first.iter().for_each(|&address| assert!(graph.tombstone(address)));
     reclaim(&mut graph);
     let mut second = fill(&mut graph);

@@ -1,0 +1,145 @@
+//! The accessor, against the slabs' own plain methods.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use trellis_graph::{AccessScratch, Accessor, Graph, Presence, Scored, SlotState};
+use trellis_types::{Address, CellId};
+use trellis_vector::{Scorer, Scoring, dot};
+
+use crate::{link, near, reclaim};
+
+const CELLS: u32 = 3;
+
+/// Cells about `centre`, with clumps, copies, tombstones, free slots and a packed slab. Also returns
+/// their addresses, shuffled, with some that hold nothing and some of another partition.
+fn varied(centre: &[f32], spread: f32, rng: &mut StdRng) -> (Graph, Vec<Address>) {
+    let (mut graph, mut all) = (Graph::new(centre.len(), 8), Vec::new());
+    for cell in (0..CELLS).map(CellId) {
+        let middle = near(centre, spread, rng);
+        let clump = near(&middle, spread, rng);
+        for nth in 0..150 {
+            let point = match nth {
+                ..100 => near(&middle, spread, rng),
+                100..140 if cell.0 > 0 => near(&clump, spread / 1000.0, rng),
+                100..140 => near(&middle, spread, rng),
+                _ => clump.clone(),
+            };
+            all.push(graph.insert(cell, &point, nth));
+        }
+    }
+    all.shuffle(rng);
+    all[..40].iter().for_each(|&address| link(&mut graph, address));
+    all[30..60].iter().for_each(|&address| _ = graph.tombstone(address));
+    reclaim(&mut graph);
+    graph.pack(graph.slabs(CellId(1))[1].id());
+    all[20..30].iter().for_each(|&address| _ = graph.tombstone(address));
+    let nowhere = [(0, 64), (0, 8000), (1, 9000), (2, u32::MAX), (CELLS, 0), (u32::MAX, 5)];
+    all.extend(nowhere.map(|(cell, slot)| Address { cell: CellId(cell), slot }));
+    all.shuffle(rng);
+    (graph, all)
+}
+
+/// Runs `check` on graphs of several dimensions and magnitudes, with queries on and off the data.
+fn for_each_case(mut check: impl FnMut(&Graph, &[Address], Scoring, &[f32], &mut Accessor)) {
+    let (rng, scratch) = (&mut StdRng::seed_from_u64(1), &mut AccessScratch::default());
+    for dim in [1, 7, 32, 64, 96, 100, 200, 768] {
+        for (offset, spread) in [(1.0, 1.0), (100.0, 1.0), (1e5, 1.0), (1e16, 1e15), (0.0, 1e-17)] {
+            let centre = near(&vec![0.0; dim], offset, rng);
+            let (graph, all) = varied(&centre, spread, rng);
+            let in_clump = graph.slabs(CellId(2))[1].point(70);
+            for query in [near(&centre, spread, rng), in_clump, vec![0.0; dim]] {
+                for scoring in [Scoring::L2, Scoring::Dot] {
+                    let graph_of = |cell: CellId| (cell.0 < CELLS).then_some(&graph);
+                    let accessor = &mut Accessor::new(scoring, &query, &graph_of, scratch);
+                    check(&graph, &all, scoring, &query, accessor);
+                }
+            }
+        }
+    }
+}
+
+/// Checks an estimate against that of a scorer that was prepared for the vertex's own anchor.
+#[track_caller]
+fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]), got: [f32; 2]) {
+    let (slab, index) = graph.find(at).unwrap();
+    let scorer = Scorer::new(scoring, query, slab.anchor(slab.anchor_number(index)));
+    let score = scorer.score(slab.code(index));
+    let sigma = scorer.sigma(slab.code(index), score);
+    let rounding = 1e-5 * (score.abs() + scorer.anchor_score().abs()) + 1e-41;
+    let context = || format!("{got:?} for {score:?} ± {sigma:?}, {scoring:?} at {}", query.len());
+    assert!((got[0] - score).abs() <= 4.0 * sigma + rounding, "{}", context());
+    assert!(got[1] <= 2.0 * sigma + rounding, "{}", context());
+    assert!(query.len() < 32 || got[1] + rounding >= 0.5 * sigma, "{}", context());
+}
+
+#[test]
+fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
+    let mut scored = Scored::default();
+    for_each_case(|graph, all, scoring, query, accessor| {
+        assert!(!accessor.has_scored(CellId(0)));
+        for batch in [&all[..0], &all[..1], &all[1..18], &all[18..]] {
+            accessor.score(batch, &mut scored);
+            let Scored { scores, sigmas, presence } = &scored;
+            assert_eq!([scores.len(), sigmas.len(), presence.len()], [batch.len(); 3]);
+            for (at, &address) in batch.iter().enumerate() {
+                let expected = match graph.state(address) {
+                    _ if address.cell.0 >= CELLS => Presence::Elsewhere,
+                    SlotState::Free => Presence::Absent,
+                    SlotState::Tombstone => Presence::Tombstone,
+                    _ => Presence::Live,
+                };
+                assert_eq!(presence[at], expected);
+                let got = [scores[at], sigmas[at]];
+                match graph.find(address) {
+                    Some(_) => assert_precise(graph, address, (scoring, query), got),
+                    None => assert_eq!(got, [f32::INFINITY, 0.0]),
+                }
+            }
+        }
+        assert!(accessor.has_scored(CellId(0)) && !accessor.has_scored(CellId(CELLS)));
+    });
+}
+
+#[test]
+fn a_scan_finds_just_the_live_vertices_that_may_be_below_its_bound() {
+    for_each_case(|graph, _, scoring, query, accessor| {
+        for slab in graph.all_slabs() {
+            let (mut all, mut some) = (Vec::new(), Vec::new());
+            assert_eq!(accessor.scan(slab.id(), f32::INFINITY, 0.0, &mut all), slab.slots());
+            assert_eq!(all.len(), slab.counts().live());
+            for hit in &all {
+                assert!(graph.state(hit.address).is_live());
+                assert_precise(graph, hit.address, (scoring, query), [hit.score, hit.sigma]);
+            }
+            let below = all[5].score;
+            accessor.scan(slab.id(), below, 2.0, &mut some);
+            all.retain(|hit| hit.score - 2.0 * hit.sigma < below);
+            assert_eq!(some, all);
+        }
+    });
+}
+
+#[test]
+fn edges_entries_and_details_are_those_of_the_slabs() {
+    for_each_case(|graph, all, _, _, accessor| {
+        let (mut edges, mut ends) = (all.to_vec(), vec![7]);
+        accessor.expand(all, &mut edges, &mut ends);
+        accessor.prefetch_details(all.iter().copied());
+        assert_eq!(ends.len(), all.len());
+        let mut start = 0;
+        for (&address, end) in all.iter().zip(ends) {
+            assert!(graph.neighbours(address).eq(edges[start..end as usize].iter().copied()));
+            start = end as usize;
+            let place = accessor.locate(address).map(|(slab, index)| slab.place(index));
+            assert_eq!(place, graph.place(address));
+            assert_eq!(accessor.radius(address), graph.radius(address));
+            let length = graph.point(address).map_or(0.0, |point| dot(&point, &point).sqrt());
+            assert!((accessor.length(address) - length).abs() <= 0.01 * length);
+        }
+        let mut entries = Vec::new();
+        accessor.entries(CellId(1), &mut entries);
+        assert!((12..=16).contains(&entries.len()) && entries.is_sorted_by(|a, b| a < b));
+        assert!(entries.iter().all(|&entry| graph.find(entry).is_some()));
+    });
+}

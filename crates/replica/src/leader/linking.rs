@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use trellis_graph::{LINKING_CANDIDATES, SlotState as Slot, prune};
+use trellis_graph::{LINKING_CANDIDATES, Radius, SlotState as Slot, prune};
 use trellis_search::{LinkCandidate, LinkingRequest};
 use trellis_types::{Address, Moment, PartitionId};
 
@@ -133,11 +133,12 @@ impl Linking {
         let candidates =
             found.iter().filter(is_known).map(|found| (found.address, found.point.as_slice()));
         let chosen = prune(&point, candidates, graph.max_degree(), state.layout.space.scoring());
+        let radius = Radius::of(chosen.iter().map(|neighbour| neighbour.distance));
         let edges = chosen.into_iter().map(|neighbour| {
             let seen = found.iter().find(|found| found.address == neighbour.address);
             ObservedNeighbour { neighbour, epoch: seen.expect("pruning only chooses").epoch }
         });
-        turn.propose_lazily(PartitionCommand::Link { vertex, edges: edges.collect() });
+        turn.propose_lazily(PartitionCommand::Link { vertex, edges: edges.collect(), radius });
         self.proposed.insert(vertex);
         if self.proposed.len() >= MAX_UNDER_WAY / 16 {
             turn.proposals.hurry();

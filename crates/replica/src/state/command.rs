@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Adoption, Neighbour, Splice};
-use trellis_types::format::{self, Format, Unreadable};
+use trellis_graph::{Adoption, Neighbour, Radius, Splice};
+use trellis_types::format::{self, Format, Since, Unreadable};
 use trellis_types::{Address, PartitionId, PointKey};
 use trellis_vector::Frame;
 
@@ -30,7 +30,12 @@ pub(crate) enum PartitionCommand {
     /// their writes.
     Acknowledge { from: PartitionId, ack: OutboxAck },
     /// Give a vertex these edges, and ask their targets for edges back.
-    Link { vertex: Address, edges: Vec<ObservedNeighbour> },
+    Link {
+        vertex: Address,
+        edges: Vec<ObservedNeighbour>,
+        #[serde(with = "Since::<7>")]
+        radius: Radius,
+    },
     /// Begin a round of reclaiming, for all present tombstones.
     Condemn,
     /// Remove the edges to condemned slots from the next few slabs.

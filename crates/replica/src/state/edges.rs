@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Adoption, EdgeRef, Neighbour, Splice};
+use trellis_graph::{Adoption, EdgeRef, Neighbour, Radius, Splice};
 use trellis_types::{Address, PartitionId};
 
 use super::{ObservedNeighbour, OutboxMessage, PartitionState, StateEvent};
@@ -27,7 +27,7 @@ pub(crate) struct Offer {
 
 impl PartitionState {
     /// Gives a vertex its edges, and offers each of their targets a back-edge.
-    pub(super) fn link(&mut self, vertex: Address, edges: Vec<ObservedNeighbour>) {
+    pub(super) fn link(&mut self, vertex: Address, edges: Vec<ObservedNeighbour>, radius: Radius) {
         self.events.push(StateEvent::Linked(vertex));
         for observed in &edges {
             self.index.read().graph.prefetch_back_edge(observed.neighbour.address);
@@ -40,6 +40,7 @@ impl PartitionState {
             return self.events.push(StateEvent::UnderLinked(vertex));
         }
         self.protocol.under_linked.remove(&vertex);
+        self.index.write().graph.set_radius(vertex, radius);
         if !self.index.write().graph.link(vertex, &chosen) {
             return;
         }

@@ -184,7 +184,7 @@ impl PartitionState {
                 self.protocol.epochs.note_seen(from, ack.follows);
                 self.acknowledge(from, &ack)
             }
-            PartitionCommand::Link { vertex, edges } => self.link(vertex, edges),
+            PartitionCommand::Link { vertex, edges, radius } => self.link(vertex, edges, radius),
             PartitionCommand::Advance(advance) => self.advance(advance),
             PartitionCommand::HandOver(id_range) => self.hand_over(id_range),
             PartitionCommand::PlaceBackEdges(plan) => self.place_back_edges(plan),

@@ -1,14 +1,16 @@
 //! Saving and loading a replica's state, and deciding when a checkpoint is worth its cost.
 //!
-//! `trellis_store` saves the index. Two attachments to its manifest hold the rest: the directory's
+//! `trellis_store` saves the index. Two components of its manifest hold the rest: the directory's
 //! table, and a [`Sidecar`].
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
-use trellis_store::{BlobId, Blobs, CheckpointOptions, Error, Manifest, Result, VectorIndex};
-use trellis_types::format::{self, Format, FormatVersion, Unreadable};
+use trellis_store::{
+    BlobId, Blobs, CheckpointOptions, Component, Error, Manifest, Result, VectorIndex,
+};
+use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{Address, Moment, PointKey};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,8 +33,7 @@ const MIN_CHANGES: f64 = 4096.0;
 /// of the replica.
 const INSTALL_PAUSE: Duration = Duration::from_millis(5);
 
-/// A checkpoint's second attachment: the protocol state, and all of the directory that is not in
-/// its table.
+/// The protocol state, and all of the directory that is not in its table.
 #[derive(Serialize, Deserialize)]
 struct Sidecar {
     protocol: ProtocolState,
@@ -43,17 +44,21 @@ impl Format for Sidecar {
     const NAME: &'static str = "checkpoint sidecar";
 }
 
-fn attach(blobs: &Blobs, directory: &Directory, protocol: ProtocolState) -> Result<Vec<BlobId>> {
+fn write_components(
+    blobs: &Blobs,
+    directory: &Directory,
+    protocol: ProtocolState,
+) -> Result<[(Component, BlobId); 2]> {
     let (table, delta) = directory.saved_form();
     let sidecar = format::encode(&Sidecar { protocol, delta });
-    Ok(vec![table, blobs.write(&sidecar)?])
+    Ok([(Component::DirectoryTable, table), (Component::Sidecar, blobs.write(&sidecar)?)])
 }
 
 /// Adds a directory to the checkpoint of an index that was built in bulk. `listed` holds the ids
 /// whose [`directory_share`](trellis_store::directory_share) is this partition's, strictly ascending.
 pub fn complete_first_checkpoint(
     blobs: &Blobs,
-    manifest: Manifest,
+    mut manifest: Manifest,
     listed: impl IntoIterator<Item = (impl Into<PointKey>, Address)>,
 ) -> Result<Manifest> {
     let mut writer = TableWriter::new(blobs)?;
@@ -61,7 +66,8 @@ pub fn complete_first_checkpoint(
         writer.push(id.into(), DirectoryEntry { address, version: IMPORTED_VERSION })?;
     }
     let directory = Directory::new(writer.finish(blobs)?);
-    Ok(Manifest { attachments: attach(blobs, &directory, ProtocolState::default())?, ..manifest })
+    manifest.components.extend(write_components(blobs, &directory, ProtocolState::default())?);
+    Ok(manifest)
 }
 
 /// A replica's state, read back from a checkpoint.
@@ -80,9 +86,8 @@ impl Stored {
             let (directory, protocol) = Default::default();
             return Ok(Self { index, directory, protocol });
         };
-        let [table, sidecar] = manifest.attachments.as_slice() else {
-            return Err(Unreadable::new(Manifest::NAME, "it has unknown attachments").into());
-        };
+        let table = manifest.component(Component::DirectoryTable)?;
+        let sidecar = manifest.component(Component::Sidecar)?;
         let Sidecar { protocol, delta } = format::decode(&blobs.read(sidecar)?)?;
         let directory = Directory::open(blobs, table, delta)?;
         Ok(Self { index: VectorIndex::load(blobs, schema, manifest)?, directory, protocol })
@@ -122,7 +127,7 @@ impl ReplicaCapture {
             written => written?,
         };
         let totals = protocol.totals;
-        index.manifest.attachments = attach(blobs, &written, protocol)?;
+        index.manifest.components.extend(write_components(blobs, &written, protocol)?);
         Ok(ReplicaCheckpoint { saver_id, index, captured, written, totals })
     }
 }

@@ -26,7 +26,7 @@ mod tiers;
 
 pub use blob::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Verification};
 pub use cache::BlockCache;
-pub use checkpoint::{CheckpointOptions, IndexCapture, IndexCheckpoint, Manifest};
+pub use checkpoint::{CheckpointOptions, Component, IndexCapture, IndexCheckpoint, Manifest};
 pub use directory_share::directory_share;
 pub use disk::{Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk, TemporaryFile};
 pub use error::{Error, Result};

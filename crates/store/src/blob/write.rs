@@ -148,7 +148,7 @@ mod tests {
         assert_eq!(read_stale_block(&blobs, &id), Ok(vec![7]));
 
         let schema = Schema { dim: 4, metric: Metric::L2, datatype: Datatype::F32 };
-        let manifest = Manifest { layers: vec![], segments: vec![], attachments: vec![id] };
+        let manifest = Manifest::new(vec![id], vec![]);
         let loaded = VectorIndex::load(&blobs, schema, &manifest).map(drop);
         for result in [loaded, blobs.read(&id).map(drop), blobs.open(&id).unwrap().verify()] {
             assert!(matches!(result, Err(Error::BadBlob { blob, .. }) if blob == id));

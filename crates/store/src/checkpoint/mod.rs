@@ -18,7 +18,7 @@ use trellis_types::format::FormatVersion;
 use trellis_types::{Address, Schema};
 
 use self::layer::{LayerStack, Outline};
-pub use self::manifest::Manifest;
+pub use self::manifest::{Component, Manifest};
 use crate::records::{Merge, MovedRecord};
 use crate::tiers::how_many_to_merge;
 use crate::{BlobId, Blobs, Error, Records, Result, SharedIndex, VectorIndex};
@@ -109,7 +109,8 @@ impl IndexCheckpoint {
 impl VectorIndex {
     /// Reads a checkpoint's graph into RAM and opens its segments. It blocks.
     pub fn load(blobs: &Blobs, schema: Schema, manifest: &Manifest) -> Result<Self> {
-        let unlabelled = manifest.layers.iter().chain(&manifest.attachments).map(|&id| (id, 0));
+        let components = manifest.components.iter().map(|(_, blob)| blob);
+        let unlabelled = manifest.layers.iter().chain(components).map(|&id| (id, 0));
         let segments = manifest.segments.iter().map(|entry| (entry.blob, entry.label()));
         for (id, label) in unlabelled.chain(segments) {
             blobs.open(&id)?.verify_if_salt_is_weak(label)?;
@@ -197,7 +198,7 @@ impl IndexCapture {
                 write_changes(blobs, &outline, &saved, &merge.moves, options.patience, graph_bytes)?
             }
         };
-        let manifest = Manifest { layers, segments: merge.entries(), attachments: Vec::new() };
+        let manifest = Manifest::new(layers, merge.entries());
         Ok(IndexCheckpoint { manifest, merge, installed_moves: 0 })
     }
 }

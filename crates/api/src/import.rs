@@ -30,10 +30,8 @@ impl BuildMessage {
         Self { checksum: Some(message.hash()), ..message }
     }
 
-    /// `is_required` says that every server sends a checksum, so that only damage can remove one.
-    pub fn verify(&self, is_required: bool) -> Result<()> {
-        let is_intact = self.checksum.map_or(!is_required, |sent| sent == self.hash());
-        is_intact.then_some(()).ok_or_else(damaged)
+    pub fn verify(&self) -> Result<()> {
+        (self.checksum == Some(self.hash())).then_some(()).ok_or_else(damaged)
     }
 
     fn hash(&self) -> u64 {

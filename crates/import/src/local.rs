@@ -27,7 +27,7 @@ pub struct BuildOptions {
     pub shape: Option<Shape>,
     /// How much memory each server's builder may use.
     pub memory_bytes: usize,
-    /// The cluster's format version.
+    /// The format to build as. Format 3 had no frames, and a migrated collection keeps that.
     pub format: FormatVersion,
 }
 
@@ -114,7 +114,8 @@ fn plan(options: &BuildOptions, ids: &[u64], vectors: &[f32]) -> Result<Plan> {
     let sample_ids: Vec<u64> = rows().map(|row| ids[row]).collect();
     let sample: Vec<f32> = rows().flat_map(|row| &vectors[row * dim..][..dim]).copied().collect();
     let servers: Vec<_> = options.servers.keys().map(|&id| (id, None)).collect();
-    Plan::in_format(options.format, options.schema, shape, &sample_ids, &sample, &servers)
+    let may_frame = options.format >= FormatVersion::SAFEGUARDS;
+    Plan::with_frames(may_frame, options.schema, shape, &sample_ids, &sample, &servers)
 }
 
 struct Builders(BTreeMap<ServerId, Builder>);

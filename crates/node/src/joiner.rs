@@ -15,7 +15,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use trellis_cluster::{ClusterId, Endpoint, Metadata};
 use trellis_types::format::{self, Unreadable};
 use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, ticks};
@@ -23,8 +22,8 @@ use trellis_types::{Moment, ServerId};
 
 use crate::enrolment::Enrolment;
 use crate::migration::Incompatible;
-use crate::wire::{self, Envelope, Header, cookie_of};
-use crate::{Channel, Config, Failure, Output};
+use crate::wire::{Envelope, cookie_of};
+use crate::{Config, Failure, Output};
 
 const JOIN_REQUEST_EVERY: Duration = Duration::from_millis(50);
 /// How long a server listens before it founds a cluster. This covers two heartbeats at the slowest
@@ -107,12 +106,13 @@ impl Joiner {
 
     pub fn handle_message(&mut self, mut bytes: &[u8], now: Moment) {
         match format::take(&mut bytes) {
-            Ok(Envelope::Messages(header)) => self.hear_caller(header),
+            Ok(Envelope::Messages(header)) => self.hear_caller(header.cluster, header.endpoint),
+            Ok(Envelope::IdWanted(claim, _) | Envelope::IdTaken(claim)) => {
+                self.hear_caller(claim.cluster, claim.endpoint)
+            }
             Ok(Envelope::Welcome(metadata)) => self.hear_welcome(metadata, None, now),
-            Ok(Envelope::Relay(server, _)) => {
-                if let Ok(Envelope::Welcome(metadata)) = format::take(&mut bytes) {
-                    self.hear_welcome(metadata, Some(server), now)
-                }
+            Ok(Envelope::WelcomeAs(server, metadata)) => {
+                self.hear_welcome(metadata, Some(server), now)
             }
             Ok(Envelope::Cookie(cookie)) => self.hear_offer(cookie, None, now),
             Ok(Envelope::Incompatible(format)) => {
@@ -130,7 +130,12 @@ impl Joiner {
             Ok(Envelope::JoinRequest { server, .. }) => {
                 self.is_probing |= server.endpoint < self.config.server.endpoint
             }
-            Ok(Envelope::Relayed) => self.hear_probe(bytes, now),
+            Ok(Envelope::Probe { from, name }) => {
+                let answer = Envelope::Probed { from: self.config.server.endpoint.clone(), name };
+                self.answers.push(answer.send_to(from));
+            }
+            Ok(Envelope::Probed { from, name }) => self.hear_probed(name, from, now),
+            Ok(Envelope::Relay(..) | Envelope::Relayed | Envelope::OwnName(_)) => {}
             Err(error) => {
                 // The message may come from this server's own cluster, in another build's format.
                 // So the server must not found a new one.
@@ -140,31 +145,14 @@ impl Joiner {
         }
     }
 
-    /// Handles a probe or its answer. Both are wrapped in a way that members and older builds ignore.
-    fn hear_probe(&mut self, mut bytes: &[u8], now: Moment) {
-        let Ok(Envelope::JoinRequest { server, cookie: Some(token) }) = format::take(&mut bytes)
-        else {
-            return;
-        };
-        if bytes.is_empty() {
-            let answer = [self.probe(token), wire::encode(&Envelope::Relayed)].concat();
-            self.answers.push(send(server.endpoint, answer.into()));
-        } else if let Some(name) = self.listed.iter().find(|name| token_of(name) == token).cloned()
-        {
-            if server.endpoint == self.config.server.endpoint {
-                self.listed.remove(&name);
-            } else if !self.joining_peers.contains_key(&name) {
-                // The others may be about to answer, and one of them may be ahead of this server.
-                self.found_at = self.found_at.max(now + LISTEN_BEFORE_FOUNDING);
-                self.hear_joining_peer(name, server.endpoint, now);
-            }
+    fn hear_probed(&mut self, name: Endpoint, peer: Endpoint, now: Moment) {
+        if peer == self.config.server.endpoint {
+            self.listed.remove(&name);
+        } else if self.listed.contains(&name) && !self.joining_peers.contains_key(&name) {
+            // The others may be about to answer, and one of them may be ahead of this server.
+            self.found_at = self.found_at.max(now + LISTEN_BEFORE_FOUNDING);
+            self.hear_joining_peer(name, peer, now);
         }
-    }
-
-    /// A probe of the name that has this token. Its answer is the same, with one more envelope.
-    fn probe(&self, token: u64) -> Bytes {
-        let own = Envelope::JoinRequest { server: self.config.server.clone(), cookie: Some(token) };
-        [Envelope::Relayed, own].map(|part| wire::encode(&part)).concat().into()
     }
 
     /// The peer may have been marked too, by mistake. So servers take turns to found, in the order of
@@ -179,7 +167,7 @@ impl Joiner {
         }
     }
 
-    fn hear_caller(&mut self, Header { cluster, endpoint, .. }: Header) {
+    fn hear_caller(&mut self, cluster: ClusterId, endpoint: Endpoint) {
         if self.found_at != Moment::NEVER && self.listed.is_empty() {
             // Either the mark or the address is a mistake, and only the operator knows which.
             self.failure = Some(Failure::AddressTaken { cluster, caller: endpoint });
@@ -276,7 +264,10 @@ impl Joiner {
             outputs.extend(self.listed.iter().map(|to| request(cookie).send_to(to.clone())));
             self.is_probing |= now >= self.found_at;
             if self.is_probing && self.found_at != Moment::NEVER {
-                let probe = |name: &Endpoint| send(name.clone(), self.probe(token_of(name)));
+                let probe = |name: &Endpoint| {
+                    Envelope::Probe { from: server.endpoint.clone(), name: name.clone() }
+                        .send_to(name.clone())
+                };
                 outputs.extend(self.listed.iter().map(probe));
             }
             if now >= self.ask_callers_at && (self.offers.is_empty() || self.listed.is_empty()) {
@@ -339,15 +330,6 @@ impl Joiner {
     pub fn next_timeout(&self) -> Moment {
         self.join_request_at
     }
-}
-
-/// What a probe of this name carries, and its answer repeats.
-fn token_of(name: &Endpoint) -> u64 {
-    cookie_of(ClusterId(0), name)
-}
-
-fn send(to: Endpoint, message: Bytes) -> Output {
-    Output::Send { to, channel: Channel::Control, message, is_urgent: false }
 }
 
 /// The item of an iterator that has exactly one.

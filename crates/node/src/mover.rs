@@ -2,8 +2,7 @@
 //!
 //! It may have moved, or it may be a copy of a server that still exists. If its peers took a copy
 //! for the server, they would give up the real one's replicas. So before it says anything else, it
-//! asks whether anyone has its id, in an envelope from that id to the same id. A server that gets
-//! one answers in kind, and older builds ignore it.
+//! asks whether anyone has its id.
 
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use trellis_cluster::Endpoint;
 use trellis_types::{Moment, format};
 
 use crate::enrolment::{Enrolment, Recovered};
-use crate::wire::{self, Envelope, Header};
+use crate::wire::{self, Envelope, IdClaim};
 use crate::{Channel, Config, Failure, Output};
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -47,11 +46,11 @@ impl Mover {
 
     pub fn handle_message(&mut self, config: &Config, mut bytes: &[u8]) {
         let Enrolment { server, metadata } = &self.recovered.enrolment;
-        if let Ok(Envelope::Messages(header)) = format::take(&mut bytes)
-            && (header.cluster, header.from, header.to) == (metadata.cluster, *server, *server)
-            && header.endpoint != config.server.endpoint
+        if let Ok(Envelope::IdTaken(claim) | Envelope::IdWanted(claim, _)) =
+            format::take(&mut bytes)
+            && claim.rivals(&IdClaim::new(metadata, *server, config))
         {
-            self.failure = Some(Failure::Duplicate { of: header.endpoint });
+            self.failure = Some(Failure::Duplicate { of: claim.endpoint });
         }
     }
 
@@ -60,9 +59,8 @@ impl Mover {
         if now >= self.ask_at && now < self.until {
             self.ask_at = now + ASK_EVERY;
             let Enrolment { server, metadata } = &self.recovered.enrolment;
-            let header = Header::to_self(metadata, *server, config, 0);
-            let boot_id = self.recovered.groups.incarnation().0;
-            let question = Envelope::Messages(Header { boot_id, ..header });
+            let claim = IdClaim::new(metadata, *server, config);
+            let question = Envelope::IdWanted(claim, self.recovered.groups.incarnation());
             outputs.push(question.send_to(self.from.clone()));
             // Peers may reach the original where this server cannot, or know of a later address.
             let relay = wire::encode(&Envelope::Relay(*server, Channel::Control));

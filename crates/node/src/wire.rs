@@ -16,7 +16,7 @@ use trellis_consensus::{Incarnation, Packet};
 use trellis_graph::{Frame, LongVectors};
 use trellis_replica::{GrowthProgress, ReplicaFigures};
 use trellis_store::BlobId;
-use trellis_types::format::{self, Format, FormatVersion, Since};
+use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{
     ClockReading, CollectionId, Grantors, LayoutVersion, Moment, PartitionId, ServerId,
 };
@@ -33,19 +33,48 @@ pub enum Envelope {
     Cookie(u64),
     /// The answer to a join request, once the metadata lists the endpoint that asked.
     Welcome(Arc<Metadata>),
+    /// The same, for a joiner that is to be this server although it has another's address.
+    WelcomeAs(ServerId, Arc<Metadata>),
     /// Any number of [`Message`]s follow.
     Messages(Header),
-    /// Pass the bytes that follow on to this server, which the sender cannot reach. Or a `Welcome`
-    /// follows, for a joiner that is to be this server although it has another's address.
+    /// Pass the bytes that follow on to this server, which the sender cannot reach.
     Relay(ServerId, Channel),
-    /// A `Messages` envelope follows, which came through a relay. Or a `Cookie` does, by which a lone
-    /// server finds its own names in its `join` list. Or a `JoinRequest` does, as a joiner's probe.
+    /// The envelope that follows came through a relay.
     Relayed,
     /// The answer to a join request from a build that cannot read the cluster's format. It names
     /// that format.
     Incompatible(FormatVersion),
     /// The answer to a join request from a server that admits nobody. It says why, for the operator.
     Refused(String),
+    /// Asks whichever joiner this name of a `join` list leads to for the address that it gives itself.
+    Probe { from: Endpoint, name: Endpoint },
+    /// The answer to `Probe`.
+    Probed { from: Endpoint, name: Endpoint },
+    /// The cookie of a name in a lone server's `join` list. If it comes back, the name is its own.
+    OwnName(u64),
+    /// From a server that has moved: does another process have its id? It gives its disk's incarnation.
+    IdWanted(IdClaim, Incarnation),
+    /// The answer to `IdWanted`, from a process that keeps the id.
+    IdTaken(IdClaim),
+}
+
+/// The process at `endpoint` takes itself for this server.
+#[derive(Serialize, Deserialize)]
+pub struct IdClaim {
+    pub cluster: ClusterId,
+    pub server: ServerId,
+    pub endpoint: Endpoint,
+}
+
+impl IdClaim {
+    pub fn new(metadata: &Metadata, server: ServerId, config: &Config) -> Self {
+        Self { cluster: metadata.cluster, server, endpoint: config.server.endpoint.clone() }
+    }
+
+    pub fn rivals(&self, other: &Self) -> bool {
+        (self.cluster, self.server) == (other.cluster, other.server)
+            && self.endpoint != other.endpoint
+    }
 }
 
 impl Format for Envelope {
@@ -90,27 +119,8 @@ pub struct Header {
     pub requires_witness: bool,
     /// The servers that the sender has not heard from directly of late.
     pub unheard: Vec<ServerId>,
-}
-
-impl Header {
-    /// A header for any other process that has this server's id. With a `sequence` of 0 it asks
-    /// whether there is one, and with 1 it answers. A question's `boot_id` is the incarnation of the
-    /// asker's disk, or zero from an older build.
-    pub fn to_self(metadata: &Metadata, me: ServerId, config: &Config, sequence: u64) -> Self {
-        Self {
-            cluster: metadata.cluster,
-            from: me,
-            to: me,
-            endpoint: config.server.endpoint.clone(),
-            boot_id: 0,
-            to_boot_id: 0,
-            sequence,
-            metadata_version: metadata.version,
-            format: metadata.format(),
-            requires_witness: metadata.settings.require_witness,
-            unheard: Vec::new(),
-        }
-    }
+    /// The mark in the sender's metadata, if that knows of another server.
+    pub history: Option<HistoryMark>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,18 +132,10 @@ pub enum Message {
     PeerCheckpoint(PeerCheckpointMessage),
     Growth(GrowthMessage),
     Usage(Usage),
-    StatusPoll {
-        round: u64,
-    },
-    Summary {
-        round: u64,
-        summary: ServerSummary,
-    },
+    StatusPoll { round: u64 },
+    Summary { round: u64, summary: ServerSummary },
     LongVectors(PartitionId, LongVectorsMessage),
-    /// Since format 4.
     Refounding(RefoundingMessage),
-    /// The first in every envelope from a server that knows of another. Since format 5.
-    History(HistoryMark),
 }
 
 impl Format for Message {
@@ -157,7 +159,7 @@ pub enum MetadataMessage {
     /// The answer to `Confirm`: any copy of the metadata with at least this version may answer the
     /// lookup.
     Confirmed { lookup: u64, version: u64 },
-    /// For the metadata's leader: these groups have the voters that this version gives them. Since format 6.
+    /// For the metadata's leader: these groups have the voters that this version gives them.
     Placed { version: u64, groups: Vec<PartitionId> },
 }
 
@@ -197,7 +199,6 @@ pub enum GrowthMessage {
         one_in: u32,
         points: Vec<f32>,
         /// The frame of the points. A collection that has yet to grow has no router to hold it.
-        #[serde(with = "Since::<4>")]
         frame: Frame,
     },
 }
@@ -317,7 +318,6 @@ pub struct Condition {
     /// The server has restarted, and takes no part until these servers have vouched for its disk.
     pub awaited_witnesses: Vec<ServerId>,
     /// The disk counts as full, but the log still has room for deletes.
-    #[serde(with = "Since::<4>")]
     pub takes_deletes: bool,
 }
 
@@ -331,7 +331,6 @@ pub struct ServerSummary {
     /// What the server has been unable to decode, or has refused to, as warnings for an operator.
     pub unreadable: Vec<String>,
     /// The server's clock as it answered, which confirms the leases that it has granted.
-    #[serde(with = "Since::<6>")]
     pub clock: Option<ClockReading>,
 }
 
@@ -347,10 +346,8 @@ pub struct ReplicaSummary {
     pub disk_bytes: u64,
     pub figures: ReplicaFigures,
     /// The layout version that the replica has applied.
-    #[serde(with = "Since::<4>")]
     pub layout_version: LayoutVersion,
     /// Who must confirm that it serves.
-    #[serde(with = "Since::<6>")]
     pub grantors: Grantors,
 }
 

@@ -42,6 +42,7 @@ struct Sidecar {
 
 impl Format for Sidecar {
     const NAME: &'static str = "checkpoint sidecar";
+    const WRITTEN_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 fn write_components(
@@ -189,12 +190,7 @@ impl Saver {
         state.protocol.totals.entry_bytes - self.saved.entry_bytes
     }
 
-    pub fn capture(
-        &mut self,
-        state: &PartitionState,
-        afresh: bool,
-        format: FormatVersion,
-    ) -> Option<ReplicaCapture> {
+    pub fn capture(&mut self, state: &PartitionState, afresh: bool) -> Option<ReplicaCapture> {
         if !self.is_idle() {
             return None;
         }
@@ -208,7 +204,7 @@ impl Saver {
             saver_id: self.saver_id,
             patience,
             afresh,
-            index: state.index.capture(CheckpointOptions { afresh, patience, format }),
+            index: state.index.capture(CheckpointOptions { afresh, patience }),
             directory: state.directory.clone(),
             protocol: state.protocol.clone(),
         })

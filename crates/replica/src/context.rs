@@ -77,7 +77,7 @@ impl WriteContext {
         Self {
             me,
             now: Moment::ZERO,
-            format: FormatVersion::OLDEST,
+            format: FormatVersion::FLOOR,
             topology: TopologyCache::default(),
             gate,
             loopback: VecDeque::new(),

@@ -42,7 +42,7 @@ pub(crate) enum ReplicaMessage {
     SalvageRequest { partition: PartitionId, number: u64, wanted: Wanted },
     /// The answer to a `SalvageRequest`, from a replica that has applied `entries` entries.
     SalvageResponse { partition: PartitionId, number: u64, entries: u64, found: Found },
-    /// From the leader of `from` to the leader of `to`, after a revival. Since format 4.
+    /// From the leader of `from` to the leader of `to`, after a revival.
     Revival { from: PartitionId, to: PartitionId, message: RevivalMessage },
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use trellis_consensus::Groups;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
 use trellis_store::{Located, Record, SharedIndex};
-use trellis_types::format::{FormatVersion, Unreadable};
+use trellis_types::format::Unreadable;
 use trellis_types::{Address, Moment, PartitionId};
 
 use crate::check::{self, CheckRequest, CheckResponse, CheckResult};
@@ -234,8 +234,7 @@ impl Replica {
             CheckRequest::Inventory { with_census, .. } => {
                 let rest = self.state.beside_index();
                 let directory = with_census.then_some(self.state.directory.summary());
-                let compares = with_census && cx.format >= FormatVersion::SAFEGUARDS;
-                let records = compares.then(|| self.state.index.read().records.clone());
+                let records = with_census.then(|| self.state.index.read().records.clone());
                 let inventory = move |graph: &_| check::inventory(graph, &rest, directory, records);
                 return self.audit(cx, asker, inventory);
             }

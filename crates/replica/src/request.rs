@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_search::KeyTag;
-use trellis_types::format::Since;
 use trellis_types::{CellId, LayoutVersion, Moment, PartitionId, PointKey, ServerId};
 
 use crate::{IdPage, WriteLayout};
@@ -94,7 +93,6 @@ pub enum Refusal {
     Overloaded,
     #[error("the directory of partition {0} cannot be read; try again when it has been repaired")]
     Unreadable(PartitionId),
-    /// Since format 4.
     #[error(
         "the collection is read-only, because a partition was revived from a replica that had \
          missed writes, or from none; export the collection, and import it again"
@@ -197,7 +195,6 @@ pub struct ReplicaFigures {
     pub reassignments: u64,
     pub memory_bytes: u64,
     /// Whether a revival has left the partition read-only.
-    #[serde(with = "Since::<4>")]
     pub is_sealed: bool,
 }
 

@@ -15,7 +15,6 @@ use rand::rngs::SmallRng;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Router, Slab};
-use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, Schema, ServerId};
 use trellis_vector::{Frame, Space};
 
@@ -94,12 +93,12 @@ impl Plan {
         vectors: &[f32],
         servers: &[(ServerId, Option<&str>)],
     ) -> Result<Self> {
-        Self::in_format(FormatVersion::OLDEST, schema, shape, ids, vectors, servers)
+        Self::with_frames(true, schema, shape, ids, vectors, servers)
     }
 
-    /// As [`Self::new`], but unusual data gets a [`Frame`] if the cluster's `format` has those.
-    pub fn in_format(
-        format: FormatVersion,
+    /// As [`Self::new`], but unusual data gets a [`Frame`] only if the plan `may_frame`.
+    pub(crate) fn with_frames(
+        may_frame: bool,
         schema: Schema,
         shape: Shape,
         ids: &[u64],
@@ -111,7 +110,7 @@ impl Plan {
         if ids.is_empty() {
             return Err(Error::NoRows);
         }
-        let frame = match format >= FormatVersion::SAFEGUARDS {
+        let frame = match may_frame {
             true => Space::new(schema).choose_frame(vectors),
             false => Frame::default(),
         };

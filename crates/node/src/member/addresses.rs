@@ -17,7 +17,7 @@ use super::refounding::groups_in_service;
 use crate::Config;
 use crate::enrolment::Enrolment;
 use crate::mover::former_address;
-use crate::wire::{Envelope, Header};
+use crate::wire::{Envelope, Header, IdClaim};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
@@ -56,28 +56,32 @@ impl Addresses {
         None
     }
 
+    /// Answers another process that asks for this server's id, or gives way to it.
+    pub fn handle_claim(&mut self, cx: &mut MemberContext, claim: IdClaim, disk: Incarnation) {
+        let own = IdClaim::new(&cx.metadata, cx.me, &cx.config);
+        if !claim.rivals(&own) {
+            return;
+        }
+        let IdClaim { server, endpoint, .. } = claim;
+        // A clone of this very disk has no replica that this server lacks and could still use.
+        let is_clone = disk == cx.groups.incarnation();
+        if self.gives_way_to.is_some()
+            || !is_clone && lacks_a_needed_replica(cx) && can_be_spared(cx)
+        {
+            tracing::warn!(
+                "{endpoint} has an earlier disk of server {server}, which is needed; this server \
+                 gives up that id, and joins again"
+            );
+            self.gives_way_to = Some(endpoint);
+        } else {
+            cx.outputs.push(Envelope::IdTaken(own).send_to(endpoint));
+        }
+    }
+
     /// Whether to handle an envelope from this server's cluster.
     pub fn screen(&mut self, cx: &mut MemberContext, header: &Header) -> bool {
         let Header { from, to, ref endpoint, .. } = *header;
         if from == to || from == cx.me {
-            let is_question = (from, to, header.sequence) == (cx.me, cx.me, 0);
-            if !is_question || *endpoint == cx.config.server.endpoint {
-                return false;
-            }
-            // A clone of this very disk has no replica that this server lacks and could still use.
-            let is_clone = Incarnation(header.boot_id) == cx.groups.incarnation();
-            if self.gives_way_to.is_some()
-                || !is_clone && lacks_a_needed_replica(cx) && can_be_spared(cx)
-            {
-                tracing::warn!(
-                    "{endpoint} has an earlier disk of server {from}, which is needed; this server \
-                     gives up that id, and joins again"
-                );
-                self.gives_way_to = Some(endpoint.clone());
-            } else {
-                let answer = Header::to_self(&cx.metadata, cx.me, &cx.config, 1);
-                cx.outputs.push(Envelope::Messages(answer).send_to(endpoint.clone()));
-            }
             return false;
         }
         if cx.messenger.is_from_rival(header, cx.now) {

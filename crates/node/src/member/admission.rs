@@ -9,8 +9,7 @@ use trellis_types::{Moment, ServerId};
 
 use super::changes::MetadataChanges;
 use super::{MemberContext, lone_disk};
-use crate::wire::{self, Envelope, Header, cookie_of};
-use crate::{Channel, Output};
+use crate::wire::{Envelope, Header, cookie_of};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// While some servers have moved, a silent one may be about to turn up elsewhere too, for this long.
@@ -37,7 +36,7 @@ pub fn handle_join_request(
         }
         Some(listed) => match vacant_id(cx, listed, &server.endpoint) {
             Some(id) if id == listed => Envelope::Welcome(cx.metadata.clone()),
-            Some(id) => return welcome_as(cx, id, server.endpoint),
+            Some(id) => Envelope::WelcomeAs(id, cx.metadata.clone()),
             None => return,
         },
         None if cookie == Some(right_cookie) => {
@@ -66,12 +65,6 @@ fn vacant_id(cx: &MemberContext, listed: ServerId, address: &Endpoint) -> Option
     let may_turn_up = servers.keys().any(|&other| moved_to(other).is_some())
         && cx.down_for(id).is_none_or(|silence| silence < MOVES_SHOW_WITHIN);
     (id != cx.me && !may_turn_up).then_some(id)
-}
-
-fn welcome_as(cx: &mut MemberContext, id: ServerId, to: Endpoint) {
-    let parts = [Envelope::Relay(id, Channel::Control), Envelope::Welcome(cx.metadata.clone())];
-    let message = parts.map(|part| wire::encode(&part)).concat().into();
-    cx.outputs.push(Output::Send { to, channel: Channel::Control, message, is_urgent: false });
 }
 
 /// Handles messages from other clusters that list this server's address as a member.

@@ -20,7 +20,7 @@ impl Member {
         let cx = &mut self.cx;
         cx.now = now;
         match input {
-            Input::Message(bytes) => self.handle_envelope(&bytes),
+            Input::Message(bytes) => self.handle_envelope(&bytes, true),
             Input::Request(id, request) => self.handle_request(id, request),
             Input::Done(Done(job_result)) => self.handle_job_result(*job_result),
             Input::Linked(ticket, found) => cx.partitions.handle_neighbours(ticket, found, now),
@@ -61,7 +61,7 @@ impl Member {
         }
     }
 
-    fn handle_envelope(&mut self, mut bytes: &[u8]) {
+    fn handle_envelope(&mut self, mut bytes: &[u8], is_direct: bool) {
         match format::take(&mut bytes) {
             // After a restart, a call from a server that the disk does not list would stop this one.
             Ok(Envelope::JoinRequest { .. })
@@ -72,20 +72,27 @@ impl Member {
                 }
                 admission::handle_join_request(&mut self.cx, &mut self.changes, server, cookie)
             }
-            Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, true),
-            Ok(Envelope::Relay(to, channel)) => self.cx.messenger.relay(to, channel, bytes),
-            Ok(Envelope::Relayed) => match format::take(&mut bytes) {
-                Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, false),
-                Ok(Envelope::Cookie(cookie)) => {
-                    self.cx.lone_wait.hear_own_cookie(self.cx.metadata.cluster, cookie);
-                    self.witnesses.require(&mut self.cx);
-                }
-                Ok(_) => {}
-                Err(error) => self.cx.report_unreadable("a relayed message", &error),
-            },
+            Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, is_direct),
+            Ok(Envelope::Relay(to, channel)) if is_direct => {
+                self.cx.messenger.relay(to, channel, bytes)
+            }
+            Ok(Envelope::Relayed) if is_direct => self.handle_envelope(bytes, false),
+            Ok(Envelope::OwnName(cookie)) => {
+                self.cx.lone_wait.hear_own_cookie(self.cx.metadata.cluster, cookie);
+                self.witnesses.require(&mut self.cx);
+            }
+            Ok(Envelope::IdWanted(claim, incarnation)) => {
+                self.addresses.handle_claim(&mut self.cx, claim, incarnation)
+            }
             Ok(
                 Envelope::Welcome(_)
+                | Envelope::WelcomeAs(..)
                 | Envelope::Cookie(_)
+                | Envelope::Relay(..)
+                | Envelope::Relayed
+                | Envelope::Probe { .. }
+                | Envelope::Probed { .. }
+                | Envelope::IdTaken(_)
                 | Envelope::Incompatible(_)
                 | Envelope::Refused(_),
             ) => {}
@@ -97,7 +104,7 @@ impl Member {
         if header.cluster != self.cx.metadata.cluster {
             return self.strangers.handle_messages(&mut self.cx, header);
         }
-        if self.gossip.is_from_fork(header, messages, self.cx.now) {
+        if self.gossip.is_from_fork(header, self.cx.now) {
             return;
         }
         let from = header.from;
@@ -150,7 +157,6 @@ impl Member {
                 let Self { refounding, replicas, metadata_voter, changes, .. } = self;
                 refounding.handle_message(cx, replicas, metadata_voter, changes, from, what)
             }
-            Message::History(_) => {}
             Message::Usage(usage) => self.usage.handle_report(cx, from, usage),
             Message::StatusPoll { round } => {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })

@@ -4,7 +4,7 @@
 //! knows all that it acted on, and can serve with no help from the metadata's group.
 //!
 //! A [lone disk](super::lone_disk) that admits new servers begins another history. The two have different
-//! [marks](HistoryMark), and ignore each other. Before format 5 there are no marks, and a server that offers a
+//! [marks](HistoryMark), and ignore each other. A cluster that grew before format 5 has none, so a server that offers a
 //! version which contradicts this one's is *shunned*. That ends when either side hears of a revival.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{Endpoint, FIRST_SERVER, HistoryMark, Metadata};
-use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
 use super::MemberContext;
@@ -107,13 +106,11 @@ impl Gossip {
     }
 
     /// Whether an envelope has the mark of another history, and must be ignored.
-    pub fn is_from_fork(&mut self, header: &Header, mut messages: &[u8], now: Moment) -> bool {
-        let may_be_marked = header.format >= FormatVersion::FURTHER_SAFEGUARDS;
-        let differs = match may_be_marked.then(|| format::take(&mut messages)) {
-            Some(Ok(Message::History(mark))) => mark != self.newest.history,
-            // A lone disk has no mark, and must hear that it is old. Nor has a question to a copy.
-            _ if header.from == FIRST_SERVER || header.from == header.to => false,
-            _ => self.newest.history != HistoryMark::default(),
+    pub fn is_from_fork(&mut self, header: &Header, now: Moment) -> bool {
+        let differs = match header.history {
+            Some(mark) => mark != self.newest.history,
+            // A lone disk has no mark, and must hear that it is old.
+            None => header.from != FIRST_SERVER && self.newest.history != HistoryMark::default(),
         };
         let is_from_fork = differs && self.newest.servers.len() > 1;
         if is_from_fork {

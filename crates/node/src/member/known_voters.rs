@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, Metadata};
-use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use super::MemberContext;
@@ -52,11 +51,11 @@ pub fn forget_changed(cx: &mut MemberContext, former: u64, passed: &[Arc<Metadat
 }
 
 /// Forgets all when a draining server is first found to be down. A leader that was slow to learn that a change
-/// of placement was undone may have given it a vote. Before format 6, no report would replace what is forgotten.
+/// of placement was undone may have given it a vote.
 pub fn forget_outdated(cx: &mut MemberContext) {
     let draining = cx.metadata.draining.iter().copied();
     let down = BTreeSet::from_iter(draining.filter(|&server| cx.down_for(server).is_some()));
-    if cx.format >= FormatVersion::FINAL_SAFEGUARDS && !down.is_subset(&cx.known_voters.down) {
+    if !down.is_subset(&cx.known_voters.down) {
         cx.known_voters.seen.clear();
     }
     cx.known_voters.down = down;
@@ -77,8 +76,7 @@ pub fn observe(cx: &mut MemberContext) {
 /// While a drain is under way, tells the metadata's leader which of the groups that this server leads have
 /// reached their placements.
 pub fn report(cx: &mut MemberContext) {
-    if cx.format >= FormatVersion::FINAL_SAFEGUARDS
-        && !cx.metadata.draining.is_empty()
+    if !cx.metadata.draining.is_empty()
         && let Some(leader) = cx.groups.leader(METADATA_GROUP)
     {
         let groups = led_as_placed(cx).collect();

@@ -18,8 +18,7 @@ use trellis_consensus::Incarnation;
 use trellis_types::Moment;
 
 use super::MemberContext;
-use crate::wire::{self, Envelope, Header, cookie_of};
-use crate::{Channel, Output};
+use crate::wire::{Envelope, Header, cookie_of};
 
 const COMPLAIN_FIRST_AFTER: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
@@ -121,9 +120,7 @@ impl LoneDisk {
 /// cookie, wrapped in a way that every other server ignores.
 pub fn seek_own_names(cx: &mut MemberContext) {
     for to in cx.lone_wait.addresses.iter().cloned() {
-        let cookie = Envelope::Cookie(cookie_of(cx.metadata.cluster, &to));
-        let message = [Envelope::Relayed, cookie].map(|part| wire::encode(&part)).concat().into();
-        cx.outputs.push(Output::Send { to, channel: Channel::Control, message, is_urgent: false });
+        cx.outputs.push(Envelope::OwnName(cookie_of(cx.metadata.cluster, &to)).send_to(to));
     }
 }
 

@@ -217,12 +217,10 @@ impl Messenger {
             format: self.metadata.format(),
             requires_witness: self.metadata.settings.require_witness,
             unheard: self.relay_routes.unheard().to_vec(),
+            history: (self.metadata.servers.len() > 1).then_some(self.metadata.history),
         };
         let mut envelope = Vec::with_capacity(1024);
         format::append(&Envelope::Messages(header), &mut envelope);
-        if self.metadata.servers.len() > 1 {
-            format::append(&Message::History(self.metadata.history), &mut envelope);
-        }
         envelope
     }
 

@@ -12,7 +12,7 @@ use trellis_cluster::{
     METADATA_GROUP, Metadata, MetadataCommand, ProposalTicket, Registry, Resumption,
 };
 use trellis_consensus::{Refounded, Snapshot, Urgency};
-use trellis_types::format::{self, Format, FormatVersion};
+use trellis_types::format::{self, Format};
 use trellis_types::{Moment, ServerId, misfit};
 
 use super::MemberContext;
@@ -82,11 +82,11 @@ impl MetadataVoter {
     }
 
     /// Founds the metadata's group again from this server's copy, after the loss of all its replicas.
-    /// That counts as a revival, in a format that counts them.
+    /// That counts as a revival.
     pub fn refound(&mut self, cx: &mut MemberContext) {
         let (registry, number) = (Registry::new(cx.metadata.clone()), cx.metadata.revivals() + 1);
-        let revivals = if cx.format >= FormatVersion::SAFEGUARDS { number } else { 0 };
-        let (me, after) = ((cx.me, cx.groups.incarnation()), Refounded { number, revivals });
+        let (me, after) =
+            ((cx.me, cx.groups.incarnation()), Refounded { number, revivals: number });
         if cx.groups.create_again(METADATA_GROUP, &[me], wire::encode(&registry), after) {
             tracing::warn!("no voter of the metadata is left; reviving it from this server's copy");
             self.start(cx, registry);
@@ -165,7 +165,7 @@ impl MetadataVoter {
             self.behind_since = None;
             tracing::error!(
                 "the metadata was revived from a replica that had missed changes, and cannot \
-                 change, because the cluster's format is too old to bring them back"
+                 change, because that was in format 3, which cannot bring them back"
             );
         }
     }
@@ -184,7 +184,7 @@ impl MetadataVoter {
 
     fn is_behind(&self, cx: &MemberContext) -> bool {
         self.registry.as_ref().map(Registry::metadata).is_some_and(|applied| {
-            // Before format 4, no revival is counted.
+            // Format 3 counted no revivals.
             !applied.follows_revival(cx.groups.revivals(METADATA_GROUP).max(cx.metadata.revivals()))
                 || cx.config.revive && applied.version < cx.metadata.version
         })

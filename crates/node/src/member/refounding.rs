@@ -16,7 +16,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, MetadataCommand};
-use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use super::MemberContext;
@@ -59,19 +58,7 @@ impl Refounding {
         }
         self.round = self.round.wrapping_add(1);
         let may_complain = self.round.is_multiple_of(POLLS_PER_COMPLAINT);
-        let too_early =
-            Vec::from_iter(self.suspects.extract_if(.., |&id, _| !may_ask_about(cx, id)));
-        if may_complain && !too_early.is_empty() {
-            tracing::warn!(
-                groups = ?Vec::from_iter(too_early.into_iter().map(|(group, _)| group)),
-                "not reviving the group if no replica is left: every server must be up with the \
-                 new build, and for a partition the cluster's upgrade must be finalized"
-            );
-        }
         let groups = Vec::from_iter(self.suspects.keys().copied());
-        if groups.is_empty() {
-            return;
-        }
         if may_complain && !silent.is_empty() {
             tracing::warn!(
                 ?groups,
@@ -163,15 +150,6 @@ pub fn groups_in_service(cx: &MemberContext) -> impl Iterator<Item = PartitionId
         let collection = partition.and_then(|p| cx.metadata.collections.get(&p.collection));
         collection.is_none_or(|collection| collection.is_visible())
     })
-}
-
-/// The poll is in format 4. No upgrade can be finalized without the metadata, so for that it is enough
-/// that every server can read the poll. Nothing of it is saved, so a roll-back stays possible.
-fn may_ask_about(cx: &MemberContext, group: PartitionId) -> bool {
-    let heartbeats = cx.liveness.heartbeats();
-    let readers = heartbeats.filter(|(_, beat)| beat.newest_format >= FormatVersion::SAFEGUARDS);
-    cx.format >= FormatVersion::SAFEGUARDS
-        || group == METADATA_GROUP && readers.count() == cx.metadata.servers.len()
 }
 
 fn has_no_trace_of(cx: &MemberContext, replicas: &Replicas, group: PartitionId) -> bool {

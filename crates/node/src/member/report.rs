@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LEASE, LONGEST_ELECTION};
 use trellis_types::{ClockReading, Grantors, PartitionId};
 
@@ -27,9 +26,7 @@ impl Member {
             non_voting: self.cx.groups.non_voting().collect(),
             forked: self.cx.groups.forked().collect(),
             awaited_witnesses: self.cx.groups.awaited_witnesses(),
-            takes_deletes: self.resource_monitor.has_room_only_for_deletes()
-                && !self.log.is_full()
-                && self.cx.format >= FormatVersion::SAFEGUARDS,
+            takes_deletes: self.resource_monitor.has_room_only_for_deletes() && !self.log.is_full(),
         }
     }
 
@@ -75,7 +72,6 @@ impl Member {
         let served = cx.collections.iter().filter(|(_, open)| {
             open.layout.partitions.iter().all(is_served) && self.has_long_vectors(open)
         });
-        let is_confirmable = cx.format >= FormatVersion::FINAL_SAFEGUARDS;
         let clock = ClockReading { server: cx.me, boot: cx.groups.boot_id(), at: cx.now };
         let replica = |&partition| {
             let status = cx.groups.status(partition)?;
@@ -88,12 +84,10 @@ impl Member {
                 lag: status.replicas.iter().map(|replica| replica.lag).max().unwrap_or(0),
                 disk_bytes: blobs.iter().flatten().map(|blob| blob.len).sum(),
                 figures: cx.partitions.figures(partition)?,
-                layout_version: (cx.partitions.layout_version(partition))
-                    .filter(|_| cx.format >= FormatVersion::SAFEGUARDS)
-                    .unwrap_or_default(),
+                layout_version: cx.partitions.layout_version(partition).unwrap_or_default(),
                 grantors: match cx.partitions.index(partition) {
-                    Some(index) if is_confirmable => Grantors::clone(&index.grantors()),
-                    _ => Grantors::default(),
+                    Some(index) => Grantors::clone(&index.grantors()),
+                    None => Grantors::default(),
                 },
             })
         };
@@ -103,7 +97,7 @@ impl Member {
             served: served.map(|(&id, _)| id).collect(),
             replicas: cx.metadata.partitions.keys().filter_map(replica).collect(),
             unreadable: [cx.unreadables.warnings(cx.now), self.gossip.warnings(cx)].concat(),
-            clock: is_confirmable.then_some(clock),
+            clock: Some(clock),
         }
     }
 

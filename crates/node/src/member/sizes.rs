@@ -8,7 +8,6 @@ use trellis_cluster::memory::{
 };
 use trellis_cluster::read_replicas::Usage;
 use trellis_cluster::{Metadata, Settings};
-use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use super::MemberContext;
@@ -43,16 +42,14 @@ impl PartitionSizes {
     }
 }
 
-/// Whether a server whose memory is full is known to have room for overwrites. A directory's leader
-/// of an older build would let new ids pass as well.
+/// Whether a server whose memory is full is known to have room for overwrites.
 pub fn takes_overwrites(cx: &MemberContext, server: ServerId) -> bool {
     let partitions = cx.metadata.partitions.iter();
     let held = partitions.filter(|(_, partition)| partition.holders().any(|s| s == server));
     let bytes: Option<u64> = held.map(|(&id, _)| Some(cx.sizes.get(id)? + REPLICA_BYTES)).sum();
-    cx.format >= FormatVersion::SAFEGUARDS
-        && bytes.zip(cx.metadata.servers.get(&server)).is_some_and(|(bytes, server)| {
-            bytes + all_collections_bytes(&cx.metadata) < exhausted_at_bytes(server.memory_bytes)
-        })
+    bytes.zip(cx.metadata.servers.get(&server)).is_some_and(|(bytes, server)| {
+        bytes + all_collections_bytes(&cx.metadata) < exhausted_at_bytes(server.memory_bytes)
+    })
 }
 
 /// Refuses a new collection that would not fit beside those that are `pending`. Every server keeps

@@ -31,8 +31,7 @@ const TRIES_PER_SOURCE: usize = 2;
 const MAX_CHUNKS_BEING_READ: usize = 16;
 /// How long after a receiver's last request a source keeps its pin.
 const KEEP_FOR_RECEIVER: Duration = Duration::from_secs(10);
-/// How often a receiver that is waiting for its own rate limit renews its pin. Older builds keep
-/// one for 3 s.
+/// How often a receiver that is waiting for its own rate limit renews its pin.
 const RENEW_PIN_AFTER: Duration = Duration::from_secs(1);
 /// How many times slower a move is copied than a rebuild. A move can wait, so it leaves more of the
 /// disk and the network to searches.

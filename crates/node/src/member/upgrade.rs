@@ -22,16 +22,12 @@ impl Upgrade {
         let Some((next, since)) = self.next else { return };
 
         let is_due = cx.now - since >= cx.config.finalize_after && cx.leads(METADATA_GROUP);
-        // The time for a roll-back is not worth keeping a partition down for.
-        let is_urgent = cx.groups.awaits_format_to_revive();
 
         // Every server must be up to confirm the format, since one that is down may be in the
         // middle of a roll-back.
         let confirming =
             cx.liveness.heartbeats().filter(|(_, heartbeat)| heartbeat.newest_format >= next);
-        if confirming.count() == cx.metadata.servers.len()
-            && (is_due || is_urgent)
-            && !cx.metadata.is_format_held
+        if confirming.count() == cx.metadata.servers.len() && is_due && !cx.metadata.is_format_held
         {
             changes.propose_unasked(cx, MetadataCommand::Finalize(next));
         }

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::{Graph, Slab, SlabId, SlotState as Slot};
 use trellis_store::{Located, Record, RecordHandle, Records};
 use trellis_types::Address;
-use trellis_types::format::Since;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::CheckResult;
@@ -26,7 +25,6 @@ pub(crate) struct Census {
     pub targets: Vec<Address>,
     /// The checksum of the partition's directory, exclusive-ored with that of the entries that its
     /// live records call for. Over all partitions these cancel.
-    #[serde(with = "Since::<4>")]
     pub imbalance: Option<u64>,
 }
 

@@ -68,7 +68,7 @@ pub(crate) enum CheckResult {
         census: Option<Census>,
     },
     Tallied(EdgeTally),
-    /// The partition is sealed, so it will never drain. Since format 4.
+    /// The partition is sealed, so it will never drain.
     Sealed,
 }
 

@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_store::Result;
-use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use super::{LeaderEvent, LeaderTurn};
@@ -228,7 +227,6 @@ impl DirectoryOwner {
         let (state, layout) = (turn.state, &turn.state.layout);
         if self.ready.is_empty()
             || self.has_seen_upserts
-            || turn.cx.format < FormatVersion::SAFEGUARDS
             || layout.owners != [state.partition]
             || !layout.router.frame().is_empty()
             || !state.is_blank()

@@ -8,7 +8,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use trellis_store::Result;
-use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, Phase, PointKey};
 
 use super::{DirectoryOwner, LeaderEvent, LeaderTurn};
@@ -55,10 +54,7 @@ impl Donor {
                     dir_entries.get(self.max_dir_entries).map_or(last, |&(id, _)| id.previous());
                 dir_entries.truncate(self.max_dir_entries);
                 self.max_dir_entries = self.max_dir_entries.saturating_mul(4);
-                let first = turn
-                    .state
-                    .next_to_hand_over()
-                    .filter(|_| turn.cx.format >= FormatVersion::SAFEGUARDS);
+                let first = turn.state.next_to_hand_over();
                 turn.proposals.push(PartitionCommand::HandOver(IdRange {
                     last,
                     dir_entries,

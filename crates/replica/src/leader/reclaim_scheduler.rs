@@ -10,7 +10,6 @@ use std::f64::consts::GOLDEN_RATIO;
 use std::time::Duration;
 
 use trellis_graph::Slab;
-use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId};
 
 use super::{LeaderTurn, Proposals};
@@ -88,10 +87,8 @@ impl ReclaimScheduler {
         if !hurried {
             self.reclaim_in_time(turn);
         }
-        if turn.cx.format >= FormatVersion::SAFEGUARDS {
-            self.excuse_lost_partitions(turn);
-            self.pack(turn);
-        }
+        self.excuse_lost_partitions(turn);
+        self.pack(turn);
     }
 
     fn excuse_lost_partitions(&mut self, turn: &mut LeaderTurn) {

@@ -196,7 +196,6 @@ impl Partitions {
     pub fn salvage(&mut self, partition: PartitionId, peers: Vec<ServerId>) {
         if let Some(replica) = self.replicas.get_mut(&partition)
             && replica.salvage.is_none()
-            && self.cx.format >= FormatVersion::SAFEGUARDS
         {
             replica.salvage = Some(Salvage::begin(&mut self.cx, &replica.state, peers));
             self.cx.resume_soon();
@@ -218,7 +217,7 @@ impl Partitions {
     /// depends on no earlier layer.
     pub fn capture(&mut self, partition: PartitionId, afresh: bool) -> Option<ReplicaCapture> {
         let replica = self.replicas.get_mut(&partition)?;
-        replica.saver.capture(&replica.state, afresh, self.cx.format)
+        replica.saver.capture(&replica.state, afresh)
     }
 
     /// Begins to switch to a checkpoint's files, and to free the RAM of what it saved. Pass `None`

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{Adoption, Neighbour, Radius, Splice};
-use trellis_types::format::{self, Format, Since, Unreadable};
+use trellis_types::format::{self, Format, FormatVersion, Since, Unreadable};
 use trellis_types::{Address, PartitionId, PointKey};
 use trellis_vector::Frame;
 
@@ -81,6 +81,7 @@ pub(crate) enum PartitionCommand {
 
 impl Format for PartitionCommand {
     const NAME: &'static str = "partition command";
+    const WRITTEN_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 /// Whether an entry of a partition's log may begin a write. All others only finish writes, or keep up

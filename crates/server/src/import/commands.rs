@@ -76,7 +76,6 @@ pub struct ImportConnection {
     pub server: ServerId,
     collection: CollectionId,
     stub: ImportClient<Channel>,
-    requires_checksums: bool,
 }
 
 impl ImportConnection {
@@ -99,7 +98,7 @@ impl ImportConnection {
             .connect_lazy();
         // Replies get no size limit, because one may hold all the codes of a huge cell.
         let stub = ImportClient::new(channel).max_decoding_message_size(usize::MAX);
-        Ok(Self { server, collection, stub, requires_checksums: requires_checksums(handle)? })
+        Ok(Self { server, collection, stub })
     }
 
     /// Sends a command, and returns the body of the reply. It never retries, because most commands
@@ -108,14 +107,9 @@ impl ImportConnection {
         let header = format::encode(command).into();
         let message = BuildMessage::new(self.collection.0, header, body);
         let reply = self.stub.clone().build(message).await?.into_inner();
-        reply.verify(self.requires_checksums)?;
+        reply.verify()?;
         Ok(reply.body)
     }
-}
-
-/// Whether every server's build gives its messages a checksum.
-pub fn requires_checksums(handle: &Handle) -> Result<bool> {
-    Ok(handle.metadata()?.format() >= FormatVersion::SAFEGUARDS)
 }
 
 pub fn decode<T: Format>(bytes: &[u8]) -> Result<T> {

@@ -60,7 +60,7 @@ impl Import for Imports {
     }
 
     async fn build(&self, request: Request<BuildMessage>) -> GrpcResult<BuildMessage> {
-        request.get_ref().verify(commands::requires_checksums(&self.handle)?)?;
+        request.get_ref().verify()?;
         let BuildMessage { import, header, body, .. } = request.into_inner();
         let collection = CollectionId(import);
         let body = match commands::decode(&header)? {

@@ -94,7 +94,7 @@ impl Orchestrator {
         let plan = move || {
             let servers = metadata.with_zones(&servers);
             let RowSample { ids, vectors } = &sample;
-            let plan = Plan::in_format(metadata.format(), schema, shape, ids, vectors, &servers)?;
+            let plan = Plan::new(schema, shape, ids, vectors, &servers)?;
             Ok((plan.shares(schema, vectors), plan))
         };
         let (shares, Plan { router, owners, placement }) =

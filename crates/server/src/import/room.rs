@@ -5,7 +5,6 @@ use std::cmp::Reverse;
 
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_cluster::{Metadata, MetadataCommand, REPLICAS};
-use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use crate::Handle;
@@ -40,9 +39,6 @@ pub async fn servers_with_room(
 /// Sets memory aside for partitions of these sizes, or fails if one of their servers lacks it.
 pub async fn claim(handle: &Handle, sizes: Vec<(PartitionId, u64)>) -> Result<()> {
     verify(handle, &sizes).await?;
-    if handle.metadata()?.format() < FormatVersion::SAFEGUARDS {
-        return Ok(());
-    }
     handle.commit(MetadataCommand::Expect(sizes.clone())).await?;
     // Another import may have claimed the same memory meanwhile.
     verify(handle, &sizes).await

@@ -14,7 +14,6 @@ mod manifest;
 use std::sync::Arc;
 
 use trellis_graph::{Graph, Journal, SlabChanges, SlabId};
-use trellis_types::format::FormatVersion;
 use trellis_types::{Address, Schema};
 
 use self::layer::{LayerStack, Outline};
@@ -60,13 +59,11 @@ pub struct CheckpointOptions {
     /// Replicas that get similar writes should be given different values, or all would compact at
     /// once.
     pub patience: f64,
-    /// The cluster's format version. Peers copy the files, so none may use anything newer.
-    pub format: FormatVersion,
 }
 
 impl Default for CheckpointOptions {
     fn default() -> Self {
-        Self { afresh: false, patience: 1.0, format: FormatVersion::OLDEST }
+        Self { afresh: false, patience: 1.0 }
     }
 }
 

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use trellis_store::Result;
 use trellis_types::PointKey;
-use trellis_types::format::Since;
 
 use super::range_scan::ID_RANGE_ROWS;
 use super::{Directory, RangeScan};
@@ -17,7 +16,6 @@ pub struct IdPage {
     pub ids: BTreeSet<PointKey>,
     pub next: Option<PointKey>,
     /// A partition of the collection is lost, and its vectors' ids are missing from every page.
-    #[serde(with = "Since::<4>")]
     pub is_partial: bool,
 }
 

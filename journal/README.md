@@ -21,6 +21,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [recall-monitor.md](recall-monitor.md): measuring recall in production, and keeping it up as data and queries change.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
 - [second-baton.md](second-baton.md): when to hedge a search with a second baton, and which searches to refuse in an overload.
+- [scheduler.md](scheduler.md): one table and one fair queue for all that waits on a search thread.
 - [overload-and-slow-servers.md](overload-and-slow-servers.md): merging duplicate mechanisms for hedging, failure detection and load shedding.
 - [client-protocol.md](client-protocol.md): streaming searches over gRPC, and failing over without making an overload worse.
 

@@ -75,8 +75,8 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn search(&mut self, server: usize, request: trellis_search::EngineRequest) {
-        if let FuzzedServer { engine: Some(engine), view, .. } = &mut self.servers[server] {
-            engine.search(view, request, self.now);
+        if let FuzzedServer { engine: Some(engine), .. } = &mut self.servers[server] {
+            engine.search(request, self.now);
         }
     }
 
@@ -134,7 +134,7 @@ impl FuzzedServer {
                 Output::Job(job) => self.inputs.push(Input::Done(job.run())),
                 Output::Link(ticket, request) => {
                     let engine = self.engine.as_mut().expect("only a member links");
-                    self.linkings.insert(engine.link(&self.view, request, now), ticket);
+                    self.linkings.insert(engine.link(request, now), ticket);
                 }
                 Output::Reply(_, reply) => replies.push(reply),
                 Output::View(view) => self.view = view,
@@ -154,7 +154,10 @@ impl FuzzedServer {
     fn search_turn(&mut self, now: Moment, network: &mut InFlightMessages) -> usize {
         use trellis_search::Output;
         let (Some(engine), view) = (&mut self.engine, &self.view) else { return 0 };
-        engine.resume_walk(view, (), now);
+        // Work takes no time here, and a forged baton may ask for any amount.
+        for _ in 0..64 {
+            engine.run_next(view, now);
+        }
         engine.handle_timeout(view, now);
         let mut full_answers = 0;
         while let Some(output) = engine.poll_output() {

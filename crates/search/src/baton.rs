@@ -214,6 +214,16 @@ impl Baton {
         }
     }
 
+    /// Charges a wait to the search's deadline.
+    pub fn spend(&mut self, waited: Duration) {
+        self.progress.time_left = self.progress.time_left.saturating_sub(waited);
+    }
+
+    /// Whether each visit now reads one batch of records, of what may be hundreds.
+    pub fn is_sifting(&self) -> bool {
+        self.progress.walk.sifting.is_some()
+    }
+
     pub fn is_for_client(&self) -> bool {
         self.query.purpose == Purpose::Hits && !self.query.is_shadow
     }

@@ -7,7 +7,6 @@
 //! for a while after any baton was overdue. Without those reports it cannot tell at which server a
 //! baton stopped, so it counts the delay against none.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -16,9 +15,10 @@ use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
 use crate::message::SearchTicket;
-use crate::request::SearchError;
+use crate::request::{Reason, SearchError};
 use crate::result_set::ResultSet;
 use crate::route::Detours;
+use crate::timers::{Timer, Timers};
 use crate::view::View;
 
 /// The shortest wait after which a baton is overdue, however quick other searches have been.
@@ -38,7 +38,6 @@ const RETRY_SILENT_AFTER: Duration = Duration::from_millis(250);
 pub(crate) struct Coordinator {
     me: ServerId,
     searches: FxHashMap<SearchTicket, CoordinatedSearch>,
-    alarms: BTreeSet<(Moment, SearchTicket)>,
     pub detector: FailureDetector,
     hedger: Hedger,
     tracking_until: Moment,
@@ -62,7 +61,6 @@ struct CoordinatedSearch {
     /// How many servers were up when the newest baton was started.
     servers_up: usize,
     deadline: Moment,
-    alarm: Moment,
 }
 
 /// What to do about a search whose baton has not come back.
@@ -76,10 +74,10 @@ pub(crate) enum Overdue {
 
 impl Coordinator {
     pub fn new(me: ServerId) -> Self {
-        let (searches, alarms, tracking_until, mean_s, deviation_s) = Default::default();
+        let (searches, tracking_until, mean_s, deviation_s) = Default::default();
         let (detector, hedger) =
             (FailureDetector::new(RETRY_SILENT_AFTER), Hedger::new(HEDGE_BURST));
-        Self { me, searches, alarms, detector, hedger, tracking_until, mean_s, deviation_s }
+        Self { me, searches, detector, hedger, tracking_until, mean_s, deviation_s }
     }
 
     pub fn len(&self) -> usize {
@@ -97,12 +95,12 @@ impl Coordinator {
         wait > MIN_HEDGE_DELAY / 2 && wait.as_secs_f32() > 1.5 * self.mean_s
     }
 
-    pub fn admit(&mut self, baton: &mut Baton, view: &View, now: Moment) {
+    pub fn admit(&mut self, baton: &mut Baton, view: &View, timers: &mut Timers, now: Moment) {
         self.hedger.record_request();
         baton.progress.report_hand_offs = now < self.tracking_until;
         let deadline = now + baton.progress.time_left;
         let alarm = deadline.min(now + self.hedge_delay(baton));
-        self.alarms.insert((alarm, baton.query.ticket));
+        timers.set(Timer::Search(baton.query.ticket), alarm);
         let search = CoordinatedSearch {
             baton: baton.clone(),
             found: None,
@@ -112,7 +110,6 @@ impl Coordinator {
             batons_out: 1,
             servers_up: view.loads.len(),
             deadline,
-            alarm,
         };
         self.searches.insert(baton.query.ticket, search);
     }
@@ -149,19 +146,26 @@ impl Coordinator {
 
     /// Records that `holder` has done another piece of a long visit. The search is costly and not
     /// held up, so a hedge would only do all of that work again.
-    pub fn record_progress(&mut self, ticket: SearchTicket, holder: ServerId, now: Moment) {
+    pub fn record_progress(
+        &mut self,
+        ticket: SearchTicket,
+        holder: ServerId,
+        timers: &mut Timers,
+        now: Moment,
+    ) {
         let Some(search) = self.searches.get(&ticket) else { return };
         // A baton that is known to be lost is replaced at once, whatever another is doing.
         if search.baton.progress.detours.ruled_out.contains(&search.holder) {
             return;
         }
-        let alarm = search.deadline.min(now + self.hedge_delay(&search.baton)).max(search.alarm);
+        let alarm = search.deadline.min(now + self.hedge_delay(&search.baton));
         let search = self.searches.get_mut(&ticket).expect("just seen");
         if search.restarts == 0 {
             search.holder = holder;
         }
-        self.alarms.remove(&(std::mem::replace(&mut search.alarm, alarm), ticket));
-        self.alarms.insert((alarm, ticket));
+        if timers.get(Timer::Search(ticket)) < Some(alarm) {
+            timers.set(Timer::Search(ticket), alarm);
+        }
     }
 
     pub fn is_waiting_for(&self, ticket: SearchTicket) -> bool {
@@ -174,6 +178,7 @@ impl Coordinator {
         &mut self,
         ticket: SearchTicket,
         outcome: &Result<ResultSet, SearchError>,
+        timers: &mut Timers,
         now: Moment,
     ) -> Option<Baton> {
         let search = self.searches.get_mut(&ticket)?;
@@ -183,7 +188,7 @@ impl Coordinator {
             return None;
         }
         let search = self.searches.remove(&ticket)?;
-        self.alarms.remove(&(search.alarm, ticket));
+        timers.stop(Timer::Search(ticket));
         if let (Ok(result_set), true) = (outcome, search.baton.is_for_client()) {
             const WEIGHT: f32 = 1.0 / 64.0;
             let error = (now - search.started).as_secs_f32() - self.mean_s;
@@ -197,56 +202,56 @@ impl Coordinator {
     }
 
     /// Makes a search overdue at once, and keeps its next baton away from `server`.
-    pub fn record_abandoned(&mut self, ticket: SearchTicket, server: ServerId, now: Moment) {
+    pub fn record_abandoned(
+        &mut self,
+        ticket: SearchTicket,
+        server: ServerId,
+        timers: &mut Timers,
+        now: Moment,
+    ) {
         let Some(search) = self.searches.get_mut(&ticket) else { return };
         if !search.baton.progress.detours.ruled_out.contains(&server) {
             search.baton.progress.detours.ruled_out.push(server);
             search.holder = server;
-            self.alarms.remove(&(search.alarm, ticket));
-            search.alarm = now;
-            self.alarms.insert((now, ticket));
+            timers.set(Timer::Search(ticket), now);
         }
     }
 
     /// Gives up every baton that was last seen on `server`.
-    pub fn record_lost(&mut self, server: ServerId, now: Moment) {
+    pub fn record_lost(&mut self, server: ServerId, timers: &mut Timers, now: Moment) {
         self.tracking_until = now + TRACKING_FOR;
         self.detector.eject(server, now);
         let held = self.searches.iter().filter(|(_, search)| search.holder == server);
         for ticket in held.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
-            self.record_abandoned(ticket, server, now);
+            self.record_abandoned(ticket, server, timers, now);
         }
     }
 
-    pub fn next_alarm(&self) -> Moment {
-        self.alarms.first().map_or(Moment::NEVER, |&(alarm, _)| alarm)
-    }
-
-    /// Returns the next search that has expired or should be restarted. `is_behind` says that this
-    /// thread is itself behind. A late baton is then put down to general congestion, and not to its
-    /// holder.
-    pub fn poll_overdue(&mut self, view: &View, is_behind: bool, now: Moment) -> Option<Overdue> {
-        while now >= self.next_alarm() {
-            let (_, ticket) = self.alarms.pop_first()?;
-            let mut search = self.searches.remove(&ticket).expect("an alarm has a search");
-            if now >= search.deadline {
-                let own = std::mem::take(&mut search.baton.progress.results);
-                let own = search.baton.has_begun().then(|| Box::new(own));
-                let best = own.into_iter().chain(search.found).max_by_key(|set| set.trace.steps);
-                return Some(Overdue::Expired(search.baton, best));
-            }
-            let restart = self.restart_if_worthwhile(&mut search, view, is_behind, now);
-            // From the third baton on the wait doubles, so that a long search is not hedged many
-            // times.
-            let backoff = 1 << search.restarts.saturating_sub(1).min(16);
-            search.alarm = search.deadline.min(now + self.hedge_delay(&search.baton) * backoff);
-            self.alarms.insert((search.alarm, ticket));
-            self.searches.insert(ticket, search);
-            if restart.is_some() {
-                return restart.map(Overdue::Restart);
-            }
+    /// Decides what to do about a search whose timer has run out. `is_behind` says that this thread
+    /// is itself behind. A late baton is then put down to general congestion, and not to its holder.
+    pub fn overdue(
+        &mut self,
+        ticket: SearchTicket,
+        view: &View,
+        is_behind: bool,
+        timers: &mut Timers,
+        now: Moment,
+    ) -> Option<Overdue> {
+        let mut search = self.searches.remove(&ticket).expect("a timer has a search");
+        if now >= search.deadline {
+            let own = std::mem::take(&mut search.baton.progress.results);
+            let own = search.baton.has_begun().then(|| Box::new(own));
+            let mut best = own.into_iter().chain(search.found).max_by_key(|set| set.trace.steps);
+            best.iter_mut().for_each(|best| best.mark_partial(Reason::Deadline));
+            return Some(Overdue::Expired(search.baton, best));
         }
-        None
+        let restart = self.restart_if_worthwhile(&mut search, view, is_behind, now);
+        // From the third baton on the wait doubles, so that a long search is not hedged many times.
+        let backoff = 1 << search.restarts.saturating_sub(1).min(16);
+        let alarm = search.deadline.min(now + self.hedge_delay(&search.baton) * backoff);
+        timers.set(Timer::Search(ticket), alarm);
+        self.searches.insert(ticket, search);
+        restart.map(Overdue::Restart)
     }
 
     fn restart_if_worthwhile(
@@ -314,7 +319,12 @@ mod tests {
         let mut coordinator = Coordinator::new(ServerId(1));
         while coordinator.hedger.try_hedge(Diagnosis::Slow) {}
         for _ in 0..20 {
-            coordinator.admit(&mut Baton::default(), &View::default(), Moment::ZERO);
+            coordinator.admit(
+                &mut Baton::default(),
+                &View::default(),
+                &mut Timers::default(),
+                Moment::ZERO,
+            );
         }
         assert!(coordinator.hedger.try_hedge(Diagnosis::Slow));
     }

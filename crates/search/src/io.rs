@@ -33,7 +33,7 @@ pub enum Output {
 
 #[derive(Clone, Copy, Debug)]
 pub struct RecordReadId {
-    pub(crate) reranking: u64,
+    pub(crate) visit: u64,
     pub(crate) partition: PartitionId,
     pub(crate) began: Moment,
     pub(crate) ticket: SearchTicket,

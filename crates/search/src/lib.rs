@@ -6,11 +6,12 @@
 //! reranks its best vertices from disk. It hands the baton off only if another server is expected
 //! to *gain* enough.
 //!
-//! [`Engine`] ties these together, and `walk` is the search itself. In the order of a search:
+//! `engine` shows a search from top to bottom, and `walk` is the search itself. In the order of a search:
 //!
 //! | Step | Read |
 //! |---|---|
-//! | A search is admitted, or shed. | `shedding`, `shares`, `coordinator` |
+//! | A search waits for its thread, and later for whatever else it needs. | `scheduler`, `fair_queue`, `timers` |
+//! | It is admitted, or shed. | `shedding`, `shares`, `coordinator` |
 //! | The router says where to begin. | `baton`, and the crate `routing` |
 //! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `local_graph`, `slices` |
 //! | The walk stops when its expected misses fit its allowance. | `stopping`, `effort` |
@@ -30,6 +31,7 @@ mod coordinator;
 mod copies;
 mod effort;
 mod engine;
+mod fair_queue;
 mod forwarded_hit;
 mod gain;
 mod io;
@@ -45,12 +47,14 @@ mod request;
 mod rerank;
 mod result_set;
 mod route;
+mod scheduler;
 mod shares;
 mod shedding;
 mod shortlist;
 mod sifting;
 mod slices;
 mod stopping;
+mod timers;
 mod view;
 mod walk;
 

@@ -11,7 +11,6 @@ use crate::baton::Baton;
 use crate::request::SearchError;
 use crate::result_set::ResultSet;
 use crate::shares::NUMBER_MASK;
-use crate::shedding::affordable_wait;
 
 /// One search thread of one server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,6 +41,9 @@ pub struct SearchMessage {
     pub(crate) backlog: u32,
     /// The final receiver, if the message is being relayed because the sender has no link to it.
     pub(crate) forward_to: Option<ThreadId>,
+    /// Its size on the wire. A receiver sets this, to bound its queue.
+    #[serde(skip)]
+    pub bytes: usize,
 }
 
 impl Format for SearchMessage {
@@ -83,24 +85,9 @@ pub(crate) enum News {
 }
 
 impl SearchMessage {
-    /// How long this message can afford to wait for a busy thread, or `None` if it needs no walk
-    /// and so is quick to handle. A search that is under way is more urgent than a new one, which
-    /// may yet be shed.
-    pub fn affordable_wait(&self) -> Option<Duration> {
-        let baton = self.baton_to_walk()?;
-        let wait = affordable_wait(baton.progress.time_left);
-        Some(if baton.is_new_search() { wait } else { wait / 8 })
-    }
-
     /// Whether this baton comes to sift one batch of records, of what may be hundreds.
     pub fn is_sifting(&self) -> bool {
         self.baton_to_walk().is_some_and(|baton| baton.progress.walk.sifting.is_some())
-    }
-
-    /// Whether this is the baton of a linking search or of a shadow search, for which no client
-    /// waits.
-    pub fn is_background(&self) -> bool {
-        self.baton_to_walk().is_some_and(|baton| !baton.is_for_client())
     }
 
     /// The ticket and the coordinator of the client's search, if any, whose baton this message
@@ -108,15 +95,6 @@ impl SearchMessage {
     pub fn begins_visit(&self) -> Option<(SearchTicket, ThreadId)> {
         let baton = self.baton_to_walk().filter(|baton| baton.is_for_client())?;
         Some((baton.query.ticket, baton.query.coordinator))
-    }
-
-    /// A probe and its answer are for no one search, and have the default ticket.
-    pub fn ticket(&self) -> SearchTicket {
-        match &self.body {
-            MessageBody::Baton(baton) => baton.query.ticket,
-            MessageBody::News { ticket, .. } => *ticket,
-            MessageBody::Probe { .. } | MessageBody::Reading { .. } => SearchTicket::default(),
-        }
     }
 
     /// The ticket of the search, if any, whose visit to the sender is over.

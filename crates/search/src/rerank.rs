@@ -40,8 +40,6 @@ pub(crate) struct Reranking {
     pub arrived: Moment,
     /// How much of its thread's room for long shortlists this takes.
     pub room: usize,
-    /// When the engine will end this, if its reads have not come back.
-    pub alarm: Moment,
     /// Whether one of the records could not be read. The search must then restart on another
     /// server.
     pub has_failed_read: bool,
@@ -71,7 +69,6 @@ impl Reranking {
         Self {
             arrived: now,
             room: if is_usual { 0 } else { shortlist.len() },
-            alarm: Moment::NEVER,
             has_failed_read: false,
             space: collection.layout.space.clone(),
             shortlist,
@@ -91,6 +88,10 @@ impl Reranking {
 
     pub fn baton(&self) -> &Baton {
         &self.baton
+    }
+
+    pub fn baton_mut(&mut self) -> &mut Baton {
+        &mut self.baton
     }
 
     pub fn is_long(&self) -> bool {

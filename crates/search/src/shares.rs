@@ -4,10 +4,6 @@
 //! A search's ticket goes wherever its baton does, and its top bits say whose search it is.
 //! See journal/bug-S8-false-overload.md.
 
-use std::collections::BTreeMap;
-
-use trellis_types::Moment;
-
 use crate::message::SearchTicket;
 
 /// The rest of a ticket still has to differ from that of any baton from before a restart.
@@ -55,61 +51,6 @@ impl KeyTags {
 pub fn has_room(used: usize, limit: usize, holds: impl FnOnce(usize) -> bool) -> bool {
     let left = (limit + limit / 4).saturating_sub(used);
     used < limit || left > 0 && !holds(left.div_ceil(3).min(limit / 16))
-}
-
-/// Where a piece of work waits: with its key's, by its deadline, and then by its number.
-pub(crate) type Place = (KeyTag, Moment, u64);
-
-/// Work that waits for the thread. The keys take turns, and each key's most urgent goes first.
-pub(crate) struct Rota<T> {
-    pub waiting: BTreeMap<Place, T>,
-    /// Whose turn it is.
-    key: KeyTag,
-}
-
-impl<T> Default for Rota<T> {
-    fn default() -> Self {
-        Self { waiting: BTreeMap::new(), key: KeyTag::default() }
-    }
-}
-
-impl<T> Rota<T> {
-    pub fn of(&self, key: KeyTag) -> impl Iterator<Item = (&Place, &T)> {
-        self.waiting.range((key, Moment::ZERO, 0)..=(key, Moment::NEVER, u64::MAX))
-    }
-
-    /// How many keys have work waiting, if `key` has.
-    pub fn keys_with(&self, key: KeyTag) -> usize {
-        let first = self.waiting.keys().next().map(|&(first, ..)| first);
-        let keys = std::iter::successors(first, |&key| self.key_after(key));
-        1 + keys.filter(|&other| other != key).count()
-    }
-
-    /// Gives the turn to the next key that has work waiting.
-    pub fn begin_turn(&mut self) {
-        let first = self.waiting.keys().next().map(|&(first, ..)| first);
-        self.key = self.key_after(self.key).or(first).unwrap_or_default();
-    }
-
-    /// The most urgent work of the key whose turn it is.
-    pub fn peek(&self) -> Option<(&Place, &T)> {
-        self.of(self.key).next()
-    }
-
-    pub fn pop(&mut self) -> Option<(Place, T)> {
-        self.pop_first_that(|_| true)
-    }
-
-    /// As [`Self::pop`], but passes over the work that is not ready.
-    pub fn pop_first_that(&mut self, is_ready: impl Fn(&Place) -> bool) -> Option<(Place, T)> {
-        let place = self.of(self.key).map(|(&place, _)| place).find(is_ready)?;
-        self.waiting.remove_entry(&place)
-    }
-
-    fn key_after(&self, key: KeyTag) -> Option<KeyTag> {
-        let next = (KeyTag(key.0.checked_add(1)?), Moment::ZERO, 0);
-        self.waiting.range(next..).next().map(|(&(key, ..), _)| key)
-    }
 }
 
 #[cfg(test)]

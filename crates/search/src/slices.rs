@@ -1,35 +1,45 @@
-//! Walks that are too long to be made in one go.
+//! A visit's work on codes, a slice at a time.
 //!
 //! A walk holds the gate, which keeps the control thread from applying writes, and it occupies its
-//! search thread. So it does at most one *slice* of work at a time, and is then suspended here. An
+//! search thread. So it does at most one *slice* of work at a time, and is then suspended. An
 //! ordinary walk fits in one slice. A wide one resumes when its thread has served the other
 //! searches.
 
-use std::time::Duration;
+use std::borrow::Cow;
+use std::mem::take;
+use std::sync::Arc;
 
-use trellis_types::Moment;
+use trellis_store::BlockCache;
+use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
+use crate::io::WorkCounts;
 use crate::local_graph::Scratch;
-use crate::shares::{KeyTag, Rota};
-use crate::shedding::Shedder;
+use crate::rerank::Reranking;
+use crate::shortlist::Shortlist;
+use crate::stopping::Recorder;
 use crate::view::CollectionView;
-use crate::walk::WalkProgress;
+use crate::walk::{Tools, WalkProgress, Walked, walk};
+use crate::{gain, provisional, sifting};
 
 /// The work in one slice, in edges followed. That is several ordinary walks.
-pub(crate) const SLICE_EDGES: usize = 8192;
-/// How many suspended walks keep their progress, which can take megabytes each. The keys divide
-/// them, but each has at least one.
-const MAX_SAVED: usize = 8;
-/// How long a measure of the turns counts. Short walks make no new one.
-const TURNS_COUNT_FOR: Duration = Duration::from_millis(250);
+const SLICE_EDGES: usize = 8192;
+/// A shadow search's slices are this many times shorter, since new searches wait for each.
+const SHADOW_SLICES: usize = 4;
+
+/// What one thread walks with.
+pub(crate) struct Walker {
+    me: ServerId,
+    scratch: Scratch,
+    pub slice_edges: usize,
+    pub cache: Option<Arc<BlockCache>>,
+    pub recorder: Option<Recorder>,
+    pub work: WorkCounts,
+}
 
 /// One holder's walk, from its first slice to its last.
 pub(crate) struct SlicedWalk {
-    pub key: KeyTag,
     pub arrived: Moment,
-    /// Breaks ties between walks with the same deadline. A walk keeps its number until it ends.
-    pub number: u64,
     /// The baton as it arrived. The walk starts from this again if it loses its progress.
     pub original: Box<Baton>,
     pub saved: Option<Box<SavedWalk>>,
@@ -39,108 +49,149 @@ pub(crate) struct SlicedWalk {
 pub(crate) struct SavedWalk {
     pub baton: Box<Baton>,
     /// The layout and the replicas that the walk began with. Each slice checks their leases anew.
-    pub collection: CollectionView,
-    pub scratch: Scratch,
-    pub progress: Box<WalkProgress>,
+    collection: CollectionView,
+    scratch: Scratch,
+    progress: Box<WalkProgress>,
 }
 
 impl SlicedWalk {
     pub fn deadline(&self) -> Moment {
         self.arrived + self.original.progress.time_left
     }
+
+    /// The baton as it is now.
+    pub fn baton(&self) -> &Baton {
+        self.saved.as_ref().map_or(&self.original, |saved| &saved.baton)
+    }
 }
 
-/// The suspended walks of one thread. Of each key's, the earliest deadline goes first, so a search
-/// that is allowed minutes cannot hold up one that is allowed milliseconds.
-#[derive(Default)]
-pub(crate) struct Suspended {
-    walks: Rota<SlicedWalk>,
-    /// When the thread's last turn began, if a walk has been waiting for the next one since.
-    turn_began: Option<Moment>,
-    /// How long its last two turns took. A *turn* is a slice and whatever else is served between two.
-    turns: [Duration; 2],
-    /// When they cease to count.
-    turns_expire: Option<Moment>,
+/// What the thread allows one slice.
+pub(crate) struct Allowance {
+    /// Whether there is no time for a slice after this one.
+    pub is_last: bool,
+    /// How many vertices the thread has room for on a long shortlist.
+    pub shortlist_room: usize,
 }
 
-impl Suspended {
-    pub fn len(&self) -> usize {
-        self.walks.waiting.len()
+/// How a slice ended.
+#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
+pub(crate) enum Sliced {
+    Done(Reranking),
+    Suspended(SlicedWalk),
+}
+
+impl Walker {
+    pub fn new(me: ServerId) -> Self {
+        let (scratch, cache, recorder, work) = Default::default();
+        Self { me, scratch, slice_edges: SLICE_EDGES, cache, recorder, work }
     }
 
-    pub fn of(&self, key: KeyTag) -> impl Iterator<Item = &SlicedWalk> {
-        self.walks.of(key).map(|(_, walk)| walk)
-    }
-
-    /// Whether a new search that has turned out to be long can afford to wait behind the others.
-    pub fn admits(&self, walk: &SlicedWalk, shedder: &mut Shedder, now: Moment) -> bool {
-        let ahead = self.of(walk.key).next().filter(|first| first.deadline() <= walk.deadline());
-        let wait = ahead.map_or(Duration::ZERO, |first| now - first.arrived);
-        shedder.admits(wait, walk.original.progress.time_left, now)
-    }
-
-    pub fn push(&mut self, walk: SlicedWalk) {
-        let (key, place) = (walk.key, (walk.key, walk.deadline(), walk.number));
-        self.walks.waiting.insert(place, walk);
-        // Only a key's first walks keep their progress. Any later one that has some is the new one,
-        // or was among the first `MAX_SAVED`.
-        let kept = (MAX_SAVED / self.walks.keys_with(key)).max(1);
-        let later = self.walks.of(key).take(MAX_SAVED + 1).skip(kept);
-        let later = Vec::from_iter(later.map(|(&place, _)| place));
-        for place in later.first().map(|&first| first.max(place)).into_iter().chain(later) {
-            self.walks.waiting.entry(place).and_modify(|walk| walk.saved = None);
+    /// Runs a visit's first slice. That is usually a whole walk. If the search's walks are over,
+    /// the visit sifts a batch of records or resolves overwrites.
+    pub fn begin(
+        &mut self,
+        mut baton: Box<Baton>,
+        collection: &CollectionView,
+        allowance: Allowance,
+        now: Moment,
+    ) -> Sliced {
+        let collection = &*collection.in_frame();
+        if baton.progress.resolution.is_some() {
+            let point = baton.point(&collection.layout);
+            let shortlist = provisional::resolve(&mut baton, collection, self.me, now);
+            return self.done(baton, &point, shortlist, collection, now);
         }
-    }
-
-    pub fn begin_turn(&mut self, now: Moment) {
-        self.walks.begin_turn();
-        if let Some(began) = self.turn_began.replace(now) {
-            let before = if self.has_turns(began) { self.turns[1] } else { Duration::ZERO };
-            (self.turns, self.turns_expire) = ([before, now - began], Some(now + TURNS_COUNT_FOR));
+        if baton.is_sifting() {
+            let point = baton.point(&collection.layout);
+            let holder = (self.me, allowance.shortlist_room, self.cache.as_deref());
+            let shortlist = sifting::sift(&mut baton, collection, &point, holder, now);
+            return self.done(baton, &point, shortlist, collection, now);
         }
+        baton.score_newly_listed(collection);
+        if baton.is_for_client() {
+            // The visit counts towards the heat of the local partition with the most gain, which
+            // decides where read replicas are added.
+            let mut sought = baton.progress.walk.gains.iter();
+            if let Some(replica) = sought.find_map(|(id, _)| collection.local.get(id)) {
+                replica.count_visit();
+            }
+            self.work.visits += 1;
+        }
+        let walk = SlicedWalk { arrived: now, original: baton, saved: None };
+        self.resume(walk, collection, allowance, now)
     }
 
-    pub fn end_turn(&mut self) {
-        self.turn_began.take_if(|_| self.walks.waiting.is_empty());
-    }
-
-    /// How long a turn takes now. One slow turn is taken for a pause, and ignored.
-    pub fn turn(&self, now: Moment) -> Duration {
-        if self.has_turns(now) { self.turns[0].min(self.turns[1]) } else { Duration::ZERO }
-    }
-
-    fn has_turns(&self, now: Moment) -> bool {
-        self.turns_expire.is_some_and(|expiry| now < expiry)
-    }
-
-    /// How long it would take to give `walk` one more slice, and then the last one to it and to each
-    /// walk that must end at about the same time.
-    pub fn time_to_go_on(&self, walk: &SlicedWalk, now: Moment) -> Duration {
-        let turn = self.turn(now) * self.walks.keys_with(walk.key) as u32;
-        let is_as_urgent = |&(place, other): &(u32, &SlicedWalk)| {
-            other.deadline() <= walk.deadline() + turn * place
+    /// Runs one slice of a walk.
+    pub fn resume(
+        &mut self,
+        mut sliced: SlicedWalk,
+        collection: &CollectionView,
+        Allowance { is_last, shortlist_room }: Allowance,
+        now: Moment,
+    ) -> Sliced {
+        let (mut baton, collection, progress) = match sliced.saved.take() {
+            Some(saved) => {
+                self.scratch = saved.scratch;
+                (saved.baton, Cow::Owned(saved.collection), Some(*saved.progress))
+            }
+            None => (sliced.original.clone(), collection.in_frame(), None),
         };
-        let others = (1..).zip(self.of(walk.key).take(MAX_SAVED)).take_while(is_as_urgent);
-        turn * (2 + others.count() as u32)
+        let (point, steps) = (baton.point(&collection.layout), baton.progress.results.trace.steps);
+        let (scratch, recorder) = (&mut self.scratch, self.recorder.as_mut());
+        let slice_edges =
+            self.slice_edges.div_ceil(if baton.query.is_shadow { SHADOW_SLICES } else { 1 });
+        let time_left = sliced.deadline() - now;
+        let tools = Tools { scratch, slice_edges, time_left, is_last, shortlist_room, recorder };
+        let walked = walk(&mut baton, &point, &collection, progress, tools, now);
+        let WorkCounts { steps: for_clients, background_steps, .. } = &mut self.work;
+        let total = if baton.is_for_client() { for_clients } else { background_steps };
+        *total += u64::from(baton.progress.results.trace.steps - steps);
+
+        match walked {
+            Walked::Done(shortlist, evidence) => {
+                // If the walk made no progress, never send the baton here for the same partitions
+                // again. That guarantees that every search ends. The server is not ruled out
+                // altogether, because it may be the only way to some other partition.
+                if baton.milestone() == sliced.original.milestone() {
+                    let sought = sliced.original.progress.walk.gains.iter();
+                    baton.progress.detours.fruitless.extend(sought.map(|&(id, _)| (self.me, id)));
+                }
+                let recorder = self.recorder.as_mut();
+                gain::estimate(&mut baton, &collection.layout, &point, &evidence, recorder);
+                baton.spend(now - sliced.arrived);
+                self.done(baton, &point, shortlist, &collection, now)
+            }
+            Walked::Suspended(progress) => {
+                let (collection, scratch) = (collection.into_owned(), take(&mut self.scratch));
+                sliced.saved = Some(Box::new(SavedWalk { baton, collection, scratch, progress }));
+                Sliced::Suspended(sliced)
+            }
+            Walked::Invalidated => Sliced::Suspended(sliced),
+        }
     }
 
-    /// The baton of the walk that would have the next slice, as it is now, if a client waits for it.
-    pub fn next_for_client(&self) -> Option<&Baton> {
-        let (_, walk) = self.walks.peek()?;
-        let baton = walk.saved.as_ref().map_or(&walk.original, |saved| &saved.baton);
-        baton.is_for_client().then_some(baton)
+    fn done(
+        &self,
+        mut baton: Box<Baton>,
+        point: &[f32],
+        shortlist: Shortlist,
+        collection: &CollectionView,
+        now: Moment,
+    ) -> Sliced {
+        if baton.has_begun() && baton.progress.results.trace.servers.last() != Some(&self.me) {
+            baton.progress.results.trace.servers.push(self.me);
+        }
+        Sliced::Done(Reranking::new(baton, point, shortlist, collection, now))
     }
+}
 
-    /// Whether the next slice would be of a shadow search.
-    pub fn is_shadow_next(&self) -> bool {
-        self.walks.peek().is_some_and(|(_, walk)| walk.original.query.is_shadow)
+/// Brings what a search has yet to do up to date with its hits, before its next holder is chosen.
+pub(crate) fn revise_plan(baton: &mut Baton, collection: &CollectionView) {
+    if baton.visit.finest.is_some() {
+        sifting::begin_if_dwarfed(baton, &collection.in_frame().layout);
     }
-
-    /// Takes the walk that should have the next slice. A client's walk ends by itself a little
-    /// before its deadline. One that had no turn even then is dropped silently, because its
-    /// coordinator has answered.
-    pub fn pop(&mut self, now: Moment) -> Option<SlicedWalk> {
-        let walks = std::iter::from_fn(|| self.walks.pop());
-        walks.map(|(_, walk)| walk).find(|walk| now < walk.deadline())
+    if baton.is_sifting() {
+        let is_here = |partition| collection.local.contains_key(&partition);
+        sifting::narrow(baton, &collection.in_frame().layout, is_here);
     }
 }

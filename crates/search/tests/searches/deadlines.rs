@@ -181,16 +181,16 @@ fn a_costly_walk_keeps_other_work_away_from_its_thread() {
     let ticket = rig.begin(SERVER, wide);
     assert_eq!(rig.engine(SERVER).backlog(), 1);
     (0..4).for_each(|_| rig.resume_walk(SERVER));
-    assert!(rig.engine(SERVER).backlog() > 10 && rig.engine(SERVER).is_walking_for_client());
+    assert!(rig.engine(SERVER).backlog() > 10);
     rig.finish(SERVER, ticket).unwrap();
-    assert!(rig.engine(SERVER).backlog() == 0 && !rig.engine(SERVER).is_walking_for_client());
+    assert_eq!(rig.engine(SERVER).backlog(), 0);
 }
 
 /// Begins three long walks through one of three servers that hold everything, while so many others are
 /// queued there. Returns how many visits each server then has.
 fn visits_of_three_long_walks(deadline: Duration, queued: usize) -> Vec<u64> {
     let mut rig = rig_of(&UNIT);
-    rig.set_backlog(SERVER, queued);
+    rig.add_backlog(SERVER, queued, &noise(20_000..20_001));
     rig.slice_time = Duration::from_millis(1);
     let wide =
         |row| EngineRequest { beam: Some(6000), deadline, ..request(&noise(row..row + 1), 10) };
@@ -203,7 +203,7 @@ fn visits_of_three_long_walks(deadline: Duration, queued: usize) -> Vec<u64> {
 fn long_walks_spread_over_the_replicas_unless_they_have_time_or_are_overloaded() {
     assert_eq!(visits_of_three_long_walks(DEADLINE, 0), [1, 1, 1]);
     assert_eq!(visits_of_three_long_walks(Duration::from_secs(1), 0), [3, 0, 0]);
-    assert_eq!(visits_of_three_long_walks(DEADLINE, 10), [3, 0, 0]);
+    assert_eq!(visits_of_three_long_walks(DEADLINE, 10), [10 + 3, 0, 0]);
 }
 
 #[test]
@@ -266,7 +266,7 @@ fn a_shadow_search_that_gives_way_holds_up_no_clients_reads() {
     (0..4).for_each(|_| {
         _ = rig.begin(SERVER, EngineRequest { beam: Some(10_000), ..patient(10, 9) })
     });
-    while rig.engine(SERVER).is_walking_for_client() && !rig.is_answered(SERVER, ticket) {
+    while !rig.is_answered(SERVER, ticket) {
         rig.resume_walk(SERVER);
         answer_stalled_reads(&mut rig);
     }
@@ -278,12 +278,16 @@ fn a_shadow_search_seldom_reads_between_the_slices_of_a_clients_walk() {
     let (query, deadline) = (noise(20_000..20_001), Duration::from_secs(2));
     let mut rig = with_resting_shadow(&query);
     rig.begin(SERVER, EngineRequest { beam: Some(10_000), deadline, ..request(&query, 10) });
-    let mut has_read_after = |ms| {
-        rig.now += Duration::from_millis(ms);
-        rig.resume_walk(SERVER);
-        !rig.stalled_reads.as_ref().unwrap().is_empty()
-    };
-    assert_eq!([1, 1, 20].map(&mut has_read_after), [false, false, true]);
+    let mut slices = 0;
+    // Its next batch is as due as the walk's next slice. The one after that is not.
+    for _ in 0..2 {
+        while rig.stalled_reads.as_ref().unwrap().is_empty() {
+            rig.resume_walk(SERVER);
+            slices += 1;
+        }
+        answer_stalled_reads(&mut rig);
+    }
+    assert!(slices > 20, "it read twice in {slices} slices");
 }
 
 #[test]
@@ -296,21 +300,11 @@ fn a_search_that_every_replica_is_too_busy_for_is_walked_by_the_last() {
 }
 
 #[test]
-fn a_costly_search_keeps_other_work_away_while_it_reads() {
-    let mut rig = lone_server(SCHEMA, &noise(0..16_000));
-    rig.stalled_reads = Some(Vec::new());
-    let wide = EngineRequest { beam: Some(2000), ..request(&noise(20_000..20_001), 10) };
-    rig.begin(SERVER, wide);
-    rig.deliver();
-    assert!(!rig.engine(SERVER).has_suspended_walk() && rig.engine(SERVER).is_walking_for_client());
-}
-
-#[test]
 fn a_long_reranking_reads_several_batches_in_a_turn() {
     let mut rig = rig_of(&UNIT);
     rig.begin(SERVER, EngineRequest { beam: Some(1000), ..zero(Duration::from_secs(600)) });
     let mut most = 0;
-    while rig.engine(SERVER).has_suspended_walk() {
+    while rig.engine(SERVER).has_work() {
         let before = rig.reads();
         rig.resume_walk(SERVER);
         most = most.max(rig.reads() - before);
@@ -464,10 +458,15 @@ fn a_shadow_search_waits_while_searches_are_queued() {
     let mut rig = rig_of(&UNIT);
     let shadow = EngineRequest { is_shadow: true, ..zero(Duration::from_secs(2)) };
     let ticket = rig.begin(SERVER, shadow);
-    rig.set_backlog(SERVER, 1);
-    (0..1000).for_each(|_| rig.resume_walk(SERVER));
-    assert!(!rig.is_answered(SERVER, ticket) && rig.reads() == 0);
-    rig.set_backlog(SERVER, 0);
+    let engine = rig.engines.get_mut(&SERVER).unwrap();
+    let before = engine.work().background_steps;
+    let cheap = EngineRequest { beam: Some(16), ..request(&noise(20_000..20_001), 10) };
+    (0..20).for_each(|_| _ = engine.search(cheap.clone(), rig.now));
+    for _ in 0..20 {
+        engine.charge(Duration::from_micros(100));
+        assert_ne!(engine.run_next(&rig.views[&SERVER], rig.now), Some(ticket));
+    }
+    assert_eq!((engine.work().visits, engine.work().background_steps), (20, before));
     assert!(!rig.finish(SERVER, ticket).unwrap().partial);
 }
 

@@ -180,7 +180,7 @@ fn batons_go_round_a_server_with_a_backlog_until_that_is_old_news() {
         answers.filter(|answer| answer.trace.servers[1..].contains(&busy)).count()
     };
     let usual = arrivals(&mut rig);
-    rig.set_backlog(busy, 100);
+    let reads = rig.add_backlog(busy, 100, &QUERIES[..DIM]);
     // A server learns of the backlog only from the busy server's messages, and some get none unless
     // they coordinate. So each coordinates searches until the busy server has finished one of them.
     for via in (1..=8).map(ServerId).filter(|&via| via != busy) {
@@ -189,7 +189,7 @@ fn batons_go_round_a_server_with_a_backlog_until_that_is_old_news() {
     }
     assert!(arrivals(&mut rig) < usual / 10, "usually {usual}");
 
-    rig.set_backlog(busy, 0);
+    rig.answer_reads(reads);
     rig.now += Duration::from_secs(10);
     assert!(arrivals(&mut rig) > usual / 2);
 }

@@ -44,18 +44,18 @@ fn the_key_whose_searches_another_server_sheds_is_the_only_one_to_be_refused() {
     let via = *servers.iter().find(|&&via| via != holder && is_elsewhere(&mut rig, via)).unwrap();
     // Every wait is 15 ms, which an ordinary search rides out unless it takes it for an overload.
     let wait = Duration::from_millis(15);
+    (rig.wait_for_thread, rig.now) = (wait, rig.now + wait);
     for _ in 0..3000 {
-        rig.engines.iter_mut().filter(|(id, _)| **id != via).for_each(|(_, engine)| {
-            engine.set_queue_wait(wait);
-        });
-        assert_eq!(rig.search_via(via, search(FLOOD, 2)), Err(SearchError::Overloaded));
+        assert_eq!(rig.search_via(via, search(FLOOD, 17)), Err(SearchError::Overloaded));
         rig.now += Duration::from_millis(1);
     }
     let overloading = rig.engine(via).overloading_keys(rig.now).map(|(key, _)| key);
     assert_eq!(Vec::from_iter(overloading), [FLOOD]);
-    rig.engines.get_mut(&via).unwrap().set_queue_wait(wait);
-    assert_eq!(rig.search_via(via, search(FLOOD, 50)), Err(SearchError::Overloaded));
-    assert!(!rig.search_via(via, search(MODEST, 50)).unwrap().partial);
+    let [flood, modest] = [FLOOD, MODEST]
+        .map(|key| rig.engines.get_mut(&via).unwrap().search(search(key, 65), rig.now));
+    rig.now += wait;
+    assert_eq!(rig.finish(via, flood), Err(SearchError::Overloaded));
+    assert!(!rig.finish(via, modest).unwrap().partial);
 }
 
 #[test]

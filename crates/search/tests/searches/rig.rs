@@ -31,6 +31,8 @@ pub struct Rig {
     pub read_time: Duration,
     /// How long a message is said to have waited in its receiver's queue.
     pub queue_time: Duration,
+    /// How long before its delivery a baton is said to have been queued.
+    pub wait_for_thread: Duration,
     pub bytes_sent: usize,
     pub messages_sent: usize,
     pub engines: BTreeMap<ServerId, Engine>,
@@ -113,6 +115,7 @@ impl Rig {
             slice_time: Duration::ZERO,
             read_time: Duration::ZERO,
             queue_time: Duration::ZERO,
+            wait_for_thread: Duration::ZERO,
             bytes_sent: 0,
             messages_sent: 0,
             stalled_reads: None,
@@ -154,7 +157,8 @@ impl Rig {
     /// Gives `via` a search, and lets it make the first slice of its walk.
     pub fn begin(&mut self, via: ServerId, request: EngineRequest) -> SearchTicket {
         let engine = self.engines.get_mut(&via).expect("a server");
-        let ticket = engine.search(&self.views[&via], request, self.now);
+        let ticket = engine.search(request, self.now);
+        engine.run_next(&self.views[&via], self.now);
         self.carry_out(via);
         ticket
     }
@@ -216,8 +220,28 @@ impl Rig {
         self.engines.values().map(|engine| engine.work().reads).sum()
     }
 
-    pub fn set_backlog(&mut self, server: ServerId, walks: usize) {
-        self.engines.get_mut(&server).expect("a server").set_queue_len(walks);
+    /// Gives `server` so many visits of searches that no engine here coordinates. They wait until the
+    /// returned reads are answered.
+    pub fn add_backlog(
+        &mut self,
+        server: ServerId,
+        visits: usize,
+        query: &[f32],
+    ) -> Vec<(ServerId, RecordReadId, RecordHandle)> {
+        let stranger = ThreadId { server: ServerId(999), thread: 0 };
+        self.frozen.insert(stranger.server);
+        let view = View { loads: [(server, 0.0)].into(), ..self.views[&server].clone() };
+        let mut coordinator = Engine::new(stranger, 0);
+        let stalled = self.stalled_reads.replace(Vec::new());
+        for _ in 0..visits {
+            coordinator.search(EngineRequest { beam: Some(1), ..request(query, 1) }, self.now);
+            coordinator.run_next(&view, self.now);
+            let Some(Output::Send { message, .. }) = coordinator.poll_output() else { panic!() };
+            self.in_flight.push_front((server, message));
+            self.deliver_next();
+        }
+        assert_eq!(self.engine(server).backlog() as usize, visits);
+        std::mem::replace(&mut self.stalled_reads, stalled).expect("they were stalled")
     }
 
     pub fn link_via(
@@ -225,7 +249,7 @@ impl Rig {
         via: ServerId,
         request: LinkingRequest,
     ) -> Option<Vec<LinkCandidate>> {
-        self.engines.get_mut(&via).expect("a server").link(&self.views[&via], request, self.now);
+        self.engines.get_mut(&via).expect("a server").link(request, self.now);
         self.run(via);
         std::mem::take(&mut self.neighbours)
     }
@@ -252,7 +276,7 @@ impl Rig {
     pub fn deliver(&mut self) {
         loop {
             while self.deliver_next() {}
-            let walking = self.engines.iter().find(|(_, engine)| engine.has_suspended_walk());
+            let walking = self.engines.iter().find(|(_, engine)| engine.has_work());
             let Some((&server, _)) = walking else { return };
             self.resume_walk(server);
         }
@@ -264,15 +288,22 @@ impl Rig {
         message.spend(self.queue_time);
         let now = self.clock_of(server);
         let engine = self.engines.get_mut(&server).expect("a server");
-        engine.handle_message(&self.views[&server], message, now);
+        let begins_visit = message.begins_visit().is_some();
+        let waited = if begins_visit { self.wait_for_thread } else { Duration::ZERO };
+        let arrived = Moment::ZERO + (now - Moment::ZERO - waited);
+        engine.handle_message(&self.views[&server], message, arrived);
+        if begins_visit {
+            engine.run_next(&self.views[&server], now);
+        }
         self.carry_out(server);
         true
     }
 
     pub fn resume_walk(&mut self, server: ServerId) {
+        let now = self.clock_of(server);
         let (engine, view) =
             (self.engines.get_mut(&server).expect("a server"), &self.views[&server]);
-        engine.resume_walk(view, (), self.now);
+        engine.run_next(view, now);
         self.now += self.slice_time;
         self.carry_out(server);
         if !(self.slice_time + self.read_time).is_zero() {

@@ -50,7 +50,7 @@ fn free(rig: &Rig, is_doomed: impl Fn(u64) -> bool) {
 /// Searches widely, with `meanwhile` happening after the first slice of the walk.
 fn search_around(rig: &mut Rig, query: &[f32], meanwhile: impl FnOnce(&Rig)) -> Answer {
     let after_first_slice = |rig: &Rig| {
-        assert!(rig.engine(SERVER).has_suspended_walk());
+        assert!(rig.engine(SERVER).has_work());
         meanwhile(rig);
     };
     rig.search_around(SERVER, wide(query), after_first_slice).unwrap()
@@ -64,7 +64,7 @@ fn a_wide_walk_holds_the_gate_for_a_few_hundred_steps_at_a_time() {
     loop {
         let before = std::mem::replace(&mut steps, rig.engine(SERVER).work().steps);
         assert!(steps - before < 600, "{} steps in one slice", steps - before);
-        if !rig.engine(SERVER).has_suspended_walk() {
+        if !rig.engine(SERVER).has_work() {
             break;
         }
         rig.resume_walk(SERVER);

@@ -1,6 +1,5 @@
 //! One search thread's loop: it feeds events to the engine, and carries out what the engine asks.
 
-use std::collections::VecDeque;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,17 +13,16 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 use trellis_node::Input;
 use trellis_search::{
-    Answer, Engine, KeyTag, LinkCandidate, Output, Read, RecordReadId, SearchError, SearchTicket,
-    ThreadId, View, affordable_wait,
+    Answer, Engine, LinkCandidate, Output, Read, RecordReadId, SearchError, SearchTicket, ThreadId,
+    View,
 };
 use trellis_store::{Reader, RecordHandle};
 use trellis_types::Moment;
 
 use super::date_watch::Reading;
+use super::disk_shares::DiskShares;
 use super::links::{self, Links};
-use super::queue::{DiskShares, Queued, WalkQueue};
-use super::quota::QueueQuota;
-use super::spans::{Mark, Part, Spans};
+use super::spans::{Part, Spans};
 use super::stalls::StallWatch;
 use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared};
 use crate::clock::{self, now};
@@ -32,16 +30,11 @@ use crate::connections::Turnstiles;
 
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
-const MAX_QUEUED: usize = 16_384;
-/// A search that arrives with less time can afford hardly any wait, so shedding it is no sign of
-/// overload. This is half of the shortest deadline that a client can set.
-const LEAST_TIME: Duration = Duration::from_micros(500);
-/// Linking and shadow searches give way to clients' searches for this long, and then get at least
-/// one walk in each turn.
-const BACKGROUND_WAIT: Duration = Duration::from_millis(20);
-/// They give way for this long to a client's long walk, which has little time to lose. That is most
-/// of the default deadline.
-const BACKGROUND_WAIT_FOR_WALK: Duration = Duration::from_millis(40);
+/// The longest that sockets wait so that a key's walks need not.
+const LONGEST_TURN: Duration = Duration::from_millis(4);
+/// The batons that wait for all threads together may take the server's memory divided by this.
+const QUEUE_MEMORY_DIVISOR: u64 = 16;
+const LEAST_QUEUE_BYTES: usize = 4 << 20;
 /// A baton is charged no more than this for its time in a socket. After a pause, that is only a guess.
 const MOST_UNREAD: Duration = Duration::from_millis(3);
 const MAX_SLEEP: Duration = Duration::from_secs(60);
@@ -64,18 +57,12 @@ pub(super) struct Driver {
     joined: Option<(Engine, Links, Spans)>,
     stalls: StallWatch,
     turn_ended: Moment,
-    /// How long the sockets have taken in the midst of the last turn.
-    flushing: Duration,
-    /// When the sockets were last served before the end of that turn.
-    sockets_served: Moment,
+    /// When the sockets were last served before that.
+    turn_began: Moment,
     /// Whether replies or messages wait for the sockets to be served.
     has_unsent: bool,
-    /// The events that start a walk, each with its arrival time.
-    queue: WalkQueue<(SearcherEvent, Mark)>,
-    /// A separate queue for the walks of linking and of shadow searches. A bulk load sends as many
-    /// as the thread can run, so in one queue they would delay clients' searches or get them shed.
-    background_queue: VecDeque<(SearcherEvent, Mark)>,
-    background_quota: QueueQuota,
+    /// Whether the next long piece of work has waited a turn for that already.
+    has_put_off: bool,
     answers: FxHashMap<SearchTicket, Callback<Result<Answer, SearchError>>>,
     linkings: FxHashMap<SearchTicket, Callback<Option<Vec<LinkCandidate>>>>,
 }
@@ -87,11 +74,8 @@ impl Driver {
         searcher: Searcher,
         reader: Reader<ReadTag>,
     ) -> Self {
-        let quota = || QueueQuota::new(shared.handle.server.memory_bytes, shared.handle.threads());
         Self {
             thread,
-            queue: WalkQueue::new(quota()),
-            background_quota: quota(),
             turnstiles: Turnstiles::new(shared.api.key_count()),
             stalls: StallWatch::new(shared.handle.slow_log.clone()),
             shared,
@@ -102,10 +86,9 @@ impl Driver {
             record_buffer: Vec::new(),
             joined: None,
             turn_ended: Moment::ZERO,
-            flushing: Duration::ZERO,
-            sockets_served: Moment::ZERO,
+            turn_began: Moment::ZERO,
             has_unsent: false,
-            background_queue: VecDeque::new(),
+            has_put_off: false,
             answers: FxHashMap::default(),
             linkings: FxHashMap::default(),
         }
@@ -117,9 +100,7 @@ impl Driver {
         let mut events = Vec::new();
         loop {
             let due = timer_at;
-            let is_idle = self.queue.is_empty()
-                && self.background_queue.is_empty()
-                && !self.has_suspended_walk();
+            let is_idle = !self.joined.as_ref().is_some_and(|(engine, ..)| engine.has_work());
             let alarm = async {
                 tokio::select! {
                     biased;
@@ -129,7 +110,7 @@ impl Driver {
             };
             take_events(&mut inbox, &mut events, is_idle.then_some(alarm)).await;
             self.outwait_date_jump().await;
-            let wake = self.turn(events.drain(..), due).await;
+            let wake = self.turn(events.drain(..), due);
             // Reset the timer only if it has fired or must fire sooner. Waking too early is
             // harmless.
             if wake < timer_at || timer.is_elapsed() {
@@ -155,138 +136,67 @@ impl Driver {
 
     /// Does one turn's work, and returns when the next is due if nothing else happens. `due` is
     /// when the timer was to fire.
-    async fn turn(
+    fn turn(
         &mut self,
         events: impl Iterator<Item = (SearcherEvent, Moment)>,
         due: Moment,
     ) -> Moment {
-        let unserved = self.turn_ended - std::mem::replace(&mut self.sockets_served, now());
+        let unserved = self.turn_ended - std::mem::replace(&mut self.turn_began, now());
         self.has_unsent = false;
-        let busy = self.serve(events, unserved);
-        // Long walks get one slice in each turn, so they neither starve nor hold up the others.
-        let is_sliced = self.has_suspended_walk();
-        if is_sliced {
-            self.flush().await;
-            self.reader.submit_ahead();
-            self.resume_walk();
-        }
-        if self.is_background_due(now()) {
-            self.flush().await;
-            self.serve_background(if is_sliced {
-                Duration::ZERO
-            } else {
-                TURN.saturating_sub(busy)
-            });
-        }
-        self.end_turn(due)
-    }
-
-    /// Lets what is ready leave before work that may take milliseconds. No search is charged for the
-    /// time that its baton waits here.
-    async fn flush(&mut self) {
-        if std::mem::take(&mut self.has_unsent) {
-            let began = now();
-            tokio::task::yield_now().await;
-            self.sockets_served = now();
-            self.flushing += self.sockets_served - began;
-        }
-    }
-
-    /// Takes in a turn's events and finished reads, and starts clients' walks. Returns how long
-    /// those took. The sockets went `unserved` for so long at the end of the last turn.
-    fn serve(
-        &mut self,
-        events: impl Iterator<Item = (SearcherEvent, Moment)>,
-        unserved: Duration,
-    ) -> Duration {
         self.join();
         let view = self.shared.handle.view.load();
         for (mut event, arrived) in events {
-            if let SearcherEvent::Message(message, 1..) = &mut event {
+            if let SearcherEvent::Message(message) = &mut event {
                 message.spend(time_unread(arrived, self.turn_ended, unserved));
             }
-            let arrived = self.stalls.mark(arrived);
-            let (is_background, affordable) = match &event {
-                SearcherEvent::Search(request, _) => {
-                    (request.is_shadow, Some(affordable_wait(request.deadline)))
-                }
-                SearcherEvent::Message(message, _) => {
-                    (message.is_background(), message.affordable_wait())
-                }
-                event => (matches!(event, SearcherEvent::Link(..)), None),
-            };
-            let key = self.key_of(&event);
-            match (event, affordable) {
-                (SearcherEvent::Message(_, bytes), _)
-                    if is_background
-                        && (self.background_queue.len() >= MAX_QUEUED
-                            || !self.background_quota.admit(bytes)) => {}
-                (event, _) if is_background => self.background_queue.push_back((event, arrived)),
-                (event, None) => self.handle(&view, event, None),
-                (SearcherEvent::Search(_, reply), _) if !self.queue.has_room(key, MAX_QUEUED) => {
-                    reply(Err(SearchError::Overloaded));
-                }
-                // Drop the message. If it is a baton, its coordinator will send another copy.
-                (SearcherEvent::Message(..), _) if !self.queue.has_room(key, 2 * MAX_QUEUED) => {}
-                (event, Some(affordable)) => {
-                    self.stalls.record_search(arrived.at);
-                    let (bytes, sifts) = (event.message_bytes(), event.is_sifting());
-                    let walk = Queued { event: (event, arrived), bytes, sifts };
-                    self.queue.push(key, arrived.at + affordable, walk);
-                }
-            }
+            self.handle(&view, event, arrived);
         }
         self.complete_reads(&view);
+        let time = self.work(&view);
+        self.end_turn(&view, due, time)
+    }
 
+    /// Runs pieces of the engine's work until the sockets must be served again, and returns the time.
+    fn work(&mut self, view: &View) -> Moment {
         let began = now();
-        let (mut time, away) =
-            (began, began - self.turn_ended + std::mem::take(&mut self.flushing));
-        while time - began < self.queue.turn(TURN, away)
-            && let Some((key, (event, arrived))) = self.queue.pop()
+        let (mut time, away) = (began, began - self.turn_ended);
+        // The sockets may have taken so long for one key's flood. So while several keys wait, their
+        // walks get as long.
+        let limit = |keys| if keys > 1 { away.clamp(TURN, LONGEST_TURN) } else { TURN };
+        while let Some((engine, _, spans)) = &mut self.joined
+            && engine.has_work()
+            && time - began < limit(engine.waiting_keys())
         {
-            self.handle(&view, event, Some(arrived));
-            self.reader.submit();
-            let walk_began = std::mem::replace(&mut time, now());
-            self.queue.charge(key, time - walk_began);
-        }
-        self.reader.submit();
-        time - began
-    }
-
-    fn is_background_due(&self, now: Moment) -> bool {
-        let is_walking =
-            self.joined.as_ref().is_some_and(|(engine, ..)| engine.is_walking_for_client());
-        self.background_queue.front().is_some_and(|(_, arrived)| match self.queue.is_empty() {
-            true => !is_walking || now - arrived.at > BACKGROUND_WAIT_FOR_WALK,
-            false => now - arrived.at > BACKGROUND_WAIT,
-        })
-    }
-
-    /// Starts one background walk, and more while they are due and `time` lasts.
-    fn serve_background(&mut self, time: Duration) {
-        let (view, end) = (self.shared.handle.view.load(), now() + time);
-        while let Some((event, arrived)) = self.background_queue.pop_front() {
-            self.background_quota.release(event.message_bytes());
-            self.handle(&view, event, Some(arrived));
-            let now = now();
-            if now >= end || !self.is_background_due(now) {
-                break;
+            if engine.is_next_long() {
+                // What is ready leaves first, and the disk is kept busy meanwhile.
+                if self.has_unsent && !std::mem::replace(&mut self.has_put_off, true) {
+                    break;
+                }
+                self.has_put_off = false;
+                self.reader.submit_ahead();
             }
+            let pass = self.shared.gate.enter();
+            self.stalls.record_pass(&pass);
+            let started = self.stalls.mark(now());
+            let ticket = engine.run_next(view, started.at).expect("it has work");
+            drop(pass);
+            spans.switch(ticket, Part::Walk, || started);
+            self.carry_out(view, started.at);
+            self.reader.submit();
+            time = now();
+            self.joined.iter_mut().for_each(|(engine, ..)| engine.charge(time - started.at));
         }
+        time
     }
 
-    fn end_turn(&mut self, due: Moment) -> Moment {
-        let (view, time) = (self.shared.handle.view.load(), now());
+    fn end_turn(&mut self, view: &View, due: Moment, time: Moment) -> Moment {
         if let Some((engine, ..)) = &mut self.joined {
-            engine.handle_timeout(&view, time);
+            engine.handle_timeout(view, time);
         }
-        self.carry_out(&view, time);
+        self.carry_out(view, time);
         self.reader.submit();
         self.turn_ended = time;
         let Some((engine, _, spans)) = &mut self.joined else { return Moment::NEVER };
-        let waits = self.queue.heads().map(|(_, since)| time - since.at);
-        engine.set_queue_wait(waits.max().unwrap_or_default());
-        engine.set_queue_len(self.queue.len());
         self.searcher.backlog.store(engine.backlog(), Relaxed);
         let (work, wait) = (engine.work(), engine.wait(time));
         let shedders = engine.overloading_keys(time).collect();
@@ -294,35 +204,16 @@ impl Driver {
         engine.poll_timeout().min(self.stalls.poll(engine.endpoint(), due, time))
     }
 
-    fn key_of(&self, event: &SearcherEvent) -> KeyTag {
-        match event {
-            SearcherEvent::Search(request, _) => request.key,
-            SearcherEvent::Message(message, _) => self.shared.keys.of(message.ticket()),
-            _ => KeyTag::default(),
-        }
-    }
-
-    fn has_suspended_walk(&self) -> bool {
-        self.joined.as_ref().is_some_and(|(engine, ..)| engine.has_suspended_walk())
-    }
-
-    fn resume_walk(&mut self) {
-        let view = &self.shared.handle.view.load();
-        let Some((engine, ..)) = &mut self.joined else { return };
-        let gate_guard = self.shared.gate.enter();
-        self.stalls.record_pass(&gate_guard);
-        let now = now();
-        engine.set_queue_len(self.queue.len());
-        engine.resume_walk(view, gate_guard, now);
-        self.carry_out(view, now);
-    }
-
     fn join(&mut self) {
         if self.joined.is_none()
             && let Some((cluster, server)) = self.shared.handle.identity()
         {
             let first_ticket = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
+            let handle = &self.shared.handle;
+            let queue_bytes =
+                (handle.server.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize / handle.threads();
             let engine = Engine::new(ThreadId { server, thread: self.thread }, first_ticket)
+                .with_queue_bytes(queue_bytes.max(LEAST_QUEUE_BYTES))
                 .with_keys(self.shared.keys.clone())
                 .with_cache(self.shared.handle.memory.cache.clone());
             let (handle, searcher) = (self.shared.handle.clone(), self.searcher.clone());
@@ -332,54 +223,34 @@ impl Driver {
         }
     }
 
-    /// Handles one event. `queued` is the arrival time of an event that has waited in a queue. Only
-    /// those events can start a walk, so only they enter the gate.
-    fn handle(&mut self, view: &View, event: SearcherEvent, queued: Option<Mark>) {
-        let gate_guard = queued.map(|_| self.shared.gate.enter());
-        gate_guard.iter().for_each(|pass| self.stalls.record_pass(pass));
-        // Read the clock afresh for each event, because a lease must be checked against a time
-        // after the search arrived.
-        let now = now();
-        let started = self.stalls.mark(now);
-        let arrived = queued.unwrap_or(started);
-        let waited = now - arrived.at;
-        if let Some((engine, ..)) = &mut self.joined {
-            engine.set_queue_len(self.queue.len());
+    /// Gives an event to the engine, which queues whatever needs a walk.
+    fn handle(&mut self, view: &View, event: SearcherEvent, arrived: Moment) {
+        if matches!(event, SearcherEvent::Search(..) | SearcherEvent::Message(_)) {
+            self.stalls.record_search(arrived);
         }
+        let (now, mark) = (self.turn_began, self.stalls.mark(arrived));
         match (event, self.joined.as_mut().map(|(engine, _, spans)| (engine, spans))) {
             (SearcherEvent::Search(mut request, reply), Some((engine, spans))) => {
                 let is_for_client = !request.is_shadow;
-                // Shadow searches are delayed on purpose, so their wait is no sign of overload.
-                if is_for_client {
-                    engine.set_queue_wait(waited);
-                }
-                let came_with_time = request.deadline >= LEAST_TIME;
-                request.deadline = request.deadline.saturating_sub(waited);
                 let (handle, me) = (&self.shared.handle, engine.endpoint().server);
                 let reply =
                     handle.observe_recall(&mut request, reply, (view, me, now), &self.searcher);
-                let ticket = if came_with_time {
-                    engine.search(view, request, now)
-                } else {
-                    engine.search_uncounted(view, request, now)
-                };
+                let ticket = engine.search(request, arrived);
                 self.answers.insert(ticket, reply);
                 if is_for_client {
-                    spans.begin_search(ticket, arrived, started);
+                    spans.begin_search(ticket, mark);
                 }
             }
             (SearcherEvent::Link(request, reply), Some((engine, _))) => {
-                self.linkings.insert(engine.link(view, request, now), reply);
+                self.linkings.insert(engine.link(request, arrived), reply);
             }
-            (SearcherEvent::Message(mut message, _), Some((engine, spans))) => {
-                message.spend(waited);
-                if !message.is_background() {
-                    engine.set_queue_wait(waited);
+            (SearcherEvent::Message(message), Some((engine, spans))) => {
+                let visit = message.begins_visit();
+                if engine.handle_message(view, message, if visit.is_some() { arrived } else { now })
+                    && let Some((ticket, coordinator)) = visit
+                {
+                    spans.begin_visit(ticket, coordinator, mark);
                 }
-                if let Some((ticket, coordinator)) = message.begins_visit() {
-                    spans.begin_visit(ticket, coordinator, arrived, started);
-                }
-                engine.handle_message(view, message, now);
             }
             (SearcherEvent::PeerLost(server), Some((engine, _))) => {
                 engine.handle_peer_lost(view, server, now)
@@ -403,8 +274,6 @@ impl Driver {
                 tokio::spawn(async move { permit.connection.unless_closed(greet).await });
             }
         }
-        drop(gate_guard);
-        self.carry_out(view, now);
     }
 
     fn complete_reads(&mut self, view: &View) {
@@ -468,19 +337,13 @@ impl Driver {
             {
                 message.spend(now() - told);
             }
+            self.has_unsent |= matches!(output, Output::Send { .. } | Output::Answer { .. });
             match output {
-                Output::Send { to, message } if to == engine.endpoint() => {
-                    if let Some(ticket) = message.ends_visit() {
-                        spans.switch(ticket, Part::Queue, mark);
-                    }
-                    self.searcher.send(SearcherEvent::Message(message, 0));
-                }
                 Output::Send { to, message } => {
                     if let Some(ticket) = message.ends_visit() {
                         spans.depart(ticket, mark());
                     }
                     links.send(to, &message);
-                    self.has_unsent = true;
                 }
                 Output::Read { id, record } => {
                     self.shared.handle.memory.cache.prefetch(&record);
@@ -488,7 +351,6 @@ impl Driver {
                 }
                 Output::Answer { ticket, result } => {
                     spans.answer(ticket, &result, mark());
-                    self.has_unsent = true;
                     self.answers.remove(&ticket).expect("one answer for each search")(result);
                 }
                 Output::Neighbours { ticket, neighbours } => {

@@ -254,7 +254,9 @@ async fn receive(reader: impl AsyncRead + Unpin, searcher: &Searcher) -> io::Res
     while let Some(frame) = frames.next().await.transpose()? {
         let message = frame::verify(&frame).map_err(io::Error::other)?;
         let message = format::decode(message).inspect_err(|error| refusals::report(None, error));
-        searcher.send(SearcherEvent::Message(message.map_err(io::Error::other)?, frame.len()));
+        let mut message: SearchMessage = message.map_err(io::Error::other)?;
+        message.bytes = frame.len();
+        searcher.send(SearcherEvent::Message(message));
     }
     Ok(())
 }

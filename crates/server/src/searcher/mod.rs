@@ -2,10 +2,9 @@
 //! [`Engine`](trellis_search::Engine), so a search never moves between the threads of one server.
 
 mod date_watch;
+mod disk_shares;
 mod driver;
 mod links;
-mod queue;
-mod quota;
 mod recall;
 mod spans;
 mod stalls;
@@ -55,24 +54,13 @@ struct Shared {
 enum SearcherEvent {
     Search(EngineRequest, Callback<Result<Answer, SearchError>>),
     Link(LinkingRequest, Callback<Option<Vec<LinkCandidate>>>),
-    /// A message, and its size if it came from another thread.
-    Message(SearchMessage, usize),
+    Message(SearchMessage),
     PeerLost(ServerId),
     ApiConnection(ApiClient),
     /// A baton connection whose greeting has yet to be read. It keeps its permit until then.
     Ungreeted(Stream, ConnectionPermit),
     /// A baton connection from the given thread, whose greeting has been read and names this one.
     BatonConnection(Stream, ThreadId),
-}
-
-impl SearcherEvent {
-    fn is_sifting(&self) -> bool {
-        matches!(self, Self::Message(message, _) if message.is_sifting())
-    }
-
-    fn message_bytes(&self) -> usize {
-        if let Self::Message(_, bytes) = self { *bytes } else { 0 }
-    }
 }
 
 /// A handle for submitting searches to one search thread.

@@ -95,23 +95,15 @@ impl Spans {
         Self { me, log, open, totals, forget_at }
     }
 
-    /// Begins the span of a search that this thread coordinates.
-    pub fn begin_search(&mut self, ticket: SearchTicket, arrived: Mark, started: Mark) {
-        self.begin(ticket, true, arrived).switch(Part::Walk, started);
+    /// Begins the span of a search that this thread coordinates, as it is queued.
+    pub fn begin_search(&mut self, ticket: SearchTicket, arrived: Mark) {
+        self.begin(ticket, true, arrived);
     }
 
-    /// Begins a baton's visit. On the baton's coordinator, the visit is part of the search's span.
-    pub fn begin_visit(
-        &mut self,
-        ticket: SearchTicket,
-        of: ThreadId,
-        arrived: Mark,
-        started: Mark,
-    ) {
+    /// The same for a baton's visit. On the baton's coordinator, that is part of the search's span.
+    pub fn begin_visit(&mut self, ticket: SearchTicket, of: ThreadId, arrived: Mark) {
         if of != self.me || self.open.contains_key(&ticket) {
-            let span = self.begin(ticket, false, arrived);
-            span.switch(Part::Queue, arrived);
-            span.switch(Part::Walk, started);
+            self.begin(ticket, false, arrived).switch(Part::Queue, arrived);
         }
     }
 
@@ -217,10 +209,12 @@ mod tests {
     #[test]
     fn a_search_is_charged_for_its_threads_waits_at_the_gate_except_while_its_baton_is_away() {
         let log = logged(|spans, ticket| {
-            spans.begin_search(ticket, mark(100, 50), mark(107, 54));
+            spans.begin_search(ticket, mark(100, 50));
+            spans.switch(ticket, Part::Walk, || mark(107, 54));
             spans.switch(ticket, Part::Disk, || mark(108, 54));
             spans.depart(ticket, mark(118, 56));
-            spans.begin_visit(ticket, ME, mark(138, 66), mark(140, 66));
+            spans.begin_visit(ticket, ME, mark(138, 66));
+            spans.switch(ticket, Part::Walk, || mark(140, 66));
             spans.answer(ticket, &full(), mark(141, 66));
         });
         assert_eq!(parts(&log.searches), [[3.0 + 2.0, 4.0 + 2.0, 1.0 + 1.0, 8.0, 20.0]]);
@@ -231,7 +225,8 @@ mod tests {
     fn a_quick_search_is_logged_only_if_it_fails() {
         let log = logged(|spans, ticket| {
             for result in [full(), Err(SearchError::Overloaded)] {
-                spans.begin_search(ticket, mark(0, 0), mark(1, 0));
+                spans.begin_search(ticket, mark(0, 0));
+                spans.switch(ticket, Part::Walk, || mark(1, 0));
                 spans.answer(ticket, &result, mark(9, 0));
             }
         });
@@ -242,10 +237,12 @@ mod tests {
     fn a_later_holder_logs_its_slow_visits_and_a_baton_of_an_answered_search_opens_no_span() {
         let log = logged(|spans, ticket| {
             for end_ms in [1, 5] {
-                spans.begin_visit(ticket, OTHER, mark(0, 0), mark(1, 1));
+                spans.begin_visit(ticket, OTHER, mark(0, 0));
+                spans.switch(ticket, Part::Walk, || mark(1, 1));
                 spans.depart(ticket, mark(end_ms, 1));
             }
-            spans.begin_visit(ticket, ME, mark(6, 1), mark(7, 1));
+            spans.begin_visit(ticket, ME, mark(6, 1));
+            spans.switch(ticket, Part::Walk, || mark(7, 1));
         });
         assert_eq!(parts(&log.visits), [[0.0, 1.0, 4.0, 0.0, 0.0]]);
     }

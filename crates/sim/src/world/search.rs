@@ -47,10 +47,10 @@ impl World {
         let engine = &mut searcher.engine;
         match search {
             SearchEvent::Request { operation, request } => {
-                searcher.searches.insert(engine.search(view, request, moment), operation);
+                searcher.searches.insert(engine.search(request, moment), operation);
             }
             SearchEvent::Link(ticket, request) => {
-                searcher.linkings.insert(engine.link(view, request, moment), ticket);
+                searcher.linkings.insert(engine.link(request, moment), ticket);
             }
             SearchEvent::Message(bytes) => {
                 let message = format::decode(&bytes).expect("a peer's message");
@@ -68,7 +68,7 @@ impl World {
             SearchEvent::PeerLost(peer) => engine.handle_peer_lost(view, peer, moment),
             SearchEvent::Resume => {
                 searcher.is_resume_scheduled = false;
-                engine.resume_walk(view, (), moment);
+                engine.run_next(view, moment);
             }
             SearchEvent::Alarm if now < searcher.alarm => return,
             SearchEvent::Alarm => {
@@ -76,11 +76,20 @@ impl World {
                 engine.handle_timeout(view, moment);
             }
         }
+        // A client's visit begins at once, since work takes no time here.
+        let process = self.process(server);
+        let (view, Some(SimSearcher { engine, .. })) = (&process.view, &mut process.searcher)
+        else {
+            return;
+        };
+        while engine.waiting_keys() > 0 {
+            engine.run_next(view, moment);
+        }
         while let Some(output) = self.searcher(server).engine.poll_output() {
             self.carry_out_for_searcher(server, output);
         }
         let searcher = self.searcher(server);
-        if searcher.engine.has_suspended_walk() && !searcher.is_resume_scheduled {
+        if searcher.engine.has_work() && !searcher.is_resume_scheduled {
             searcher.is_resume_scheduled = true;
             // Slices this small take microseconds. Some gaps between them are far longer, so that
             // writes are applied in the middle of a walk. Long gaps are rare enough that the thread

@@ -1,0 +1,198 @@
+//! The calls by which a host sets an engine up, and tells it of messages and the time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_store::BlockCache;
+use trellis_types::{ClockReading, Moment, ServerId};
+
+use super::Engine;
+use super::load::Load;
+use crate::baton::Baton;
+use crate::coordinator::{Coordinator, Overdue};
+use crate::fair_queue::Class;
+use crate::io::{Output, WorkCounts};
+use crate::lease_checks::LeaseChecks;
+use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
+use crate::request::SearchError;
+use crate::scheduler::{Scheduler, State};
+use crate::shares::{KeyTag, KeyTags};
+use crate::slices::Walker;
+use crate::stopping::Recorder;
+use crate::timers::Timer;
+use crate::view::View;
+
+impl Engine {
+    /// `first_ticket` should be random, so that a baton from before a restart matches no search.
+    pub fn new(me: ThreadId, first_ticket: u64) -> Self {
+        Self {
+            me,
+            next_ticket: first_ticket,
+            scheduler: Scheduler::default(),
+            coordinator: Coordinator::new(me.server),
+            walker: Walker::new(me.server),
+            lease_checks: LeaseChecks::new(me.server, first_ticket),
+            load: Load::default(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Lets a search that sifts measure records where they lie in the host's cache.
+    pub fn with_cache(mut self, cache: Arc<BlockCache>) -> Self {
+        self.walker.cache = Some(cache);
+        self
+    }
+
+    /// Shares the thread out between these keys.
+    pub fn with_keys(mut self, keys: KeyTags) -> Self {
+        self.scheduler.keys = keys;
+        self
+    }
+
+    /// Drops the batons that arrive while about this many bytes of them are queued.
+    pub fn with_queue_bytes(mut self, bytes: usize) -> Self {
+        self.scheduler.max_bytes = Some(bytes);
+        self
+    }
+
+    /// Sets how many edges a walk follows before it is suspended. Tests use very small slices.
+    pub fn with_slice(mut self, edges: usize) -> Self {
+        self.walker.slice_edges = edges.max(1);
+        self
+    }
+
+    /// Set this to record what the stopping rule sees, for fitting its model.
+    pub fn recorder(&mut self) -> &mut Option<Recorder> {
+        &mut self.walker.recorder
+    }
+
+    /// Queues a baton, or deals with any other message at once. Returns false if there is no room
+    /// for the baton. Its coordinator will then send another.
+    pub fn handle_message(&mut self, view: &View, mut message: SearchMessage, now: Moment) -> bool {
+        if let Some(to) = message.forward_to.take() {
+            self.outputs.push_back(Output::Send { to, message });
+            return true;
+        }
+        // A server that answers probes may still be unable to finish a visit.
+        let is_of_search = matches!(message.body, MessageBody::Baton(_) | MessageBody::News { .. });
+        if is_of_search
+            && message.sender != self.me.server
+            && view.loads.contains_key(&message.sender)
+        {
+            self.coordinator.detector.hear(message.sender, message.backlog, now);
+        }
+        match message.body {
+            MessageBody::Baton(baton) => {
+                if !self.scheduler.has_room_for_baton(self.client_of(&baton)) {
+                    return false;
+                }
+                self.scheduler.add(State::Arrived(baton, message.bytes), now);
+            }
+            MessageBody::News { ticket, news: News::HandedOff(to) } if to == message.sender => {
+                self.coordinator.record_progress(ticket, to, &mut self.scheduler.timers, now)
+            }
+            MessageBody::News { ticket, news } => self.handle_news(ticket, news, now),
+            MessageBody::Probe { from, round } => {
+                let reading = ClockReading { server: self.me.server, boot: view.boot_id, at: now };
+                self.send(view, from, MessageBody::Reading { round, reading });
+            }
+            MessageBody::Reading { round, reading } => {
+                self.lease_checks.handle_reading(round, reading, now);
+                self.leave_if_decided(view, now);
+            }
+        }
+        true
+    }
+
+    /// The connection to `server` has broken, so batons that it held are unlikely to come back.
+    pub fn handle_peer_lost(&mut self, view: &View, server: ServerId, now: Moment) {
+        self.coordinator.record_lost(server, &mut self.scheduler.timers, now);
+        self.lease_checks.handle_peer_lost(server, now);
+        self.handle_timeout(view, now);
+    }
+
+    pub fn handle_timeout(&mut self, view: &View, now: Moment) {
+        // Probes wait until now, so that all the walks of the host's turn share them.
+        let (round, servers) = self.lease_checks.poll_round(view, self.waiting_keys() > 0, now);
+        for server in servers {
+            let to = ThreadId { server, thread: self.me.thread };
+            self.send(view, to, MessageBody::Probe { from: self.me, round });
+        }
+        self.leave_if_decided(view, now);
+        self.note_lateness(now - self.scheduler.timers.next(), now);
+        while let Some(timer) = self.scheduler.timers.pop_due(now) {
+            match timer {
+                Timer::Visit(number) => _ = self.advance(view, number, now),
+                Timer::Search(ticket) => self.handle_overdue(view, ticket, now),
+            }
+        }
+    }
+
+    fn leave_if_decided(&mut self, view: &View, now: Moment) {
+        while let Some(checked) = self.lease_checks.poll_decided() {
+            self.leave(view, checked, now);
+        }
+    }
+
+    fn handle_overdue(&mut self, view: &View, ticket: SearchTicket, now: Moment) {
+        let is_behind = self.is_behind(self.scheduler.queue_wait(now), now);
+        match self.coordinator.overdue(ticket, view, is_behind, &mut self.scheduler.timers, now) {
+            None => {}
+            Some(Overdue::Restart(baton)) => self.pass_or_queue(view, Box::new(baton), now),
+            Some(Overdue::Expired(baton, found)) => {
+                self.answer(
+                    &baton,
+                    found.map(|found| *found).ok_or(SearchError::DeadlineExceeded),
+                    now,
+                );
+            }
+        }
+    }
+
+    /// Whether [`Self::run_next`] has anything to do.
+    pub fn has_work(&self) -> bool {
+        self.scheduler.queue.len() > 0
+    }
+
+    /// Whether the next piece may take milliseconds.
+    pub fn is_next_long(&self) -> bool {
+        let next = self.scheduler.queue.next_flow();
+        next.is_some_and(|(class, _)| !matches!(class, Class::Quick | Class::Linking))
+    }
+
+    /// Says how long the last piece of work took, with its cached reads. Keys get equal time.
+    pub fn charge(&mut self, took: Duration) {
+        self.scheduler.queue.charge(took);
+    }
+
+    /// When to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> Moment {
+        self.scheduler.timers.next().min(self.lease_checks.next_alarm())
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn endpoint(&self) -> ThreadId {
+        self.me
+    }
+
+    pub fn work(&self) -> WorkCounts {
+        self.walker.work
+    }
+
+    pub(super) fn issue_ticket(&mut self, key: KeyTag) -> SearchTicket {
+        self.next_ticket = self.next_ticket.wrapping_add(1);
+        self.scheduler.keys.ticket(self.next_ticket, key)
+    }
+
+    pub(super) fn client_of(&self, baton: &Baton) -> Option<KeyTag> {
+        baton.is_for_client().then(|| self.key_of(baton.query.ticket))
+    }
+
+    pub(super) fn key_of(&self, ticket: SearchTicket) -> KeyTag {
+        self.scheduler.keys.of(ticket)
+    }
+}

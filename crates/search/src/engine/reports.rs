@@ -1,0 +1,101 @@
+//! What the holder of a baton tells its coordinator, which may be the same thread.
+
+use trellis_types::{Moment, ServerId};
+
+use super::Engine;
+use crate::baton::Baton;
+use crate::io::Output;
+use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
+use crate::request::SearchError;
+use crate::view::View;
+
+impl Engine {
+    /// Whether a baton's search may still be waiting for it. Only its coordinator can know.
+    pub(super) fn is_wanted(&self, baton: &Baton) -> bool {
+        baton.query.coordinator != self.me || self.coordinator.is_waiting_for(baton.query.ticket)
+    }
+
+    /// Lets a coordinator know that the next visit is on `server`, if it needs to know.
+    pub(super) fn report_hand_off(
+        &mut self,
+        view: &View,
+        baton: &Baton,
+        server: ServerId,
+        now: Moment,
+    ) {
+        if baton.query.coordinator == self.me {
+            return self.coordinator.record_departure(baton, server);
+        }
+        if server == self.me.server {
+            return;
+        }
+        if baton.progress.report_hand_offs {
+            self.tell_coordinator(view, baton, News::HandedOff(server), now);
+        }
+        // A baton's waits in sockets can only be guessed, so a later holder may end too late.
+        if baton.has_hits_at_risk() {
+            let found = Box::new(baton.progress.results.clone());
+            self.tell_coordinator(view, baton, News::FoundSoFar(found), now);
+        }
+    }
+
+    /// Tells the coordinator of a client's search that a long visit has got further.
+    pub(super) fn report_progress(&mut self, view: &View, baton: &Baton, now: Moment) {
+        if baton.is_for_client() && baton.query.coordinator == self.me {
+            let timers = &mut self.scheduler.timers;
+            self.coordinator.record_progress(baton.query.ticket, self.me.server, timers, now);
+        } else if baton.is_for_client() {
+            self.tell_coordinator(view, baton, News::HandedOff(self.me.server), now);
+        }
+    }
+
+    /// Tells the coordinator that this thread will not work on the baton. A server that is starting
+    /// or stopping has no collections in its view, so only the coordinator may conclude that the
+    /// collection does not exist.
+    pub(super) fn reject(&mut self, view: &View, baton: &Baton, error: SearchError, now: Moment) {
+        match error == SearchError::UnknownCollection && baton.query.coordinator != self.me {
+            true => self.abandon(view, baton, now),
+            false => self.tell_coordinator(view, baton, News::Finished(Err(error)), now),
+        }
+    }
+
+    /// Gives a baton up, so that its search restarts on other servers.
+    pub(super) fn abandon(&mut self, view: &View, baton: &Baton, now: Moment) {
+        self.tell_coordinator(view, baton, News::Abandoned(self.me.server), now);
+    }
+
+    pub(super) fn tell_coordinator(&mut self, view: &View, baton: &Baton, news: News, now: Moment) {
+        let (ticket, coordinator) = (baton.query.ticket, baton.query.coordinator);
+        if coordinator == self.me {
+            self.handle_news(ticket, news, now);
+        } else {
+            self.send(view, coordinator, MessageBody::News { ticket, news });
+        }
+    }
+
+    /// Handles a holder's report about a search that this thread coordinates.
+    pub(super) fn handle_news(&mut self, ticket: SearchTicket, news: News, now: Moment) {
+        let (coordinator, timers) = (&mut self.coordinator, &mut self.scheduler.timers);
+        match news {
+            News::HandedOff(server) => coordinator.record_hand_off(ticket, server),
+            News::FoundSoFar(found) => coordinator.record_found(ticket, found),
+            News::Abandoned(server) => coordinator.record_abandoned(ticket, server, timers, now),
+            News::Finished(outcome) => {
+                if let Some(baton) = coordinator.finish(ticket, &outcome, timers, now) {
+                    self.answer(&baton, outcome, now);
+                }
+            }
+        }
+    }
+
+    /// Sends a message, by way of a third server if the link to its receiver is broken.
+    pub(super) fn send(&mut self, view: &View, to: ThreadId, body: MessageBody) {
+        let (to, forward_to) = match view.relays.get(&to.server) {
+            Some(&server) => (ThreadId { server, thread: self.me.thread }, Some(to)),
+            None => (to, None),
+        };
+        let (sender, backlog) = (self.me.server, self.backlog());
+        let message = SearchMessage { body, sender, backlog, forward_to, bytes: 0 };
+        self.outputs.push_back(Output::Send { to, message });
+    }
+}

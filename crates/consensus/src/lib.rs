@@ -33,7 +33,7 @@ mod witness;
 mod witness_set;
 
 pub use config::{Config, MAX_PROMPT_SERVERS, longest_heartbeat_period};
-pub use groups::Groups;
+pub use groups::{FIRST_ENTRY, Groups};
 pub use log::{BadLog, Recovery};
 pub use membership::Refounded;
 pub use output::{

@@ -13,7 +13,7 @@ use trellis_store::{Blobs, Disk, Error, Log, Manifest, read_small_file, write_sm
 use trellis_types::format::{self, Format};
 use trellis_types::{Moment, ServerId};
 
-use crate::member::lost_lists::SavedLists;
+use crate::member::summaries::saved::SavedHints;
 use crate::migration::{self, Incompatible, UntrustedLog};
 use crate::unread_log::UnreadLog;
 use crate::waivers::{self, Waiver};
@@ -65,7 +65,7 @@ pub struct Recovered {
     pub enrolment: Enrolment,
     pub log: Log,
     pub groups: Groups,
-    pub lost_lists: SavedLists,
+    pub hints: SavedHints,
     pub waivers: BTreeSet<Waiver>,
     /// Whether the disk has a log that was set aside.
     pub has_old_log: bool,
@@ -166,10 +166,10 @@ pub fn recover(
     };
     check_memory(config, &enrolment, &groups)?;
     migration::migrate(disk, marked, &enrolment.metadata)?;
-    let lost_lists = SavedLists::load(disk, enrolment.metadata.cluster);
+    let hints = SavedHints::load(disk, enrolment.metadata.cluster);
     let waivers = waivers::in_force(config, &**disk)?;
     let has_old_log = Log::has_set_aside(&**disk)?;
-    Ok(Some(Recovered { enrolment, log, groups, lost_lists, waivers, has_old_log, seed }))
+    Ok(Some(Recovered { enrolment, log, groups, hints, waivers, has_old_log, seed }))
 }
 
 /// Refuses a `--memory` that has been lowered to less than the checkpoints need at the least. A server

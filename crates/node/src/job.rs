@@ -33,7 +33,7 @@ pub(crate) enum JobResult {
         metadata: Arc<Metadata>,
         is_saved: bool,
     },
-    LostListsSaved {
+    HintsSaved {
         is_saved: bool,
     },
     LapseSaved {

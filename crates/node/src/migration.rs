@@ -77,6 +77,8 @@ pub fn migrate(
     if marked < Some(FormatVersion::FLOOR) {
         let (from, to) = (metadata.logged_format(), metadata.format());
         mark(disk, to)?;
+        // Formats 4 to 6 may have kept lists of long vectors here, which now count only under a lease.
+        let _ = disk.remove("lost-lists");
         tracing::info!(%from, %to, "migrated the data directory; older builds now refuse it");
     }
     Ok(())

@@ -14,12 +14,10 @@ use trellis_cluster::{
 };
 use trellis_consensus::{Incarnation, Packet};
 use trellis_graph::{Frame, LongVectors};
-use trellis_replica::{GrowthProgress, ReplicaFigures};
+use trellis_replica::{GrowthProgress, PartitionSummary, ReplicaFigures};
 use trellis_store::BlobId;
 use trellis_types::format::{self, Format, FormatVersion};
-use trellis_types::{
-    ClockReading, CollectionId, Grantors, LayoutVersion, Moment, PartitionId, ServerId,
-};
+use trellis_types::{ClockReading, CollectionId, Grantors, LayoutVersion, PartitionId, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Channel, Config, Output};
@@ -134,7 +132,7 @@ pub enum Message {
     Usage(Usage),
     StatusPoll { round: u64 },
     Summary { round: u64, summary: ServerSummary },
-    LongVectors(PartitionId, LongVectorsMessage),
+    Summaries(SummaryMessage),
     Refounding(RefoundingMessage),
 }
 
@@ -203,54 +201,55 @@ pub enum GrowthMessage {
     },
 }
 
-/// About one partition's list of its longest vectors.
+/// About the summaries of partitions.
 #[derive(Serialize, Deserialize)]
-pub enum LongVectorsMessage {
-    /// From a serving replica: the digest of the current list.
-    Announce(u64),
-    Want,
-    List(Arc<LongVectors>),
-    /// The answer to `Recall`, with the lists that the asker lacks. Since format 4.
-    LastSeen {
-        asked: Moment,
-        seen: LastSeen,
-        lists: Vec<Arc<LongVectors>>,
-    },
-    /// Asks about a partition that takes no writes, giving the sender's time and the digests of the
-    /// lists that it has. Since format 4.
-    Recall {
-        asked: Moment,
-        known: Vec<u64>,
-    },
-    /// Like `Want`, but with the sender's time, and only a serving replica answers. Since format 4.
-    Fetch {
-        asked: Moment,
-    },
-    /// The answer to `Fetch`, with the log index up to which the list is right. Since format 4.
-    Fetched {
-        asked: Moment,
-        list: Arc<LongVectors>,
-        index: u64,
-    },
-    /// From the leader: a write waits until the receiver has a list that is right up to this index.
-    /// Since format 4.
-    Demand(u64),
-    /// The sender has a list that is right up to this index. Since format 4.
-    Receipt(u64),
+pub enum SummaryMessage {
+    /// From a leader: this partition has a new hint.
+    Changed(PartitionId),
+    /// Asks for summaries, giving the sender's time and what it has of each.
+    Ask { asked: ClockReading, known: Vec<(PartitionId, Option<SummaryTag>)> },
+    /// Under the dot product, each answer is also a lease that runs from `asked`. The leader answers
+    /// again if the summary changes during the lease.
+    Answer { asked: ClockReading, answers: Vec<SummaryAnswer> },
+    /// From a new leader: give up any lease from an earlier one, and send a receipt for this version.
+    Revoke(PartitionId, u64),
+    /// The sender's searches no longer use any summary from before this version.
+    Receipt(PartitionId, u64),
+    /// The leader of `term` grants no more, and only `holders` may have leases from it or from earlier ones.
+    Resigned { partition: PartitionId, term: u64, holders: Vec<ServerId> },
 }
 
-/// What a server can say of a partition that another takes for lost.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum LastSeen {
-    Never,
-    /// It is serving now.
-    Serving,
-    /// It was serving, and the server cannot say what it saved before it stopped.
-    WasServing,
-    /// It was lost, but the server has been absent since.
-    WasLost,
-    /// It is lost, and the server vouches for its lists.
-    Lost,
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SummaryTag {
+    pub version: u64,
+    pub digest: u64,
+}
+
+impl SummaryTag {
+    pub fn of(summary: &PartitionSummary) -> Self {
+        Self { version: summary.version, digest: summary.list.digest() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SummaryAnswer {
+    pub partition: PartitionId,
+    pub tag: SummaryTag,
+    /// `None` if the asker has it.
+    pub list: Option<Arc<LongVectors>>,
+    pub wants_receipt: bool,
+}
+
+impl SummaryAnswer {
+    pub fn new(
+        partition: PartitionId,
+        summary: &PartitionSummary,
+        known: Option<SummaryTag>,
+    ) -> Self {
+        let tag = SummaryTag::of(summary);
+        let is_new = known.is_none_or(|known| known.digest != tag.digest);
+        Self { partition, tag, list: is_new.then(|| summary.list.clone()), wants_receipt: false }
+    }
 }
 
 /// About groups that may have lost all of their replicas.
@@ -291,6 +290,8 @@ pub struct HeartbeatPayload {
     /// briefly out of date after a roll-back.
     pub newest_format: FormatVersion,
     pub condition: Condition,
+    /// A hash of the far groups of the partitions that the server leads, but for those that are leased.
+    pub hints: u64,
 }
 
 impl Format for HeartbeatPayload {

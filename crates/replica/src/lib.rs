@@ -48,6 +48,7 @@ pub use context::Output;
 pub use job::{Done, Lane, ReplicaJob};
 pub use layout::WriteLayout;
 pub use leader::LinkingTicket;
+pub use long_vectors::PartitionSummary;
 pub use message::ReplicaPacket;
 pub use partitions::Partitions;
 pub use request::{

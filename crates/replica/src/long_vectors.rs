@@ -1,19 +1,18 @@
-//! Keeps a replica's list of its longest vectors and its far groups up to date.
+//! Keeps a replica's [summary](PartitionSummary) up to date: its longest vectors and its far groups.
 //!
-//! The list is not replicated. Every replica works out its own, so a server that has just started
-//! can get one from any of them, whether or not the partition has a leader.
+//! The summary is not replicated. Every replica works out its own, and revises the longest vectors as it
+//! applies each entry, so a replica with a read lease lists every long vector that has been saved.
 //!
-//! An entry that inserts a vector which belongs in the list is *held*: the leader acks neither it nor a
-//! later one until the other servers have the new list, or `LONGEST_HOLD` has passed.
+//! An entry that changes the longest vectors is *held*: the leader acks neither it nor a later one while
+//! another server may have a lease on an older summary. Followers note the holds too, in case they lead.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_graph::{FarGroups, GroupSurvey, LongVectors, Longest};
-use trellis_types::format::FormatVersion;
-use trellis_types::timing::LONGEST_HOLD;
+use serde::{Deserialize, Serialize};
+use trellis_graph::{FarGroups, Graph, GroupSurvey, LongVectors, Longest};
+use trellis_types::timing::SUMMARY_GRANT;
 use trellis_types::{Address, Metric, Moment};
 
 use crate::context::WriteContext;
@@ -22,26 +21,27 @@ use crate::state::PartitionState;
 /// One slice of a pass over the graph scores about this many vector components, which takes a
 /// fraction of a millisecond.
 const SLICE_COMPONENTS: usize = 2 << 20;
-/// The longest vectors change at most this often, since every server fetches each version of the
-/// list.
-const REVISE_INTERVAL: Duration = Duration::from_millis(15);
 /// The time between two slices of a pass over the groups. Most passes take one.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 
+/// What every server is told of a partition, so that a search can tell whether to go there.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct PartitionSummary {
+    /// A log index that has settled. The longest vectors include those of every entry up to it.
+    pub version: u64,
+    pub list: Arc<LongVectors>,
+}
+
 pub(crate) struct LongVectorTracker {
-    /// `None` unless the collection ranks by dot product.
+    /// Under the dot product, the outcome of the last whole pass, and the pass that is under way.
     longest: Option<Longest>,
-    /// Under the dot product this is `None` until the first pass is over, and during a later pass it
-    /// is still the previous list. Otherwise it is `None` until there is a far group.
+    pass: Option<Longest>,
+    /// `None` until the first pass is over: for the longest vectors under the dot product, and otherwise
+    /// for the groups.
     list: Option<Arc<LongVectors>>,
-    /// The partition's count of inserts and deletes when the list was last found to be right.
-    revised_at_changes: Option<u64>,
-    next_revision: Moment,
-    /// The list is right for the log up to this index.
-    listed_to: u64,
-    /// The squared length above which a new vertex changes that list.
-    least_to_enter: f32,
-    /// The indexes of the held entries, each with when its hold ends at the latest.
+    /// The partition's count of inserts and deletes after the last entry.
+    changes: u64,
+    /// The indexes of the held entries, each with when its hold ends, which is known once it has settled.
     held: VecDeque<(u64, Moment)>,
     survey: GroupSurvey,
     /// The same count when the last such pass began.
@@ -53,14 +53,14 @@ pub(crate) struct LongVectorTracker {
 impl LongVectorTracker {
     pub fn new(state: &PartitionState) -> Self {
         let is_dot = state.layout.space.schema().metric == Metric::Dot;
+        // An entry that the checkpoint covers may still be held.
+        let inherited = (is_dot && changes(state) > 0).then_some((state.applied, Moment::NEVER));
         Self {
-            longest: is_dot.then(|| Longest::new(&state.index.read().graph)),
+            longest: None,
+            pass: is_dot.then(|| Longest::new(&state.index.read().graph)),
             list: None,
-            revised_at_changes: None,
-            next_revision: Moment::ZERO,
-            listed_to: 0,
-            least_to_enter: 0.0,
-            held: VecDeque::new(),
+            changes: changes(state),
+            held: inherited.into_iter().collect(),
             survey: GroupSurvey::default(),
             surveyed_at_changes: None,
             next_survey: Moment::ZERO,
@@ -68,23 +68,33 @@ impl LongVectorTracker {
         }
     }
 
+    pub fn is_by_dot(&self) -> bool {
+        self.longest.is_some() || self.pass.is_some()
+    }
+
     pub fn list(&self) -> Option<&Arc<LongVectors>> {
         self.list.as_ref()
     }
 
-    pub fn listed_to(&self) -> u64 {
-        self.listed_to
+    pub fn summary(&self, state: &PartitionState) -> Option<PartitionSummary> {
+        let version = state.index.settled().min(state.applied);
+        Some(PartitionSummary { version, list: self.list.clone()? })
     }
 
-    /// From the first held entry to the last one that the list covers.
-    pub fn held_and_listed(&self) -> Option<RangeInclusive<u64>> {
-        let last = self.held.iter().rfind(|held| held.0 <= self.listed_to)?;
-        Some(self.held[0].0..=last.0)
+    /// The last held entry that the summary's version covers.
+    pub fn last_held(&self, state: &PartitionState) -> Option<u64> {
+        let mut held = self.held.iter().map(|&(index, _)| index);
+        held.rfind(|&index| index <= state.index.settled() && self.list.is_some())
+    }
+
+    /// The last held entry, unless it is known to have settled.
+    pub fn unsettled(&self) -> Option<u64> {
+        self.held.back().filter(|held| held.1 == Moment::NEVER).map(|held| held.0)
     }
 
     /// Entries up to this index may be acked.
     pub fn released_to(&self) -> u64 {
-        self.held.front().map_or(u64::MAX, |&(index, _)| index - 1)
+        self.held.front().map_or(u64::MAX, |&(index, _)| index.saturating_sub(1))
     }
 
     /// Ends the holds up to `index`, and returns whether there were any.
@@ -93,67 +103,59 @@ impl LongVectorTracker {
         self.held.drain(..count).len() > 0
     }
 
-    pub fn handle_inserted(&mut self, cx: &WriteContext, state: &PartitionState, vertex: Address) {
+    pub fn handle_inserted(&mut self, state: &PartitionState, vertex: Address) {
         let graph = &state.index.read().graph;
         self.survey.look_at_vertex(graph, vertex);
-        if let Some(longest) = &mut self.longest {
+        for longest in self.longest.iter_mut().chain(&mut self.pass) {
             longest.look_at_vertex(graph, vertex);
-            if cx.format >= FormatVersion::SAFEGUARDS
-                && self.held.back().is_none_or(|&(index, _)| index < state.applied)
-                && Longest::squared_length(graph, vertex) > Some(self.least_to_enter)
-            {
-                self.held.push_back((state.applied, cx.now + LONGEST_HOLD));
-            }
+        }
+    }
+
+    /// Call this after each entry, once its inserts have been handled.
+    pub fn handle_applied(&mut self, state: &PartitionState) {
+        let has_changed = std::mem::replace(&mut self.changes, changes(state)) != self.changes;
+        if has_changed && self.is_by_dot() && self.revise(&state.index.read().graph) {
+            self.held.push_back((state.applied, Moment::NEVER));
         }
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
-        let changes = Some(state.protocol.totals.inserts + state.protocol.totals.deletes);
-        self.revise_longest(cx, state, changes);
+        if let Some(pass) = &mut self.pass {
+            let graph = &state.index.read().graph;
+            if pass.advance(graph, SLICE_COMPONENTS / graph.dim()) {
+                self.longest = self.pass.take();
+                self.revise(graph);
+            }
+            cx.resume_soon();
+        }
+        let untimed = self.held.iter_mut().rev().take_while(|held| held.1 == Moment::NEVER);
+        for (_, until) in untimed.filter(|held| held.0 <= state.index.settled()) {
+            *until = cx.now + SUMMARY_GRANT;
+        }
         while self.held.pop_front_if(|held| cx.due(held.1)).is_some() {}
-        let awaits_longest = self.longest.is_some() && self.list.is_none();
-        if cx.format >= FormatVersion::SAFEGUARDS && !awaits_longest {
-            self.survey_groups(cx, state, changes);
+        if self.list.is_some() || !self.is_by_dot() {
+            self.survey_groups(cx, state);
         }
     }
 
-    fn revise_longest(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        changes: Option<u64>,
-    ) {
-        let Some(longest) = &mut self.longest else { return };
-        if self.revised_at_changes == changes || !cx.due(self.next_revision) {
-            return;
+    /// Brings the longest vectors up to date. Returns `false` if they are sure to be as they were.
+    fn revise(&mut self, graph: &Graph) -> bool {
+        let Some(longest) = &self.longest else { return true };
+        if self.pass.is_none() && longest.is_stale(graph) {
+            self.pass = Some(Longest::new(graph));
         }
-        let graph = &state.index.read().graph;
-        if !longest.advance(graph, SLICE_COMPONENTS / graph.dim()) {
-            return cx.resume_soon();
-        }
-        if self.list.as_ref().is_none_or(|list| list.digest_of_vertices() != longest.digest(graph))
+        if self.list.as_ref().is_some_and(|list| list.digest_of_vertices() == longest.digest(graph))
         {
-            let mut list = longest.list(graph);
-            list.far_groups =
-                self.list.take().map(|old| old.far_groups.clone()).unwrap_or_default();
-            self.list = Some(Arc::new(list));
+            return false;
         }
-        self.next_revision = cx.now + REVISE_INTERVAL;
-        self.revised_at_changes = changes;
-        (self.listed_to, self.least_to_enter) = (state.applied, longest.least_to_enter(graph));
-        if longest.is_stale(graph) {
-            *longest = Longest::new(graph);
-            self.revised_at_changes = None;
-            cx.wake_at(self.next_revision);
-        }
+        let mut list = longest.list(graph);
+        list.far_groups = self.list.take().map(|old| old.far_groups.clone()).unwrap_or_default();
+        self.list = Some(Arc::new(list));
+        true
     }
 
-    fn survey_groups(
-        &mut self,
-        cx: &mut WriteContext,
-        state: &PartitionState,
-        changes: Option<u64>,
-    ) {
+    fn survey_groups(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        let changes = Some(self.changes);
         let is_in_pass = self.survey.is_in_pass();
         if !is_in_pass && self.surveyed_at_changes == changes || !cx.due(self.next_survey) {
             return;
@@ -177,8 +179,12 @@ impl LongVectorTracker {
     }
 
     fn set_groups(&mut self, groups: FarGroups) {
-        if self.list.as_ref().map_or(!groups.is_empty(), |list| list.far_groups != groups) {
+        if self.list.as_ref().is_none_or(|list| list.far_groups != groups) {
             Arc::make_mut(self.list.get_or_insert_default()).far_groups = groups;
         }
     }
+}
+
+fn changes(state: &PartitionState) -> u64 {
+    state.protocol.totals.inserts + state.protocol.totals.deletes
 }

@@ -115,11 +115,12 @@ impl Replica {
                 }
                 StateEvent::Intended { ticket, .. } => _ = self.in_doubt.remove(&ticket),
                 StateEvent::Inserted(vertex) => {
-                    self.long_vectors.handle_inserted(cx, &self.state, vertex)
+                    self.long_vectors.handle_inserted(&self.state, vertex)
                 }
                 _ => {}
             }
         }
+        self.long_vectors.handle_applied(&self.state);
         if self.custodian.take_if(|custodian| custodian.handle_applied(&self.state)).is_some() {
             self.leader = Some(Leader::new(cx, &self.state));
         }
@@ -192,7 +193,8 @@ impl Replica {
         self.long_vectors.poll(cx, &self.state);
         // A search at any replica may be waiting for a removal to settle. It cannot rely on asking
         // the leader, which may be slow or changing, so every replica is told at once.
-        if let Some(index) = self.last_removal.take() {
+        // The same goes for a held entry, whose hold is timed from then.
+        if let Some(index) = self.last_removal.take().max(self.long_vectors.unsettled()) {
             groups.announce_once_settled(self.state.partition, index);
         }
         self.custodian.iter_mut().for_each(|custodian| custodian.poll(cx, groups, &self.state));

@@ -107,7 +107,7 @@ impl Walker {
             let shortlist = sifting::sift(&mut baton, collection, &point, holder, now);
             return self.done(baton, &point, shortlist, collection, now);
         }
-        baton.score_newly_listed(collection);
+        baton.score_newly_listed(collection, now);
         if baton.is_for_client() {
             // The visit counts towards the heat of the local partition with the most gain, which
             // decides where read replicas are added.

@@ -8,7 +8,7 @@ use trellis_graph::LongVectors;
 use trellis_routing::RoutingLayout;
 use trellis_store::SharedIndex;
 use trellis_types::format::FormatVersion;
-use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId};
+use trellis_types::{CellId, CollectionId, Metric, Moment, PartitionId, ServerId};
 
 /// The cluster as one server sees it.
 ///
@@ -35,13 +35,29 @@ pub struct CollectionView {
     /// The far groups of each partition that has reported any, and under the dot product its
     /// longest vectors.
     pub long: Vec<Arc<LongVectors>>,
-    /// Under the dot product, the partitions that have yet to report their longest vectors.
-    pub unlisted: Vec<PartitionId>,
+    /// Under the dot product, until when `long` is sure to have each partition's longest vectors. After
+    /// that a search must find them elsewhere. It is empty under other metrics.
+    pub listed_until: BTreeMap<PartitionId, Moment>,
     /// The replicas on this server.
     pub local: BTreeMap<PartitionId, Arc<SharedIndex>>,
 }
 
 impl CollectionView {
+    /// Whether `long` has all that a search must know of a partition's longest vectors.
+    pub fn is_listed(&self, partition: PartitionId, now: Moment) -> bool {
+        self.listed_until.get(&partition).is_none_or(|&until| now < until)
+    }
+
+    /// The partitions whose longest vectors every search must score, in order.
+    pub(crate) fn needed_lists(&self) -> Vec<PartitionId> {
+        if self.layout.space.schema().metric != Metric::Dot {
+            return Vec::new();
+        }
+        let mut needed = Vec::from_iter(self.layout.partitions_in_use().iter().map(|at| at.id));
+        needed.sort_unstable();
+        needed
+    }
+
     /// This view, in the space of its replicas' points. A collection that was created empty gets
     /// its frame from its first partition's log, and no layout has it until the collection grows.
     pub(crate) fn in_frame(&self) -> Cow<'_, Self> {

@@ -46,8 +46,12 @@ pub const QUORUM_SILENCE_TICKS: u32 = SILENCE_TICKS - 1;
 /// A replica that has lagged, or been slow, for this long gets no more grants. So a slow replica
 /// holds up writes little longer than a dead one.
 pub const LAG_TICKS: u32 = SILENCE_TICKS / 2;
-/// How long a long vector's acknowledgement waits for every server to learn of it.
-pub const LONGEST_HOLD: Duration = ticks(LAG_TICKS);
+/// For how long a server may use a partition's list of long vectors, from when it asked for it, and for
+/// how long the leader honours that. It is shorter than a read lease because a new leader waits for both.
+pub const SUMMARY_LEASE: Duration = ticks(6);
+pub const SUMMARY_GRANT: Duration = despite_drift(SUMMARY_LEASE);
+/// Such a lease is renewed at the first tick after this long.
+pub const RENEW_SUMMARY_AFTER: Duration = SUMMARY_LEASE.checked_div(4).unwrap();
 /// An idle log is synced at the first tick at which a read or a small write has waited this long.
 /// If the disk has stalled, that sync makes the server slow.
 pub const PROBE_DISK_AFTER: Duration = TICK.checked_div(2).unwrap();
@@ -85,8 +89,8 @@ const _: () = {
     assert!(is_shorter(ticks(SILENCE_TICKS + 3 * STAGGER_TICKS), LONGEST_ELECTION));
     // Writes resume within the grace period, whether a server is dead or slow.
     assert!(is_shorter(ticks(LAG_TICKS).saturating_add(GRANT), GRACE));
-    // That is so even if the write's next step is then held for the same server.
-    assert!(is_shorter(ticks(LAG_TICKS).saturating_add(GRANT).saturating_add(LONGEST_HOLD), GRACE));
+    // That is so even for a long vector, which waits for the summaries that a dead leader leased out.
+    assert!(is_shorter(ticks(2).saturating_add(GRANT).saturating_add(SUMMARY_GRANT), GRACE));
     // They also do so after a job meets a stalled disk while the log is idle. The probe waits for a
     // tick, and so do the heartbeat that reports it and the peers' verdict.
     let found_slow = PROBE_DISK_AFTER.saturating_add(ticks(3 + LAG_TICKS));

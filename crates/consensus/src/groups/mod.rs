@@ -25,6 +25,9 @@ use crate::wire::GroupEnvelope;
 use crate::witness::{BootId, Claim, Doubt, Incarnation, Probation, RequiredWitnesses};
 use crate::witness_set::WitnessSet;
 
+/// The index of the entry with which a group's first leader begins.
+pub const FIRST_ENTRY: u64 = 2;
+
 /// All of one server's Raft groups.
 ///
 /// After any call, or better after many, [`poll`](Self::poll) until it returns `None`.
@@ -176,8 +179,13 @@ impl Groups {
 
     fn found(&mut self, group: GroupId, membership: Membership, manifest: Bytes) -> bool {
         let Some(to) = membership.on(self.config.server) else { return false };
-        let checkpoint =
-            Checkpoint { index: 1, term: 1, membership, manifest, terms: Default::default() };
+        let checkpoint = Checkpoint {
+            index: FIRST_ENTRY - 1,
+            term: 1,
+            membership,
+            manifest,
+            terms: Default::default(),
+        };
         !self.groups.contains_key(&group) && self.install(Snapshot { group, to, checkpoint })
     }
 
@@ -553,6 +561,16 @@ impl Groups {
     /// whose voters have all vouched for its disk, before it is admitted to the rest.
     pub fn is_active(&self) -> bool {
         self.admission.is_active()
+    }
+
+    /// The term in which this server leads a group, if it does.
+    pub fn leading_term(&self, group: GroupId) -> Option<u64> {
+        self.groups.get(&group)?.leading_term()
+    }
+
+    /// When this server last found that its clock had stood still.
+    pub fn clock_stopped_at(&self) -> Option<Moment> {
+        self.effects.clock_stopped_at
     }
 
     /// Whether several servers keep stalling for a moment, as they do on a starved host.

@@ -152,7 +152,7 @@ impl Member {
             Message::Transfer(what) => self.transfers.handle(cx, &self.replicas, from, what),
             Message::PeerCheckpoint(what) => self.replicas.handle_message(cx, from, what),
             Message::Growth(what) => self.grower.handle_message(cx, &mut self.routers, from, what),
-            Message::LongVectors(id, what) => self.long_vectors.handle_message(cx, from, id, what),
+            Message::Summaries(what) => self.summaries.handle_message(cx, from, what),
             Message::Refounding(what) => {
                 let Self { refounding, replicas, metadata_voter, changes, .. } = self;
                 refounding.handle_message(cx, replicas, metadata_voter, changes, from, what)
@@ -288,7 +288,7 @@ impl Member {
                 }
                 self.gossip.handle_saved(&mut self.cx, is_saved);
             }
-            JobResult::LostListsSaved { is_saved } => self.long_vectors.handle_saved(cx, is_saved),
+            JobResult::HintsSaved { is_saved } => self.summaries.handle_saved(is_saved),
             JobResult::LapseSaved { waiver, is_saved } => {
                 self.witnesses.handle_lapse_saved(waiver, is_saved)
             }

@@ -35,6 +35,14 @@ impl LivenessTable {
         self.own.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8;
     }
 
+    pub fn set_hints(&mut self, digest: u64) {
+        self.own.hints = digest;
+    }
+
+    pub fn hints(&self, server: ServerId) -> Option<u64> {
+        self.up.get(&server).map(|present| present.heartbeat.hints)
+    }
+
     /// Puts this server's condition in its heartbeats, and reads the conditions of the others. A
     /// server whose heartbeat payload cannot be decoded counts as down. Returns one such server and
     /// its error, if there are any.

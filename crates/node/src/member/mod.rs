@@ -14,7 +14,7 @@
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding` |
 //! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `unreadable` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
-//! | what others see | `publish`, `long_vectors`, `status_poll`, `status` |
+//! | what others see | `publish`, `summaries`, `status_poll`, `status` |
 
 mod addresses;
 mod admission;
@@ -31,13 +31,10 @@ pub mod growth;
 mod heat;
 mod known_voters;
 mod leadership;
-mod list_receipts;
 mod liveness;
 pub mod log_writer;
 mod lone_disk;
-mod long_vectors;
 mod lookups;
-pub(crate) mod lost_lists;
 mod messenger;
 mod metadata_voter;
 mod publish;
@@ -50,6 +47,7 @@ pub mod scrub;
 mod sizes;
 mod status;
 mod status_poll;
+pub(crate) mod summaries;
 pub mod transfer;
 mod unreadable;
 mod upgrade;
@@ -124,7 +122,7 @@ pub struct Member {
     usage: heat::UsageReports,
     grower: growth::Grower,
     published: publish::Published,
-    long_vectors: long_vectors::LongVectorLists,
+    summaries: summaries::Summaries,
     status_polls: status_poll::StatusPolls,
 
     /// The versions of `Groups`' view and of the liveness table at the last refresh.
@@ -142,7 +140,7 @@ impl Member {
         was_only_server: bool,
         now: Moment,
     ) -> Self {
-        let Recovered { enrolment, log, groups, lost_lists, waivers, has_old_log, seed } = found;
+        let Recovered { enrolment, log, groups, hints, waivers, has_old_log, seed } = found;
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         cx.has_old_log = has_old_log;
@@ -171,7 +169,7 @@ impl Member {
             usage: Default::default(),
             grower: Default::default(),
             published: Default::default(),
-            long_vectors: long_vectors::LongVectorLists::new(lost_lists),
+            summaries: summaries::Summaries::new(hints),
             status_polls: status_poll::StatusPolls::new(seed),
             seen_versions: (0, 0),
             seen_hung_disks: Default::default(),
@@ -221,8 +219,8 @@ impl Member {
         for job_result in self.transfers.poll(&mut self.cx) {
             self.handle_job_result(job_result);
         }
-        if self.long_vectors.poll(&mut self.cx) {
-            self.published.update_lists(&mut self.cx, &self.long_vectors);
+        if self.summaries.poll(&mut self.cx, is_tick) {
+            self.published.update_lists(&mut self.cx, &self.summaries);
             self.update_api_view();
         }
         while let Some(status_poll) = self.status_polls.poll(&mut self.cx) {
@@ -249,12 +247,13 @@ impl Member {
     }
 
     pub fn next_timeout(&self) -> Moment {
-        if self.needs_refresh() || self.replicas.is_replaying() {
+        if self.needs_refresh() || self.replicas.is_replaying() || !self.cx.loopback.is_empty() {
             return self.cx.now;
         }
         (self.cx.groups.next_tick().min(self.cx.partitions.next_timeout()))
             .min(self.transfers.next_timeout())
             .min(self.log.next_timeout())
+            .min(self.summaries.next_timeout())
             .min(self.lookups.next_timeout())
     }
 
@@ -281,13 +280,11 @@ impl Member {
         self.routers.follow_metadata(cx);
         self.replicas.start_missing(cx);
         self.replicas.ask_for_leases(cx, self.published.was_ever_ready());
-        self.long_vectors.review(cx);
-        self.long_vectors.ask_for_missing(cx);
 
         let versions = (cx.groups.view_version(), cx.liveness.version());
         let is_news = std::mem::replace(&mut self.seen_versions, versions) != versions;
         if std::mem::take(&mut cx.is_stale) || is_news {
-            self.published.update_view(cx, &self.long_vectors);
+            self.published.update_view(cx, &self.summaries);
             publish::update_topology(cx, &self.gossip);
         } else {
             self.published.update_loads(cx);
@@ -341,7 +338,7 @@ impl Member {
         self.witnesses.save_lapses(cx);
         self.resource_monitor.inspect_disk(cx, &self.replicas, &self.gossip);
         let usage = self.usage.take_own(cx, &self.replicas);
-        self.resource_monitor.inspect_memory(cx, &usage, self.long_vectors.memory_bytes());
+        self.resource_monitor.inspect_memory(cx, &usage, self.summaries.memory_bytes());
         self.log.read_back_if_wanted(cx, &self.replicas);
         self.scrub.read_on(cx, &self.replicas);
         leadership::return_leaderships(cx);

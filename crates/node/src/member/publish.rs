@@ -6,16 +6,17 @@ use std::sync::Arc;
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
+use trellis_graph::LongVectors;
 use trellis_replica::Topology;
 use trellis_search::{CollectionView, RoutingLayout, ServingReplicas, View};
 use trellis_types::timing::{LEASE, REQUEST_TIMEOUT};
-use trellis_types::{Metric, PartitionId, ServerId};
+use trellis_types::{Metric, Moment, PartitionId, ServerId};
 
 use super::MemberContext;
 use super::collections::Open;
 use super::gossip::Gossip;
-use super::long_vectors::LongVectorLists;
 use super::sizes::takes_overwrites;
+use super::summaries::Summaries;
 use crate::{ApiView, Output};
 
 #[derive(Default)]
@@ -34,9 +35,12 @@ impl Published {
         self.was_ever_ready
     }
 
-    pub fn update_view(&mut self, cx: &mut MemberContext, long: &LongVectorLists) {
-        let collections =
-            cx.collections.iter().map(|(&id, open)| (id, searchable(cx, open, long))).collect();
+    pub fn update_view(&mut self, cx: &mut MemberContext, summaries: &Summaries) {
+        let collections = cx
+            .collections
+            .iter()
+            .map(|(&id, open)| (id, searchable(cx, open, summaries)))
+            .collect();
         let relays = cx.messenger.relay_routes.relays().clone();
         let (format, boot_id) = (cx.format, cx.groups.boot_id());
         let loads = loads(cx);
@@ -50,12 +54,12 @@ impl Published {
         }
     }
 
-    pub fn update_lists(&mut self, cx: &mut MemberContext, long: &LongVectorLists) {
+    pub fn update_lists(&mut self, cx: &mut MemberContext, summaries: &Summaries) {
         let mut view = View::clone(&self.view);
         for (id, collection) in &mut view.collections {
             if let Some(open) = cx.collections.get(id) {
-                collection.long = long.of(&open.layout.partitions);
-                collection.unlisted = unlisted(cx, open, long);
+                collection.long = lists(open, summaries);
+                collection.listed_until = listed_until(cx, open, summaries);
             }
         }
         self.set_view(cx, view);
@@ -128,7 +132,7 @@ fn loads(cx: &MemberContext) -> BTreeMap<ServerId, f32> {
     heartbeats.map(|(id, heartbeat)| (id, f32::from(heartbeat.load_percent) / 100.0)).collect()
 }
 
-fn searchable(cx: &MemberContext, open: &Open, long: &LongVectorLists) -> CollectionView {
+fn searchable(cx: &MemberContext, open: &Open, summaries: &Summaries) -> CollectionView {
     let partitions = &open.layout.partitions;
     let placement = |&id| ServingReplicas { id, servers: searchers_of(cx, id) };
     let layout = RoutingLayout {
@@ -141,16 +145,27 @@ fn searchable(cx: &MemberContext, open: &Open, long: &LongVectorLists) -> Collec
     };
     let local = partitions.iter().filter_map(|&id| Some((id, cx.partitions.index(id)?.clone())));
     let target_recall = cx.metadata.collections[&open.layout.collection].target_recall;
-    let (unlisted, long) = (unlisted(cx, open, long), long.of(partitions));
-    CollectionView { layout, target_recall, long, unlisted, local: local.collect() }
+    let (listed_until, long) = (listed_until(cx, open, summaries), lists(open, summaries));
+    CollectionView { layout, target_recall, long, listed_until, local: local.collect() }
 }
 
-/// The partitions whose long vectors are unknown, and which every search therefore needs. The list of
-/// a lost partition is empty, and says nothing of the vectors that it had.
-fn unlisted(cx: &MemberContext, open: &Open, long: &LongVectorLists) -> Vec<PartitionId> {
+fn lists(open: &Open, summaries: &Summaries) -> Vec<Arc<LongVectors>> {
+    let lists = open.layout.partitions.iter().filter_map(|&id| Some(summaries.get(id)?.0));
+    lists.filter(|list| !list.is_empty()).cloned().collect()
+}
+
+/// The list of a partition that was given up for lost is empty, and says nothing of the vectors that it had.
+fn listed_until(
+    cx: &MemberContext,
+    open: &Open,
+    summaries: &Summaries,
+) -> BTreeMap<PartitionId, Moment> {
     let by_dot = open.layout.space.schema().metric == Metric::Dot;
-    let lost = open.layout.partitions.iter().filter(|&&id| by_dot && cx.metadata.losses(id) > 0);
-    Vec::from_iter(BTreeSet::from_iter(long.unlisted(open).chain(lost.copied())))
+    let until = |&id| {
+        let summary = summaries.get(id).filter(|_| cx.metadata.losses(id) == 0);
+        (id, summary.map_or(Moment::ZERO, |(_, until)| until))
+    };
+    open.layout.partitions.iter().filter(|_| by_dot).map(until).collect()
 }
 
 /// The servers to send a partition's searches to. One that is leaving or has a bad block is a

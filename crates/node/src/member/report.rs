@@ -6,7 +6,7 @@ use std::time::Duration;
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
 use trellis_types::timing::{LEASE, LONGEST_ELECTION};
-use trellis_types::{ClockReading, Grantors, PartitionId};
+use trellis_types::{ClockReading, Grantors, Metric, PartitionId};
 
 use super::Member;
 use super::collections::Open;
@@ -101,7 +101,11 @@ impl Member {
         }
     }
 
+    /// Whether each replica here has found its longest vectors, if searches need them.
     fn has_long_vectors(&self, open: &Open) -> bool {
-        self.long_vectors.missing(&self.cx, open).next().is_none()
+        let partitions = &self.cx.partitions;
+        let is_listed = |&id| partitions.index(id).is_none() || partitions.has_summary(id);
+        open.layout.space.schema().metric != Metric::Dot
+            || open.layout.partitions.iter().all(is_listed)
     }
 }

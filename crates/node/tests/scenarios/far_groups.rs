@@ -105,7 +105,26 @@ fn a_lone_replica_tells_of_its_far_groups_after_a_power_cut() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W6")]
-fn known_issue_w6_far_groups_are_known_after_a_power_cut_that_takes_all_their_replicas() {
-    assert_eq!(informed_after_all_restart(3, 0), 4, "known issue W6");
+fn far_groups_are_known_after_a_power_cut_that_takes_all_their_replicas() {
+    assert_eq!(informed_after_all_restart(3, 0), 4);
+}
+
+#[test]
+fn a_server_opens_with_an_older_formats_lists_and_with_damaged_hints() {
+    let mut cluster = Cluster::of(&ALL);
+    let collection = cluster.create();
+    save_ordinary_vectors(&mut cluster, collection);
+    assert_eq!(cluster.write("a", collection, upsert(1000, 6.0)), WriteOutcome::Saved);
+    cluster.run_for(1);
+    let disk = cluster.kill("d");
+    let (_, old) = trellis_golden::released("lost-lists").pop_last().unwrap();
+    trellis_store::write_small_file(&(disk.clone() as _), "lost-lists", &old).unwrap();
+    let marker = disk.files().into_keys().find(|name| name.starts_with("format")).unwrap();
+    trellis_store::Disk::rename(&*disk, &marker, &marker.replace('7', "6")).unwrap();
+    disk.flip_bit("hints", 9);
+    cluster.start("d", config("d"), disk);
+    cluster.until_ready("d");
+    cluster.run_for(1);
+    assert_eq!(informed(&cluster, collection), ALL.len());
+    assert!(!cluster.kill("d").files().contains_key("lost-lists"));
 }

@@ -4,7 +4,6 @@ mod messages;
 mod requests;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +18,7 @@ use crate::check::Check;
 use crate::context::WriteContext;
 use crate::gateway::Gateway;
 use crate::leader::LeaderEvent;
+use crate::long_vectors::PartitionSummary;
 use crate::replica::Replica;
 use crate::salvage::Salvage;
 use crate::{
@@ -166,25 +166,45 @@ impl Partitions {
         self.replicas.get(&partition)?.progress()
     }
 
-    /// The longest vectors of each replica that ranks by dot product, once it has looked for them,
-    /// and the far groups of any replica that has had some.
-    pub fn long_vectors(&self) -> impl Iterator<Item = (PartitionId, &Arc<LongVectors>)> {
-        let replicas = self.replicas.iter();
-        replicas.filter_map(|(&id, replica)| Some((id, replica.long_vectors.list()?)))
+    /// The list in each replica's summary, once it has one, with the end of its read lease.
+    pub fn long_vectors(&self) -> impl Iterator<Item = (PartitionId, &Arc<LongVectors>, Moment)> {
+        self.replicas.iter().filter_map(|(&id, replica)| {
+            Some((id, replica.long_vectors.list()?, replica.state.index.lease_until()))
+        })
     }
 
-    /// The log index up to which a replica's list of long vectors is right.
-    pub fn listed_to(&self, partition: PartitionId) -> u64 {
-        self.replicas.get(&partition).map_or(0, |replica| replica.long_vectors.listed_to())
+    pub fn has_summary(&self, partition: PartitionId) -> bool {
+        self.replicas.get(&partition).is_some_and(|replica| replica.long_vectors.list().is_some())
     }
 
-    /// The leaders here whose acks wait until the other servers have a list that is right up to these
-    /// indexes. Without [`release_acks`](Self::release_acks) they wait for `LONGEST_HOLD`.
-    pub fn held_for_lists(&self) -> impl Iterator<Item = (PartitionId, RangeInclusive<u64>)> {
-        let led = self.replicas.iter().filter(|(_, replica)| replica.leader.is_some());
-        led.filter_map(|(&id, replica)| Some((id, replica.long_vectors.held_and_listed()?)))
+    pub fn summary(&self, partition: PartitionId) -> Option<PartitionSummary> {
+        let replica = self.replicas.get(&partition)?;
+        replica.long_vectors.summary(&replica.state)
     }
 
+    /// The same, if the replica leads.
+    pub fn led_summary(&self, partition: PartitionId) -> Option<PartitionSummary> {
+        self.leader_epoch(partition).and_then(|_| self.summary(partition))
+    }
+
+    /// A number that is new for each time that the replica leads.
+    pub fn leader_epoch(&self, partition: PartitionId) -> Option<u64> {
+        Some(self.replicas.get(&partition)?.leader.as_ref()?.epoch)
+    }
+
+    /// The leaders here that rank by dot product, each with its epoch and its last settled index.
+    pub fn leaders_by_dot(&self) -> impl Iterator<Item = (PartitionId, u64, u64)> {
+        let by_dot = self.replicas.iter().filter(|(_, replica)| replica.long_vectors.is_by_dot());
+        by_dot.filter_map(|(&id, r)| Some((id, r.leader.as_ref()?.epoch, r.state.index.settled())))
+    }
+
+    /// The last entry that the summary covers, and whose ack waits for the leases on older summaries.
+    pub fn last_held(&self, partition: PartitionId) -> Option<u64> {
+        let replica = self.replicas.get(&partition)?;
+        replica.long_vectors.last_held(&replica.state)
+    }
+
+    /// Says that no server has a lease on a summary whose version is below `index`.
     pub fn release_acks(&mut self, partition: PartitionId, index: u64) {
         if self.replicas.get_mut(&partition).is_some_and(|r| r.long_vectors.release(index)) {
             self.cx.resume_soon();

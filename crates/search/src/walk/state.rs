@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::SLAB_SLOTS;
 use trellis_routing::{NearCell, RoutingLayout, SPREAD_NEAR_CELLS, add};
 use trellis_store::VectorIndex;
-use trellis_types::{Address, CellId, PartitionId};
+use trellis_types::{Address, CellId, Moment, PartitionId};
 
 use crate::baton::{Baton, Purpose};
 use crate::effort::{Effort, FEWEST_JUDGED, MAX_BEAM};
@@ -47,8 +47,8 @@ pub(crate) struct WalkState {
     /// Under the dot product, the best-scoring of the collection's long vectors, in partitions of
     /// which no holder so far had a replica.
     pub long: Vec<Scored>,
-    /// Every server gets a list of each partition's long vectors. These are the partitions whose
-    /// lists had reached no holder so far. The search is not complete without those vectors, so
+    /// Under the dot product, the partitions, in order, of whose long vectors no holder so far
+    /// had a leased list. The search is not complete without those vectors, so
     /// the baton goes to these partitions.
     pub unlisted: Vec<PartitionId>,
     /// Edges into partitions of which no holder so far had a replica.
@@ -101,10 +101,7 @@ impl Baton {
         if self.query.purpose == Purpose::Linking {
             return;
         }
-        self.score_long_vectors(collection, |_| true);
-        let is_written = |partition: &&PartitionId| collection.layout.is_written(**partition);
-        self.progress.walk.unlisted =
-            collection.unlisted.iter().filter(is_written).copied().collect();
+        self.progress.walk.unlisted = collection.needed_lists();
         if self.query.is_shadow {
             self.scan_all_near_cells(&collection.layout);
         }
@@ -144,23 +141,16 @@ impl Baton {
         self.progress.walk.has_all_near_cells = true;
     }
 
-    /// Scores the long vectors of the unlisted partitions for which this server does have a list.
-    pub fn score_newly_listed(&mut self, collection: &CollectionView) {
-        let listed =
-            self.progress.walk.unlisted.extract_if(.., |id| !collection.unlisted.contains(id));
-        let listed = Vec::from_iter(listed);
-        if !listed.is_empty() {
-            let partition_of = |cell| collection.layout.partition_of(cell);
-            self.score_long_vectors(collection, |cell| {
-                partition_of(cell).is_some_and(|partition| listed.contains(&partition))
-            });
-        }
-    }
-
-    fn score_long_vectors(&mut self, collection: &CollectionView, is_new: impl Fn(CellId) -> bool) {
-        if collection.long.is_empty() {
+    /// Scores the long vectors of the unlisted partitions for which this server has a leased list. Only a
+    /// visit does so, because a visit is abandoned if its machine turns out to have been paused.
+    pub fn score_newly_listed(&mut self, collection: &CollectionView, now: Moment) {
+        let unlisted = &mut self.progress.walk.unlisted;
+        let listed = Vec::from_iter(unlisted.extract_if(.., |id| collection.is_listed(*id, now)));
+        if listed.is_empty() || collection.long.is_empty() {
             return;
         }
+        let partition_of = |cell| collection.layout.partition_of(cell);
+        let is_new = |cell| partition_of(cell).is_some_and(|id| listed.binary_search(&id).is_ok());
         let point = self.point(&collection.layout);
         let scores = collection.long.iter().flat_map(|list| list.scores(&point));
         let new = scores.filter(|(address, _)| is_new(address.cell));

@@ -321,12 +321,20 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
     // Now every server has the lists of its own replicas only, as just after a restart.
     for collection in rig.views.values_mut().flat_map(|view| view.collections.values_mut()) {
         let partitions = collection.layout.partitions.iter().map(|placement| placement.id);
-        collection.unlisted = partitions.filter(|id| !collection.local.contains_key(id)).collect();
+        let until = |id| collection.local.get(&id).map_or(Moment::ZERO, |_| Moment::NEVER);
+        collection.listed_until = partitions.map(|id| (id, until(id))).collect();
         collection.long = collection.local.values().map(|local| list(&local.read())).collect();
     }
     let restarted = answers(&mut rig, &QUERIES, |request| request);
     assert!(restarted.iter().all(|answer| !answer.partial));
     assert!(recall_among(Metric::Dot, &rows, &QUERIES, &restarted) >= 0.95);
+
+    // A list whose lease has ended counts for nothing, even at the partition's own replicas.
+    let lapsed = rig.layout.partitions[0].id;
+    let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
+    collections.for_each(|collection| _ = collection.listed_until.insert(lapsed, Moment::ZERO));
+    let without = answers(&mut rig, &QUERIES, |request| request);
+    assert!(without.iter().all(|answer| answer.partial && answer.missing_partitions == [lapsed]));
 }
 
 #[test]

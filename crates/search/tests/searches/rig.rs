@@ -89,7 +89,7 @@ impl Rig {
                 layout: layout.clone(),
                 target_recall: 0.95,
                 long: Vec::new(),
-                unlisted: Vec::new(),
+                listed_until: Default::default(),
                 local,
             };
             let loads = servers.iter().map(|&server| (server, 0.0)).collect();

@@ -43,7 +43,7 @@ fn every_server_finds_long_vectors_after_upserts_deletes_a_restart_and_an_import
 }
 
 #[test]
-fn searches_far_from_a_lost_partition_stay_full_after_a_restart_of_all() {
+fn every_search_is_partial_while_a_partition_is_lost_and_none_once_it_is_back() {
     let (mut cluster, vectors) = (Cluster::up(SERVERS), Vectors::base(ROWS, DIM));
     cluster.import("c", &vectors, &["--metric", "dot"]);
     let status = cluster.http(0).get("/v1/cluster").ok();
@@ -77,11 +77,14 @@ fn searches_far_from_a_lost_partition_stay_full_after_a_restart_of_all() {
         })
     };
     eventually("every server knows of the loss", || others.iter().all(names_a_partition));
-    println!("{} of 200 searches are full before the restart", outcomes(&cluster).0);
+    eventually("the leases have ended", || outcomes(&cluster) == (0, 200));
 
     others.iter().for_each(|&server| cluster.kill(server).unwrap());
     others.iter().for_each(|&server| cluster.launch(server).unwrap());
     eventually("the server is back", || cluster.http(others[0]).is_member());
     eventually("searches have hits", || outcomes(&cluster).1 == 200);
-    assert!(outcomes(&cluster).0 > 0, "every search is partial");
+    assert_eq!(outcomes(&cluster).0, 0);
+
+    cluster.start().unwrap();
+    eventually("searches are full again", || outcomes(&cluster) == (200, 200));
 }

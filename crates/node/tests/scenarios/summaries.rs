@@ -1,16 +1,24 @@
-//! What searches know of a lost partition's long vectors, after restarts and broken links.
+//! What searches know of each partition's long vectors, through restarts, pauses and broken links.
 
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use trellis_cluster::Settings;
 use trellis_node::{
-    Config, Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
+    Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
 };
-use trellis_types::timing::LONGEST_HOLD;
+use trellis_types::timing::SUMMARY_GRANT;
 use trellis_types::{CollectionId, Metric};
 
 use crate::cluster::{Cluster, LONG_DEAD_S, config, settings};
+
+/// A write that takes this long has waited for a server that is silent or very slow.
+const LONG_HOLD: Duration = Duration::from_millis(400);
+const GRACE: Duration = Duration::from_secs(2);
 
 /// The collection's one partition is on a, b and c.
 fn cluster() -> (Cluster, CollectionId) {
@@ -18,10 +26,6 @@ fn cluster() -> (Cluster, CollectionId) {
 }
 
 fn cluster_with(others: &[&str]) -> (Cluster, CollectionId) {
-    configured_cluster(others, config)
-}
-
-fn configured_cluster(others: &[&str], config: fn(&str) -> Config) -> (Cluster, CollectionId) {
     let (mut cluster, mut settings) = (Cluster::default(), settings());
     for address in ["a", "b", "c"] {
         cluster.start(address, config(address), Default::default());
@@ -86,113 +90,19 @@ fn split(cluster: &mut Cluster, one: &[&'static str], other: &[&'static str]) {
 /// The size of the components of the longest vector that a server's searches know of, or `None` if
 /// they do without a list, and so are partial.
 fn longest(cluster: &Cluster, address: &str, collection: CollectionId) -> Option<f32> {
-    let view = &cluster.hosts[address].view.collections[&collection];
+    let view = cluster.hosts[address].view.collections.get(&collection)?;
     let point = view.layout.space.query_point(&vec![1.0; settings().schema.dim]);
     let scores = view.long.iter().flat_map(|list| list.scores(&point));
     let best = scores.map(|(_, score)| -score / point.len() as f32).fold(0.0, f32::max);
-    view.unlisted.is_empty().then_some(best.round())
+    view.is_listed(view.layout.partitions[0].id, cluster.now).then_some(best.round())
 }
 
 #[test]
-fn a_lost_partitions_list_outlasts_restarts_of_all_with_the_last_vector_that_was_saved() {
-    let (mut cluster, collection) = cluster();
-    save(&mut cluster, collection, 5.0);
-    lose_majority(&mut cluster);
-    cluster.run_for(2);
-    for _ in 0..2 {
-        restart(&mut cluster, &["a", "d", "e"]);
-        assert_eq!(["a", "d", "e"].map(|at| longest(&cluster, at, collection)), [Some(5.0); 3]);
-    }
-}
-
-#[test]
-fn a_server_that_was_cut_off_learns_of_a_lost_partitions_later_vectors_from_the_others() {
-    for address in ["a", "d"] {
-        let (mut cluster, collection) = cluster();
-        cut_off(&mut cluster, address);
-        save(&mut cluster, collection, 5.0);
-        cluster.run_for(1);
-        lose_majority(&mut cluster);
-        cluster.run_for(2);
-        cluster.cuts.clear();
-        cluster.run_for(2);
-        assert_eq!(longest(&cluster, address, collection), Some(5.0));
-        restart(&mut cluster, &["a", "d", "e"]);
-        assert_eq!(longest(&cluster, address, collection), Some(5.0));
-    }
-}
-
-#[test]
-fn an_outdated_list_does_not_displace_a_later_one_in_rolling_restarts() {
-    for outdated in ["a", "d", "e"] {
-        let (mut cluster, collection) = cluster();
-        cut_off(&mut cluster, outdated);
-        save(&mut cluster, collection, 5.0);
-        cluster.run_for(1);
-        lose_majority(&mut cluster);
-        cluster.run_for(2);
-        cluster.cuts.clear();
-        cluster.run_for(2);
-        let others = ["a", "d", "e"].into_iter().filter(|&at| at != outdated);
-        for address in others.cycle().take(4).chain([outdated]) {
-            restart(&mut cluster, &[address]);
-            assert_eq!(longest(&cluster, address, collection), Some(5.0), "{outdated}, {address}");
-        }
-    }
-}
-
-#[test]
-fn a_server_that_missed_a_lost_partitions_return_and_second_loss_asks_for_its_list_again() {
-    for is_frozen in [false, true] {
-        let (mut cluster, collection) = cluster();
-        let disks = ["b", "c"].map(|address| (address, cluster.kill(address)));
-        cluster.run_for(3);
-        let frozen = is_frozen.then(|| cluster.hosts.remove_entry("d").unwrap());
-        cut_off(&mut cluster, "d");
-        disks.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
-        cluster.until_ready("b");
-        save(&mut cluster, collection, 5.0);
-        cluster.run_for(1);
-        lose_majority(&mut cluster);
-        cluster.run_for(2);
-        cluster.cuts.clear();
-        cluster.hosts.extend(frozen);
-        cluster.run_for(2);
-        assert_eq!(longest(&cluster, "d", collection), Some(5.0), "frozen: {is_frozen}");
-    }
-}
-
-#[test]
-fn a_saved_list_is_not_used_if_a_server_last_saw_its_partition_serving() {
-    let (mut cluster, collection) = cluster();
-    cut_off(&mut cluster, "a");
-    save(&mut cluster, collection, 5.0);
-    lose_majority(&mut cluster);
-    cluster.cuts.clear();
-    restart(&mut cluster, &["a", "d", "e"]);
-    assert_eq!(["a", "d", "e"].map(|at| longest(&cluster, at, collection)), [None; 3]);
-}
-
-#[test]
-fn a_saved_list_is_struck_out_when_its_partition_returns() {
-    let (mut cluster, collection) = cluster();
-    let disks = ["b", "c"].map(|address| (address, cluster.kill(address)));
-    cluster.run_for(3);
-    disks.into_iter().for_each(|(address, disk)| cluster.start(address, config(address), disk));
-    cluster.until_ready("b");
-    save(&mut cluster, collection, 5.0);
-    lose_majority(&mut cluster);
-    restart(&mut cluster, &["a", "d", "e"]);
-    assert_eq!(["a", "d", "e"].map(|at| longest(&cluster, at, collection)), [None; 3]);
-}
-
-#[test]
-#[should_panic(expected = "known issue A3")]
-fn known_issue_a3_a_list_outlasts_a_failure_of_all_from_which_a_majority_does_not_return() {
+fn no_list_outlasts_a_failure_of_all_from_which_a_majority_does_not_return() {
     let (mut cluster, collection) = cluster();
     lose_majority(&mut cluster);
     restart(&mut cluster, &["a", "d", "e"]);
-    assert!(longest(&cluster, "d", collection).is_some(), "known issue A3");
+    assert_eq!(longest(&cluster, "d", collection), None);
 }
 
 /// The survivors cannot tell whether b and c died with them, or outlived them and saved more.
@@ -214,20 +124,6 @@ fn a_surviving_replica_does_not_make_good_the_list_of_a_server_that_was_cut_off(
         cluster.run_for(5);
         assert_eq!(["a", "d", "e"].map(|at| longest(&cluster, at, collection)), [None; 3]);
     }
-}
-
-#[test]
-fn a_surviving_replica_adds_its_list_to_those_of_servers_that_missed_its_announcement() {
-    let (mut cluster, collection) = cluster();
-    split(&mut cluster, &["a", "b", "c"], &["d", "e"]);
-    save(&mut cluster, collection, 5.0);
-    lose_majority(&mut cluster);
-    (0..10).for_each(|_| cluster.step());
-    cluster.cuts.clear();
-    cluster.run_for(3);
-    assert_eq!(["a", "d", "e"].map(|at| longest(&cluster, at, collection)), [Some(5.0); 3]);
-    restart(&mut cluster, &["a", "d", "e"]);
-    assert_eq!(["a", "d", "e"].map(|at| longest(&cluster, at, collection)), [Some(5.0); 3]);
 }
 
 #[test]
@@ -253,8 +149,8 @@ fn an_outdated_list_is_not_used_after_all_who_knew_a_later_one_have_failed() {
 }
 
 /// What d and e know after d was paused, this many steps into a write, and missed a later one.
-fn after_a_pause(steps: usize, config: fn(&str) -> Config) -> [Option<f32>; 2] {
-    let (mut cluster, collection) = configured_cluster(&["d", "e", "f"], config);
+fn after_a_pause(steps: usize) -> [Option<f32>; 2] {
+    let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
     cluster.slow = Some(("d", Duration::from_millis(50)));
     let write = Write::Upsert { id: 2.into(), vector: vec![2.0; settings().schema.dim] };
     begin(&mut cluster, collection, write);
@@ -280,7 +176,7 @@ fn after_a_pause(steps: usize, config: fn(&str) -> Config) -> [Option<f32>; 2] {
 
 #[test]
 fn a_list_that_waited_in_a_socket_while_its_receiver_was_paused_is_not_used() {
-    (0..32).for_each(|steps| assert_eq!(after_a_pause(steps, config), [None; 2], "{steps}"));
+    (0..32).for_each(|steps| assert_eq!(after_a_pause(steps), [None; 2], "{steps}"));
 }
 
 #[test]
@@ -326,44 +222,6 @@ fn a_server_that_only_the_replicas_cannot_reach_has_their_lists_from_the_others(
 }
 
 #[test]
-fn in_an_ordinary_loss_no_server_is_ever_without_the_list() {
-    let cases: [(&[&str], &[&str]); 4] = [
-        (&["d"], &["b", "c"]),
-        (&["d", "e"], &["b", "c"]),
-        (&["d", "e"], &["a", "b"]),
-        (&["d", "e", "f"], &["a", "b", "c"]),
-    ];
-    for (others, lost) in cases {
-        let (mut cluster, collection) = cluster_with(others);
-        lost.iter().for_each(|address| _ = cluster.kill(address));
-        let (end, left) = (cluster.now + Duration::from_secs(LONG_DEAD_S), cluster.hosts.keys());
-        let left = Vec::from_iter(left.cloned());
-        while cluster.now < end {
-            cluster.step();
-            assert!(left.iter().all(|at| longest(&cluster, at, collection).is_some()), "{lost:?}");
-        }
-        restart(&mut cluster, &Vec::from_iter(left.iter().map(String::as_str)));
-        assert!(left.iter().all(|at| longest(&cluster, at, collection).is_some()), "{lost:?}");
-    }
-}
-
-#[test]
-fn a_surviving_replica_spreads_at_once_a_vector_that_was_saved_as_the_others_died() {
-    for survivor in ["a", "b", "c"] {
-        let (mut cluster, collection) = cluster();
-        let dying = Vec::from_iter(["a", "b", "c"].into_iter().filter(|&at| at != survivor));
-        split(&mut cluster, &dying, &["d", "e"]);
-        save(&mut cluster, collection, 5.0);
-        dying.iter().for_each(|address| _ = cluster.kill(address));
-        (0..10).for_each(|_| cluster.step());
-        for seconds in [0, 1, 3] {
-            cluster.run_for(seconds);
-            assert_eq!(longest(&cluster, "d", collection), Some(5.0), "{survivor}, {seconds} s");
-        }
-    }
-}
-
-#[test]
 fn a_list_is_not_used_if_a_later_one_was_announced_and_never_came() {
     let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
     let ways = ["d", "e", "f"].map(|from| ["a", "b", "c"].map(|to| (from, to)));
@@ -406,10 +264,10 @@ fn a_vector_that_is_saved_during_a_short_cut_is_known_after_all_replicas_die() {
         cluster.until("the cut ends", |c| c.now >= end || c.replies.contains_key(&write));
         cluster.cuts.clear();
         die_once_saved(&mut cluster, write);
-        for seconds in [0, 3] {
+        for (seconds, expected) in [(0, Some(5.0)), (3, None)] {
             cluster.run_for(seconds);
             let known = ["d", "e", "f"].map(|at| longest(&cluster, at, collection));
-            assert_eq!(known, [Some(5.0); 3], "{steps} steps, {seconds} s");
+            assert_eq!(known, [expected; 3], "{steps} steps, {seconds} s");
         }
     }
 }
@@ -441,12 +299,12 @@ fn a_silent_server_holds_up_only_long_vectors_and_those_not_for_long() {
         save(cluster, collection, size);
         cluster.now - began
     };
-    assert!(time_to_save(&mut cluster, 3.0) < LONGEST_HOLD / 2);
+    assert!(time_to_save(&mut cluster, 3.0) < LONG_HOLD / 2);
     cluster.kill("d");
-    assert!(time_to_save(&mut cluster, 1.0) < LONGEST_HOLD / 2);
-    assert!((LONGEST_HOLD..LONGEST_HOLD * 3 / 2).contains(&time_to_save(&mut cluster, 5.0)));
+    assert!(time_to_save(&mut cluster, 1.0) < LONG_HOLD / 2);
+    assert!((LONG_HOLD..SUMMARY_GRANT + LONG_HOLD / 4).contains(&time_to_save(&mut cluster, 5.0)));
     cluster.run_for(2);
-    assert!(time_to_save(&mut cluster, 7.0) < LONGEST_HOLD / 2);
+    assert!(time_to_save(&mut cluster, 7.0) < LONG_HOLD / 2);
 }
 
 /// Lengths that keep growing put every vector in the list.
@@ -459,13 +317,13 @@ fn a_slow_server_without_a_replica_does_not_hold_up_every_long_vector() {
         let began = cluster.now;
         (2..42).for_each(|size| save(&mut cluster, collection, size as f32));
         let each = (cluster.now - began) / 40;
-        assert!(each < LONGEST_HOLD / 3, "{ms} ms: {each:?}");
+        assert!(each < LONG_HOLD / 3, "{ms} ms: {each:?}");
         cluster.slow = None;
         cluster.run_for(LONG_DEAD_S);
         split(&mut cluster, &["a", "b", "c"], &["d"]);
         let began = cluster.now;
         save(&mut cluster, collection, 99.0);
-        assert!(cluster.now - began >= LONGEST_HOLD, "d is waited for again");
+        assert!(cluster.now - began >= LONG_HOLD, "d is waited for again");
     }
 }
 
@@ -477,7 +335,7 @@ fn known_issue_a1_a_slow_server_holds_up_no_long_vector_after_the_grace_period()
     cluster.run_for(3);
     let began = cluster.now;
     save(&mut cluster, collection, 9.0);
-    assert!(cluster.now - began < LONGEST_HOLD, "known issue A1");
+    assert!(cluster.now - began < LONG_HOLD, "known issue A1");
 }
 
 /// The first of the two cuts makes all the others late, though none of them is slow.
@@ -501,17 +359,6 @@ fn a_vector_that_is_saved_during_a_second_short_cut_is_known_after_all_replicas_
 }
 
 #[test]
-fn a_server_that_was_not_waited_for_gets_the_list_from_one_that_was() {
-    let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
-    split(&mut cluster, &["a", "b", "c"], &["d"]);
-    save(&mut cluster, collection, 5.0);
-    let write = begin(&mut cluster, collection, sized(9));
-    die_once_saved(&mut cluster, write);
-    cluster.run_for(2);
-    assert_eq!(longest(&cluster, "d", collection), Some(9.0));
-}
-
-#[test]
 fn a_held_write_is_finished_and_listed_whichever_replica_dies_during_the_hold() {
     for dying in ["a", "b", "c"] {
         for steps in [10, 20, 35] {
@@ -532,33 +379,30 @@ fn a_held_write_is_finished_and_listed_whichever_replica_dies_during_the_hold() 
 
 /// To the others, this is the same as a run in which b and c have died.
 #[test]
-#[should_panic(expected = "known issue W15")]
-fn known_issue_w15_a_list_is_not_used_while_its_partition_saves_vectors_behind_a_cut() {
+fn a_list_is_not_used_while_its_partition_saves_vectors_behind_a_cut() {
     let (mut cluster, collection) = cluster();
     split(&mut cluster, &["b", "c"], &["a", "d", "e"]);
     cluster.run_for(3);
     save(&mut cluster, collection, 5.0);
     cluster.run_for(3);
-    assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue W15");
+    assert_ne!(longest(&cluster, "d", collection), Some(1.0));
 }
 
 /// The cut outlasts the hold on the write.
 #[test]
-#[should_panic(expected = "known issue W15")]
-fn known_issue_w15_a_list_is_not_used_if_all_replicas_die_as_they_save_a_vector() {
+fn a_list_is_not_used_if_all_replicas_die_as_they_save_a_vector() {
     let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
     split(&mut cluster, &["a", "b", "c"], &["d", "e", "f"]);
     save(&mut cluster, collection, 5.0);
     cluster.kill("a");
     lose_majority(&mut cluster);
     cluster.run_for(3);
-    assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue W15");
+    assert_ne!(longest(&cluster, "d", collection), Some(1.0));
 }
 
 /// To the others, this is the same as a run in which b and c never came back.
 #[test]
-#[should_panic(expected = "known issue W15")]
-fn known_issue_w15_a_saved_list_is_not_used_if_the_majority_saved_more_while_the_rest_were_down() {
+fn a_saved_list_is_not_used_if_the_majority_saved_more_while_the_rest_were_down() {
     let (mut cluster, collection) = cluster();
     let paused = ["b", "c"].map(|address| cluster.hosts.remove_entry(address).unwrap());
     cluster.run_for(3);
@@ -569,12 +413,11 @@ fn known_issue_w15_a_saved_list_is_not_used_if_the_majority_saved_more_while_the
     lose_majority(&mut cluster);
     rest.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
     cluster.run_for(5);
-    assert_ne!(longest(&cluster, "d", collection), Some(1.0), "known issue W15");
+    assert_ne!(longest(&cluster, "d", collection), Some(1.0));
 }
 
 #[test]
-#[should_panic(expected = "known issue A3")]
-fn known_issue_a3_a_list_outlasts_a_restart_of_all_with_a_server_that_was_down_at_the_loss() {
+fn no_list_outlasts_a_restart_of_all_with_a_server_that_was_down_at_the_loss() {
     let (mut cluster, collection) = cluster();
     let disk = cluster.kill("e");
     cluster.run_for(LONG_DEAD_S);
@@ -586,26 +429,125 @@ fn known_issue_a3_a_list_outlasts_a_restart_of_all_with_a_server_that_was_down_a
         .chain([("e", disk)])
         .for_each(|(at, disk)| cluster.start(at, config(at), disk));
     cluster.run_for(5);
-    assert!(longest(&cluster, "d", collection).is_some(), "known issue A3");
+    assert_eq!(longest(&cluster, "d", collection), None);
 }
 
 #[test]
-#[should_panic(expected = "known issue A3")]
-fn known_issue_a3_a_list_outlasts_a_restart_of_all_without_a_server_that_was_up_at_the_loss() {
+fn no_list_outlasts_a_restart_of_all_without_a_server_that_was_up_at_the_loss() {
     let (mut cluster, collection) = cluster_with(&["d", "e", "f", "g"]);
     lose_majority(&mut cluster);
     cluster.run_for(3);
     cluster.kill("g");
     restart(&mut cluster, &["a", "d", "e", "f"]);
-    assert!(longest(&cluster, "d", collection).is_some(), "known issue A3");
+    assert_eq!(longest(&cluster, "d", collection), None);
+}
+
+/// To the others, a majority that has died looks like one that is cut off and saves long vectors.
+#[test]
+fn every_search_needs_a_partition_from_its_loss_until_its_return() {
+    let cases: [(&[&str], &[&str]); 5] = [
+        (&["d"], &["b", "c"]),
+        (&["d", "e"], &["b", "c"]),
+        (&["d", "e"], &["a", "b"]),
+        (&["d", "e"], &["a", "b", "c"]),
+        (&["d", "e", "f"], &["a", "b", "c"]),
+    ];
+    for (others, lost) in cases {
+        let (mut cluster, collection) = cluster_with(others);
+        save(&mut cluster, collection, 5.0);
+        let all_know = |cluster: &Cluster, known| {
+            cluster.hosts.keys().all(|at| longest(cluster, at, collection) == known)
+        };
+        let disks = Vec::from_iter(lost.iter().map(|at| (at, cluster.kill(at))));
+        cluster.run_for(2);
+        assert!(all_know(&cluster, None), "{lost:?}");
+        let left = Vec::from_iter(cluster.hosts.keys().cloned());
+        restart(&mut cluster, &Vec::from_iter(left.iter().map(String::as_str)));
+        assert!(all_know(&cluster, None), "{lost:?}");
+        disks.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
+        cluster.run_for(5);
+        assert!(all_know(&cluster, Some(5.0)), "{lost:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue A3")]
-fn known_issue_a3_a_list_outlasts_a_failure_of_most_servers() {
-    let (mut cluster, collection) = cluster();
-    cluster.kill("a");
-    lose_majority(&mut cluster);
-    cluster.run_for(LONG_DEAD_S);
-    assert!(longest(&cluster, "d", collection).is_some(), "known issue A3");
+fn after_one_death_the_replicas_keep_their_lists_and_all_else_resumes_within_the_grace_period() {
+    for (dying, steps) in
+        ["a", "b", "c", "d"].into_iter().flat_map(|at| [(at, 0), (at, 7), (at, 14)])
+    {
+        let (mut cluster, collection) = cluster();
+        (0..steps).for_each(|_| cluster.step());
+        cluster.kill(dying);
+        let (died, mut write) = (cluster.now, None);
+        while cluster.now < died + Duration::from_secs(LONG_DEAD_S) {
+            cluster.step();
+            // By then the write is not sent to a dead leader.
+            if write.is_none() && cluster.now >= died + GRACE / 2 {
+                write = Some(begin_at(
+                    &mut cluster,
+                    if dying == "a" { "b" } else { "a" },
+                    collection,
+                    sized(5),
+                ));
+            }
+            let is_in_grace = cluster.now < died + GRACE;
+            for at in cluster.hosts.keys().filter(|at| !is_in_grace || at.as_str() < "d") {
+                assert!(longest(&cluster, at, collection).is_some(), "{dying}: {at}");
+            }
+            assert!(is_in_grace || cluster.replies.contains_key(&write.unwrap()), "{dying}");
+        }
+        until_saved(&mut cluster, write.unwrap());
+    }
+}
+
+/// Lengths keep growing while servers die, pause, slow down and are cut off. At every step, each
+/// server's searches either know of the last vector that was saved, or know that they have no list.
+#[test]
+fn no_list_in_use_ever_lacks_a_saved_vector_under_random_faults() {
+    const ALL: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+    let mut saves = 0;
+    for seed in 0..60 {
+        let (mut cluster, collection) = cluster_with(&ALL[3..]);
+        let (mut rng, mut paused, mut dead) = (StdRng::seed_from_u64(seed), Vec::new(), Vec::new());
+        let (mut writes, mut saved) = (BTreeMap::new(), 1);
+        for step in 0..3000 {
+            let mut order = ALL;
+            order.shuffle(&mut rng);
+            let (one, other) = order.split_at(rng.random_range(1..ALL.len()));
+            let at = order[0];
+            match rng.random_range(0..1000) {
+                0..3 => split(&mut cluster, one, other),
+                3 => cluster.cuts.extend(other.iter().map(|&to| (at, to))),
+                4 => cluster.cuts.extend(other.iter().map(|&from| (from, at))),
+                5 => paused.extend(cluster.hosts.remove_entry(at)),
+                6 => dead.extend(cluster.hosts.remove(at).map(|host| (at, host.disk))),
+                7..10 => cluster.slow = Some((at, Duration::from_millis(rng.random_range(0..400)))),
+                10..15 => {
+                    (cluster.cuts, cluster.slow) = (Vec::new(), None);
+                    cluster.hosts.extend(paused.drain(..));
+                    dead.drain(..).for_each(|(at, disk)| cluster.start(at, config(at), disk));
+                }
+                900.. => {
+                    let size = 2 + writes.len() as u64;
+                    writes.insert(begin_at(&mut cluster, at, collection, sized(size)), size);
+                }
+                _ => {}
+            }
+            cluster.step();
+            cluster.sent.clear();
+            for (write, reply) in take(&mut cluster.replies) {
+                if let Reply::Operated(WritePathReply::Written(written)) = reply
+                    && written[0].outcome == WriteOutcome::Saved
+                {
+                    (saved, saves) = (saved.max(writes[&write]), saves + 1);
+                }
+            }
+            for at in cluster.hosts.keys() {
+                let known = longest(&cluster, at, collection);
+                let is_right = known.is_none_or(|known| known >= saved as f32);
+                assert!(is_right, "seed {seed}, step {step}: {at} knows {known:?} of {saved}");
+            }
+        }
+    }
+    assert!(saves > 3000, "only {saves} were saved");
 }

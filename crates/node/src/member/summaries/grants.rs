@@ -1,0 +1,232 @@
+//! The leader's side of the leases on summaries.
+//!
+//! A replica *holds* the acknowledgement of an entry that changes its longest vectors until
+//! `SUMMARY_GRANT` after the entry has settled. Only a leader with a read lease grants, so by then no lease
+//! on an older summary is left. That alone is safe. This file ends a hold sooner, once every holder of a
+//! lease has sent a receipt for a summary that covers the entry.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trellis_types::timing::SUMMARY_GRANT;
+use trellis_types::{ClockReading, Moment, PartitionId, ServerId};
+
+use crate::member::MemberContext;
+use crate::wire::{Message, SummaryAnswer, SummaryMessage, SummaryTag};
+
+/// A holder is sent a changed summary at most this often, and again after
+/// `TELL_AGAIN_AFTER` if no receipt has come.
+const TELL_EVERY: Duration = Duration::from_millis(10);
+const TELL_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// While lengths keep growing, every write is held. So a server that has held one up for `LATE_AFTER` gets
+/// no lease for this long, while it is much slower to reach than the others. It is then no worse than a dead one.
+const SHUN_SLOW_FOR: Duration = Duration::from_secs(10);
+const LATE_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct SummaryGrants {
+    led: BTreeMap<PartitionId, Leadership>,
+    resignations: BTreeMap<PartitionId, Resignation>,
+    /// The last term in which each partition was led here.
+    terms: BTreeMap<PartitionId, u64>,
+    requests: Vec<Request>,
+    tell_at: Option<Moment>,
+}
+
+struct Request {
+    asked: ClockReading,
+    leased: Vec<(PartitionId, Option<SummaryTag>)>,
+    answers: Vec<SummaryAnswer>,
+}
+
+struct Resignation {
+    term: u64,
+    holders: Vec<ServerId>,
+    received: Moment,
+}
+
+struct Leadership {
+    epoch: u64,
+    term: u64,
+    /// Once this entry has settled, no earlier leader grants any more.
+    began: u64,
+    /// Until then the `inherited` servers may have leases from earlier leaders.
+    sure_at: Moment,
+    /// `None` stands for all servers. Only the leader of the term before can say that they are fewer.
+    inherited: Option<Vec<ServerId>>,
+    holders: BTreeMap<ServerId, Holder>,
+    /// When each server last held up a write.
+    late_at: BTreeMap<ServerId, Moment>,
+}
+
+#[derive(Default)]
+struct Holder {
+    /// The request that its lease runs from, if that is from this leader.
+    asked: Option<ClockReading>,
+    until: Moment,
+    /// The latest version for which it has sent a receipt.
+    version: u64,
+    told_at: Moment,
+    /// When it was first told of a change for which no receipt has come.
+    owes_since: Option<Moment>,
+}
+
+impl SummaryGrants {
+    /// A request is answered at the end of the turn, when a leader that was deposed in it knows so.
+    /// `answers` go in the same message.
+    pub fn enqueue(
+        &mut self,
+        asked: ClockReading,
+        leased: Vec<(PartitionId, Option<SummaryTag>)>,
+        answers: Vec<SummaryAnswer>,
+    ) {
+        self.requests.push(Request { asked, leased, answers });
+    }
+
+    pub fn handle_receipt(&mut self, from: ServerId, id: PartitionId, version: u64) {
+        if let Some(holder) = self.led.get_mut(&id).and_then(|led| led.holders.get_mut(&from)) {
+            (holder.version, holder.owes_since) = (version.max(holder.version), None);
+        }
+    }
+
+    pub fn next_timeout(&self) -> Moment {
+        self.tell_at.unwrap_or(Moment::NEVER)
+    }
+
+    pub fn poll(&mut self, cx: &mut MemberContext) {
+        self.follow_leaderships(cx);
+        for Request { asked, leased, mut answers } in std::mem::take(&mut self.requests) {
+            answers
+                .extend(leased.into_iter().filter_map(|(id, tag)| self.grant(cx, asked, id, tag)));
+            if !answers.is_empty() {
+                cx.send(
+                    asked.server,
+                    Message::Summaries(SummaryMessage::Answer { asked, answers }),
+                );
+            }
+        }
+        self.tell_at = self.led.iter_mut().filter_map(|(&id, led)| led.end_holds(cx, id)).min();
+    }
+
+    /// Notes who may have a lease from the leader of `term`, or from an earlier one.
+    pub fn handle_resigned(
+        &mut self,
+        id: PartitionId,
+        term: u64,
+        holders: Vec<ServerId>,
+        now: Moment,
+    ) {
+        self.resignations.insert(id, Resignation { term, holders, received: now });
+    }
+
+    fn follow_leaderships(&mut self, cx: &mut MemberContext) {
+        let has_ended =
+            |&id: &_, led: &mut Leadership| cx.partitions.leader_epoch(id) != Some(led.epoch);
+        for (id, led) in Vec::from_iter(self.led.extract_if(.., has_ended)) {
+            self.terms.retain(|id, _| cx.metadata.partitions.contains_key(id));
+            self.terms.insert(id, led.term);
+            led.resign(cx, id);
+        }
+        self.resignations.retain(|_, last| cx.now - last.received < SUMMARY_GRANT);
+        for (id, epoch, settled) in cx.partitions.leaders_by_dot() {
+            let led = self.led.entry(id).or_insert_with(|| Leadership {
+                epoch,
+                began: cx.groups.status(id).map_or(u64::MAX, |status| status.applied),
+                term: cx.groups.leading_term(id).unwrap_or(0),
+                sure_at: Moment::NEVER,
+                inherited: None,
+                holders: BTreeMap::new(),
+                late_at: BTreeMap::new(),
+            });
+            let is_first_of_term = self.terms.get(&id) != Some(&led.term);
+            let last = self.resignations.remove(&id).filter(|_| is_first_of_term);
+            if let Some(last) = last.filter(|last| Some(last.term) == led.term.checked_sub(1)) {
+                led.inherited = Some(last.holders);
+            }
+            if led.began <= trellis_consensus::FIRST_ENTRY {
+                led.sure_at = Moment::ZERO;
+            } else if settled >= led.began {
+                led.sure_at = led.sure_at.min(cx.now + SUMMARY_GRANT);
+            }
+        }
+    }
+
+    fn grant(
+        &mut self,
+        cx: &MemberContext,
+        asked: ClockReading,
+        id: PartitionId,
+        known: Option<SummaryTag>,
+    ) -> Option<SummaryAnswer> {
+        let to = asked.server;
+        let led = self.led.get_mut(&id).filter(|_| cx.has_lease(id))?;
+        let was_late = led.late_at.get(&to).is_some_and(|&at| cx.now - at < SHUN_SLOW_FOR);
+        if was_late && cx.messenger.relay_routes.delayed.contains(&to) {
+            return None;
+        }
+        let summary = cx.partitions.summary(id)?;
+        let holder = led.holders.entry(to).or_default();
+        (holder.asked, holder.until) = (Some(asked), cx.now + SUMMARY_GRANT);
+        Some(SummaryAnswer::new(id, &summary, known))
+    }
+}
+
+impl Leadership {
+    /// Tells the next leader, which is one of the voters, whom it must wait for.
+    fn resign(mut self, cx: &mut MemberContext, id: PartitionId) {
+        self.review_holders(cx);
+        // A replica may stop taking writes and begin again within one term.
+        if cx.groups.leading_term(id) == Some(self.term) {
+            return;
+        }
+        for voter in cx.metadata.voters(id).to_vec() {
+            let (term, holders) = (self.term, self.holders.keys().copied().collect());
+            cx.send(
+                voter,
+                Message::Summaries(SummaryMessage::Resigned { partition: id, term, holders }),
+            );
+        }
+    }
+
+    fn review_holders(&mut self, cx: &MemberContext) {
+        if cx.now >= self.sure_at {
+            return self.holders.retain(|_, holder| cx.now < holder.until);
+        }
+        let all = || cx.metadata.servers.keys().copied().collect();
+        for server in self.inherited.clone().unwrap_or_else(all) {
+            self.holders.entry(server).or_default();
+        }
+    }
+
+    /// Releases the entries that every holder knows of, and tells the holders of the others. Returns when
+    /// one is next to be told.
+    fn end_holds(&mut self, cx: &mut MemberContext, id: PartitionId) -> Option<Moment> {
+        let (held, summary) = (cx.partitions.last_held(id)?, cx.partitions.summary(id)?);
+        self.review_holders(cx);
+        let known = self.holders.values().map(|holder| holder.version).fold(held, u64::min);
+        cx.partitions.release_acks(id, known);
+        let tell = |(&server, holder): (&ServerId, &mut Holder)| {
+            if cx.now >= holder.tell_at() {
+                holder.told_at = cx.now;
+                if cx.now - *holder.owes_since.get_or_insert(cx.now) >= LATE_AFTER {
+                    self.late_at.insert(server, cx.now);
+                }
+                let answer = SummaryAnswer::new(id, &summary, None);
+                let answers = vec![SummaryAnswer { wants_receipt: true, ..answer }];
+                let news = match holder.asked {
+                    Some(asked) => SummaryMessage::Answer { asked, answers },
+                    None => SummaryMessage::Revoke(id, summary.version),
+                };
+                cx.send(server, Message::Summaries(news));
+            }
+            holder.tell_at()
+        };
+        self.holders.iter_mut().filter(|(_, holder)| holder.version < held).map(tell).min()
+    }
+}
+
+impl Holder {
+    fn tell_at(&self) -> Moment {
+        self.told_at + if self.owes_since.is_some() { TELL_AGAIN_AFTER } else { TELL_EVERY }
+    }
+}

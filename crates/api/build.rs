@@ -24,6 +24,13 @@ const JSON_MESSAGES: &[&str] = &[
     "Stall",
 ];
 const JSON_ENUMS: &[&str] = &["Outcome", "Metric", "Datatype"];
+const ID_FIELDS: &[(&str, &str)] = &[
+    ("Point.id", "crate::id::Id"),
+    ("StoredPoint.id", "crate::id::Id"),
+    ("Hit.id", "crate::id::Id"),
+    ("IdPage.ids", "Vec<crate::id::Id>"),
+    ("IdPage.next", "Option<crate::id::Id>"),
+];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
@@ -40,9 +47,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let lowercase = r#"#[serde(rename_all = "lowercase")]"#;
         builder = builder.type_attribute(format!(".trellis.v1.{name}"), lowercase);
     }
-    for id in ["Point.id", "StoredPoint.id", "Hit.id", "IdPage.next"] {
-        builder =
-            builder.field_attribute(format!(".trellis.v1.{id}"), r#"#[schema(format = "uint64")]"#);
+    for (field, kind) in ID_FIELDS {
+        let attributes = format!(r#"#[serde(with = "crate::id")] #[schema(value_type = {kind})]"#);
+        builder = builder.field_attribute(format!(".trellis.v1.{field}"), attributes);
     }
     let vector =
         "#[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]";
@@ -53,7 +60,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .field_attribute("SearchReply.trace", omit_if_none)
         .field_attribute("IdPage.partial", omit_if_none)
         .field_attribute("GetReply.partial", omit_if_none)
-        .type_attribute(".trellis.v1.ClusterSettings", "#[serde(deny_unknown_fields)]")
-        .field_attribute("IdPage.ids", "#[schema(schema_with = crate::point::list_of_ids)]");
+        .type_attribute(".trellis.v1.ClusterSettings", "#[serde(deny_unknown_fields)]");
     Ok(builder.compile_fds(protox::compile(PROTO_FILES, ["proto"])?)?)
 }

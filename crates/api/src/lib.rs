@@ -6,6 +6,7 @@
 
 mod collection;
 mod error;
+mod id;
 mod import;
 pub mod limits;
 mod point;

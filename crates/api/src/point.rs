@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use utoipa::openapi::{ArrayBuilder, ObjectBuilder, SchemaFormat, Type};
 
-use crate::limits::MAX_BATCH;
+use crate::id::Id;
 use crate::{Outcome, Point, proto};
 
 /// Points to insert, or to overwrite where their ids exist.
@@ -20,19 +19,9 @@ pub struct UpsertRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct IdsRequest {
-    #[schema(schema_with = batch_of_ids)]
+    #[serde(with = "crate::id")]
+    #[schema(value_type = Vec<Id>, max_items = 10_000)]
     pub ids: Vec<u64>,
-}
-
-fn batch_of_ids() -> ArrayBuilder {
-    list_of_ids().max_items(Some(MAX_BATCH))
-}
-
-/// The OpenAPI schema of a list of ids. The derived schema would say `int64`, and clients generated
-/// from it could not represent ids of 2^63 or more.
-pub(crate) fn list_of_ids() -> ArrayBuilder {
-    let id = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(0));
-    ArrayBuilder::new().items(id.format(Some(SchemaFormat::Custom("uint64".into()))))
 }
 
 /// Where a page of ids begins.
@@ -41,7 +30,8 @@ pub(crate) fn list_of_ids() -> ArrayBuilder {
 pub struct ListIdsRequest {
     /// The `next` of the page before.
     #[serde(default)]
-    #[schema(format = "uint64")]
+    #[serde(with = "crate::id")]
+    #[schema(value_type = Id)]
     pub from: u64,
     /// Without this, the call fails if the collection has lost a partition for good.
     #[serde(default)]
@@ -51,7 +41,8 @@ pub struct ListIdsRequest {
 /// How the write of one id ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct WriteResult {
-    #[schema(format = "uint64")]
+    #[serde(with = "crate::id")]
+    #[schema(value_type = Id)]
     pub id: u64,
     pub outcome: Outcome,
     /// The partition that owns the vector, or for a refusal the partition that caused it.

@@ -161,7 +161,7 @@ class AsyncCollection:
             path = f"{self._path}/get"
             reply = await client._servers.read(path, client.timeout, lambda _: {"ids": batch})
             vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
-            found = as_ids(point["id"] for point in reply["points"])
+            found = as_ids(int(point["id"]) for point in reply["points"])
             return Points(found, vectors, reply.get("partial", False))
 
         # The vectors count as the longest there are, until a reply has shown their length.
@@ -199,7 +199,7 @@ class AsyncCollection:
             lambda left_s: request | {"deadline_ms": math.ceil(1000 * left_s)},
         )
         hits = Hits(
-            ids=np.array([hit["id"] for hit in reply["hits"]], np.uint64),
+            ids=np.array([int(hit["id"]) for hit in reply["hits"]], np.uint64),
             distances=np.array([hit["distance"] for hit in reply["hits"]], np.float32),
             partial=reply["partial"],
             missing_partitions=reply["missing_partitions"],

@@ -31,23 +31,24 @@ fn points_are_written_searched_and_read_through_different_servers() {
     let [a, b, c] = [0, 1, 2].map(|server| cluster.http(server));
     a.create("c", json!({"dim": 2})).ok();
 
+    let last = u64::MAX.to_string();
     let points = json!([{"id": u64::MAX, "vector": [3, 4]}, {"id": 0, "vector": [0.5, 0]}]);
     let results = b.post("c", "upsert", json!({"points": points})).ok()["results"].take();
     let partition = &results[0]["partition"];
-    let saved = |id: u64| json!({"id": id, "outcome": "saved", "partition": partition});
+    let saved = |id: Value| json!({"id": id, "outcome": "saved", "partition": partition});
     assert!(partition.is_u64());
-    assert_eq!(results, json!([saved(u64::MAX), saved(0)]));
+    assert_eq!(results, json!([saved(json!(last)), saved(json!(0))]));
 
     let found = c.post("c", "search", json!({"vector": [0, 0], "deadline_ms": PATIENT_MS})).ok();
-    let hits = json!([{"id": 0, "distance": 0.25}, {"id": u64::MAX, "distance": 25.0}]);
+    let hits = json!([{"id": 0, "distance": 0.25}, {"id": last, "distance": 25.0}]);
     assert_eq!(found, json!({"hits": hits, "partial": false, "missing_partitions": []}));
 
-    let got = a.post("c", "get", json!({"ids": [5, u64::MAX]})).ok();
-    let point = json!({"id": u64::MAX, "vector": [3.0, 4.0], "partition": partition});
+    let got = a.post("c", "get", json!({"ids": [5, last]})).ok();
+    let point = json!({"id": last, "vector": [3.0, 4.0], "partition": partition});
     assert_eq!(got, json!({"points": [point]}));
 
     let deleted = b.post("c", "delete", json!({"ids": [0, 5]})).ok();
-    assert_eq!(deleted, json!({"results": [saved(0), saved(5)]}));
+    assert_eq!(deleted, json!({"results": [saved(json!(0)), saved(json!(5))]}));
     assert_eq!(hit_ids(&c.search("c", &[0.0, 0.0], 10)), [u64::MAX]);
     assert_eq!(a.describe("c").ok()["count"], 1);
 }

@@ -112,5 +112,6 @@ impl Reply {
 }
 
 pub fn hit_ids(reply: &Value) -> Vec<u64> {
-    reply["hits"].as_array().unwrap().iter().map(|hit| hit["id"].as_u64().unwrap()).collect()
+    let id = |id: &Value| id.as_u64().or_else(|| id.as_str()?.parse().ok()).unwrap();
+    reply["hits"].as_array().unwrap().iter().map(|hit| id(&hit["id"])).collect()
 }

@@ -22,13 +22,12 @@ async function call(path, body) {
 
 export const cluster = async () => (await call("cluster")).json();
 
-/** The first few thousand ids, as text: a JavaScript number cannot hold all of their 64 bits. */
+/** The first few thousand ids. */
 async function firstIds(collection) {
-  for (let from = "0"; from; ) {
-    const page = await (await call(`collections/${collection}/ids`, `{"from":${from}}`)).text();
-    const ids = page.match(/\[.*\]/)[0].match(/\d+/g);
-    if (ids) return ids;
-    from = page.match(/"next":(\d+)/)?.[1];
+  for (let from = 0; from !== null; ) {
+    const { ids, next } = await (await call(`collections/${collection}/ids`, JSON.stringify({ from }))).json();
+    if (ids.length > 0) return ids;
+    from = next;
   }
   throw new Error(`${collection} is empty`);
 }
@@ -40,7 +39,7 @@ export async function tracedSearch(collection) {
   if (!knownIds.has(collection)) knownIds.set(collection, await firstIds(collection));
   const ids = knownIds.get(collection);
   const id = ids[Math.floor(Math.random() * ids.length)];
-  const { points } = await (await call(`collections/${collection}/get`, `{"ids":[${id}]}`)).json();
+  const { points } = await (await call(`collections/${collection}/get`, JSON.stringify({ ids: [id] }))).json();
   if (points.length === 0) {
     knownIds.delete(collection);
     throw new Error(`id ${id} has just been deleted`);

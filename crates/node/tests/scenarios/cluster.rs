@@ -92,6 +92,14 @@ pub struct Host {
     pub disk: Arc<MemoryDisk>,
     pub api_view: Option<Arc<ApiView>>,
     pub view: Arc<View>,
+    /// For how long its clock has stood still.
+    pub clock_lag: Duration,
+}
+
+impl Host {
+    pub fn clock(&self, now: Moment) -> Moment {
+        Moment::ZERO + (now - (Moment::ZERO + self.clock_lag))
+    }
 }
 
 impl Cluster {
@@ -111,8 +119,10 @@ impl Cluster {
         }
         self.counter += 1;
         let node = Node::open(config, disk.clone(), self.counter, self.now).unwrap();
-        self.hosts
-            .insert(address.into(), Host { node, disk, api_view: None, view: Arc::default() });
+        self.hosts.insert(
+            address.into(),
+            Host { node, disk, api_view: None, view: Arc::default(), clock_lag: Duration::ZERO },
+        );
     }
 
     pub fn kill(&mut self, address: &str) -> Arc<MemoryDisk> {
@@ -123,7 +133,7 @@ impl Cluster {
         let address =
             self.alias.filter(|alias| alias.0 == address).map_or(address, |alias| alias.1);
         if let Some(host) = self.hosts.get_mut(address) {
-            host.node.handle(input, self.now);
+            host.node.handle(input, host.clock(self.now));
         }
     }
 
@@ -147,7 +157,8 @@ impl Cluster {
             self.give(&to, Input::Message(message));
         }
         for address in Vec::from_iter(self.hosts.keys().cloned()) {
-            for output in self.hosts.get_mut(&address).unwrap().node.poll(self.now) {
+            let host = self.hosts.get_mut(&address).unwrap();
+            for output in host.node.poll(host.clock(now)) {
                 match output {
                     Output::Send { to, .. } if self.cuts.contains(&(&address, &to)) => {}
                     Output::Send { message, .. }

@@ -318,6 +318,20 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
     let told = answers(&mut rig, &QUERIES, |request| request);
     assert!(recall_among(Metric::Dot, &rows, &QUERIES, &told) >= 0.95);
 
+    // A coordinator that cannot search its own replicas may have been paused, and its lists may be stale.
+    let mut stale = Rig::new(schema, &built.plan, &indexes);
+    let paused = *stale.views.keys().next().unwrap();
+    for (&server, view) in &mut stale.views {
+        let collection = view.collections.get_mut(&COLLECTION).unwrap();
+        match server == paused {
+            true => collection.local.values().for_each(|own| own.set_lease_until(Moment::ZERO)),
+            false => collection.long = indexes.iter().map(list).collect(),
+        }
+    }
+    let via_paused = |query| stale.search_via(paused, request(query, 10)).unwrap();
+    let found = Vec::from_iter(QUERIES.chunks(DIM).map(via_paused));
+    assert!(recall_among(Metric::Dot, &rows, &QUERIES, &found) >= 0.95);
+
     // Now every server has the lists of its own replicas only, as just after a restart.
     for collection in rig.views.values_mut().flat_map(|view| view.collections.values_mut()) {
         let partitions = collection.layout.partitions.iter().map(|placement| placement.id);

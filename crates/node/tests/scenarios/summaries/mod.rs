@@ -1,12 +1,10 @@
 //! What searches know of each partition's long vectors, through restarts, pauses and broken links.
 
-use std::collections::BTreeMap;
+mod leases;
+
 use std::mem::take;
 use std::time::Duration;
 
-use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
-use rand::{RngExt, SeedableRng};
 use trellis_cluster::Settings;
 use trellis_node::{
     Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
@@ -94,7 +92,8 @@ fn longest(cluster: &Cluster, address: &str, collection: CollectionId) -> Option
     let point = view.layout.space.query_point(&vec![1.0; settings().schema.dim]);
     let scores = view.long.iter().flat_map(|list| list.scores(&point));
     let best = scores.map(|(_, score)| -score / point.len() as f32).fold(0.0, f32::max);
-    view.is_listed(view.layout.partitions[0].id, cluster.now).then_some(best.round())
+    let now = cluster.hosts[address].clock(cluster.now);
+    view.is_listed(view.layout.partitions[0].id, now).then_some(best.round())
 }
 
 #[test]
@@ -440,114 +439,4 @@ fn no_list_outlasts_a_restart_of_all_without_a_server_that_was_up_at_the_loss() 
     cluster.kill("g");
     restart(&mut cluster, &["a", "d", "e", "f"]);
     assert_eq!(longest(&cluster, "d", collection), None);
-}
-
-/// To the others, a majority that has died looks like one that is cut off and saves long vectors.
-#[test]
-fn every_search_needs_a_partition_from_its_loss_until_its_return() {
-    let cases: [(&[&str], &[&str]); 5] = [
-        (&["d"], &["b", "c"]),
-        (&["d", "e"], &["b", "c"]),
-        (&["d", "e"], &["a", "b"]),
-        (&["d", "e"], &["a", "b", "c"]),
-        (&["d", "e", "f"], &["a", "b", "c"]),
-    ];
-    for (others, lost) in cases {
-        let (mut cluster, collection) = cluster_with(others);
-        save(&mut cluster, collection, 5.0);
-        let all_know = |cluster: &Cluster, known| {
-            cluster.hosts.keys().all(|at| longest(cluster, at, collection) == known)
-        };
-        let disks = Vec::from_iter(lost.iter().map(|at| (at, cluster.kill(at))));
-        cluster.run_for(2);
-        assert!(all_know(&cluster, None), "{lost:?}");
-        let left = Vec::from_iter(cluster.hosts.keys().cloned());
-        restart(&mut cluster, &Vec::from_iter(left.iter().map(String::as_str)));
-        assert!(all_know(&cluster, None), "{lost:?}");
-        disks.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
-        cluster.run_for(5);
-        assert!(all_know(&cluster, Some(5.0)), "{lost:?}");
-    }
-}
-
-#[test]
-fn after_one_death_the_replicas_keep_their_lists_and_all_else_resumes_within_the_grace_period() {
-    for (dying, steps) in
-        ["a", "b", "c", "d"].into_iter().flat_map(|at| [(at, 0), (at, 7), (at, 14)])
-    {
-        let (mut cluster, collection) = cluster();
-        (0..steps).for_each(|_| cluster.step());
-        cluster.kill(dying);
-        let (died, mut write) = (cluster.now, None);
-        while cluster.now < died + Duration::from_secs(LONG_DEAD_S) {
-            cluster.step();
-            // By then the write is not sent to a dead leader.
-            if write.is_none() && cluster.now >= died + GRACE / 2 {
-                write = Some(begin_at(
-                    &mut cluster,
-                    if dying == "a" { "b" } else { "a" },
-                    collection,
-                    sized(5),
-                ));
-            }
-            let is_in_grace = cluster.now < died + GRACE;
-            for at in cluster.hosts.keys().filter(|at| !is_in_grace || at.as_str() < "d") {
-                assert!(longest(&cluster, at, collection).is_some(), "{dying}: {at}");
-            }
-            assert!(is_in_grace || cluster.replies.contains_key(&write.unwrap()), "{dying}");
-        }
-        until_saved(&mut cluster, write.unwrap());
-    }
-}
-
-/// Lengths keep growing while servers die, pause, slow down and are cut off. At every step, each
-/// server's searches either know of the last vector that was saved, or know that they have no list.
-#[test]
-fn no_list_in_use_ever_lacks_a_saved_vector_under_random_faults() {
-    const ALL: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
-    let mut saves = 0;
-    for seed in 0..60 {
-        let (mut cluster, collection) = cluster_with(&ALL[3..]);
-        let (mut rng, mut paused, mut dead) = (StdRng::seed_from_u64(seed), Vec::new(), Vec::new());
-        let (mut writes, mut saved) = (BTreeMap::new(), 1);
-        for step in 0..3000 {
-            let mut order = ALL;
-            order.shuffle(&mut rng);
-            let (one, other) = order.split_at(rng.random_range(1..ALL.len()));
-            let at = order[0];
-            match rng.random_range(0..1000) {
-                0..3 => split(&mut cluster, one, other),
-                3 => cluster.cuts.extend(other.iter().map(|&to| (at, to))),
-                4 => cluster.cuts.extend(other.iter().map(|&from| (from, at))),
-                5 => paused.extend(cluster.hosts.remove_entry(at)),
-                6 => dead.extend(cluster.hosts.remove(at).map(|host| (at, host.disk))),
-                7..10 => cluster.slow = Some((at, Duration::from_millis(rng.random_range(0..400)))),
-                10..15 => {
-                    (cluster.cuts, cluster.slow) = (Vec::new(), None);
-                    cluster.hosts.extend(paused.drain(..));
-                    dead.drain(..).for_each(|(at, disk)| cluster.start(at, config(at), disk));
-                }
-                900.. => {
-                    let size = 2 + writes.len() as u64;
-                    writes.insert(begin_at(&mut cluster, at, collection, sized(size)), size);
-                }
-                _ => {}
-            }
-            cluster.step();
-            cluster.sent.clear();
-            for (write, reply) in take(&mut cluster.replies) {
-                if let Reply::Operated(WritePathReply::Written(written)) = reply
-                    && written[0].outcome == WriteOutcome::Saved
-                {
-                    (saved, saves) = (saved.max(writes[&write]), saves + 1);
-                }
-            }
-            for at in cluster.hosts.keys() {
-                let known = longest(&cluster, at, collection);
-                let is_right = known.is_none_or(|known| known >= saved as f32);
-                assert!(is_right, "seed {seed}, step {step}: {at} knows {known:?} of {saved}");
-            }
-        }
-    }
-    assert!(saves > 3000, "only {saves} were saved");
 }

@@ -66,7 +66,7 @@ fn a_leader_that_was_replaced_while_it_was_paused_gives_no_lease() {
 fn an_answer_that_comes_late_does_not_bring_back_an_older_list() {
     let (mut cluster, collection) = cluster();
     cluster.sent.clear();
-    cluster.run_for(1);
+    save(&mut cluster, collection, 3.0);
     let late = take(&mut cluster.sent);
     save(&mut cluster, collection, 5.0);
     late.into_iter().for_each(|message| cluster.give("d", Input::Message(message)));

@@ -10,6 +10,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 ## Searching
 - [disk-layout.md](disk-layout.md): why codes and edges are in RAM, and searches read only full vectors from disk.
 - [codes.md](codes.md): quantising to four bits a dimension, and where that is too coarse.
+- [slabs-of-format-7.md](slabs-of-format-7.md): edges that widen with their dictionary, radii, and opening older slabs.
 - [router.md](router.md): finding the nearest of 50,000 cells quickly.
 - [hand-off-rule.md](hand-off-rule.md): when a search moves to another server, and why the graph has no entry point.
 - [remote-scoring.md](remote-scoring.md): estimating the worth of a neighbour that is stored on another server.

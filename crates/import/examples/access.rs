@@ -1,0 +1,182 @@
+//! Times all that a walk asks of the graph and the router, without the walk's own bookkeeping.
+//!
+//!     cargo run --release -p trellis-import --example access -- --rows 10000000 --keep FILE
+//!
+//! It imports stand-in vectors, records the batches of a plain beam search for each query, and then
+//! replays them through the accessor on several threads at once.
+
+use std::error::Error;
+use std::hint::black_box;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use clap::Parser;
+use rayon::prelude::*;
+use rustc_hash::FxHashSet;
+use trellis_graph::{AccessScratch, Accessor, DEFAULT_MAX_DEGREE, Graph, Router, Scored, Slab};
+use trellis_import::{BuildOptions, build_in_process};
+use trellis_standin::{DIM, RowStream, Standin};
+use trellis_types::{Address, CellId, Datatype, Metric, Schema, format};
+use trellis_vector::Scoring;
+
+#[global_allocator]
+static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
+
+const QUERIES_PER_THREAD: usize = 2000;
+const BEAM: usize = 100;
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 1_000_000)]
+    rows: u64,
+    /// The stand-in's components are cut short, or repeated, to this many.
+    #[arg(long, default_value_t = DIM)]
+    dim: usize,
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
+    /// A file that keeps the imported graph from one run to the next.
+    #[arg(long)]
+    keep: PathBuf,
+}
+
+/// The router, each cell's partition, and every slab.
+type Kept = (Vec<u8>, Vec<u32>, Vec<Vec<u8>>);
+
+/// The vertices that one round of a walk scores, and those that it then expands.
+type Round = (Vec<Address>, Vec<Address>);
+
+struct Collection {
+    router: Router,
+    owners: Vec<u32>,
+    graphs: Vec<Graph>,
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    trellis_allocator::tune();
+    let Args { rows, dim, threads, keep } = Args::parse();
+    let schema = Schema { dim, metric: Metric::L2, datatype: Datatype::F16 };
+    if !keep.exists() {
+        std::fs::write(&keep, postcard::to_stdvec(&import(schema, rows)?)?)?;
+    }
+    let collection = Collection::load(postcard::from_bytes(&std::fs::read(keep)?)?)?;
+    let (router, space) = (&collection.router, collection.router.space(schema));
+    let queries = vectors(RowStream::queries(0), (threads * QUERIES_PER_THREAD) as u64, dim);
+    let points = Vec::from_iter(queries.chunks(dim).map(|query| space.query_point(query)));
+    let walks: Vec<_> = points.par_iter().map(|point| collection.record_walk(point)).collect();
+
+    let mean = |count: fn(&[Round]) -> usize| {
+        walks.iter().map(|walk| count(walk)).sum::<usize>() / walks.len()
+    };
+    println!(
+        "{} rounds, {} steps, {} codes, {} cells; {:.1} bytes a vector",
+        mean(<[Round]>::len),
+        mean(|walk| walk.iter().map(|round| round.1.len()).sum()),
+        mean(|walk| walk.iter().map(|round| round.0.len()).sum()),
+        mean(|walk| FxHashSet::from_iter(walk.iter().flat_map(|r| &r.0).map(|at| at.cell)).len()),
+        collection.graphs.iter().map(Graph::memory_bytes).sum::<usize>() as f64 / rows as f64
+    );
+    time("route", threads, |query, ()| {
+        _ = black_box(router.nearest(Scoring::L2, &points[query], 16))
+    });
+    time("route widely", threads, |query, ()| {
+        black_box(router.nearest_widely(Scoring::L2, &points[query], 256));
+    });
+    time("scan a cell", threads, |query, (scratch, hits): &mut (_, Vec<_>)| {
+        let graph_of = |cell| collection.graph_of(cell);
+        let mut accessor = Accessor::new(Scoring::L2, &points[query], &graph_of, scratch);
+        for slab in accessor.slabs(CellId((query % router.cell_count()) as u32)) {
+            accessor.scan(slab.id(), 0.0, 2.0, hits);
+        }
+    });
+    time("walk", threads, |query, (scratch, scored, edges, ends): &mut (_, _, _, _)| {
+        let graph_of = |cell| collection.graph_of(cell);
+        let mut accessor = Accessor::new(Scoring::L2, &points[query], &graph_of, scratch);
+        for (targets, sources) in &walks[query] {
+            accessor.score(targets, scored);
+            accessor.expand(sources, edges, ends);
+        }
+    });
+    Ok(())
+}
+
+/// Prints the median and the mean time of `work` for a query. Each thread has its own buffers.
+fn time<B: Default>(name: &str, threads: usize, work: impl Fn(usize, &mut B) + Sync) {
+    let run = |thread: usize| {
+        let mut buffers = B::default();
+        Vec::from_iter((0..3 * QUERIES_PER_THREAD).map(|nth| {
+            let began = Instant::now();
+            work(thread * QUERIES_PER_THREAD + nth % QUERIES_PER_THREAD, &mut buffers);
+            1e6 * began.elapsed().as_secs_f64()
+        }))
+    };
+    let mut micros: Vec<f64> = std::thread::scope(|scope| {
+        let running = Vec::from_iter((0..threads).map(|thread| scope.spawn(move || run(thread))));
+        running.into_iter().flat_map(|thread| thread.join().expect("no panic")).collect()
+    });
+    micros.sort_by(f64::total_cmp);
+    let mean = micros.iter().sum::<f64>() / micros.len() as f64;
+    println!("{name}: median {:.2} µs, mean {mean:.2} µs", micros[micros.len() / 2]);
+}
+
+fn vectors(stream: RowStream, rows: u64, dim: usize) -> Vec<f32> {
+    let (standin, mut vectors) = (Standin::new(7), vec![0.0; rows as usize * dim]);
+    vectors.par_chunks_mut(dim).enumerate().for_each(|(row, vector)| {
+        let components = standin.row(stream, row as u64).into_iter().cycle();
+        vector.iter_mut().zip(components).for_each(|(to, from)| *to = from);
+    });
+    vectors
+}
+
+fn import(schema: Schema, rows: u64) -> Result<Kept, Box<dyn Error>> {
+    let (ids, vectors) = (Vec::from_iter(0..rows), vectors(RowStream::BASE, rows, schema.dim));
+    let built = build_in_process(&BuildOptions::new(schema, 10), &ids, &vectors)?;
+    drop(vectors);
+    let slabs = built.partitions.iter().flat_map(|partition| partition.assembled.graph.all_slabs());
+    let slabs = slabs.map(|slab| slab.to_bytes()).collect();
+    Ok((format::encode(&*built.plan.router), built.plan.owners.clone(), slabs))
+}
+
+impl Collection {
+    fn load((router, owners, slabs): Kept) -> Result<Self, Box<dyn Error>> {
+        let router: Router = format::decode(&router)?;
+        let partitions = owners.iter().max().map_or(0, |&last| last as usize + 1);
+        let mut graphs = vec![Graph::new(router.dim(), DEFAULT_MAX_DEGREE); partitions];
+        let slabs = slabs.into_iter().map(|bytes| Slab::from_bytes(&bytes).map(Arc::new));
+        let slabs = slabs.collect::<Result<Vec<_>, _>>()?;
+        for slabs in slabs.chunk_by(|a, b| a.id().cell == b.id().cell) {
+            let cell = slabs[0].id().cell;
+            graphs[owners[cell.0 as usize] as usize].put_cell(cell, slabs.to_vec());
+        }
+        Ok(Self { router, owners, graphs })
+    }
+
+    fn graph_of(&self, cell: CellId) -> Option<&Graph> {
+        self.graphs.get(*self.owners.get(cell.0 as usize)? as usize)
+    }
+
+    fn record_walk(&self, point: &[f32]) -> Vec<Round> {
+        let (graph_of, mut scratch) = (|cell| self.graph_of(cell), AccessScratch::default());
+        let mut accessor = Accessor::new(Scoring::L2, point, &graph_of, &mut scratch);
+        let (mut targets, mut scored) = (Vec::new(), Scored::default());
+        for (cell, _) in self.router.nearest(Scoring::L2, point, 4) {
+            accessor.entries(cell, &mut targets);
+        }
+        // Each candidate's score, and its address until it has been expanded.
+        let mut beam: Vec<(f32, Option<Address>)> = Vec::new();
+        let (mut seen, mut rounds, mut steps) = (FxHashSet::default(), Vec::new(), 0);
+        while !targets.is_empty() {
+            targets.retain(|&target| seen.insert(target));
+            accessor.score(&targets, &mut scored);
+            beam.extend(scored.scores.iter().copied().zip(targets.iter().copied().map(Some)));
+            beam.sort_by(|a, b| a.0.total_cmp(&b.0));
+            beam.truncate(BEAM);
+            let sources = beam.iter_mut().filter_map(|candidate| candidate.1.take());
+            let sources = Vec::from_iter(sources.take(16.min(2 + steps / 2)));
+            steps += sources.len();
+            rounds.push((targets.clone(), sources.clone()));
+            accessor.expand(&sources, &mut targets, &mut Vec::new());
+        }
+        rounds
+    }
+}

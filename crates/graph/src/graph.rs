@@ -134,7 +134,7 @@ impl Graph {
     pub fn find(&self, address: Address) -> Option<(&Slab, usize)> {
         let (id, index) = SlabId::of(address);
         let slab = self.slab(id)?;
-        (index < slab.slots() && slab.state(index) != SlotState::Free).then_some((slab, index))
+        slab.has(index).then_some((slab, index))
     }
 
     /// The state of a slot. A slot that this partition does not have counts as free.

@@ -27,6 +27,8 @@ enum Instructions {
     Avx2,
     #[cfg(target_arch = "x86_64")]
     Avx512,
+    #[cfg(target_arch = "aarch64")]
+    Neon,
 }
 
 /// Runs `work`, which should be `#[inline(always)]`, with the best kernel for `bytes` of levels.
@@ -53,12 +55,16 @@ pub(crate) fn with_kernel(bytes: usize, work: impl FnOnce(Kernel)) {
             return unsafe { avx2(bytes, work) };
         }
     }
+    #[cfg(target_arch = "aarch64")]
+    if cfg!(target_feature = "neon") {
+        return with_known_length(Instructions::Neon, bytes, work);
+    }
     work(Kernel { instructions: Instructions::Portable, bytes });
 }
 
 /// Calls `work` with the length as a constant, for 33 to 128 dimensions, so that the compiler can
 /// unroll its loops.
-#[cfg(target_arch = "x86_64")]
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 #[inline(always)]
 fn with_known_length(instructions: Instructions, bytes: usize, work: impl FnOnce(Kernel)) {
     match bytes {
@@ -83,6 +89,9 @@ impl Kernel {
             // SAFETY: the CPU has the instructions, and the lengths have been checked.
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx512 => unsafe { x86::weigh_avx512(pairs, self.bytes) },
+            // SAFETY: the CPU has the instructions.
+            #[cfg(target_arch = "aarch64")]
+            Instructions::Neon => unsafe { weigh_neon(pairs) },
         }
     }
 }
@@ -93,6 +102,37 @@ fn weigh_portable((levels, weights): Pair) -> i32 {
         i32::from(i16::from(byte & 15) * i16::from(low) + i16::from(byte >> 4) * i16::from(high))
     };
     levels.iter().zip(low).zip(high).map(term).sum()
+}
+
+#[cfg(target_arch = "aarch64")]
+#[target_feature(enable = "neon")]
+#[inline]
+fn weigh_neon(pairs: [Pair; TOGETHER]) -> [i32; TOGETHER] {
+    use std::arch::aarch64::*;
+
+    use zerocopy::transmute;
+
+    let mut totals = [vdupq_n_s32(0); TOGETHER];
+    for (total, (levels, weights)) in totals.iter_mut().zip(pairs) {
+        let (low, high) = weights.split_at(levels.len());
+        let weights = low.as_chunks::<16>().0.iter().zip(high.as_chunks::<16>().0);
+        for (&packed, (&low, &high)) in levels.as_chunks::<16>().0.iter().zip(weights) {
+            let packed: uint8x16_t = transmute!(packed);
+            // A 16-bit lane receives four products, each of at most 15 × 128.
+            let mut sum = vdupq_n_s16(0);
+            for (levels, weights) in
+                [(vandq_u8(packed, vdupq_n_u8(15)), low), (vshrq_n_u8::<4>(packed), high)]
+            {
+                let (levels, weights) = (vreinterpretq_s8_u8(levels), transmute!(weights));
+                sum = vmlal_s8(sum, vget_low_s8(levels), vget_low_s8(weights));
+                sum = vmlal_high_s8(sum, levels, weights);
+            }
+            *total = vpadalq_s16(*total, sum);
+        }
+    }
+    let [a, b, c, d, e, f, g, h] = totals;
+    let first = vpaddq_s32(vpaddq_s32(a, b), vpaddq_s32(c, d));
+    transmute!([first, vpaddq_s32(vpaddq_s32(e, f), vpaddq_s32(g, h))])
 }
 
 /// # Safety

@@ -30,5 +30,5 @@ pub use frame::Frame;
 pub use kmeans::{Clustering, kmeans, mean};
 pub use scorer::{Scorer, blur_sigma};
 pub use select::{Ranked, likely_cut, lowest, positions_below};
-pub use simd::prefetch;
+pub use simd::{prefetch, prefetch_beyond};
 pub use space::{BadVector, Space, fingerprint, narrowed};

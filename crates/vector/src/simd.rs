@@ -34,8 +34,7 @@ macro_rules! widest {
 }
 pub(crate) use widest;
 
-/// Prefetches `value`, or its first few cache lines if it is long. The lines go to the L2 cache,
-/// which can have three times as many misses outstanding as the L1 cache.
+/// Prefetches `value`, or its first few cache lines if it is long.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
     const LINE: usize = 64;
@@ -51,7 +50,7 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 /// Prefetches the cache line at offset `ahead` from the start of `bytes`, even if that is beyond
 /// the slice.
 #[inline(always)]
-pub(crate) fn prefetch_beyond(bytes: &[u8], ahead: usize) {
+pub fn prefetch_beyond(bytes: &[u8], ahead: usize) {
     prefetch_line(bytes.as_ptr().wrapping_add(ahead).cast());
 }
 
@@ -60,7 +59,12 @@ fn prefetch_line(_address: *const i8) {
     // SAFETY: SSE is part of x86-64, and a prefetch has no effect that a program can see.
     #[cfg(target_arch = "x86_64")]
     unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_address);
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address);
+    }
+    // SAFETY: a prefetch never faults, whatever its address.
+    #[cfg(all(target_arch = "aarch64", not(miri)))]
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) _address, options(nostack, readonly, preserves_flags));
     }
 }
 

@@ -7,7 +7,7 @@
 
 use trellis_vector::{Scoring, squared_distance};
 
-use super::{ANCHOR_AT, Slab, SlotState};
+use super::{Slab, SlotState};
 
 pub(super) const MAX_ANCHORS: usize = 1 << u8::BITS;
 /// A neighbour is in a point's clump if their squared distance is under this share of the point's
@@ -38,7 +38,7 @@ impl Slab {
     /// Which anchor the vertex's code is an offset from. The main anchor is number 0.
     #[inline]
     pub fn anchor_number(&self, index: usize) -> u8 {
-        self.row(index)[ANCHOR_AT]
+        self.row(index).anchor_number()
     }
 
     /// Whether there is any anchor but the main one.

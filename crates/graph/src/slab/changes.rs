@@ -71,7 +71,7 @@ impl SlabChanges {
             self.begin(SET_ANCHOR, 0).put(&number).put(slab.anchor(number));
         }
         self.begin(INSERT, index).put(&slab.fingerprints[index]);
-        self.put(&slab.row(index)[ANCHOR_AT..]);
+        self.put(&slab.row(index).0[ANCHOR_AT..]);
     }
 
     pub(crate) fn set_state(&mut self, index: usize, state: SlotState) {

@@ -61,7 +61,7 @@ impl Slab {
         }
         bytes.extend_from_slice(self.anchors.as_bytes());
         bytes.extend_from_slice(self.dictionary_words().as_bytes());
-        (0..self.slots()).for_each(|index| bytes.extend_from_slice(self.row(index)));
+        (0..self.slots()).for_each(|index| bytes.extend_from_slice(self.row(index).0));
         bytes.extend_from_slice(self.fingerprints.as_bytes());
         bytes.extend_from_slice(&self.all_lists());
         bytes.extend_from_slice(self.saved_radii().as_bytes());
@@ -141,7 +141,7 @@ impl Slab {
     }
 
     pub(super) fn check_slot(&self, index: usize) -> Result<(), BadSlab> {
-        let (state, degree) = (self.row(index)[STATE_AT], self.list(index)[0]);
+        let (state, degree) = (self.row(index).0[STATE_AT], self.list(index)[0]);
         if state > SlotState::Tombstone as u8 || usize::from(degree) > self.max_degree {
             return Err(BadSlab("a state or a degree is out of range"));
         }

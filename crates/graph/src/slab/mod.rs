@@ -11,6 +11,7 @@ mod changes;
 mod edges;
 mod format;
 mod packing;
+mod row;
 
 use std::iter::Sum;
 use std::ops::Range;
@@ -26,6 +27,8 @@ pub use build::{BuiltVertex, build_cell, build_slab};
 pub use changes::SlabChanges;
 pub use edges::Edge;
 pub use format::BadSlab;
+pub(crate) use row::Row;
+use row::{ANCHOR_AT, CODE_AT, STATE_AT};
 
 const INDEX_BITS: u32 = 12;
 pub const SLAB_SLOTS: usize = 1 << INDEX_BITS;
@@ -37,12 +40,6 @@ pub(crate) const DEGREE_LIMIT: usize = 32;
 const GROWTH_SLOTS: usize = 32;
 
 const KEPT_LIST_ROOM: usize = 16;
-
-// The layout of a row: the record's place (a little-endian `u32`), the slot's state, the number of
-// the code's anchor, and then the code.
-const STATE_AT: usize = 4;
-const ANCHOR_AT: usize = 5;
-const CODE_AT: usize = 6;
 
 /// Identifies a slab within a collection, whichever partition holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -223,18 +220,19 @@ impl Slab {
 
     #[inline]
     pub fn state(&self, index: usize) -> SlotState {
-        match self.row(index)[STATE_AT] {
-            0 => SlotState::Free,
-            1 => SlotState::Fresh,
-            2 => SlotState::Linked,
-            _ => SlotState::Tombstone,
-        }
+        self.row(index).state()
+    }
+
+    /// Whether there is a vertex at an index, which may be beyond the slots.
+    #[inline]
+    pub(crate) fn has(&self, index: usize) -> bool {
+        index < self.slots() && self.state(index) != SlotState::Free
     }
 
     /// The vertex's *place*: where this replica's store keeps its record.
     #[inline]
     pub fn place(&self, index: usize) -> u32 {
-        u32::from_le_bytes(*self.row(index).first_chunk().expect("a whole row"))
+        self.row(index).place()
     }
 
     /// The vertex's stored radius. See [`Graph::radius`](crate::Graph::radius) for one that is unknown.
@@ -255,7 +253,7 @@ impl Slab {
     /// anchor](Self::anchor_number).
     #[inline]
     pub fn code(&self, index: usize) -> &[u8] {
-        &self.row(index)[CODE_AT..]
+        self.row(index).code()
     }
 
     /// Prefetches the slab's first cache line, whose fields [`Self::main_anchor`], [`Self::slots`]
@@ -268,7 +266,7 @@ impl Slab {
     /// Prefetches the vertex's code, state and place.
     #[inline]
     pub fn prefetch_row(&self, index: usize) {
-        prefetch(self.row(index));
+        self.row(index).prefetch();
     }
 
     #[inline]
@@ -472,9 +470,9 @@ impl Slab {
     }
 
     #[inline]
-    fn row(&self, index: usize) -> &[u8] {
+    pub(crate) fn row(&self, index: usize) -> Row<'_> {
         let start = self.position(index) * self.row_bytes();
-        &self.rows.as_bytes()[start..start + self.row_bytes()]
+        Row(&self.rows.as_bytes()[start..start + self.row_bytes()])
     }
 
     fn row_mut(&mut self, index: usize) -> &mut [u8] {

@@ -30,7 +30,7 @@ impl Slab {
     /// Packs a slab that has been read, if it was packed when it was written.
     pub(super) fn pack_blanks(&mut self) {
         let is_blank = |slab: &Self, index| {
-            slab.row(index).iter().chain(slab.list(index)).all(|&byte| byte == 0)
+            slab.row(index).0.iter().chain(slab.list(index)).all(|&byte| byte == 0)
                 && slab.radius(index) == Radius::UNKNOWN
         };
         if self.free.iter().any(|&index| is_blank(self, index.into())) {

@@ -4,36 +4,19 @@
 //! `|q - a|² + |r|² - 2 <q - a, r>` and the negated dot product is `-<q, a> - <q, r>`. Only the last
 //! term of each is estimated, from the code's levels and the query rounded to 8-bit weights.
 
+mod sigma;
+
 use std::array::from_fn;
 
+pub use self::sigma::blur_sigma;
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
-use crate::distance::{Scoring, precise_dot, sum};
+use crate::distance::{Scoring, dot, precise_dot};
 use crate::kernel::{Kernel, TOGETHER, with_kernel};
 use crate::simd::{prefetch_beyond, widest};
 
 /// How far ahead a scan prefetches its rows. The hardware's own prefetcher stops at each page
 /// boundary.
 const SCAN_AHEAD_BYTES: usize = 2048;
-/// A code whose squared error is over this share of its residual's has clipped one large component,
-/// as happens on an axis that a frame leaves out of the rotation. Such an error does not point in a
-/// random direction, and counts this many times.
-const CLIPPED: f32 = 0.05;
-const CLIPPED_FACTOR: f32 = 3.0;
-/// Rounding changes the dot product of two points by about this share of their lengths multiplied.
-const DOT_ROUNDING: f64 = 1e-7;
-/// That is ignored if it is under this share of the score, so that equal vectors tie.
-const DOT_TIE: f64 = 2e-6;
-/// For the same reason, rounding is ignored between points that are this many times as far apart as
-/// it moves them. What it hides there is lost in the rounding of their distance too.
-const BLURS_AWAY: f64 = 3000.0;
-/// A residual that is shorter than this may have a code of zeros, because its square underflows.
-const LOST_RESIDUAL: f64 = 1e-22;
-/// The error of a score that has underflowed.
-const LEAST: f64 = 1e-44;
-/// In a dot product this small, the worth of one step of a code may have underflowed. The weights
-/// multiply that error, to this much for each axis.
-const TINY_PRODUCT: f32 = 1e-34;
-const LEAST_PER_AXIS: f32 = 1e-43;
 
 /// A query, prepared for scoring the codes of one anchor. [`Scorer::prepare`] reuses the buffer for
 /// another query or anchor.
@@ -64,23 +47,46 @@ impl Scorer {
     }
 
     pub fn prepare(&mut self, scoring: Scoring, query: &[f32], anchor: &[f32]) {
-        let (share, factor) = match scoring {
+        self.scoring = scoring;
+        self.dim = query.len();
+        self.inverse_root_dim = (query.len() as f32).sqrt().recip();
+        if scoring == Scoring::Dot {
+            self.query_length = precise_dot(query, query).sqrt() as f32;
+        }
+        self.round(query, anchor);
+        self.measure(query, anchor);
+    }
+
+    /// As [`Self::prepare`], but quicker, given a scorer for the same query and any anchor.
+    #[inline]
+    pub fn prepare_like(&mut self, other: &Self, query: &[f32], anchor: &[f32]) {
+        *self = Self { weights: std::mem::take(&mut self.weights), ..*other };
+        match self.scoring {
+            Scoring::L2 => self.round(query, anchor),
+            Scoring::Dot => self.weights.clone_from(&other.weights),
+        }
+        self.measure(query, anchor);
+    }
+
+    #[inline]
+    fn round(&mut self, query: &[f32], anchor: &[f32]) {
+        let (share, factor) = match self.scoring {
             Scoring::L2 => (1.0, -2.0),
             Scoring::Dot => (0.0, -1.0),
         };
         self.weights.resize(2 * (code_bytes(query.len()) - SCALAR_BYTES), 0);
         self.weights[query.len()..].fill(0);
         let (unit, total) = round_to_weights(query, anchor, share, &mut self.weights);
-        self.scoring = scoring;
-        self.base = scoring.score(query, anchor);
         self.length_share = share;
         self.unit = factor * unit;
         self.middle_sum = MIDDLE * total as f32;
-        self.dim = query.len();
-        self.inverse_root_dim = (query.len() as f32).sqrt().recip();
-        if scoring == Scoring::Dot {
-            self.query_length = precise_dot(query, query).sqrt() as f32;
-            self.anchor_square = sum(anchor, anchor, |a, b| a * b);
+    }
+
+    #[inline]
+    fn measure(&mut self, query: &[f32], anchor: &[f32]) {
+        self.base = self.scoring.score(query, anchor);
+        if self.scoring == Scoring::Dot {
+            self.anchor_square = dot(anchor, anchor);
         }
     }
 
@@ -181,63 +187,12 @@ impl Scorer {
         scores
     }
 
-    /// One standard deviation of the error in `estimate`, which must be this scorer's estimate for
-    /// `code`.
-    #[inline]
-    pub fn sigma(&self, code: &[u8], estimate: f32) -> f32 {
-        let Scalars { squared_length, error, .. } = Scalars::of(code);
-        // The score's error is the dot product of the code's error with a vector of length `lever`.
-        // The code's error points in a random direction, so the product is about 1/√dim of the two
-        // lengths multiplied.
-        let lever = match self.scoring {
-            Scoring::L2 => 2.0 * estimate.max(error * error * self.inverse_root_dim).sqrt(),
-            Scoring::Dot => self.query_length,
-        };
-        let is_clipped = error * error > CLIPPED * squared_length;
-        let error = if is_clipped { CLIPPED_FACTOR * error } else { error };
-        let from_code = f64::from(lever * self.inverse_root_dim * error);
-        let from_weights = f64::from(self.unit).powi(2) * f64::from(squared_length) / 12.0;
-        let from_points = match self.scoring {
-            Scoring::L2 => 0.0,
-            Scoring::Dot => {
-                let square = f64::from(self.anchor_square) + f64::from(squared_length);
-                let variance = f64::from(lever).powi(2)
-                    * (DOT_ROUNDING.powi(2) * square + LOST_RESIDUAL.powi(2));
-                if variance < (DOT_TIE * f64::from(estimate)).powi(2) { 0.0 } else { variance }
-            }
-        };
-        (from_code * from_code + from_weights + from_points).sqrt() as f32
-    }
-
-    /// As [`Self::sigma`], but under L2 it includes the rounding of points by `blur`, which must be
-    /// the [blur](crate::Space::blur) of the query's. Only points near that one are affected.
-    #[inline]
-    pub fn blurred_sigma(&self, code: &[u8], estimate: f32, blur: f64) -> f32 {
-        let from_points = match self.scoring {
-            Scoring::L2 => blur_sigma(blur, estimate, self.dim),
-            Scoring::Dot if estimate.abs() > TINY_PRODUCT => 0.0,
-            Scoring::Dot => LEAST_PER_AXIS * self.dim as f32,
-        };
-        self.sigma(code, estimate) + from_points
-    }
-
     #[inline(always)]
     fn finish(&self, code: &[u8], weighted_sum: i32) -> f32 {
         let Scalars { step, squared_length, .. } = Scalars::of(code);
         let cross = self.unit * step * (weighted_sum as f32 - self.middle_sum);
         self.base + self.length_share * squared_length + cross
     }
-}
-
-/// About how much the squared distance of two points differs from that of their vectors, if rounding
-/// has moved each by `blur`. It is zero if that is too little to matter.
-#[inline]
-pub fn blur_sigma(blur: f64, squared_distance: f32, dim: usize) -> f32 {
-    if f64::from(squared_distance) > (BLURS_AWAY * blur).powi(2) {
-        return 0.0;
-    }
-    (blur * (2.0 * f64::from((squared_distance.max(0.0) / dim as f32).sqrt()) + blur)).max(LEAST)
-        as f32
 }
 
 widest! {

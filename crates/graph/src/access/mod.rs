@@ -1,12 +1,19 @@
 //! All that a search sees of the graph: a few calls, each on a batch of addresses. They hide how
 //! slabs lay out their rows and edges.
 
+mod scorers;
+mod scoring;
+mod table;
+
+use std::cell::RefCell;
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scorer, Scoring};
+use trellis_vector::{Scoring, dot, prefetch};
 
+use self::scorers::Scorers;
+use self::scoring::Pending;
+use self::table::SlabTable;
 use crate::graph::Graph;
 use crate::slab::{Slab, SlabId, SlotState};
 
@@ -45,30 +52,62 @@ pub struct Hit {
 
 /// Buffers that a thread reuses from one [`Accessor`] to the next. They carry no state over.
 #[derive(Default)]
-pub struct AccessScratch {
-    scorers: FxHashMap<(SlabId, u8), Scorer>,
-    scored: FxHashSet<CellId>,
+pub struct AccessScratch(Buffers<'static>);
+
+#[derive(Default)]
+struct Buffers<'a> {
+    table: SlabTable<'a>,
+    scorers: Scorers,
+    /// By slab number.
+    is_scored: Vec<bool>,
+    pending: Vec<Pending<'a>>,
+    slabs: Vec<Option<&'a Slab>>,
+    point: RefCell<Vec<f32>>,
 }
+
+impl Buffers<'_> {
+    /// Moves the memory to buffers of another lifetime.
+    fn recycled<'b>(&mut self) -> Buffers<'b> {
+        let Buffers { table, scorers, mut is_scored, pending, slabs, point } = std::mem::take(self);
+        is_scored.clear();
+        let (table, pending, slabs) = (table.recycled(), recycled(pending), recycled(slabs));
+        Buffers { table, scorers, is_scored, pending, slabs, point }
+    }
+}
+
+/// An empty vector in the memory of another, whose elements must be of the same size.
+fn recycled<T, U>(mut vector: Vec<T>) -> Vec<U> {
+    vector.clear();
+    vector.into_iter().map(|_| unreachable!("it is empty")).collect()
+}
+
+/// Gives the graph of a cell's partition, if that is here.
+type GraphOf<'a> = &'a dyn Fn(CellId) -> Option<&'a Graph>;
 
 /// One query's view of the graphs on a server, for as long as they are locked.
 pub struct Accessor<'a> {
-    scoring: Scoring,
     point: &'a [f32],
-    graph_of: &'a dyn Fn(CellId) -> Option<&'a Graph>,
+    graph_of: GraphOf<'a>,
+    buffers: Buffers<'a>,
     scratch: &'a mut AccessScratch,
 }
 
+impl Drop for Accessor<'_> {
+    fn drop(&mut self) {
+        self.scratch.0 = self.buffers.recycled();
+    }
+}
+
 impl<'a> Accessor<'a> {
-    /// `graph_of` gives the graph of a cell's partition, if that is here.
     pub fn new(
         scoring: Scoring,
         point: &'a [f32],
-        graph_of: &'a dyn Fn(CellId) -> Option<&'a Graph>,
+        graph_of: GraphOf<'a>,
         scratch: &'a mut AccessScratch,
     ) -> Self {
-        scratch.scorers.clear();
-        scratch.scored.clear();
-        Self { scoring, point, graph_of, scratch }
+        let mut buffers = scratch.0.recycled();
+        buffers.scorers.begin(scoring, point);
+        Self { point, graph_of, buffers, scratch }
     }
 
     pub fn is_here(&self, cell: CellId) -> bool {
@@ -80,9 +119,10 @@ impl<'a> Accessor<'a> {
         (self.graph_of)(cell).map_or(&[], |graph| graph.slabs(cell))
     }
 
-    /// Whether [`Self::score`] has been given an address in a cell that is here.
+    /// Whether [`Self::score`] has been given an address on any slab of a cell.
     pub fn has_scored(&self, cell: CellId) -> bool {
-        self.scratch.scored.contains(&cell)
+        let Buffers { table, is_scored, .. } = &self.buffers;
+        table.numbers(cell).any(|number| is_scored.get(number) == Some(&true))
     }
 
     /// Appends a few vertices from which to start a walk in a cell. They are spread over its slots.
@@ -112,57 +152,35 @@ impl<'a> Accessor<'a> {
     /// Sets `edges` to the targets of all edges of `sources`, and `ends` to where each source's end
     /// in it. A source that is absent or elsewhere has none.
     pub fn expand(&mut self, sources: &[Address], edges: &mut Vec<Address>, ends: &mut Vec<u32>) {
+        let Buffers { table, slabs, .. } = &mut self.buffers;
+        table.meet(sources, self.graph_of);
+        slabs.clear();
+        slabs.extend(sources.iter().map(|&source| {
+            let (number, index) = table.number(source);
+            let slab = table.slab(number).filter(|slab| index < slab.slots());
+            slab.inspect(|slab| slab.prefetch_edges(index))
+        }));
+        let indexes = sources.iter().map(|&source| SlabId::of(source).1);
+        for (slab, index) in slabs.iter().zip(indexes.clone()) {
+            let Some(slab) = slab else { continue };
+            slab.each_edge(index).for_each(|edge| prefetch(&slab.dictionary()[edge.entry()].cell));
+        }
         edges.clear();
         ends.clear();
-        for &source in sources {
-            if let Some((slab, index)) = self.locate(source) {
-                edges.extend(slab.neighbours(index));
-            }
+        for (slab, index) in slabs.iter().zip(indexes) {
+            slab.inspect(|slab| edges.extend(slab.neighbours(index)));
             ends.push(edges.len() as u32);
         }
     }
 
-    /// Estimates the query's score at each address.
-    pub fn score(&mut self, addresses: &[Address], scored: &mut Scored) {
-        scored.scores.clear();
-        scored.sigmas.clear();
-        scored.presence.clear();
-        for &address in addresses {
-            let (mut score, mut sigma, mut presence) = (f32::INFINITY, 0.0, Presence::Elsewhere);
-            if self.is_here(address.cell) {
-                self.scratch.scored.insert(address.cell);
-                presence = Presence::Absent;
-            }
-            if let Some((slab, index)) = self.locate(address) {
-                let scorer = self.scorer(slab, index);
-                score = scorer.score(slab.code(index));
-                sigma = scorer.sigma(slab.code(index), score);
-                let is_live = slab.state(index).is_live();
-                presence = if is_live { Presence::Live } else { Presence::Tombstone };
-            }
-            scored.scores.push(score);
-            scored.sigmas.push(sigma);
-            scored.presence.push(presence);
-        }
-    }
-
-    /// Scores a whole slab, and appends the live vertices for which `score - z * sigma < below`.
-    /// Returns how many slots it read. A score may differ from that of [`Self::score`] by a
-    /// fraction of its sigma.
-    pub fn scan(&mut self, id: SlabId, below: f32, z: f32, hits: &mut Vec<Hit>) -> usize {
-        let Some(slab) = self.slabs(id.cell).get(id.number as usize) else { return 0 };
-        for (index, score) in (0..).zip(slab.scan(self.scoring, self.point, 0..slab.slots())) {
-            let sigma = self.scorer(slab, index).sigma(slab.code(index), score);
-            if score - z * sigma < below && slab.state(index).is_live() {
-                hits.push(Hit { address: id.address(index), score, sigma });
-            }
-        }
-        slab.slots()
-    }
-
     /// The slab and index of a vertex, unless it is absent or elsewhere.
+    #[inline]
     pub fn locate(&self, address: Address) -> Option<(&'a Slab, usize)> {
-        (self.graph_of)(address.cell)?.find(address)
+        let (number, index) = self.buffers.table.number(address);
+        if SlabTable::is_unmet(number) {
+            return (self.graph_of)(address.cell)?.find(address);
+        }
+        self.buffers.table.slab(number).filter(|slab| slab.has(index)).map(|slab| (slab, index))
     }
 
     /// Prefetches the places and the radii of these vertices.
@@ -174,18 +192,17 @@ impl<'a> Accessor<'a> {
 
     /// A vertex's [radius](Graph::radius), or zero if there is none.
     pub fn radius(&self, address: Address) -> f32 {
-        (self.graph_of)(address.cell).map_or(0.0, |graph| graph.radius(address))
+        let measure = || Some((self.graph_of)(address.cell)?.radius(address));
+        let stored = self.locate(address).and_then(|(slab, index)| slab.radius(index).get());
+        stored.or_else(measure).unwrap_or(0.0)
     }
 
     /// The length of the point that a vertex's code stands for, or zero if there is no vertex.
     pub fn length(&self, address: Address) -> f32 {
-        let point = self.locate(address).map(|(slab, index)| slab.point(index)).unwrap_or_default();
-        trellis_vector::dot(&point, &point).sqrt()
-    }
-
-    fn scorer(&mut self, slab: &Slab, index: usize) -> &Scorer {
-        let anchor = slab.anchor_number(index);
-        let prepare = || Scorer::new(self.scoring, self.point, slab.anchor(anchor));
-        self.scratch.scorers.entry((slab.id(), anchor)).or_insert_with(prepare)
+        let Some((slab, index)) = self.locate(address) else { return 0.0 };
+        let point = &mut *self.buffers.point.borrow_mut();
+        point.resize(slab.dim(), 0.0);
+        slab.decode(index, point);
+        dot(point, point).sqrt()
     }
 }

@@ -1,0 +1,60 @@
+//! A vertex's row: its record's place (a little-endian `u32`), its slot's state, the number of its
+//! code's anchor, and then the code.
+
+use trellis_types::MAX_DIM;
+use trellis_vector::{code_bytes, prefetch, prefetch_beyond};
+
+use super::SlotState;
+
+pub(super) const STATE_AT: usize = 4;
+pub(super) const ANCHOR_AT: usize = 5;
+pub(super) const CODE_AT: usize = 6;
+
+/// How far ahead a scan prefetches. The hardware's own prefetcher stops at each page boundary.
+const SCAN_AHEAD_BYTES: usize = 4096;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a>(pub(super) &'a [u8]);
+
+impl<'a> Row<'a> {
+    /// The row of a free slot that has been erased.
+    pub fn blank(dim: usize) -> Self {
+        static ZEROS: [u8; CODE_AT + code_bytes(MAX_DIM)] = [0; _];
+        Self(&ZEROS[..CODE_AT + code_bytes(dim)])
+    }
+
+    #[inline]
+    pub fn place(self) -> u32 {
+        u32::from_le_bytes(*self.0.first_chunk().expect("a whole row"))
+    }
+
+    #[inline]
+    pub fn state(self) -> SlotState {
+        match self.0[STATE_AT] & 3 {
+            0 => SlotState::Free,
+            1 => SlotState::Fresh,
+            2 => SlotState::Linked,
+            _ => SlotState::Tombstone,
+        }
+    }
+
+    #[inline]
+    pub fn anchor_number(self) -> u8 {
+        self.0[ANCHOR_AT]
+    }
+
+    #[inline]
+    pub fn code(self) -> &'a [u8] {
+        &self.0[CODE_AT..]
+    }
+
+    #[inline]
+    pub fn prefetch(self) {
+        prefetch(self.0);
+    }
+
+    #[inline]
+    pub fn prefetch_for_scan(self) {
+        prefetch_beyond(self.0, SCAN_AHEAD_BYTES);
+    }
+}

@@ -1,0 +1,145 @@
+//! How far an estimated score may be from the true one.
+
+use super::Scorer;
+use crate::code::Scalars;
+use crate::distance::Scoring;
+use crate::simd::widest;
+
+/// How many codes are scored before their sigmas are worked out, while they are in the L1 cache.
+const RUN: usize = 64;
+const LANES: usize = 16;
+/// A code whose squared error is over this share of its residual's has clipped one large component,
+/// as happens on an axis that a frame leaves out of the rotation. Such an error does not point in a
+/// random direction, and counts this many times.
+const CLIPPED: f32 = 0.05;
+const CLIPPED_FACTOR: f32 = 3.0;
+/// Rounding changes the dot product of two points by about this share of their lengths multiplied.
+const DOT_ROUNDING: f64 = 1e-7;
+/// That is ignored if it is under this share of the score, so that equal vectors tie.
+const DOT_TIE: f64 = 2e-6;
+/// For the same reason, rounding is ignored between points that are this many times as far apart as
+/// it moves them. What it hides there is lost in the rounding of their distance too.
+const BLURS_AWAY: f64 = 3000.0;
+/// A residual that is shorter than this may have a code of zeros, because its square underflows.
+const LOST_RESIDUAL: f64 = 1e-22;
+/// The error of a score that has underflowed.
+const LEAST: f64 = 1e-44;
+/// In a dot product this small, the worth of one step of a code may have underflowed. The weights
+/// multiply that error, to this much for each axis.
+const TINY_PRODUCT: f32 = 1e-34;
+const LEAST_PER_AXIS: f32 = 1e-43;
+
+/// For each code of a run: its squared length and its error, and its scorer's `unit` and
+/// `anchor_square`.
+type Terms = [[f32; RUN]; 4];
+
+impl Scorer {
+    /// Fills `scores` with estimates, and `sigmas` with their [errors](Self::sigma). `coded` gives
+    /// the scorer and the code for each position. The scorers must all be for one query.
+    #[inline(always)]
+    pub fn estimate<'a>(
+        coded: impl Fn(usize) -> (&'a Self, &'a [u8]),
+        scores: &mut [f32],
+        sigmas: &mut [f32],
+    ) {
+        let mut terms: Terms = [[0.0; RUN]; 4];
+        let (mut run_scores, mut run_sigmas) = ([0.0; RUN], [0.0; RUN]);
+        let runs = scores.chunks_mut(RUN).zip(sigmas.chunks_mut(RUN));
+        for (first, (scores, sigmas)) in (0..).step_by(RUN).zip(runs) {
+            let count = scores.len();
+            Self::score_all(
+                #[inline(always)]
+                |at| coded(first + at),
+                &mut run_scores[..count],
+            );
+            for at in 0..count {
+                let (scorer, code) = coded(first + at);
+                let own = scorer.terms(code);
+                terms.iter_mut().zip(own).for_each(|(column, term)| column[at] = term);
+            }
+            sigmas_of(coded(first).0, &terms, &run_scores, count, &mut run_sigmas);
+            scores.copy_from_slice(&run_scores[..count]);
+            sigmas.copy_from_slice(&run_sigmas[..count]);
+        }
+    }
+
+    /// One standard deviation of the error in `estimate`, which must be this scorer's estimate for
+    /// `code`.
+    #[inline]
+    pub fn sigma(&self, code: &[u8], estimate: f32) -> f32 {
+        self.sigma_from(self.scoring, self.terms(code), estimate)
+    }
+
+    /// As [`Self::sigma`], but under L2 it includes the rounding of points by `blur`, which must be
+    /// the [blur](crate::Space::blur) of the query's. Only points near that one are affected.
+    #[inline]
+    pub fn blurred_sigma(&self, code: &[u8], estimate: f32, blur: f64) -> f32 {
+        let from_points = match self.scoring {
+            Scoring::L2 => blur_sigma(blur, estimate, self.dim),
+            Scoring::Dot if estimate.abs() > TINY_PRODUCT => 0.0,
+            Scoring::Dot => LEAST_PER_AXIS * self.dim as f32,
+        };
+        self.sigma(code, estimate) + from_points
+    }
+
+    #[inline(always)]
+    fn terms(&self, code: &[u8]) -> [f32; 4] {
+        let Scalars { squared_length, error, .. } = Scalars::of(code);
+        [squared_length, error, self.unit, self.anchor_square]
+    }
+
+    /// It uses nothing of this scorer that depends on the anchor.
+    #[inline(always)]
+    fn sigma_from(&self, scoring: Scoring, terms: [f32; 4], estimate: f32) -> f32 {
+        let [squared_length, error, unit, anchor_square] = terms;
+        // The score's error is the dot product of the code's error with a vector of length `lever`.
+        // The code's error points in a random direction, so the product is about 1/√dim of the two
+        // lengths multiplied.
+        let lever = match scoring {
+            Scoring::L2 => 2.0 * estimate.max(error * error * self.inverse_root_dim).sqrt(),
+            Scoring::Dot => self.query_length,
+        };
+        let is_clipped = error * error > CLIPPED * squared_length;
+        let error = if is_clipped { CLIPPED_FACTOR * error } else { error };
+        let from_code = f64::from(lever * self.inverse_root_dim * error);
+        let from_weights = f64::from(unit).powi(2) * f64::from(squared_length) * (1.0 / 12.0);
+        let from_points = match scoring {
+            Scoring::L2 => 0.0,
+            Scoring::Dot => {
+                let square = f64::from(anchor_square) + f64::from(squared_length);
+                let variance = f64::from(lever).powi(2)
+                    * (DOT_ROUNDING.powi(2) * square + LOST_RESIDUAL.powi(2));
+                if variance < (DOT_TIE * f64::from(estimate)).powi(2) { 0.0 } else { variance }
+            }
+        };
+        (from_code * from_code + from_weights + from_points).sqrt() as f32
+    }
+}
+
+widest! {
+    /// Sets the first `count` sigmas, and as many more as fill a register.
+    fn sigmas_of(any: &Scorer, terms: &Terms, scores: &[f32; RUN], count: usize, sigmas: &mut [f32; RUN]) {
+        for first in (0..RUN).step_by(LANES).take(count.div_ceil(LANES)) {
+            let terms = |at: usize| [terms[0][at], terms[1][at], terms[2][at], terms[3][at]];
+            match any.scoring {
+                Scoring::L2 => for at in first..first + LANES {
+                    sigmas[at] = any.sigma_from(Scoring::L2, terms(at), scores[at]);
+                },
+                Scoring::Dot => for at in first..first + LANES {
+                    sigmas[at] = any.sigma_from(Scoring::Dot, terms(at), scores[at]);
+                },
+            }
+        }
+    }
+}
+
+/// About how much the squared distance of two points differs from that of their vectors, if rounding
+/// has moved each by `blur`. It is zero if that is too little to matter.
+#[inline]
+pub fn blur_sigma(blur: f64, squared_distance: f32, dim: usize) -> f32 {
+    if f64::from(squared_distance) > (BLURS_AWAY * blur).powi(2) {
+        return 0.0;
+    }
+    (blur * (2.0 * f64::from((squared_distance.max(0.0) / dim as f32).sqrt()) + blur)).max(LEAST)
+        as f32
+}

@@ -156,3 +156,17 @@ fn known_issue_h13_upserts_keep_a_small_server_within_its_memory() {
     let peak_mib = peak_mib(&cluster);
     assert!(peak_mib <= 64, "known issue H13: the server took {peak_mib} MiB");
 }
+
+/// These rows fit only if the work on them takes no room.
+#[test]
+fn an_import_leaves_room_for_the_work_on_long_vectors() {
+    const LONG_DIM: u32 = 4096;
+    const ROWS: u32 = 20_000;
+    let memory = Some(bytesize::ByteSize::mib(128));
+    let cluster = Cluster::up_as(ClusterOptions { memory, ..ClusterOptions::new(BINARY, 1) });
+    let path = cluster.path("long.fbin");
+    std::fs::write(&path, [ROWS, LONG_DIM].map(u32::to_le_bytes).concat()).unwrap();
+    let file = std::fs::OpenOptions::new().write(true).open(&path).unwrap();
+    file.set_len(8 + 4 * u64::from(ROWS * LONG_DIM)).unwrap();
+    fail(cluster.command("import", "c").arg(path), "would not fit in memory");
+}

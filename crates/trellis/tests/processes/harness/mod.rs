@@ -52,12 +52,15 @@ impl Cluster {
     }
 
     pub fn up_as(options: ClusterOptions) -> Self {
+        Self::up_in(scratch_dir(), options)
+    }
+
+    pub fn up_in(dir: TempDir, options: ClusterOptions) -> Self {
         let options = ClusterOptions {
             memory: options.memory.or(Some(bytesize::ByteSize::gib(1))),
             threads: 2.try_into().ok(),
             ..options
         };
-        let dir = scratch_dir();
         Self { local: LocalCluster::up(dir.path(), options).unwrap(), dir }
     }
 

@@ -11,9 +11,11 @@ pub const COLLECTION: &str = "c";
 const BATCH: usize = 40;
 
 pub struct Writer {
-    /// The vector of each of its ids, or `None` if that is deleted or was never written. An id is
-    /// given up after a write that ends unknown, since that may take effect at any time.
+    /// The vector of each of its ids, or `None` if that is deleted or was never written.
     expected: BTreeMap<u64, Option<Vec<f32>>>,
+    /// The old and the new value of each id whose write is under way, or ended unknown. Such an id is
+    /// not written again, since that write may take effect at any time.
+    in_doubt: BTreeMap<u64, [Option<Vec<f32>>; 2]>,
     /// The id that the next batch starts from.
     cursor: u64,
     rounds: u64,
@@ -24,7 +26,7 @@ impl Writer {
     pub fn new(ids: impl Iterator<Item = u64>, imported: &Vectors) -> Self {
         let rows = imported.rows().count() as u64;
         let expected = ids.map(|id| (id, (id < rows).then(|| imported.row(id).to_vec()))).collect();
-        Self { expected, cursor: 0, rounds: 0 }
+        Self { expected, in_doubt: BTreeMap::new(), cursor: 0, rounds: 0 }
     }
 
     /// Reads the next batch of ids, writes to them, and looks for the result. Returns how many
@@ -48,21 +50,20 @@ impl Writer {
             vector
         };
         let points = Vec::from_iter(upserted.iter().map(|&id| Point { id, vector: vector_of(id) }));
+        for &id in &ids {
+            let old = self.expected.remove(&id).unwrap();
+            self.in_doubt.insert(id, [old, upserted.contains(&id).then(|| vector_of(id))]);
+        }
         let mut results = client.upsert(COLLECTION, points).await.unwrap();
         if !deleted.is_empty() {
             results.extend(client.delete(COLLECTION, deleted).await.unwrap());
         }
         let mut saved = 0;
-        for result in results {
-            let new = upserted.contains(&result.id).then(|| vector_of(result.id));
-            match result.outcome {
-                Outcome::Saved => {
-                    self.expected.insert(result.id, new);
-                    saved += 1;
-                }
-                Outcome::Refused => {}
-                Outcome::Unknown => _ = self.expected.remove(&result.id),
-            }
+        for result in results.iter().filter(|result| result.outcome != Outcome::Unknown) {
+            let [old, new] = self.in_doubt.remove(&result.id).unwrap();
+            let is_saved = result.outcome == Outcome::Saved;
+            self.expected.insert(result.id, if is_saved { new } else { old });
+            saved += u64::from(is_saved);
         }
 
         let after = ids.iter().filter_map(|id| self.expected.get(id)?.as_ref());
@@ -75,6 +76,10 @@ impl Writer {
     pub async fn check_all(&self, client: &Client) {
         for ids in Vec::from_iter(self.expected.keys().copied()).chunks(500) {
             self.check_gets(client, ids).await;
+        }
+        for (&id, either) in &self.in_doubt {
+            let found = client.get(COLLECTION, vec![id]).await.unwrap().pop();
+            assert!(either.contains(&found.map(|point| point.vector)), "id {id}");
         }
     }
 

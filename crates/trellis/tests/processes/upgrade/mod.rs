@@ -1,6 +1,8 @@
 //! A rolling upgrade from the commit in `tests/upgrades-from`, under load, with a roll-back half way.
 
 mod load;
+mod migration;
+mod volume;
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -9,13 +11,13 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use futures::future::join_all;
+use futures::future::{AbortHandle, Abortable, join_all};
 use tokio::runtime::Runtime;
 use trellis_client::Client;
 use trellis_local::ClusterOptions;
 
 use self::load::{COLLECTION, Writer};
-use crate::harness::{BINARY, Cluster, SetOnDrop, Vectors, eventually, fail, succeed, trellis};
+use crate::harness::{BINARY, Cluster, SetOnDrop, Vectors, eventually, succeed, trellis};
 
 const SERVERS: usize = 4;
 const HALF: [usize; 2] = [0, 1];
@@ -30,7 +32,7 @@ const MOST_WRITES_PER_CHECKPOINT: u64 = 50_000;
 
 #[test]
 fn the_recorded_build_is_upgraded_under_load_after_a_roll_back_half_way() {
-    let (old, new) = (recorded_build(), PathBuf::from(BINARY));
+    let (old, new) = (recorded_build(None), PathBuf::from(BINARY));
     // With little memory the log is short, so that checkpoints come soon.
     let flags = ["--finalize-after-s", "0"].map(String::from).to_vec();
     let options = ClusterOptions {
@@ -80,35 +82,21 @@ fn the_recorded_build_is_upgraded_under_load_after_a_roll_back_half_way() {
     assert_all_was_readable(&cluster);
 }
 
-/// The oldest format cannot record an import's sizes. These rows fit only if the work on them takes no room.
-#[test]
-fn an_import_leaves_room_for_the_work_on_long_vectors_before_an_upgrade_is_finalized() {
-    const LONG_DIM: u32 = 4096;
-    const ROWS: u32 = 20_000;
-    let memory = Some(bytesize::ByteSize::mib(128));
-    let options = ClusterOptions { memory, ..ClusterOptions::new(recorded_build(), 1) };
-    let mut cluster = Cluster::up_as(options);
-    hold_format(&cluster, true);
-    cluster.kill_all().unwrap();
-    cluster.set_binary(Path::new(BINARY));
-    cluster.start().unwrap();
-
-    let path = cluster.path("long.fbin");
-    fs::write(&path, [ROWS, LONG_DIM].map(u32::to_le_bytes).concat()).unwrap();
-    let file = fs::OpenOptions::new().write(true).open(&path).unwrap();
-    file.set_len(8 + 4 * u64::from(ROWS * LONG_DIM)).unwrap();
-    fail(cluster.command("import", "c").arg(path), "would not fit in memory");
-}
-
-/// The program of the recorded commit, or the current one if none is recorded yet.
-fn recorded_build() -> PathBuf {
+/// The program of a commit. The default is the one from which upgrades roll, or else the present build.
+fn recorded_build(commit: Option<&str>) -> PathBuf {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/build-recorded");
-    let printed = succeed(&mut Command::new(script));
+    let printed = succeed(Command::new(script).args(commit));
     printed.lines().next().unwrap_or(BINARY).into()
 }
 
 fn format_of(cluster: &Cluster) -> u64 {
     cluster.http(0).get("/v1/cluster").ok()["format"].as_u64().unwrap()
+}
+
+fn blobs(cluster: &Cluster, server: usize) -> BTreeSet<OsString> {
+    let files = fs::read_dir(&cluster.servers()[server].data_dir).unwrap();
+    let names = files.map(|file| file.unwrap().file_name());
+    names.filter(|name| name.to_string_lossy().starts_with("blob-")).collect()
 }
 
 fn hold_format(cluster: &Cluster, is_held: bool) {
@@ -158,6 +146,15 @@ impl Clients {
 
     /// Keeps the cluster under load for as long as an operator works on it.
     fn during(&mut self, cluster: &mut Cluster, work: impl FnOnce(&mut Operator)) {
+        self.run(cluster, false, work)
+    }
+
+    /// Keeps the cluster under load until `stop` has made it silent, and abandons the calls under way.
+    fn until(&mut self, cluster: &mut Cluster, stop: impl FnOnce(&mut Operator)) {
+        self.run(cluster, true, stop)
+    }
+
+    fn run(&mut self, cluster: &mut Cluster, abandons: bool, work: impl FnOnce(&mut Operator)) {
         let Self { runtime, client, writers, pool } = self;
         let (is_over, saved) = (AtomicBool::new(false), AtomicU64::new(0));
         let write = async |writer: &mut Writer| {
@@ -165,13 +162,18 @@ impl Clients {
                 saved.fetch_add(writer.round(client, pool).await, Relaxed);
             }
         };
+        let (abandon, registration) = AbortHandle::new_pair();
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 let _over = SetOnDrop(&is_over);
-                runtime.block_on(join_all(writers.iter_mut().map(&write)))
+                let load = join_all(writers.iter_mut().map(&write));
+                runtime.block_on(Abortable::new(load, registration))
             });
             let _over = SetOnDrop(&is_over);
             work(&mut Operator { cluster, saved: &saved, has_load_failed: &is_over });
+            if abandons {
+                abandon.abort();
+            }
         });
     }
 
@@ -214,11 +216,7 @@ impl Operator<'_> {
     /// Waits until each of these servers has saved files with its present build, for the next build
     /// to read.
     fn await_checkpoints(&self, servers: &[usize]) {
-        let blobs = |server: usize| -> BTreeSet<OsString> {
-            let files = fs::read_dir(&self.cluster.servers()[server].data_dir).unwrap();
-            let names = files.map(|file| file.unwrap().file_name());
-            names.filter(|name| name.to_string_lossy().starts_with("blob-")).collect()
-        };
+        let blobs = |server| blobs(self.cluster, server);
         let before = Vec::from_iter(servers.iter().map(|&server| (server, blobs(server))));
         // A checkpoint's old files are removed only once the log names its new ones.
         let most = self.saved.load(Relaxed) + MOST_WRITES_PER_CHECKPOINT;

@@ -110,12 +110,23 @@ func signals(s *strike) {
 	}
 }
 
+// firstRollingFormat is reached from an older format by one restart of all servers.
+const firstRollingFormat = 7
+
 // upgrade moves every server from the old build to the new, rolls all back, moves them again, and
 // lets the cluster finalize. The servers need a short --finalize-after-s.
 func upgrade(s *strike) {
 	s.try(s.holdFormat(true))
 	before, err := api.GetStatus(s.Nodes[0].URL())
 	s.try(err)
+	if err == nil && before.Format < firstRollingFormat {
+		for _, node := range s.Nodes {
+			node.Old = false
+			node.Flags = append(node.Flags, "--trust-old-log")
+		}
+		killAll(s)
+		return
+	}
 	for _, old := range []bool{false, true, false} {
 		for _, node := range s.Nodes {
 			node.Old = old

@@ -20,6 +20,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [near-duplicates.md](near-duplicates.md): making codes fine enough to rank near duplicates, and keeping copies from filling the beam.
 - [long-vectors.md](long-vectors.md): finding long vectors that win by dot product although they are stored far from the query.
 - [recall-monitor.md](recall-monitor.md): measuring recall in production, and keeping it up as data and queries change.
+- [shadow-budget.md](shadow-budget.md): holding the searches that measure recall to 0.5% of a core.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
 - [second-baton.md](second-baton.md): when to hedge a search with a second baton, and which searches to refuse in an overload.
 - [scheduler.md](scheduler.md): one table and one fair queue for all that waits on a search thread.

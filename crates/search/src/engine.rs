@@ -71,7 +71,7 @@ impl Engine {
     /// Does the next piece of work, which is at most one slice, and returns whose it was. Leases are
     /// checked against `now`, so the host reads that after it has entered its gate.
     pub fn run_next(&mut self, view: &View, now: Moment) -> Option<SearchTicket> {
-        let (_, number) = self.scheduler.queue.choose()?;
+        let number = self.scheduler.choose()?;
         Some(self.advance(view, number, now))
     }
 

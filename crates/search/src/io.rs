@@ -4,7 +4,7 @@ use trellis_store::{Record, RecordHandle};
 use trellis_types::{Moment, PartitionId};
 
 use crate::message::{SearchMessage, SearchTicket, ThreadId};
-use crate::request::{Answer, LinkCandidate, SearchError};
+use crate::request::{Answer, LinkCandidate, SearchError, Trace};
 
 /// What the engine wants done.
 pub enum Output {
@@ -29,6 +29,17 @@ pub enum Output {
         ticket: SearchTicket,
         neighbours: Option<Vec<LinkCandidate>>,
     },
+}
+
+impl Output {
+    /// The trace of the search that leaves the thread with this, if any does.
+    pub fn trace_mut(&mut self) -> Option<&mut Trace> {
+        match self {
+            Self::Send { message, .. } => message.trace_mut(),
+            Self::Answer { result: Ok(answer), .. } => Some(&mut answer.trace),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -61,7 +61,7 @@ mod walk;
 pub use engine::Engine;
 pub use io::{Output, Read, RecordReadId, WorkCounts};
 pub use message::{SearchMessage, SearchTicket, ThreadId};
-pub use recall_monitor::{RecallMonitor, recall};
+pub use recall_monitor::{RecallMonitor, ShadowPace, recall};
 pub use request::{
     Answer, EngineHit, EngineRequest, LinkCandidate, LinkingRequest, Reason, SearchError, Trace,
 };

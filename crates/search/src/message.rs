@@ -8,7 +8,7 @@ use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{ClockReading, ServerId};
 
 use crate::baton::Baton;
-use crate::request::SearchError;
+use crate::request::{SearchError, Trace};
 use crate::result_set::ResultSet;
 use crate::shares::NUMBER_MASK;
 
@@ -110,6 +110,15 @@ impl SearchMessage {
     fn baton_to_walk(&self) -> Option<&Baton> {
         match &self.body {
             MessageBody::Baton(baton) if self.forward_to.is_none() => Some(baton),
+            _ => None,
+        }
+    }
+
+    /// The trace of the search that this hands on or ends.
+    pub fn trace_mut(&mut self) -> Option<&mut Trace> {
+        match &mut self.body {
+            MessageBody::Baton(baton) => Some(&mut baton.progress.results.trace),
+            MessageBody::News { news: News::Finished(Ok(results)), .. } => Some(&mut results.trace),
             _ => None,
         }
     }

@@ -19,19 +19,12 @@ use crate::request::{Answer, EngineHit, EngineRequest};
 
 /// At most one search in this many has a shadow search.
 const SEARCHES_PER_SHADOW: u32 = 3;
-/// A busy server's pause after a shadow search grows by the first of these for each component of
-/// each code that was scanned, and by the second for each holder. Shadow searches then take about a
-/// fiftieth of one of its cores.
-const PAUSE_PER_COMPONENT: Duration = Duration::from_nanos(4);
-const PAUSE_PER_HOLDER: Duration = Duration::from_millis(20);
-/// It grows by this much for each block that was read from disk.
-const PAUSE_PER_READ: Duration = Duration::from_micros(500);
-/// An error needs no shadow search. It has about the usual pause all the same, or a moment in
-/// which many searches fail would be sampled more than others.
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(200);
-/// Below this load the pause shrinks in proportion to the load, down to `LEAST_PAUSE_SHARE` of it.
-const BUSY_LOAD: f32 = 0.5;
-const LEAST_PAUSE_SHARE: f32 = 0.05;
+/// A server begins no shadow search for this many times as long as its last one has worked, on all
+/// of its holders together. So they take at most 0.5% of one core for each server.
+const PAUSE_FACTOR: u32 = 200;
+/// The time that a trace leaves out: the messages of each holder, and each read from disk.
+const TIME_PER_HOLDER: Duration = Duration::from_micros(100);
+const TIME_PER_READ: Duration = Duration::from_micros(10);
 const SHADOW_DEADLINE: Duration = Duration::from_secs(2);
 
 /// Searches are made stricter while they use more than this share of the misses that the target allows.
@@ -45,25 +38,54 @@ const MOST_STRICTNESS: f32 = 16.0;
 const SHADOWS_REMEMBERED: u32 = 300;
 const SHADOWS_TO_REPORT: u32 = 20;
 
+/// Spaces one server's shadow searches, whatever their collections.
+#[derive(Default)]
+pub struct ShadowPace {
+    began: Moment,
+    next: Moment,
+    pause: Duration,
+}
+
+impl ShadowPace {
+    fn begin(&mut self, now: Moment) -> bool {
+        let is_due = now >= self.next;
+        if is_due {
+            (self.began, self.next) = (now, now + SHADOW_DEADLINE.max(self.pause));
+        }
+        is_due
+    }
+
+    /// Sets the pause by a shadow search's cost. If it has no answer, or no search was made, the
+    /// pause stays as it was. Otherwise a time in which searches fail would be sampled more.
+    pub fn end(&mut self, shadow: Option<&Answer>) {
+        if let Some(Answer { trace, partial, .. }) = shadow {
+            let unseen = TIME_PER_HOLDER * trace.servers.len() as u32 + TIME_PER_READ * trace.reads;
+            let pause = (trace.busy.min(SHADOW_DEADLINE) + unseen) * PAUSE_FACTOR;
+            // A partial one may have done more than its coordinator has heard of.
+            self.pause = if *partial { pause.max(self.pause) } else { pause };
+        }
+        if !self.pause.is_zero() {
+            self.next = self.began + self.pause;
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct RecallMonitor {
     /// The logarithm of [`Self::strictness`].
     log_strictness: f32,
     searches_since_shadow: u32,
-    last_shadow: Moment,
-    /// How long to pause after the last shadow search. `None` while one is under way.
-    pause: Option<Duration>,
     shadows: u32,
     recall: f32,
 }
 
 impl RecallMonitor {
     /// Sets a search's strictness, and returns the request for its shadow search if it is to have
-    /// one. `load` is the busy share of this server's search threads.
+    /// one.
     pub fn prepare_search(
         &mut self,
         request: &mut EngineRequest,
-        load: f32,
+        pace: &mut ShadowPace,
         now: Moment,
     ) -> Option<EngineRequest> {
         if request.is_shadow || request.is_exact || request.beam.is_some() {
@@ -71,26 +93,16 @@ impl RecallMonitor {
         }
         request.strictness = self.strictness();
         self.searches_since_shadow = self.searches_since_shadow.saturating_add(1);
-        let share = (load / BUSY_LOAD).clamp(LEAST_PAUSE_SHARE, 1.0);
-        let pause = self.pause.map_or(SHADOW_DEADLINE, |pause| pause.mul_f32(share));
-        let is_first = self.last_shadow == Moment::ZERO;
-        if self.searches_since_shadow < SEARCHES_PER_SHADOW
-            || !is_first && now - self.last_shadow < pause
-        {
+        if self.searches_since_shadow < SEARCHES_PER_SHADOW || !pace.begin(now) {
             return None;
         }
-        (self.searches_since_shadow, self.last_shadow, self.pause) = (0, now, None);
+        self.searches_since_shadow = 0;
         Some(EngineRequest { is_shadow: true, deadline: SHADOW_DEADLINE, ..request.clone() })
     }
 
-    /// Compares the answer of a search with that of its shadow search, in a collection of `dim`
-    /// dimensions, and updates the recall and the strictness.
-    pub fn record(&mut self, usual: &Answer, shadow: &Answer, dim: usize, target_recall: f32) {
-        let scanning =
-            (PAUSE_PER_COMPONENT * dim.max(64) as u32).saturating_mul(shadow.trace.scanned);
-        let reading = PAUSE_PER_READ.saturating_mul(shadow.trace.reads);
-        self.pause =
-            Some(scanning + reading + PAUSE_PER_HOLDER * shadow.trace.servers.len() as u32);
+    /// Compares the answer of a search with that of its shadow search, and updates the recall and
+    /// the strictness.
+    pub fn record(&mut self, usual: &Answer, shadow: &Answer, target_recall: f32) {
         // A partial shadow search cannot vouch for a full reply. But leaving out a partial reply
         // would flatter the mean, so that is scored against whatever the shadow search has found.
         if shadow.partial && (!usual.partial || shadow.hits.is_empty() && !usual.hits.is_empty()) {
@@ -111,7 +123,6 @@ impl RecallMonitor {
 
     /// Counts a search that was to have a shadow search, and has ended in an error.
     pub fn record_error(&mut self) {
-        self.pause = Some(PAUSE_AFTER_ERROR);
         self.add_to_mean(0.0);
     }
 
@@ -165,52 +176,51 @@ mod tests {
         recall(&found, truth)
     }
 
-    fn answer(distances: &[f32], scanned: u32) -> Answer {
+    fn answer(distances: &[f32]) -> Answer {
         let hits = (0..)
             .zip(distances)
             .map(|(id, &distance)| EngineHit { id: id.into(), distance })
             .collect();
-        let trace = Trace { scanned, ..Trace::default() };
+        let trace = Trace::default();
         Answer { hits, partial: false, missing_partitions: Vec::new(), trace }
     }
 
     #[test]
-    fn a_costly_shadow_search_puts_off_the_next_but_less_so_on_an_idle_server() {
-        let is_due = |scanned, load, after_ms: u64| {
-            let at = |ms| Moment::ZERO + Duration::from_millis(ms);
-            let mut monitor = RecallMonitor::default();
-            let mut request =
-                EngineRequest::new(CollectionId(1), vec![0.0; 100], 1, SHADOW_DEADLINE);
-            assert!(
-                (0..SEARCHES_PER_SHADOW)
-                    .any(|_| monitor.prepare_search(&mut request, load, at(1)).is_some())
-            );
-            monitor.record(&answer(&[1.0], 0), &answer(&[1.0], scanned), 100, 0.95);
-            (0..100).any(|_| monitor.prepare_search(&mut request, load, at(1 + after_ms)).is_some())
-        };
-        assert!(
-            is_due(10_000, 1.0, 5) && is_due(1_000_000, 1.0, 401) && is_due(1_000_000, 0.0, 21)
-        );
-        assert!(!is_due(1_000_000, 1.0, 399) && !is_due(1_000_000, 0.0, 19));
+    fn the_shadow_searches_of_all_collections_together_take_half_a_percent_of_a_core() {
+        for cost in [1, 15, 300].map(Duration::from_millis) {
+            let (mut monitors, mut pace) = <([RecallMonitor; 3], ShadowPace)>::default();
+            let mut request = EngineRequest::new(CollectionId(1), vec![0.0], 1, SHADOW_DEADLINE);
+            let (mut shadow, mut spent) = (answer(&[1.0]), Duration::ZERO);
+            shadow.trace.charge(cost);
+            for ms in 0..600_000 {
+                let now = Moment::ZERO + Duration::from_millis(ms);
+                if monitors[ms as usize % 3].prepare_search(&mut request, &mut pace, now).is_some()
+                {
+                    pace.end(Some(&shadow));
+                    spent += cost;
+                }
+            }
+            assert_eq!(spent, Duration::from_secs(3));
+        }
     }
 
     #[test]
     fn misses_make_searches_stricter_but_hits_never_make_them_lax() {
         let mut monitor = RecallMonitor::default();
-        let truth = answer(&[1.0, 2.0], 0);
-        (0..20).for_each(|_| monitor.record(&answer(&[1.0, 3.0], 0), &truth, 1, 0.95));
+        let truth = answer(&[1.0, 2.0]);
+        (0..20).for_each(|_| monitor.record(&answer(&[1.0, 3.0]), &truth, 0.95));
         assert!(monitor.strictness() > 2.0 && monitor.recall() == Some(0.5));
-        (0..1000).for_each(|_| monitor.record(&truth, &truth, 1, 0.95));
+        (0..1000).for_each(|_| monitor.record(&truth, &truth, 0.95));
         assert_eq!(monitor.strictness(), 1.0);
     }
 
     #[test]
     fn partial_replies_and_errors_lower_the_recall_but_make_no_search_stricter() {
-        let (mut monitor, truth) = (RecallMonitor::default(), answer(&[1.0, 2.0], 0));
-        let partial = Answer { partial: true, ..answer(&[1.0, 3.0], 0) };
+        let (mut monitor, truth) = (RecallMonitor::default(), answer(&[1.0, 2.0]));
+        let partial = Answer { partial: true, ..answer(&[1.0, 3.0]) };
         for _ in 0..10 {
-            monitor.record(&truth, &truth, 1, 0.95);
-            monitor.record(&partial, &truth, 1, 0.95);
+            monitor.record(&truth, &truth, 0.95);
+            monitor.record(&partial, &truth, 0.95);
             monitor.record_error();
         }
         assert!((monitor.recall().unwrap() - 0.5).abs() < 1e-3);

@@ -99,6 +99,8 @@ pub struct Trace {
     pub reads: u32,
     /// Blocks found in the cache.
     pub cache_hits: u32,
+    /// How long its holders' threads have worked on it, as their hosts measured.
+    pub busy: Duration,
     /// Why the reply is partial, if it is.
     pub partial: Option<Reason>,
 }
@@ -117,6 +119,10 @@ pub enum Reason {
 }
 
 impl Trace {
+    pub fn charge(&mut self, worked: Duration) {
+        self.busy = self.busy.saturating_add(worked);
+    }
+
     /// The baton's hand-offs after it reached its first server.
     pub fn handoffs(&self) -> usize {
         self.servers.len().saturating_sub(1)

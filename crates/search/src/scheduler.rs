@@ -67,6 +67,17 @@ impl State {
         }
     }
 
+    fn baton_mut(&mut self) -> Option<&mut Baton> {
+        match self {
+            Self::Requested(..) | Self::RequestedLinking(..) => None,
+            Self::Arrived(baton, _) | Self::Paused(baton) => Some(baton),
+            Self::Walking(walk) => {
+                Some(walk.saved.as_mut().map_or(&mut walk.original, |saved| &mut saved.baton))
+            }
+            Self::Reading(reranking) | Self::Resting(reranking) => Some(reranking.baton_mut()),
+        }
+    }
+
     fn class(&self) -> Class {
         match (self, self.baton()) {
             (Self::Requested(_, request), _) if request.is_shadow => Class::Shadow,
@@ -161,6 +172,8 @@ pub(crate) struct Scheduler {
     pub max_bytes: Option<usize>,
     visits: FxHashMap<u64, Waiting>,
     last_number: u64,
+    /// Where the last piece of work has left its visit, if that is still here.
+    last_put: Option<u64>,
     usage: Usage,
     /// Work for which no client waits counts as a key of its own, so that it leaves clients room.
     usage_by_key: BTreeMap<Option<KeyTag>, Usage>,
@@ -183,6 +196,7 @@ impl Scheduler {
 
     /// Lets a visit wait. Its number breaks ties, so long work keeps its place by keeping that.
     pub fn put(&mut self, number: u64, state: State, now: Moment) {
+        self.last_put = Some(number);
         let flow = (state.class(), self.keys.of(state.ticket()));
         let (due, alarm) = (state.due(now), state.alarm(now));
         let is_saved = matches!(&state, State::Walking(walk) if walk.saved.is_some());
@@ -215,6 +229,20 @@ impl Scheduler {
             self.timers.stop(Timer::Visit(number));
         }
         visit
+    }
+
+    /// The number of the visit that should have the thread next.
+    pub fn choose(&mut self) -> Option<u64> {
+        self.last_put = None;
+        self.queue.choose().map(|(_, number)| number)
+    }
+
+    /// Charges the last piece of work to its flow, and to its search unless that has left.
+    pub fn charge(&mut self, took: Duration) {
+        self.queue.charge(took);
+        if let Some(baton) = self.last_put.and_then(|number| self.get_mut(number)?.baton_mut()) {
+            baton.progress.results.trace.charge(took);
+        }
     }
 
     pub fn get_mut(&mut self, number: u64) -> Option<&mut State> {

@@ -162,8 +162,9 @@ impl Engine {
     }
 
     /// Says how long the last piece of work took, with its cached reads. Keys get equal time.
+    /// If the piece sent its search on, the host charges that search's trace itself.
     pub fn charge(&mut self, took: Duration) {
-        self.scheduler.queue.charge(took);
+        self.scheduler.charge(took);
     }
 
     /// When to call [`Self::handle_timeout`].

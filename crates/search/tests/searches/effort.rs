@@ -411,11 +411,14 @@ fn a_recall_monitor_makes_up_for_searches_that_judge_themselves_too_kindly() {
     let mut answer = |query| {
         rig.now += Duration::from_secs(1);
         let mut usual = request(query, 10);
-        let shadow =
-            (0..100).find_map(|_| recall_monitor.prepare_search(&mut usual, 0.0, rig.now)).unwrap();
+        let shadow = (0..100)
+            .find_map(|_| {
+                recall_monitor.prepare_search(&mut usual, &mut Default::default(), rig.now)
+            })
+            .unwrap();
         let usual =
             rig.search(EngineRequest { strictness: TOO_KIND * usual.strictness, ..usual }).unwrap();
-        recall_monitor.record(&usual, &rig.search(shadow).unwrap(), DIM, 0.95);
+        recall_monitor.record(&usual, &rig.search(shadow).unwrap(), 0.95);
         usual
     };
     let rounds = (0..6).map(|_| recall(&Vec::from_iter(QUERIES.chunks(DIM).map(&mut answer)), 10));

@@ -1,5 +1,6 @@
 //! One search thread's loop: it feeds events to the engine, and carries out what the engine asks.
 
+use std::cell::LazyCell;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
@@ -63,6 +64,8 @@ pub(super) struct Driver {
     has_unsent: bool,
     /// Whether the next long piece of work has waited a turn for that already.
     has_put_off: bool,
+    /// When the piece of work began whose outputs are being carried out, if they are of one.
+    piece_began: Option<Moment>,
     answers: FxHashMap<SearchTicket, Callback<Result<Answer, SearchError>>>,
     linkings: FxHashMap<SearchTicket, Callback<Option<Vec<LinkCandidate>>>>,
 }
@@ -87,6 +90,7 @@ impl Driver {
             joined: None,
             turn_ended: Moment::ZERO,
             turn_began: Moment::ZERO,
+            piece_began: None,
             has_unsent: false,
             has_put_off: false,
             answers: FxHashMap::default(),
@@ -181,7 +185,9 @@ impl Driver {
             let ticket = engine.run_next(view, started.at).expect("it has work");
             drop(pass);
             spans.switch(ticket, Part::Walk, || started);
+            self.piece_began = Some(started.at);
             self.carry_out(view, started.at);
+            self.piece_began = None;
             self.reader.submit();
             time = now();
             self.joined.iter_mut().for_each(|(engine, ..)| engine.charge(time - started.at));
@@ -232,9 +238,8 @@ impl Driver {
         match (event, self.joined.as_mut().map(|(engine, _, spans)| (engine, spans))) {
             (SearcherEvent::Search(mut request, reply), Some((engine, spans))) => {
                 let is_for_client = !request.is_shadow;
-                let (handle, me) = (&self.shared.handle, engine.endpoint().server);
-                let reply =
-                    handle.observe_recall(&mut request, reply, (view, me, now), &self.searcher);
+                let handle = &self.shared.handle;
+                let reply = handle.observe_recall(&mut request, reply, (view, now), &self.searcher);
                 let ticket = engine.search(request, arrived);
                 self.answers.insert(ticket, reply);
                 if is_for_client {
@@ -327,7 +332,8 @@ impl Driver {
 
     fn take_outputs(&mut self, told: Moment) {
         let Some((engine, links, spans)) = &mut self.joined else { return };
-        let mark = || self.stalls.mark(now());
+        let time = LazyCell::new(now);
+        let mark = || self.stalls.mark(*time);
         while let Some(mut output) = engine.poll_output() {
             // A walk that has nothing to read hands on its baton without another look at the clock.
             // A search that sifts makes its own estimate of that time.
@@ -335,7 +341,10 @@ impl Driver {
                 && message.begins_visit().is_some()
                 && !message.is_sifting()
             {
-                message.spend(now() - told);
+                message.spend(*time - told);
+            }
+            if let (Some(began), Some(trace)) = (self.piece_began, output.trace_mut()) {
+                trace.charge(mark().at - began);
             }
             self.has_unsent |= matches!(output, Output::Send { .. } | Output::Answer { .. });
             match output {

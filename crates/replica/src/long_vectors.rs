@@ -48,6 +48,8 @@ pub(crate) struct LongVectorTracker {
     surveyed_at_changes: Option<u64>,
     next_survey: Moment,
     has_surveyed: bool,
+    /// The generation of the router that the survey last used.
+    surveyed_generation: u32,
 }
 
 impl LongVectorTracker {
@@ -65,6 +67,7 @@ impl LongVectorTracker {
             surveyed_at_changes: None,
             next_survey: Moment::ZERO,
             has_surveyed: false,
+            surveyed_generation: 0,
         }
     }
 
@@ -163,6 +166,10 @@ impl LongVectorTracker {
         self.next_survey = cx.now + SURVEY_INTERVAL;
         if !is_in_pass {
             self.surveyed_at_changes = changes;
+        }
+        let generation = state.layout.version.generation;
+        if std::mem::replace(&mut self.surveyed_generation, generation) != generation {
+            self.survey.forget_limits();
         }
         let (graph, router) = (&state.index.read().graph, &state.layout.router);
         if let Some(groups) = self.survey.advance(graph, router, SLICE_COMPONENTS) {

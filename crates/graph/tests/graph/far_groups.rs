@@ -137,3 +137,28 @@ fn lone_vertices_and_groups_do_not_crowd_each_other_out_of_a_full_list() {
         assert!(groups.cell_if_full().is_some() && is_listed(&groups, &centres[300]), "{other:?}");
     }
 }
+
+/// The graph is so large that most passes look only at the slabs that have changed.
+#[test]
+fn a_survey_after_each_write_agrees_with_a_whole_one_as_the_list_overflows_and_empties() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let router = Router::of_cells(DIM, near(&[0.0; 50 * DIM], 1.0, &mut rng), |_| false);
+    let (mut graph, mut survey, mut far) = (Graph::new(DIM, 8), GroupSurvey::default(), Vec::new());
+    for cell in (0..50).map(CellId) {
+        graph.open_cell(cell, router.centroid(cell).to_vec());
+        (0..1000)
+            .for_each(|_| _ = graph.insert(cell, &near(router.centroid(cell), 1.0, &mut rng), 0));
+    }
+    for step in 0..1200 {
+        let cell = CellId(step % 50);
+        if step < 600 {
+            far.push(graph.insert(cell, &near(router.centroid(cell), 8.0, &mut rng), 0));
+            survey.look_at_vertex(&graph, far[step as usize]);
+        } else {
+            graph.tombstone(far.pop().unwrap());
+        }
+        let listed = survey.advance(&graph, &router, usize::MAX).unwrap();
+        assert!(listed == FarGroups::of(&graph, &router), "step {step}");
+        assert_eq!(listed.is_empty(), far.is_empty());
+    }
+}

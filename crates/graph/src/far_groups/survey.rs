@@ -1,0 +1,342 @@
+//! Finds a partition's far groups and tight cells, and keeps their list up to date as the graph changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use trellis_types::{Address, CellId};
+use trellis_vector::{code_bytes, code_signs, encode, squared_distance, squared_offset};
+
+use super::{FarGroups, most_listed};
+use crate::graph::Graph;
+use crate::router::Router;
+use crate::slab::{Slab, SlabId};
+
+/// A group is far if its squared distance from the centroid is this many times the usual one.
+const FARTHER: f32 = 1.5;
+/// The same for a vertex that has no anchor, at least and at most. The tails of ordinary data must not
+/// fill the list, so it takes more the more the usual distances vary. A vertex with a *twin*, which is
+/// another of its group, needs as little as [`FARTHER`].
+const FARTHER_ALONE: (f32, f32) = (3.0, 10.0);
+/// Between those bounds it takes the upper quartile, times its ratio to the median raised to these
+/// powers: one for a vertex with a twin, and one for any other.
+const TAIL_POWERS: (u8, u8) = (1, 6);
+/// Twins are sought from this share of their limit on, so that a slab need not be read again whenever
+/// the limit wavers.
+const TWIN_MARGIN: f32 = 0.9;
+/// The signs of two twins' codes differ in at most this many of 32 components.
+const DIFFERING_SIGNS: u32 = 5;
+/// A group is far even if it has most of its partition's vertices, once its squared distance is this
+/// many times both the router's spacing and its own squared radius.
+const FAR_BEYOND: f32 = 30.0;
+/// Two such vertices are one group if their squared distance is under this share of their own.
+const SAME_GROUP: f32 = 0.05;
+/// A cell is tight if its squared radius is under this share of the router's spacing, or of the usual
+/// distance from a centroid. The second is far greater where a cluster has several cells. The radius
+/// is the median of a few vertices', on a slab with many more.
+const TIGHT: f32 = 0.25;
+const RADIUS_SAMPLES: usize = 7;
+const FEWEST_IN_TIGHT: usize = 100;
+/// The usual distance is the mean of about this many vertices'.
+const SAMPLES: usize = 64;
+/// A pass is whole once there has been a write for every so many vertices.
+const VERTICES_PER_WRITE: usize = 1024;
+/// Reading a slot's state takes as long as scoring this many components.
+const COMPONENTS_PER_SLOT: usize = 32;
+
+/// Finds a graph's far groups, in passes that are made a little at a time. From its creation on,
+/// [`Self::look_at_vertex`] must be called for every insert.
+///
+/// Most passes look only at the slabs that have changed, and go by the limits of the last *whole* pass.
+#[derive(Default)]
+pub struct GroupSurvey {
+    /// For each slab whose slots have been read, bounds on their squared offsets.
+    reach: FxHashMap<SlabId, Offsets>,
+    /// The slabs that the pass has yet to look at.
+    unseen: Vec<SlabId>,
+    /// The usual squared distance of a vertex from its centroid.
+    usual: f32,
+    /// The squared distances beyond which a vertex is listed.
+    limits: Offsets,
+    /// The farthest groups so far, and the farthest vertices that are alone.
+    groups: Vec<Far>,
+    lone: Vec<Far>,
+    tight: BTreeMap<SlabId, f32>,
+    /// The slabs that have had an insert since they were looked at.
+    grown: BTreeSet<SlabId>,
+    /// How many live vertices each slab had in which something was found. No other delete can matter.
+    watched: FxHashMap<SlabId, usize>,
+    /// The live vertices at the last whole pass, and the inserts since.
+    live: usize,
+    inserts: usize,
+    /// Whether `groups`, and `lone`, have had no room for all that was found.
+    have_overflowed: [bool; 2],
+    /// The last list, and the distance and slab of each group in it.
+    listed: (FarGroups, Vec<(f32, SlabId)>),
+}
+
+/// A far group's squared distance from its centroid, its slab and its point.
+type Far = (f32, SlabId, Vec<f32>);
+
+/// A squared offset for the vertices that have twins, and one for all.
+#[derive(Clone, Copy, Default)]
+struct Offsets {
+    twin: f32,
+    any: f32,
+}
+
+impl GroupSurvey {
+    pub fn is_in_pass(&self) -> bool {
+        !self.unseen.is_empty()
+    }
+
+    /// Makes the next pass a whole one. Call this when the router has changed.
+    pub fn forget_limits(&mut self) {
+        self.live = 0;
+    }
+
+    pub fn look_at_vertex(&mut self, graph: &Graph, address: Address) {
+        self.inserts += 1;
+        self.grown.insert(SlabId::of(address).0);
+        if let Some((slab, index)) = graph.find(address)
+            && let Some(reach) = self.reach.get_mut(&slab.id())
+        {
+            let offset = squared_offset(slab.code(index));
+            *reach = Offsets { twin: reach.twin.max(offset), any: reach.any.max(offset) };
+        }
+    }
+
+    /// Begins a pass or goes on with one, for about as long as it takes to score so many
+    /// components. Returns the list if the pass is over.
+    pub fn advance(
+        &mut self,
+        graph: &Graph,
+        router: &Router,
+        mut components: usize,
+    ) -> Option<FarGroups> {
+        if !self.is_in_pass() {
+            self.begin_pass(graph, router);
+        }
+        while components > 0
+            && let Some(id) = self.unseen.pop()
+        {
+            if let Some((slab, centroid)) = graph.slab(id).zip(centroid(router, id.cell)) {
+                let radius = radius_under(TIGHT * router.spacing().max(self.usual), slab, centroid);
+                self.tight.extend(radius.map(|radius| (id, radius)));
+                let found = self.groups.len() + self.lone.len();
+                let work = self.look_at(slab, centroid) + RADIUS_SAMPLES * slab.dim();
+                if radius.is_some() || self.groups.len() + self.lone.len() > found {
+                    self.watched.insert(id, slab.counts().live());
+                }
+                components = components.saturating_sub(work);
+            }
+        }
+        // As many again are kept as there is room for, to replace those that are deleted.
+        let (room, mut needs_spares) = (most_listed(graph.dim()), false);
+        for (found, has_overflowed) in
+            [&mut self.groups, &mut self.lone].into_iter().zip(&mut self.have_overflowed)
+        {
+            found.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
+            *has_overflowed |= found.len() > 2 * room;
+            found.truncate(2 * room);
+            needs_spares |= *has_overflowed && found.len() < room;
+        }
+        if needs_spares {
+            self.begin_whole_pass(graph, router);
+            return self.advance(graph, router, components);
+        }
+        self.unseen.is_empty().then(|| self.list(router))
+    }
+
+    fn begin_pass(&mut self, graph: &Graph, router: &Router) {
+        let deletes = (self.live + self.inserts).saturating_sub(graph.counts().live());
+        if (self.inserts + deletes) * VERTICES_PER_WRITE >= self.live {
+            return self.begin_whole_pass(graph, router);
+        }
+        let mut changed = std::mem::take(&mut self.grown);
+        let has_changed = |&id: &SlabId, live: &mut usize| {
+            graph.slab(id).is_none_or(|slab| slab.counts().live() != *live)
+        };
+        changed.extend(self.watched.extract_if(has_changed).map(|(id, _)| id));
+        for found in [&mut self.groups, &mut self.lone] {
+            found.retain(|far| !changed.contains(&far.1));
+        }
+        changed.iter().for_each(|id| _ = self.tight.remove(id));
+        self.unseen.extend(changed);
+    }
+
+    fn begin_whole_pass(&mut self, graph: &Graph, router: &Router) {
+        let (usual, limits) = usual_and_limits(&sample_offsets(graph, router));
+        let mut reach = std::mem::take(&mut self.reach);
+        reach.retain(|&id, _| graph.slab(id).is_some());
+        let (unseen, live) =
+            (graph.all_slabs().map(|slab| slab.id()).collect(), graph.counts().live());
+        *self = Self { reach, unseen, usual, limits, live, ..Self::default() };
+    }
+
+    /// Notes a slab's far anchors that are in use, and its far vertices that none of those stands
+    /// for. Returns the work done, in components.
+    fn look_at(&mut self, slab: &Slab, centroid: &[f32]) -> usize {
+        let (dim, id) = (slab.dim(), slab.id());
+        let (far, limits) = (FARTHER * self.usual, self.limits);
+        let offsets = Vec::from_iter(slab.anchors().map(|at| squared_distance(at, centroid)));
+        let mut work = offsets.len() * dim;
+        let is_near = |reach: &Offsets| reach.twin <= limits.twin && reach.any <= limits.any;
+        if offsets.iter().all(|&offset| offset <= far)
+            && self.reach.get(&slab.id()).is_some_and(is_near)
+        {
+            return work;
+        }
+        let (mut is_used, mut outer) = (vec![false; offsets.len()], Vec::new());
+        let mut reach = Offsets { twin: TWIN_MARGIN * limits.twin, any: 0.0 };
+        for index in (0..slab.slots()).filter(|&index| slab.state(index).is_live()) {
+            let offset = squared_offset(slab.code(index));
+            is_used[usize::from(slab.anchor_number(index))] = true;
+            reach.any = reach.any.max(offset);
+            outer.extend((offset > reach.twin).then_some(index));
+        }
+        work += outer.len() * dim;
+        let (twins, offset_of) = (twins_among(slab, &outer), |at| squared_offset(slab.code(at)));
+        reach.twin = twins.iter().map(|&twin| offset_of(twin)).fold(reach.twin, f32::max);
+        self.reach.insert(slab.id(), reach);
+
+        let anchors = slab.anchors().zip(offsets).zip(is_used);
+        let anchors = anchors.filter(|&((_, offset), is_used)| is_used && offset > far);
+        let mut found = Vec::from_iter(anchors.map(|((at, offset), _)| (offset, id, at.to_vec())));
+        let mut add = |found: &mut Vec<Far>, vertices: &[usize], limit| {
+            let most = found.len() + most_listed(dim);
+            for point in
+                vertices.iter().filter(|&&at| offset_of(at) > limit).map(|&at| slab.point(at))
+            {
+                if found.len() >= most {
+                    break;
+                }
+                work += (1 + found.len()) * dim;
+                let offset = squared_distance(&point, centroid);
+                let is_apart =
+                    |other: &Far| squared_distance(&point, &other.2) > SAME_GROUP * offset;
+                if offset > limit && found.iter().rev().all(is_apart) {
+                    found.push((offset, id, point));
+                }
+            }
+        };
+        add(&mut found, &twins, limits.twin);
+        let groups = found.len();
+        add(&mut found, &outer, limits.any);
+        self.lone.extend(found.drain(groups..));
+        self.groups.extend(found);
+        work + slab.slots() * COMPONENTS_PER_SLOT
+    }
+
+    /// A group that is missed spoils a whole reply, so lone vertices take no more than half of the room
+    /// from groups, however far they are.
+    fn list(&mut self, router: &Router) -> FarGroups {
+        let room = most_listed(router.dim());
+        let groups = self.groups.iter().take(room - self.lone.len().min(room / 2));
+        let found = Vec::from_iter(groups.chain(&self.lone).take(room));
+        let names = Vec::from_iter(found.iter().map(|far| (far.0, far.1)));
+        if names != self.listed.1 {
+            self.listed = (encode_groups(&found, router), names);
+        }
+        let mut tight = Vec::from_iter(self.tight.iter().map(|(id, &radius)| (id.cell, radius)));
+        tight.dedup_by_key(|&mut (cell, _)| cell);
+        FarGroups { tight, ..self.listed.0.clone() }
+    }
+}
+
+fn encode_groups(found: &[&Far], router: &Router) -> FarGroups {
+    if found.is_empty() {
+        return FarGroups::default();
+    }
+    let (dim, cells) = (router.dim(), Vec::from_iter(found.iter().map(|far| far.1.cell)));
+    // A code is coarser the farther it is from its anchor, which one huge vector must not move.
+    let median = |axis: usize| {
+        let mut values = Vec::from_iter(cells.iter().map(|&cell| router.centroid(cell)[axis]));
+        *values.select_nth_unstable_by(found.len() / 2, f32::total_cmp).1
+    };
+    let anchor = Vec::from_iter((0..dim).map(median));
+    let mut codes = vec![0; found.len() * code_bytes(dim)];
+    for ((.., point), code) in found.iter().zip(codes.chunks_mut(code_bytes(dim))) {
+        encode(point, &anchor, code);
+    }
+    FarGroups { cells, anchor, codes, tight: Vec::new() }
+}
+
+/// Those of a slab's `vertices` that are seen to have a twin among them. Twins nearly always agree on
+/// one half of their codes' signs, and have about the same offset, so only neighbours in that order are
+/// compared.
+fn twins_among(slab: &Slab, vertices: &[usize]) -> Vec<usize> {
+    let describe = |&at: &usize| (code_signs(slab.code(at)), squared_offset(slab.code(at)), at);
+    let (mut vertices, mut twins) =
+        (Vec::from_iter(vertices.iter().map(describe)), BTreeSet::new());
+    for half in [0xffff, 0xffff << 16] {
+        vertices.sort_by_key(|&(signs, offset, at)| (signs & half, offset.to_bits(), at));
+        for pair in vertices.windows(2) {
+            let [(signs, offset, at), (its_signs, _, other)] = [pair[0], pair[1]];
+            if (signs ^ its_signs).count_ones() <= DIFFERING_SIGNS
+                && squared_distance(&slab.point(at), &slab.point(other)) < SAME_GROUP * offset
+            {
+                twins.extend([at, other]);
+            }
+        }
+    }
+    Vec::from_iter(twins)
+}
+
+/// A slab's squared radius about `centroid`, if it is under `limit`. It is rounded down to a power
+/// of two, so that it seldom changes.
+fn radius_under(limit: f32, slab: &Slab, centroid: &[f32]) -> Option<f32> {
+    let slots = Some(slab.slots()).filter(|_| slab.counts().live() >= FEWEST_IN_TIGHT)?;
+    let samples = (0..RADIUS_SAMPLES).map(|nth| nth * slots / RADIUS_SAMPLES);
+    let live = samples.filter(|&index| slab.state(index).is_live());
+    let near = live.clone().filter(|&index| squared_offset(slab.code(index)) < limit);
+    let mut offsets = Vec::from_iter(near.map(|at| squared_distance(&slab.point(at), centroid)));
+    offsets.sort_by(f32::total_cmp);
+    let median = offsets.get(live.count() / 2).filter(|&&median| median < limit)?;
+    Some(f32::from_bits(median.to_bits() & f32::INFINITY.to_bits()))
+}
+
+/// A replica can have cells that its server's router has yet to learn of.
+fn centroid(router: &Router, cell: CellId) -> Option<&[f32]> {
+    ((cell.0 as usize) < router.cell_count()).then(|| router.centroid(cell))
+}
+
+/// An even sample of the squared distances between vertices and their cells' centroids, in order. A
+/// group counts once, or a large one would hide itself.
+fn sample_offsets(graph: &Graph, router: &Router) -> Vec<f32> {
+    let (mut next, step) = (0, graph.counts().slots() / SAMPLES + 1);
+    let (mut offsets, mut counted) = (Vec::new(), Vec::<(CellId, Vec<f32>)>::new());
+    for slab in graph.all_slabs() {
+        let cell = slab.id().cell;
+        while next < slab.slots() {
+            if let Some(centroid) = centroid(router, cell)
+                && slab.state(next).is_live()
+            {
+                let point = slab.point(next);
+                let offset = squared_distance(&point, centroid);
+                let mut others = counted.iter().filter(|other| other.0 == cell);
+                if others.all(|other| squared_distance(&point, &other.1) >= SAME_GROUP * offset) {
+                    let most = FAR_BEYOND * router.spacing().max(squared_offset(slab.code(next)));
+                    offsets.push(offset.min(most));
+                    counted.push((cell, point));
+                }
+            }
+            next += step;
+        }
+        next -= slab.slots();
+    }
+    offsets.sort_by(f32::total_cmp);
+    offsets
+}
+
+/// The mean of such a sample, and the limits beyond which vertices are listed. None counts in the mean
+/// for more than a very far one would, or a few huge vectors would hide every group.
+fn usual_and_limits(offsets: &[f32]) -> (f32, Offsets) {
+    let quartile = |nth| offsets.get(offsets.len() * nth / 4).copied().unwrap_or(0.0);
+    let (median, upper, (least, most)) = (quartile(2), quartile(3), FARTHER_ALONE);
+    let usual: f32 = offsets.iter().map(|at| at.min(most * upper) / offsets.len() as f32).sum();
+    let limit = |power, least: f32| {
+        let tail = (0..power).fold(upper, |tail, _| tail * (upper / median));
+        tail.min(most * usual).max(least * usual)
+    };
+    (usual, Offsets { twin: limit(TAIL_POWERS.0, FARTHER), any: limit(TAIL_POWERS.1, least) })
+}

@@ -19,6 +19,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [stopping.md](stopping.md): how a search estimates its own recall, and so decides when to stop.
 - [near-duplicates.md](near-duplicates.md): making codes fine enough to rank near duplicates, and keeping copies from filling the beam.
 - [long-vectors.md](long-vectors.md): finding long vectors that win by dot product although they are stored far from the query.
+- [leased-summaries.md](leased-summaries.md): leasing the lists of long vectors, so that no full reply rests on a stale one.
+- [survey-of-changed-slabs.md](survey-of-changed-slabs.md): finding far groups at a cost that follows the writes, and not the size.
 - [recall-monitor.md](recall-monitor.md): measuring recall in production, and keeping it up as data and queries change.
 - [shadow-budget.md](shadow-budget.md): holding the searches that measure recall to 0.5% of a core.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
@@ -125,7 +127,7 @@ page names no format changed none. The README's
 - [bug-W12-edges-after-a-long-outage.md](bug-W12-edges-after-a-long-outage.md): a partition that returns after a long outage stores dangling edges for a moment, though none is followed (open).
 - [bug-W13-sifting-skipped-a-home.md](bug-W13-sifting-skipped-a-home.md): a sifting skipped the new home when another cell was lost.
 - [bug-W14-missed-reassignments.md](bug-W14-missed-reassignments.md): searches missed the vectors that a survivor had never reassigned.
-- [bug-W15-stale-long-vectors.md](bug-W15-stale-long-vectors.md): a stale list of long vectors gave wrong full replies (open).
+- [bug-W15-stale-long-vectors.md](bug-W15-stale-long-vectors.md): a stale list of long vectors gave wrong full replies.
 - [bug-W16-deletes-during-a-hand-over.md](bug-W16-deletes-during-a-hand-over.md): a deleted id came back after a revival during a hand-over.
 - [bug-W17-oversized-cell.md](bug-W17-oversized-cell.md): searches missed a group in the newest slabs of an oversized cell.
 - [bug-W18-short-replies.md](bug-W18-short-replies.md): a full reply was short of vectors that were reassigned during its search (open).
@@ -173,7 +175,7 @@ page names no format changed none. The README's
 - [bug-S11-one-key-takes-every-permit.md](bug-S11-one-key-takes-every-permit.md): one key's gets had another's refused.
 - [bug-A1-partial-faults.md](bug-A1-partial-faults.md): partial faults were worse than dead servers (open for some slow servers and lossy links).
 - [bug-A2-cut-off-server.md](bug-A2-cut-off-server.md): the Python client kept asking a server that was cut off.
-- [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search was partial after a restart of all with one partition lost (open in four cases).
+- [bug-A3-long-vectors-after-a-restart.md](bug-A3-long-vectors-after-a-restart.md): under the dot product, every search was partial after a restart of all with one partition lost (now a stated limit).
 - [bug-A4-reach-of-a-lost-partition.md](bug-A4-reach-of-a-lost-partition.md): a lost partition reaches far (open).
 - [bug-A5-scaling.md](bug-A5-scaling.md): twenty servers do not carry 1.7 times the searches of ten (open).
 - [bug-A6-tail-latency.md](bug-A6-tail-latency.md): p99 is over 15 ms well below the promised load (open).

@@ -1,4 +1,6 @@
-# A3: under the dot product, every search was partial after a restart of all with one partition lost (open in four cases)
+# A3: under the dot product, every search was partial after a restart of all with one partition lost
+
+[Leases](leased-summaries.md) have since replaced all that this page describes. Under `dot`, a lost partition now makes every search partial.
 
 **How it showed.** A collection that ranks by `dot` lost a partition's majority, and then every server restarted. From then on all of its
 searches were partial and named that partition, however far from it they were. Promise 9 says that those far from it stay full.

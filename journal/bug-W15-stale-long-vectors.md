@@ -1,4 +1,6 @@
-# W15: a stale list of long vectors gave wrong full replies (open)
+# W15: a stale list of long vectors gave wrong full replies
+
+[Leases](leased-summaries.md) have since replaced all that this page describes. Under `dot`, a lost partition now makes every search partial.
 
 **How it showed.** Under `dot`, a server was cut off, paused or down while a [long vector](long-vectors.md) was saved. The partition was then lost,
 together with every server that knew of the vector. The first server gave full replies without it, and passed its list on to those that restarted.

@@ -186,5 +186,5 @@ The scans are also bounded by the size of a small collection, so in a larger one
 
 - **Holding a new group's ack** until all servers have the list was not built. While data drifts that is every write, and it needs receipts that older builds do not send under L2.
 - **A coarser summary** does not exist for unrelated groups in many dimensions, and a bound from their distances alone rules out next to nothing. Unbounded lists would be sent to every server at each change.
-- **A power cut that takes all three replicas** leaves no list, since none is saved while its partition serves
-  (`known_issue_w6_far_groups_are_known_after_a_power_cut_...` in `node`).
+- **A power cut that takes all three replicas** left no list, until [lists were saved as they change](leased-summaries.md)
+  (`far_groups_are_known_after_a_power_cut_...` in `node`).

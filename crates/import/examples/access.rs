@@ -18,7 +18,7 @@ use trellis_graph::{AccessScratch, Accessor, DEFAULT_MAX_DEGREE, Graph, Router, 
 use trellis_import::{BuildOptions, build_in_process};
 use trellis_standin::{DIM, RowStream, Standin};
 use trellis_types::{Address, CellId, Datatype, Metric, Schema, format};
-use trellis_vector::Scoring;
+use trellis_vector::{Scoring, prefetch};
 
 #[global_allocator]
 static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
@@ -41,10 +41,14 @@ struct Args {
 }
 
 /// The router, each cell's partition, and every slab.
-type Kept = (Vec<u8>, Vec<u32>, Vec<Vec<u8>>);
+type Kept<Bytes> = (Bytes, Vec<u32>, Vec<Bytes>);
 
 /// The vertices that one round of a walk scores, and those that it then expands.
 type Round = (Vec<Address>, Vec<Address>);
+
+#[derive(Clone)]
+#[repr(align(64))]
+struct Line(u64);
 
 struct Collection {
     router: Router,
@@ -76,20 +80,20 @@ fn main() -> Result<(), Box<dyn Error>> {
         mean(|walk| FxHashSet::from_iter(walk.iter().flat_map(|r| &r.0).map(|at| at.cell)).len()),
         collection.graphs.iter().map(Graph::memory_bytes).sum::<usize>() as f64 / rows as f64
     );
-    time("route", threads, |query, ()| {
+    time("route", &walks, |query, ()| {
         _ = black_box(router.nearest(Scoring::L2, &points[query], 16))
     });
-    time("route widely", threads, |query, ()| {
+    time("route widely", &walks, |query, ()| {
         black_box(router.nearest_widely(Scoring::L2, &points[query], 256));
     });
-    time("scan a cell", threads, |query, (scratch, hits): &mut (_, Vec<_>)| {
+    time("scan a cell", &walks, |query, (scratch, hits): &mut (_, Vec<_>)| {
         let graph_of = |cell| collection.graph_of(cell);
         let mut accessor = Accessor::new(Scoring::L2, &points[query], &graph_of, scratch);
         for slab in accessor.slabs(CellId((query % router.cell_count()) as u32)) {
             accessor.scan(slab.id(), 0.0, 2.0, hits);
         }
     });
-    time("walk", threads, |query, (scratch, scored, edges, ends): &mut (_, _, _, _)| {
+    time("walk", &walks, |query, (scratch, scored, edges, ends): &mut (_, _, _, _)| {
         let graph_of = |cell| collection.graph_of(cell);
         let mut accessor = Accessor::new(Scoring::L2, &points[query], &graph_of, scratch);
         for (targets, sources) in &walks[query] {
@@ -97,21 +101,42 @@ fn main() -> Result<(), Box<dyn Error>> {
             accessor.expand(sources, edges, ends);
         }
     });
+    // The least that those batches can cost: one line for each row and each list, and nothing else.
+    let lines = vec![Line(1); 2 * rows as usize];
+    time("roofline", &walks, |query, sum: &mut u64| {
+        for (salt, batch) in walks[query].iter().flat_map(|round| [(0, &round.0), (1, &round.1)]) {
+            // The sum's top bit is zero, but makes each batch wait for the one before.
+            let salt = salt + (*sum >> 63);
+            let line = |address: &Address| {
+                let hash = (2 * address.packed() + salt).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+                &lines[((hash * lines.len() as u64) >> 32) as usize].0
+            };
+            batch.iter().map(line).for_each(prefetch);
+            *sum = black_box(batch.iter().map(line).sum());
+        }
+    });
     Ok(())
 }
 
 /// Prints the median and the mean time of `work` for a query. Each thread has its own buffers.
-fn time<B: Default>(name: &str, threads: usize, work: impl Fn(usize, &mut B) + Sync) {
+fn time<B: Default>(name: &str, walks: &[Vec<Round>], work: impl Fn(usize, &mut B) + Sync) {
     let run = |thread: usize| {
         let mut buffers = B::default();
         Vec::from_iter((0..3 * QUERIES_PER_THREAD).map(|nth| {
+            let query = thread * QUERIES_PER_THREAD + nth % QUERIES_PER_THREAD;
+            // A real walk has its batches in the cache.
+            black_box(walks[query].clone());
             let began = Instant::now();
-            work(thread * QUERIES_PER_THREAD + nth % QUERIES_PER_THREAD, &mut buffers);
+            work(query, &mut buffers);
             1e6 * began.elapsed().as_secs_f64()
         }))
     };
     let mut micros: Vec<f64> = std::thread::scope(|scope| {
-        let running = Vec::from_iter((0..threads).map(|thread| scope.spawn(move || run(thread))));
+        let spawn = |thread| {
+            let named = std::thread::Builder::new().name(name.into());
+            named.spawn_scoped(scope, move || run(thread)).expect("a thread")
+        };
+        let running = Vec::from_iter((0..walks.len() / QUERIES_PER_THREAD).map(spawn));
         running.into_iter().flat_map(|thread| thread.join().expect("no panic")).collect()
     });
     micros.sort_by(f64::total_cmp);
@@ -128,7 +153,7 @@ fn vectors(stream: RowStream, rows: u64, dim: usize) -> Vec<f32> {
     vectors
 }
 
-fn import(schema: Schema, rows: u64) -> Result<Kept, Box<dyn Error>> {
+fn import(schema: Schema, rows: u64) -> Result<Kept<Vec<u8>>, Box<dyn Error>> {
     let (ids, vectors) = (Vec::from_iter(0..rows), vectors(RowStream::BASE, rows, schema.dim));
     let built = build_in_process(&BuildOptions::new(schema, 10), &ids, &vectors)?;
     drop(vectors);
@@ -138,11 +163,11 @@ fn import(schema: Schema, rows: u64) -> Result<Kept, Box<dyn Error>> {
 }
 
 impl Collection {
-    fn load((router, owners, slabs): Kept) -> Result<Self, Box<dyn Error>> {
-        let router: Router = format::decode(&router)?;
+    fn load((router, owners, slabs): Kept<&[u8]>) -> Result<Self, Box<dyn Error>> {
+        let router: Router = format::decode(router)?;
         let partitions = owners.iter().max().map_or(0, |&last| last as usize + 1);
         let mut graphs = vec![Graph::new(router.dim(), DEFAULT_MAX_DEGREE); partitions];
-        let slabs = slabs.into_iter().map(|bytes| Slab::from_bytes(&bytes).map(Arc::new));
+        let slabs = slabs.into_iter().map(|bytes| Slab::from_bytes(bytes).map(Arc::new));
         let slabs = slabs.collect::<Result<Vec<_>, _>>()?;
         for slabs in slabs.chunk_by(|a, b| a.id().cell == b.id().cell) {
             let cell = slabs[0].id().cell;

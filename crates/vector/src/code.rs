@@ -19,6 +19,7 @@ pub(crate) const MIDDLE: f32 = 7.5;
 /// Steps to try, in units of the residual's root mean square. The best for a Gaussian is 0.335.
 const TRIAL_STEPS: [f32; 6] = [0.26, 0.29, 0.32, 0.35, 0.38, 0.43];
 
+#[derive(Clone, Copy)]
 pub(crate) struct Scalars {
     pub step: f32,
     pub squared_length: f32,
@@ -26,6 +27,16 @@ pub(crate) struct Scalars {
 }
 
 impl Scalars {
+    /// The scalars in the last ten bytes of these little-endian words.
+    #[inline(always)]
+    pub fn at_end_of([a, b, c]: [u32; 3]) -> Self {
+        Self {
+            step: f32::from_bits(a >> 16 | b << 16),
+            squared_length: f32::from_bits(b >> 16 | c << 16),
+            error: f32::from_bits(c >> 16 << 16),
+        }
+    }
+
     #[inline(always)]
     pub fn of(code: &[u8]) -> Self {
         let &[a, b, c, d, e, f, g, h, i, j] = code.first_chunk().expect("a whole code");

@@ -9,6 +9,11 @@
 /// How many dot products are computed in one call.
 pub(crate) const TOGETHER: usize = 8;
 
+/// How many heads are transposed in one call. A head is four 32-bit words.
+pub(crate) const LANES: usize = 2 * TOGETHER;
+pub(crate) const HEAD_BYTES: usize = 16;
+type Heads = [[u8; HEAD_BYTES]; LANES];
+
 /// Packed 4-bit levels, and their 8-bit weights: one for each low half, then one for each high half.
 type Pair<'a> = (&'a [u8], &'a [i8]);
 
@@ -76,6 +81,28 @@ fn with_known_length(instructions: Instructions, bytes: usize, work: impl FnOnce
 }
 
 impl Kernel {
+    /// How many bytes of levels a product has.
+    #[inline(always)]
+    pub fn bytes(self) -> usize {
+        self.bytes
+    }
+
+    /// The first word of every head, then the second of each, and so on.
+    #[inline(always)]
+    pub fn transpose(self, heads: &Heads) -> [[u32; LANES]; 4] {
+        #[cfg(target_arch = "x86_64")]
+        if matches!(self.instructions, Instructions::Avx512) {
+            // SAFETY: the CPU has the instructions.
+            return unsafe { x86::transpose_avx512(heads) };
+        }
+        let heads: [[u32; 4]; LANES] = zerocopy::transmute!(*heads);
+        let mut words = [[0; LANES]; 4];
+        for (lane, head) in heads.into_iter().enumerate() {
+            [words[0][lane], words[1][lane], words[2][lane], words[3][lane]] = head;
+        }
+        words
+    }
+
     #[inline(always)]
     pub fn weigh(self, pairs: [Pair; TOGETHER]) -> [i32; TOGETHER] {
         for (levels, weights) in pairs {
@@ -136,7 +163,7 @@ fn weigh_neon(pairs: [Pair; TOGETHER]) -> [i32; TOGETHER] {
 }
 
 /// # Safety
-/// For either function, the CPU has its instructions, `bytes` is a multiple of 16, and each pair
+/// For each function, the CPU has its instructions, `bytes` is a multiple of 16, and each pair
 /// has that many bytes of levels and twice as many weights.
 #[cfg(target_arch = "x86_64")]
 mod x86 {
@@ -144,7 +171,7 @@ mod x86 {
 
     use zerocopy::transmute;
 
-    use super::{Pair, TOGETHER};
+    use super::{Heads, LANES, Pair, TOGETHER};
 
     /// How many bytes of levels can be summed in 16-bit lanes. A level times a weight is at most 15
     /// × 128, and each lane receives four such terms for every 16 bytes of levels.
@@ -196,6 +223,26 @@ mod x86 {
                 _mm512_shuffle_i32x4::<0xdd>(halves, halves),
             );
             transmute!(_mm512_castsi512_si256(sums))
+        }
+    }
+
+    #[inline(always)]
+    pub unsafe fn transpose_avx512(heads: &Heads) -> [[u32; LANES]; 4] {
+        let [a, b, c, d]: [__m512i; 4] = transmute!(*heads);
+        // SAFETY: nothing is loaded through a pointer.
+        unsafe {
+            let early = _mm512_setr_epi32(0, 4, 8, 12, 16, 20, 24, 28, 1, 5, 9, 13, 17, 21, 25, 29);
+            let late = _mm512_add_epi32(early, _mm512_set1_epi32(2));
+            let (e, f) =
+                (_mm512_permutex2var_epi32(a, early, b), _mm512_permutex2var_epi32(c, early, d));
+            let (g, h) =
+                (_mm512_permutex2var_epi32(a, late, b), _mm512_permutex2var_epi32(c, late, d));
+            transmute!([
+                _mm512_shuffle_i32x4::<0x44>(e, f),
+                _mm512_shuffle_i32x4::<0xee>(e, f),
+                _mm512_shuffle_i32x4::<0x44>(g, h),
+                _mm512_shuffle_i32x4::<0xee>(g, h),
+            ])
         }
     }
 
@@ -283,6 +330,15 @@ mod tests {
             let sums = by_each_kernel(&Vec::from_iter((0..TOGETHER).map(pair)));
             assert!(sums.iter().all(|other| *other == sums[0]), "{sums:?}");
         }
+    }
+
+    #[test]
+    fn every_kernel_transposes_alike() {
+        let heads: Heads = zerocopy::transmute!(std::array::from_fn::<u32, 64, _>(|at| at as u32));
+        let words = [0, 1, 2, 3].map(|word| std::array::from_fn(|lane| 4 * lane as u32 + word));
+        let portable = Kernel { instructions: Instructions::Portable, bytes: 16 };
+        assert_eq!(portable.transpose(&heads), words);
+        with_kernel(16, |best| assert_eq!(best.transpose(&heads), words));
     }
 
     #[test]

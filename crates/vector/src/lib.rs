@@ -28,7 +28,7 @@ pub use columns::{COLUMNS, ColumnTable, Columns};
 pub use distance::{Scoring, dot, squared_distance};
 pub use frame::Frame;
 pub use kmeans::{Clustering, kmeans, mean};
-pub use scorer::{Scorer, blur_sigma};
+pub use scorer::{ROW_PREFIX_BYTES, Scorer, ScorerSet, blur_sigma};
 pub use select::{Ranked, likely_cut, lowest, positions_below};
 pub use simd::{prefetch, prefetch_beyond};
 pub use space::{BadVector, Space, fingerprint, narrowed};

@@ -6,14 +6,15 @@
 use std::hint::select_unpredictable;
 
 use trellis_types::Address;
-use trellis_vector::{Scorer, prefetch};
+use trellis_vector::{ScorerSet, prefetch, prefetch_beyond};
 
 use super::table::SlabTable;
 use super::{Accessor, Buffers, Hit, Presence, Scored};
 use crate::slab::{Row, SlabId, SlotState};
 
-/// How many rows a scan scores before it picks the hits among them.
-const SCAN_RUN: usize = 64;
+const RUN: usize = ScorerSet::RUN;
+/// How far ahead a scan prefetches. The hardware's own prefetcher stops at each page boundary.
+const SCAN_AHEAD_BYTES: usize = 4096;
 
 /// A row that is about to be scored.
 #[derive(Clone, Copy)]
@@ -28,21 +29,12 @@ impl Accessor<'_> {
     pub fn score(&mut self, addresses: &[Address], scored: &mut Scored) {
         self.meet(addresses);
         self.fetch_rows(addresses);
-        self.read_states(&mut scored.presence);
-        let (pending, scorers) = (&self.buffers.pending[..], &self.buffers.scorers.all[..]);
-        let Scored { scores, sigmas, presence } = scored;
-        scores.resize(addresses.len(), 0.0);
-        sigmas.resize(addresses.len(), 0.0);
-        Scorer::estimate(
-            #[inline(always)]
-            |at| (&scorers[pending[at].scorer as usize], pending[at].row.code()),
-            scores,
-            sigmas,
-        );
-        for ((score, sigma), &presence) in scores.iter_mut().zip(sigmas).zip(&*presence) {
-            let is_vertex = matches!(presence, Presence::Live | Presence::Tombstone);
-            *score = select_unpredictable(is_vertex, *score, f32::INFINITY);
-            *sigma = select_unpredictable(is_vertex, *sigma, 0.0);
+        self.estimate(scored);
+        // A row says whether it is in a clump, which few are. Asking first would wait for every row.
+        if self.read_states(scored) {
+            self.choose_scorers_of_clumps();
+            self.estimate(scored);
+            self.read_states(scored);
         }
     }
 
@@ -53,27 +45,45 @@ impl Accessor<'_> {
         let Buffers { table, scorers, .. } = &mut self.buffers;
         let (number, _) = table.number(id.address(0));
         let Some(slab) = table.slab(number) else { return 0 };
-        let mut positions = [0; 1 << u8::BITS];
-        for (anchor, position) in (0..=u8::MAX).zip(&mut positions[..slab.anchors().len()]) {
-            *position = scorers.of(self.point, slab, number, anchor);
+        let mut numbers = [0; 1 << u8::BITS];
+        for (anchor, scorer) in (0..=u8::MAX).zip(&mut numbers[..slab.anchors().len()]) {
+            *scorer = scorers.of(self.point, slab, number, anchor);
         }
-        let scorer = |anchor: u8| &scorers.all[positions[usize::from(anchor)] as usize];
-        let (mut scores, mut sigmas) = ([0.0; SCAN_RUN], [0.0; SCAN_RUN]);
-        for first in (0..slab.slots()).step_by(SCAN_RUN) {
-            let count = SCAN_RUN.min(slab.slots() - first);
-            Scorer::estimate(
-                #[inline(always)]
-                |at| {
-                    let row = slab.row(first + at);
-                    row.prefetch_for_scan();
-                    (scorer(row.anchor_number()), row.code())
-                },
-                &mut scores[..count],
-                &mut sigmas[..count],
-            );
+        let (mut scores, mut sigmas) = ([0.0; RUN], [0.0; RUN]);
+        for first in (0..slab.slots()).step_by(RUN) {
+            let count = RUN.min(slab.slots() - first);
+            let (rows, numbers) = (&*slab.rows_of(first..first + count), &numbers);
+            let row = move |at: usize, row_bytes: usize| {
+                let row = &rows[at * row_bytes..(at + 1) * row_bytes];
+                (0..row_bytes.div_ceil(64))
+                    .for_each(|line| prefetch_beyond(row, SCAN_AHEAD_BYTES + 64 * line));
+                row
+            };
+            if slab.has_clumps() {
+                let with_scorer = |row| (numbers[usize::from(Row(row).anchor_number())], row);
+                scorers.set.estimate(
+                    count,
+                    move |at, bytes| with_scorer(row(at, bytes)),
+                    &mut scores,
+                    &mut sigmas,
+                );
+            } else {
+                let main = numbers[0];
+                scorers.set.estimate(
+                    count,
+                    move |at, bytes| (main, row(at, bytes)),
+                    &mut scores,
+                    &mut sigmas,
+                );
+            }
+            let is_hit = |(&score, &sigma): (&f32, &f32)| score - z * sigma < below;
+            // Most runs have no hit, and this finds that out with no branch.
+            if !scores.iter().zip(&sigmas).fold(false, |any, both| any | is_hit(both)) {
+                continue;
+            }
             for (index, (&score, &sigma)) in (first..first + count).zip(scores.iter().zip(&sigmas))
             {
-                if score - z * sigma < below && slab.state(index).is_live() {
+                if is_hit((&score, &sigma)) && slab.state(index).is_live() {
                     hits.push(Hit { address: id.address(index), score, sigma });
                 }
             }
@@ -96,7 +106,7 @@ impl Accessor<'_> {
         let Buffers { table, scorers, is_scored, pending, slabs, .. } = &mut self.buffers;
         slabs.resize(slabs.len().max(addresses.len()), None);
         let (of_slabs, is_scored) = (&mut scorers.of_slabs[..], &mut is_scored[..]);
-        let (unprepared, mut count, prepared) = (&mut slabs[..], 0, scorers.prepared);
+        let (unprepared, mut count, prepared) = (&mut slabs[..], 0, scorers.set.next_number());
         let blank = Row::blank(self.point.len());
         pending.clear();
         pending.extend(addresses.iter().map(|&address| {
@@ -104,7 +114,6 @@ impl Accessor<'_> {
             let slab = table.slab(number);
             let row =
                 slab.filter(|slab| index < slab.slots()).map_or(blank, |slab| slab.row(index));
-            row.prefetch();
             let is_new = (of_slabs[number] == 0) & slab.is_some();
             let scorer = select_unpredictable(is_new, prepared + count, of_slabs[number]);
             (of_slabs[number], is_scored[number], unprepared[count as usize]) =
@@ -114,28 +123,59 @@ impl Accessor<'_> {
         }));
         let anchors = unprepared[..count as usize].iter().flatten().map(|slab| slab.main_anchor());
         anchors.clone().for_each(prefetch);
-        anchors.for_each(|anchor| _ = scorers.add(self.point, anchor));
+        pending.iter().for_each(|pending| pending.row.prefetch());
+        anchors.for_each(|anchor| _ = scorers.set.add(self.point, anchor));
     }
 
-    /// Reads what each pending row holds, and gives one that is in a clump that clump's scorer.
     #[inline(never)]
-    fn read_states(&mut self, presence: &mut Vec<Presence>) {
-        let Buffers { table, scorers, pending, .. } = &mut self.buffers;
-        presence.clear();
-        presence.extend(pending.iter_mut().map(|Pending { row, number, scorer }| {
-            let number = *number as usize;
-            if let anchor @ 1.. = row.anchor_number()
-                && let Some(slab) = table.slab(number)
-            {
-                *scorer = scorers.of(self.point, slab, number, anchor);
-            }
-            let is_elsewhere = SlabTable::is_elsewhere(number);
+    fn estimate(&self, Scored { scores, sigmas, .. }: &mut Scored) {
+        let Buffers { pending, scorers, .. } = &self.buffers;
+        scores.resize(pending.len().next_multiple_of(RUN), 0.0);
+        sigmas.resize(scores.len(), 0.0);
+        let runs = scores.as_chunks_mut().0.iter_mut().zip(sigmas.as_chunks_mut().0);
+        for (first, (scores, sigmas)) in (0..).step_by(RUN).zip(runs) {
+            let run = &pending[first..pending.len().min(first + RUN)];
+            let row = move |at: usize, _| (run[at].scorer, run[at].row.0);
+            scorers.set.estimate(run.len(), row, scores, sigmas);
+        }
+        scores.truncate(pending.len());
+        sigmas.truncate(pending.len());
+    }
+
+    /// Reads what each pending row holds, and voids the scores of those that hold nothing. Returns
+    /// whether any is in a clump.
+    #[inline(never)]
+    fn read_states(&self, Scored { scores, sigmas, presence }: &mut Scored) -> bool {
+        let mut anchors = 0;
+        presence.resize(scores.len(), Presence::Absent);
+        for (presence, Pending { row, number, .. }) in
+            presence.iter_mut().zip(&self.buffers.pending)
+        {
+            anchors |= row.anchor_number();
             let here = match row.state() {
                 SlotState::Free => Presence::Absent,
                 SlotState::Fresh | SlotState::Linked => Presence::Live,
                 SlotState::Tombstone => Presence::Tombstone,
             };
-            select_unpredictable(is_elsewhere, Presence::Elsewhere, here)
-        }));
+            let is_elsewhere = SlabTable::is_elsewhere(*number as usize);
+            *presence = select_unpredictable(is_elsewhere, Presence::Elsewhere, here);
+        }
+        for ((score, sigma), &presence) in scores.iter_mut().zip(sigmas).zip(&*presence) {
+            let is_vertex = matches!(presence, Presence::Live | Presence::Tombstone);
+            *score = select_unpredictable(is_vertex, *score, f32::INFINITY);
+            *sigma = select_unpredictable(is_vertex, *sigma, 0.0);
+        }
+        anchors != 0
+    }
+
+    fn choose_scorers_of_clumps(&mut self) {
+        let Buffers { table, scorers, pending, .. } = &mut self.buffers;
+        for Pending { row, number, scorer } in pending {
+            if let anchor @ 1.. = row.anchor_number()
+                && let Some(slab) = table.slab(*number as usize)
+            {
+                *scorer = scorers.of(self.point, slab, *number as usize, anchor);
+            }
+        }
     }
 }

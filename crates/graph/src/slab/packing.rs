@@ -62,7 +62,7 @@ impl Slab {
     }
 
     /// The rows of these slots, in the slots' order.
-    pub(super) fn rows_of(&self, slots: Range<usize>) -> Cow<'_, [u8]> {
+    pub(crate) fn rows_of(&self, slots: Range<usize>) -> Cow<'_, [u8]> {
         self.in_order(self.rows.as_bytes(), self.row_bytes(), slots)
     }
 

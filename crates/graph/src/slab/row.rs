@@ -2,19 +2,16 @@
 //! code's anchor, and then the code.
 
 use trellis_types::MAX_DIM;
-use trellis_vector::{code_bytes, prefetch, prefetch_beyond};
+use trellis_vector::{ROW_PREFIX_BYTES, code_bytes, prefetch};
 
 use super::SlotState;
 
 pub(super) const STATE_AT: usize = 4;
 pub(super) const ANCHOR_AT: usize = 5;
-pub(super) const CODE_AT: usize = 6;
-
-/// How far ahead a scan prefetches. The hardware's own prefetcher stops at each page boundary.
-const SCAN_AHEAD_BYTES: usize = 4096;
+pub(super) const CODE_AT: usize = ROW_PREFIX_BYTES;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Row<'a>(pub(super) &'a [u8]);
+pub(crate) struct Row<'a>(pub &'a [u8]);
 
 impl<'a> Row<'a> {
     /// The row of a free slot that has been erased.
@@ -51,10 +48,5 @@ impl<'a> Row<'a> {
     #[inline]
     pub fn prefetch(self) {
         prefetch(self.0);
-    }
-
-    #[inline]
-    pub fn prefetch_for_scan(self) {
-        prefetch_beyond(self.0, SCAN_AHEAD_BYTES);
     }
 }

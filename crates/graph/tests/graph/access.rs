@@ -66,11 +66,7 @@ fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]
     let scorer = Scorer::new(scoring, query, slab.anchor(slab.anchor_number(index)));
     let score = scorer.score(slab.code(index));
     let sigma = scorer.sigma(slab.code(index), score);
-    let rounding = 1e-5 * (score.abs() + scorer.anchor_score().abs()) + 1e-41;
-    let context = || format!("{got:?} for {score:?} ± {sigma:?}, {scoring:?} at {}", query.len());
-    assert!((got[0] - score).abs() <= 4.0 * sigma + rounding, "{}", context());
-    assert!(got[1] <= 2.0 * sigma + rounding, "{}", context());
-    assert!(query.len() < 32 || got[1] + rounding >= 0.5 * sigma, "{}", context());
+    assert_eq!(got, [score, sigma], "{scoring:?} at {} dimensions", query.len());
 }
 
 #[test]

@@ -4,10 +4,14 @@
 //! `|q - a|² + |r|² - 2 <q - a, r>` and the negated dot product is `-<q, a> - <q, r>`. Only the last
 //! term of each is estimated, from the code's levels and the query rounded to 8-bit weights.
 
+mod set;
 mod sigma;
 
 use std::array::from_fn;
 
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+pub use self::set::{ROW_PREFIX_BYTES, ScorerSet};
 pub use self::sigma::blur_sigma;
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
 use crate::distance::{Scoring, dot, precise_dot};
@@ -24,19 +28,26 @@ const SCAN_AHEAD_BYTES: usize = 2048;
 pub struct Scorer {
     scoring: Scoring,
     weights: Vec<i8>,
-    /// The score of the anchor itself.
-    base: f32,
+    terms: AnchorTerms,
     /// The coefficient of a residual's squared length in the score: 1 under L2, and 0 under dot.
     length_share: f32,
+    query_length: f32,
+    dim: usize,
+    inverse_root_dim: f32,
+}
+
+/// All that a scorer knows of its anchor, but for the weights.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct AnchorTerms {
+    /// The score of the anchor itself.
+    base: f32,
     /// What one unit of weight adds to the score.
     unit: f32,
     /// The weighted sum that a residual of zero would have.
     middle_sum: f32,
-    query_length: f32,
     /// Under the dot product, the anchor's squared length.
     anchor_square: f32,
-    dim: usize,
-    inverse_root_dim: f32,
 }
 
 impl Scorer {
@@ -50,49 +61,38 @@ impl Scorer {
         self.scoring = scoring;
         self.dim = query.len();
         self.inverse_root_dim = (query.len() as f32).sqrt().recip();
+        self.length_share = f32::from(scoring == Scoring::L2);
+        let mut weights = std::mem::take(&mut self.weights);
+        weights.resize(2 * (code_bytes(query.len()) - SCALAR_BYTES), 0);
         if scoring == Scoring::Dot {
             self.query_length = precise_dot(query, query).sqrt() as f32;
         }
-        self.round(query, anchor);
-        self.measure(query, anchor);
+        self.terms = self.round(query, anchor, &mut weights);
+        self.terms = self.measure(self.terms, query, anchor);
+        self.weights = weights;
     }
 
-    /// As [`Self::prepare`], but quicker, given a scorer for the same query and any anchor.
+    /// Sets the weights for an anchor, and returns the terms that describe them.
     #[inline]
-    pub fn prepare_like(&mut self, other: &Self, query: &[f32], anchor: &[f32]) {
-        *self = Self { weights: std::mem::take(&mut self.weights), ..*other };
-        match self.scoring {
-            Scoring::L2 => self.round(query, anchor),
-            Scoring::Dot => self.weights.clone_from(&other.weights),
+    fn round(&self, query: &[f32], anchor: &[f32], weights: &mut [i8]) -> AnchorTerms {
+        if query.len() < weights.len() {
+            weights[query.len()..].fill(0);
         }
-        self.measure(query, anchor);
+        let (unit, total) = round_to_weights(query, anchor, self.length_share, weights);
+        let unit = unit * if self.scoring == Scoring::L2 { -2.0 } else { -1.0 };
+        AnchorTerms { unit, middle_sum: MIDDLE * total as f32, ..AnchorTerms::default() }
     }
 
+    /// Completes the terms that [`Self::round`] began.
     #[inline]
-    fn round(&mut self, query: &[f32], anchor: &[f32]) {
-        let (share, factor) = match self.scoring {
-            Scoring::L2 => (1.0, -2.0),
-            Scoring::Dot => (0.0, -1.0),
-        };
-        self.weights.resize(2 * (code_bytes(query.len()) - SCALAR_BYTES), 0);
-        self.weights[query.len()..].fill(0);
-        let (unit, total) = round_to_weights(query, anchor, share, &mut self.weights);
-        self.length_share = share;
-        self.unit = factor * unit;
-        self.middle_sum = MIDDLE * total as f32;
-    }
-
-    #[inline]
-    fn measure(&mut self, query: &[f32], anchor: &[f32]) {
-        self.base = self.scoring.score(query, anchor);
-        if self.scoring == Scoring::Dot {
-            self.anchor_square = dot(anchor, anchor);
-        }
+    fn measure(&self, terms: AnchorTerms, query: &[f32], anchor: &[f32]) -> AnchorTerms {
+        let anchor_square = if self.scoring == Scoring::Dot { dot(anchor, anchor) } else { 0.0 };
+        AnchorTerms { base: self.scoring.score(query, anchor), anchor_square, ..terms }
     }
 
     /// The exact score of the anchor.
     pub fn anchor_score(&self) -> f32 {
-        self.base
+        self.terms.base
     }
 
     /// The estimated score of a code's point. Under L2 it may fall a little below zero.
@@ -182,16 +182,15 @@ impl Scorer {
         }
         let (sums, mut scores) = (kernel.weigh(pairs), [0.0; TOGETHER]);
         for i in 0..TOGETHER {
-            scores[i] = batch[i].0.finish(batch[i].1, sums[i]);
+            scores[i] = batch[i].0.finish(batch[i].0.terms, Scalars::of(batch[i].1), sums[i]);
         }
         scores
     }
 
     #[inline(always)]
-    fn finish(&self, code: &[u8], weighted_sum: i32) -> f32 {
-        let Scalars { step, squared_length, .. } = Scalars::of(code);
-        let cross = self.unit * step * (weighted_sum as f32 - self.middle_sum);
-        self.base + self.length_share * squared_length + cross
+    fn finish(&self, anchor: AnchorTerms, code: Scalars, weighted_sum: i32) -> f32 {
+        let cross = anchor.unit * code.step * (weighted_sum as f32 - anchor.middle_sum);
+        anchor.base + self.length_share * code.squared_length + cross
     }
 }
 

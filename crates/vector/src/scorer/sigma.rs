@@ -1,13 +1,9 @@
 //! How far an estimated score may be from the true one.
 
-use super::Scorer;
+use super::{AnchorTerms, Scorer};
 use crate::code::Scalars;
 use crate::distance::Scoring;
-use crate::simd::widest;
 
-/// How many codes are scored before their sigmas are worked out, while they are in the L1 cache.
-const RUN: usize = 64;
-const LANES: usize = 16;
 /// A code whose squared error is over this share of its residual's has clipped one large component,
 /// as happens on an axis that a frame leaves out of the rotation. Such an error does not point in a
 /// random direction, and counts this many times.
@@ -29,45 +25,12 @@ const LEAST: f64 = 1e-44;
 const TINY_PRODUCT: f32 = 1e-34;
 const LEAST_PER_AXIS: f32 = 1e-43;
 
-/// For each code of a run: its squared length and its error, and its scorer's `unit` and
-/// `anchor_square`.
-type Terms = [[f32; RUN]; 4];
-
 impl Scorer {
-    /// Fills `scores` with estimates, and `sigmas` with their [errors](Self::sigma). `coded` gives
-    /// the scorer and the code for each position. The scorers must all be for one query.
-    #[inline(always)]
-    pub fn estimate<'a>(
-        coded: impl Fn(usize) -> (&'a Self, &'a [u8]),
-        scores: &mut [f32],
-        sigmas: &mut [f32],
-    ) {
-        let mut terms: Terms = [[0.0; RUN]; 4];
-        let (mut run_scores, mut run_sigmas) = ([0.0; RUN], [0.0; RUN]);
-        let runs = scores.chunks_mut(RUN).zip(sigmas.chunks_mut(RUN));
-        for (first, (scores, sigmas)) in (0..).step_by(RUN).zip(runs) {
-            let count = scores.len();
-            Self::score_all(
-                #[inline(always)]
-                |at| coded(first + at),
-                &mut run_scores[..count],
-            );
-            for at in 0..count {
-                let (scorer, code) = coded(first + at);
-                let own = scorer.terms(code);
-                terms.iter_mut().zip(own).for_each(|(column, term)| column[at] = term);
-            }
-            sigmas_of(coded(first).0, &terms, &run_scores, count, &mut run_sigmas);
-            scores.copy_from_slice(&run_scores[..count]);
-            sigmas.copy_from_slice(&run_sigmas[..count]);
-        }
-    }
-
     /// One standard deviation of the error in `estimate`, which must be this scorer's estimate for
     /// `code`.
     #[inline]
     pub fn sigma(&self, code: &[u8], estimate: f32) -> f32 {
-        self.sigma_from(self.scoring, self.terms(code), estimate)
+        self.sigma_from(self.scoring, self.terms, Scalars::of(code), estimate)
     }
 
     /// As [`Self::sigma`], but under L2 it includes the rounding of points by `blur`, which must be
@@ -82,16 +45,17 @@ impl Scorer {
         self.sigma(code, estimate) + from_points
     }
 
+    /// The sigma of a code of any anchor.
     #[inline(always)]
-    fn terms(&self, code: &[u8]) -> [f32; 4] {
-        let Scalars { squared_length, error, .. } = Scalars::of(code);
-        [squared_length, error, self.unit, self.anchor_square]
-    }
-
-    /// It uses nothing of this scorer that depends on the anchor.
-    #[inline(always)]
-    fn sigma_from(&self, scoring: Scoring, terms: [f32; 4], estimate: f32) -> f32 {
-        let [squared_length, error, unit, anchor_square] = terms;
+    pub(super) fn sigma_from(
+        &self,
+        scoring: Scoring,
+        anchor: AnchorTerms,
+        code: Scalars,
+        estimate: f32,
+    ) -> f32 {
+        let (AnchorTerms { unit, anchor_square, .. }, Scalars { squared_length, error, .. }) =
+            (anchor, code);
         // The score's error is the dot product of the code's error with a vector of length `lever`.
         // The code's error points in a random direction, so the product is about 1/√dim of the two
         // lengths multiplied.
@@ -113,23 +77,6 @@ impl Scorer {
             }
         };
         (from_code * from_code + from_weights + from_points).sqrt() as f32
-    }
-}
-
-widest! {
-    /// Sets the first `count` sigmas, and as many more as fill a register.
-    fn sigmas_of(any: &Scorer, terms: &Terms, scores: &[f32; RUN], count: usize, sigmas: &mut [f32; RUN]) {
-        for first in (0..RUN).step_by(LANES).take(count.div_ceil(LANES)) {
-            let terms = |at: usize| [terms[0][at], terms[1][at], terms[2][at], terms[3][at]];
-            match any.scoring {
-                Scoring::L2 => for at in first..first + LANES {
-                    sigmas[at] = any.sigma_from(Scoring::L2, terms(at), scores[at]);
-                },
-                Scoring::Dot => for at in first..first + LANES {
-                    sigmas[at] = any.sigma_from(Scoring::Dot, terms(at), scores[at]);
-                },
-            }
-        }
     }
 }
 

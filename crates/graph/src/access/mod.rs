@@ -15,7 +15,7 @@ use self::scorers::Scorers;
 use self::scoring::Pending;
 use self::table::SlabTable;
 use crate::graph::Graph;
-use crate::slab::{Slab, SlabId, SlotState};
+use crate::slab::{Edge, Slab, SlabId, SlotState};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
 const ENTRIES: usize = 16;
@@ -62,16 +62,23 @@ struct Buffers<'a> {
     is_scored: Vec<bool>,
     pending: Vec<Pending<'a>>,
     slabs: Vec<Option<&'a Slab>>,
+    edges: Vec<Edge>,
     point: RefCell<Vec<f32>>,
 }
 
 impl Buffers<'_> {
     /// Moves the memory to buffers of another lifetime.
     fn recycled<'b>(&mut self) -> Buffers<'b> {
-        let Buffers { table, scorers, mut is_scored, pending, slabs, point } = std::mem::take(self);
-        is_scored.clear();
-        let (table, pending, slabs) = (table.recycled(), recycled(pending), recycled(slabs));
-        Buffers { table, scorers, is_scored, pending, slabs, point }
+        let old = std::mem::take(self);
+        Buffers {
+            table: old.table.recycled(),
+            scorers: old.scorers,
+            is_scored: recycled(old.is_scored),
+            pending: recycled(old.pending),
+            slabs: recycled(old.slabs),
+            edges: old.edges,
+            point: old.point,
+        }
     }
 }
 
@@ -152,7 +159,7 @@ impl<'a> Accessor<'a> {
     /// Sets `edges` to the targets of all edges of `sources`, and `ends` to where each source's end
     /// in it. A source that is absent or elsewhere has none.
     pub fn expand(&mut self, sources: &[Address], edges: &mut Vec<Address>, ends: &mut Vec<u32>) {
-        let Buffers { table, slabs, .. } = &mut self.buffers;
+        let Buffers { table, slabs, edges: stored, .. } = &mut self.buffers;
         table.meet(sources, self.graph_of);
         slabs.clear();
         slabs.extend(sources.iter().map(|&source| {
@@ -160,16 +167,22 @@ impl<'a> Accessor<'a> {
             let slab = table.slab(number).filter(|slab| index < slab.slots());
             slab.inspect(|slab| slab.prefetch_edges(index))
         }));
-        let indexes = sources.iter().map(|&source| SlabId::of(source).1);
-        for (slab, index) in slabs.iter().zip(indexes.clone()) {
-            let Some(slab) = slab else { continue };
-            slab.each_edge(index).for_each(|edge| prefetch(&slab.dictionary()[edge.entry()].cell));
+        stored.clear();
+        ends.clear();
+        for (slab, &source) in slabs.iter().zip(sources) {
+            if let Some(slab) = slab {
+                let (known, dictionary) = (stored.len(), slab.dictionary());
+                slab.append_edges(SlabId::of(source).1, stored);
+                stored[known..].iter().for_each(|edge| prefetch(&dictionary[edge.entry()].cell));
+            }
+            ends.push(stored.len() as u32);
         }
         edges.clear();
-        ends.clear();
-        for (slab, index) in slabs.iter().zip(indexes) {
-            slab.inspect(|slab| edges.extend(slab.neighbours(index)));
-            ends.push(edges.len() as u32);
+        for (slab, &end) in slabs.iter().zip(&*ends) {
+            let dictionary = slab.map_or(&[][..], Slab::dictionary);
+            edges.extend(
+                stored[edges.len()..end as usize].iter().map(move |edge| edge.target(dictionary)),
+            );
         }
     }
 

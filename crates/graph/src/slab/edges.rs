@@ -111,6 +111,19 @@ impl Slab {
         (0..usize::from(list[0])).map(move |position| Edge::read(list, bits, position))
     }
 
+    /// As [`Self::each_edge`], but a list of one cache line is read whole, with no loop.
+    #[inline]
+    pub(crate) fn append_edges(&self, index: usize, edges: &mut Vec<Edge>) {
+        match <&[u8; LINE_BYTES]>::try_from(self.list(index)) {
+            Ok(list) if usize::from(self.edge_bits) == NARROW_BITS => {
+                let end = edges.len() + usize::from(list[0]);
+                edges.extend((0..LINE_BYTES / 3).map(move |at| Edge::read(list, NARROW_BITS, at)));
+                edges.truncate(end);
+            }
+            _ => edges.extend(self.each_edge(index)),
+        }
+    }
+
     /// The addresses that the vertex's edges lead to.
     #[inline]
     pub fn neighbours(&self, index: usize) -> impl ExactSizeIterator<Item = Address> {

@@ -39,7 +39,7 @@ impl Build {
 impl fmt::Display for Build {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (oldest, newest) = (self.formats.start(), self.formats.end());
-        write!(f, "{}, which reads formats {oldest} to {newest}", self.name)
+        write!(f, "{}, which runs in formats {oldest} to {newest}", self.name)
     }
 }
 

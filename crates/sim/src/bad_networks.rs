@@ -246,8 +246,7 @@ fn lossy_zone() -> Trial {
         }
         inside
     });
-    // Before format 4 a heartbeat can report only one server.
-    Trial { servers: 6, zones: Some(3), has_old_builds: false, ..trial }
+    Trial { servers: 6, zones: Some(3), ..trial }
 }
 
 #[test]

@@ -31,8 +31,7 @@ pub struct Scenario {
     /// Whether the log is kept so short that checkpoints and snapshots happen all the time.
     pub short_log: bool,
     pub fault_kinds: Vec<Fault>,
-    /// Whether a machine that stalls as a whole is paused together with its clock. Before format 6
-    /// it could then give stale answers, so no run that upgrades has this.
+    /// Whether a machine that stalls as a whole is paused together with its clock.
     pub stalls_stop_clocks: bool,
     /// Whether faults come one at a time, in which case availability is checked too.
     pub gentle: bool,
@@ -85,7 +84,7 @@ impl Scenario {
             rebuild_after: Duration::from_secs(rng.pick(&[2, 300])),
             short_log: rng.chance(0.7),
             fault_kinds,
-            stalls_stop_clocks: seed % 13 < 6 && seed % 8 != 5,
+            stalls_stop_clocks: seed % 13 < 6,
             gentle,
             slice_edges: seed.is_multiple_of(2).then_some(8 << (seed / 2 % 4)),
             read_replicas: seed % 3 == 2,

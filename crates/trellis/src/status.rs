@@ -70,7 +70,7 @@ fn versions(status: &ClusterStatus) -> String {
     }
     for ((oldest, newest, build), ids) in &builds {
         let ids = if builds.len() == 1 { "all".to_owned() } else { ids.join(", ") };
-        lines.push(format!("Build {build} reads formats {oldest} to {newest}. Servers: {ids}."));
+        lines.push(format!("Build {build} runs in formats {oldest} to {newest}. Servers: {ids}."));
     }
     let common = status.servers.iter().map(|server| server.newest_format).min();
     if status.settings.is_some_and(|settings| settings.hold_format()) {

@@ -67,6 +67,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [attacks-on-the-limits.md](attacks-on-the-limits.md): floods with no key and with a read-only one, and what they broke.
 - [python-and-page.md](python-and-page.md): a Python client whose failures cannot be overlooked, and a status page that uses only the public API.
 - [upgrades.md](upgrades.md): one format version for the cluster, golden files, and stopping at data that cannot be decoded.
+- [format-floor.md](format-floor.md): reaching format 7 by one restart, and reading older directories where they lie.
 - [export.md](export.md): a backup that misses no id while vectors move, detecting damage to it, and refusing other versions.
 
 ## Testing and measuring
@@ -99,7 +100,7 @@ page names no format changed none. The README's
 - [bug-L4-second-cluster.md](bug-L4-second-cluster.md): an emptied server founded a second cluster.
 - [bug-L5-another-cluster.md](bug-L5-another-cluster.md): nobody checked which cluster answered.
 - [bug-L6-stale-block.md](bug-L6-stale-block.md): a stale block passed its checksum.
-- [bug-L7-forged-log-batch.md](bug-L7-forged-log-batch.md): chosen vectors forged a batch of the log (open for an older build's log, at the first start).
+- [bug-L7-forged-log-batch.md](bug-L7-forged-log-batch.md): chosen vectors forged a batch of the log.
 - [bug-L8-locked-file.md](bug-L8-locked-file.md): a locked file was taken for a missing one.
 - [bug-L9-import-bit-flip.md](bug-L9-import-bit-flip.md): one flipped bit between import builders.
 - [bug-L10-started-copy.md](bug-L10-started-copy.md): starting a copy of a data directory made the cluster give up sound replicas.
@@ -110,7 +111,7 @@ page names no format changed none. The README's
 - [bug-L14-no-survivor.md](bug-L14-no-survivor.md): a group with no surviving replica could not be revived.
 - [bug-L15-matching-counts.md](bug-L15-matching-counts.md): a revived partition took another history for its own.
 - [bug-L16-unsettled-entry.md](bug-L16-unsettled-entry.md): a rollback could undo a write that a search had seen, if it was never acknowledged.
-- [bug-L17-abandoned-changes.md](bug-L17-abandoned-changes.md): changes that were never committed outbid the newest copy of the metadata at a revival (open in format 3).
+- [bug-L17-abandoned-changes.md](bug-L17-abandoned-changes.md): changes that were never committed outbid the newest copy of the metadata at a revival.
 - [bug-W1-unsettled-outbox.md](bug-W1-unsettled-outbox.md): outbox messages left before their entry had settled, which is also a part of L13.
 - [bug-W2-large-coordinates.md](bug-W2-large-coordinates.md): a large coordinate, or only tiny ones, hid saved vectors (open: some such searches are partial).
 - [bug-W3-deadline.md](bug-W3-deadline.md): hard searches missed the default deadline (open).
@@ -152,7 +153,7 @@ page names no format changed none. The README's
 - [bug-H15-forgotten-answer.md](bug-H15-forgotten-answer.md): a revived partition resumed, and then halted.
 - [bug-H16-log-ahead-of-the-metadata.md](bug-H16-log-ahead-of-the-metadata.md): revived partitions waited for ever when a log was ahead of the metadata.
 - [bug-H17-a-move-blocks-a-replacement.md](bug-H17-a-move-blocks-a-replacement.md): a drain stalled, and a partition lost its spread over zones.
-- [bug-H18-drain-waits-for-another-dead-server.md](bug-H18-drain-waits-for-another-dead-server.md): a dead server's drain waited for another (open before format 6, for a vote that was given late).
+- [bug-H18-drain-waits-for-another-dead-server.md](bug-H18-drain-waits-for-another-dead-server.md): a dead server's drain waited for another.
 - [bug-H19-two-voters.md](bug-H19-two-voters.md): one lost disk stops a cluster that is growing to three (open; a fix was undone).
 - [bug-H20-taken-id.md](bug-H20-taken-id.md): an empty server took the id of one that had moved.
 - [bug-H21-down-returns-early.md](bug-H21-down-returns-early.md): `cluster down` returned before the servers had ended.

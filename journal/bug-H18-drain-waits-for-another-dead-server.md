@@ -26,8 +26,8 @@ A partition's leader that is slow to save the undoing can also make the change a
 a draining server is first found to be down, and a report tells of the membership as it is at that moment.
 `a_dead_server_is_not_removed_after_a_leader_that_was_behind_gave_it_a_vote` fails without that.
 
-**What is left.** Before format 6 there are no reports, and forgetting would bring the wait back for every such drain. So that last case is open there, and
-`a_dead_server_is_not_removed_after_such_a_leader_gave_it_a_vote_in_format_5` is expected to fail.
+**What was left.** Before format 6 there are no reports, and forgetting would bring the wait back for every such drain. So that last case stayed open there, until
+[format 7](format-floor.md) became the oldest in which a server runs.
 
 **Tests.** `a_dead_server_is_drained_while_another_of_its_zone_is_dead`, also with the metadata's leader among the dead, and
 `a_dead_server_is_drained_beside_another_after_the_rest_have_restarted`, which fails without the reports.

@@ -38,7 +38,7 @@ On real processes of 64 MiB, a replacement had 10 or 11 of 12 partitions before 
 The room for the work on long vectors was reviewed by reading. Whichever replicas a server is given within its capacity, they leave it short of its mark for upserts.
 But an import counted that room only once it had recorded its sizes, which takes format 4. Before that it could fill a server up to 31 MiB beyond the mark, which
 is the room that later writes need. It now counts the room from the sizes that it is about to claim (`Room::expecting`), in any format.
-`an_import_leaves_room_for_the_work_on_long_vectors_before_an_upgrade_is_finalized` fails without that.
+`an_import_leaves_room_for_the_work_on_long_vectors` fails without that.
 
 **Cost.** A partition stays at two replicas while no server has room for a third. A small server's memory goes unused. Each pair of servers
 exchanges one more small message a second, which was not measured. No format changed.

@@ -1,4 +1,4 @@
-# L17: changes that were never committed outbid the newest copy at a revival (open in format 3)
+# L17: changes that were never committed outbid the newest copy at a revival
 
 **How it showed.** Among six servers the metadata's leader was cut off, and logged five changes that never reached anyone. The other voters created a
 collection, and then lost their disks. The sixth server knew of the collection. After `--revive` it was gone, though its replicas might have survived, and its ids were given out again.
@@ -27,9 +27,10 @@ The first fix let the copy win only if the two had given an id different meaning
 **A review** ran 3,000 random revivals, with restarts midway, a follower that was slow or cut off, and the loss of a second survivor. None hung, lost a create that a
 copy had, began a drop, or gave one version two meanings.
 
-**What is left.** Format 3 counts no revivals and has no `Resume`, and older builds must be able to apply its log. So there the log still wins if its version is the higher.
-`changes_that_were_never_committed_do_not_outbid_a_copy_in_the_oldest_format` is the expected failure. Declining to revive there is no way out. A survivor's log often
+**What was left.** Format 3 counts no revivals and has no `Resume`, and older builds must be able to apply its log. So there the log still wins if its version is the higher.
+Declining to revive there is no way out. A survivor's log often
 ends in changes that it does not know to be committed, and the format cannot be raised while the metadata is down, so such a cluster would never come back.
+[Format 7](format-floor.md) closed it, since a server is in that from its start: `changes_that_were_never_committed_in_format_3_do_not_outbid_a_copy`.
 
 **Cost.** No format changes. A revived leader waits for its lease before it proposes `Resume`. A change that is in a survivor's log, but in no running server's copy, is undone if the
 log also begins a drop, or if the leader that proposes `Resume` has it only in a checkpoint. A voter keeps the versions that it has applied but not yet saved.

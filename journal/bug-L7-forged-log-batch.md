@@ -1,4 +1,4 @@
-# L7: chosen vectors forged a batch of the log (open for an older build's log)
+# L7: chosen vectors forged a batch of the log
 
 **How it showed.** A client sent only valid upserts. After a clean restart all three servers found their logs damaged and erased
 them, and every collection was gone.
@@ -40,12 +40,12 @@ ask. Promise 1 requires the batch in the first run, so any build believes it in 
 | Requiring a batch's padding to be zero | A long vector fills the page. |
 | Keeping only what a peer has heard of | An entry that is on all three disks is saved with no witness. After a power cut all three would drop it. |
 
-An operator who fears such a client can empty each server's directory as it is upgraded, one at a time, so that no old file is ever read.
+Since [format 7](format-floor.md) such a log is refused, unless the operator gives `--trust-old-log`.
 
 **Tests.** In `store/tests/log.rs`: `a_record_cannot_forge_a_batch_for_the_next_use_of_its_file` and the three after it. In
 `node/tests/scenarios/damaged_logs.rs`: `a_damaged_log_is_kept_until_the_server_has_been_rebuilt` and
-`a_log_that_was_set_aside_does_not_keep_its_server_too_full_to_be_rebuilt`. What is left is shown by
-`known_issue_l7_a_decoy_that_an_older_build_left_just_where_the_log_ends_is_believed`.
+`a_log_that_was_set_aside_does_not_keep_its_server_too_full_to_be_rebuilt`. The refusal is shown by
+`a_log_from_before_format_4_is_refused_and_left_as_it_is_until_it_has_been_trusted_once`.
 
 ## Cost
 No format changes. Each append compares eight bytes of each page. A batch with a decoy takes two syncs, and its file must be

@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
@@ -14,8 +13,6 @@ use crate::witness::Witness;
 
 pub(crate) struct Effects {
     pub outputs: VecDeque<Output>,
-    /// The cluster's format version. No packet or record may use anything newer.
-    pub format: FormatVersion,
     /// When this server last found that its clock had stood still. A grant that it asked for by then
     /// may have run out unnoticed.
     pub clock_stopped_at: Option<Moment>,
@@ -29,14 +26,7 @@ pub(crate) struct Effects {
 impl Effects {
     pub fn new(log: LogBatcher, witness: Witness) -> Self {
         let (outputs, outbox) = Default::default();
-        Self {
-            outputs,
-            format: FormatVersion::OLDEST,
-            clock_stopped_at: None,
-            log,
-            witness,
-            outbox,
-        }
+        Self { outputs, clock_stopped_at: None, log, witness, outbox }
     }
 
     pub fn emit(&mut self, output: Output) {

@@ -31,7 +31,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trellis_types::format::Since;
 use trellis_types::timing::{GRANT, LEASE};
 use trellis_types::{ClockReading, Grantors, Moment, Quorum, ServerId};
 
@@ -49,13 +48,11 @@ pub(crate) struct Stamp {
 pub(crate) struct Grant {
     pub asked: Stamp,
     pub floor: u64,
-    /// When it ends, by the grantor's clock.
-    #[serde(with = "Since::<6>")]
+    /// When it ends, by the grantor's clock. It is filled in as the grant is sent.
     pub ends: Option<Stamp>,
 }
 
-/// The floor of a grant that its grantor wants back. No holder reaches it, so a build that knows
-/// nothing of recalls just stops counting that grant.
+/// The floor of a grant that its grantor wants back. No holder reaches it, so the grant stops counting.
 pub(crate) const RECALLED: u64 = u64::MAX;
 
 /// A voter's statement that, of its grants, only those to `holders` can have a floor below
@@ -204,19 +201,18 @@ impl Leases {
         })
     }
 
-    /// Who must confirm the lease: enough voters to make a majority. A grant from before format 6
-    /// does not say when it ends, and is taken on trust.
+    /// Who must confirm the lease: enough voters to make a majority.
     pub fn grantors(&self, membership: &Membership, now: Moment) -> Grantors {
         let quorum = |servers: BTreeSet<ServerId>| {
             let (mut needed, mut ends) = (servers.len() / 2 + 1, Vec::new());
             for voter in membership.voters().filter(|voter| servers.contains(&voter.server)) {
                 let is_good = |g: &&Grant| self.applied >= g.floor && now < g.asked.at + LEASE;
-                match self.held.get(&voter).filter(is_good).map(|grant| grant.ends) {
-                    Some(Some(Stamp { boot_id, at })) => {
+                match self.held.get(&voter).filter(is_good).and_then(|grant| grant.ends) {
+                    Some(Stamp { boot_id, at }) => {
                         ends.push(ClockReading { server: voter.server, boot: boot_id.0, at })
                     }
                     None if voter != self.me => {}
-                    _ => needed = needed.saturating_sub(1),
+                    None => needed = needed.saturating_sub(1),
                 }
             }
             (needed > 0).then_some(Quorum { needed, ends })

@@ -288,13 +288,12 @@ impl Membership {
 
     /// The membership that has only the members that `survive`. Those that are not to `vote` keep
     /// their roles. The `reviver` votes even if it is not a member here: its log may end before it
-    /// was added, or with its removal. `is_counted` says whether the format can count revivals.
+    /// was added, or with its removal.
     pub fn revived(
         &self,
         reviver: GroupMember,
         survives: impl Fn(MemberId) -> bool,
         votes: impl Fn(MemberId) -> bool,
-        is_counted: bool,
     ) -> Self {
         let mut next = self.clone();
         next.infos.retain(|&id, _| survives(id));
@@ -304,7 +303,7 @@ impl Membership {
         next.infos.insert(id, MemberInfo { incarnation, role: Role::Voter });
         next.last_serial =
             self.last_serial.max(id.serial).saturating_add(SERIALS_SKIPPED_BY_REVIVAL);
-        next.revivals = self.revivals.saturating_add(is_counted.into());
+        next.revivals = self.revivals.saturating_add(1);
         next
     }
 

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, despite_drift, ticks};
 use trellis_types::{Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -248,7 +247,7 @@ impl Peers {
         // Each report, as its author and the server that it names.
         let mut reports = Vec::new();
         for (reporter, heartbeat) in heartbeats {
-            reports.extend(heartbeat.spiking_peers().map(|id| (reporter, id)));
+            reports.extend(heartbeat.spiking_peers.iter().map(|&id| (reporter, id)));
         }
         // One long stall is enough to second another server's report. Waiting for two spikes on a
         // second link too would often take so long that the peer's lease outlasted the grace period.
@@ -304,7 +303,7 @@ impl Peers {
     pub fn lossy_links(&self, now: Moment) -> impl Iterator<Item = ServerId> {
         let is_mutual = |server: &ServerId| {
             let heartbeat = self.peers.get(server).and_then(Peer::recent_heartbeat);
-            heartbeat.is_some_and(|last| last.spiking_peers().any(|named| named == self.me))
+            heartbeat.is_some_and(|last| last.spiking_peers.contains(&self.me))
         };
         let has_spiked = move |server: &ServerId| {
             self.peers.get(server).is_some_and(|peer| peer.latency.has_spiked_since(now))
@@ -464,10 +463,8 @@ impl Peers {
         &mut self,
         sent: Stamp,
         disk_wait: Duration,
-        format: FormatVersion,
     ) -> BTreeMap<ServerId, ServerHeartbeat> {
         let distant_ticks = distant_heartbeat_ticks(self.peers.len());
-        let more = self.spiking_peers.get(1..).filter(|_| format >= FormatVersion::SAFEGUARDS);
         let heartbeat = |server| {
             let peer = self.peers.get(&server)?;
             let held = sent.at - peer.heard_at;
@@ -476,8 +473,7 @@ impl Peers {
                 period_ticks: if peer.shares_group { 1 } else { distant_ticks },
                 echo: peer.recent_heartbeat().map(|last| Echo { sent: last.sent, held }),
                 disk_wait,
-                spiking_peer: self.spiking_peers.first().copied(),
-                more_spiking_peers: more.unwrap_or_default().to_vec(),
+                spiking_peers: self.spiking_peers.clone(),
                 verdict: peer.verdict,
                 proxy: None,
                 held_proxy: None,

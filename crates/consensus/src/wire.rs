@@ -7,7 +7,6 @@ use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
-use trellis_types::format::Since;
 
 use crate::GroupId;
 use crate::lease::{Grant, LeaseReport, Stamp};
@@ -78,26 +77,15 @@ pub(crate) struct ServerHeartbeat {
     pub echo: Option<Echo>,
     /// How long the sender's log has been waiting for its disk.
     pub disk_wait: Duration,
-    /// A peer whose link to the sender keeps stalling. See [`crate::peer_latency`].
-    pub spiking_peer: Option<ServerId>,
+    /// The peers whose links to the sender keep stalling. See [`crate::peer_latency`].
+    pub spiking_peers: Vec<ServerId>,
     pub verdict: Option<DiskVerdict>,
     pub roles: Roles,
     pub payload: Bytes,
-    /// Any others like `spiking_peer`.
-    #[serde(with = "Since::<4>")]
-    pub more_spiking_peers: Vec<ServerId>,
     /// The sender's own proxy, for the addressee to hold. See [`crate::proxy`].
-    #[serde(with = "Since::<4>")]
     pub proxy: Option<Box<Proxy>>,
     /// Another server's proxy about the addressee, which the sender holds.
-    #[serde(with = "Since::<4>")]
     pub held_proxy: Option<Box<Proxy>>,
-}
-
-impl ServerHeartbeat {
-    pub fn spiking_peers(&self) -> impl Iterator<Item = ServerId> + Clone {
-        self.spiking_peer.iter().chain(&self.more_spiking_peers).copied()
-    }
 }
 
 /// When the addressee sent its latest heartbeat, and how long the sender has held that heartbeat
@@ -153,12 +141,12 @@ pub(crate) enum GroupMessage {
     /// All entries up to this index have settled.
     Settled(u64),
     /// An operator has asked the sender to revive the group, and the addressee is the better
-    /// replica to do so. Since format 4.
+    /// replica to do so.
     Revive,
     /// Asks whether the addressee has this membership. See `groups::clearance`.
-    Compare(#[serde(with = "Since::<4>")] Option<Comparison>),
+    Compare(Comparison),
     /// A reply: it has, and no change of membership is under way.
-    Same(#[serde(with = "Since::<4>")] Option<Comparison>),
+    Same(Comparison),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,7 +180,6 @@ pub(crate) struct GroupHeartbeat {
     pub grant: Option<Grant>,
     pub report: LeaseReport,
     /// The sender doubts its lease, and wants the grant at once and not at the next tick.
-    #[serde(with = "Since::<4>")]
     pub is_urgent: bool,
 }
 

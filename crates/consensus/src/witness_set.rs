@@ -15,7 +15,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
-use trellis_types::format::FormatVersion;
 
 use crate::effects::Effects;
 use crate::log::{LogBatcher, LogRecord};
@@ -78,7 +77,7 @@ struct Proxied {
 
 #[derive(Debug, Default)]
 pub(crate) struct WitnessSet {
-    /// `None` until a set has been logged, which needs format 4. Until then the replicas listen to
+    /// `None` until a set has been logged, which takes a peer. Until then the replicas listen to
     /// every server, and a restart waits for every server.
     list: Option<WitnessList>,
     is_unlogged: bool,
@@ -171,10 +170,10 @@ impl WitnessSet {
     }
 
     /// Moves the set towards the `partners`, which share a group with this server, that are running.
-    pub fn revise(&mut self, partners: &BTreeSet<ServerId>, peers: &Peers, format: FormatVersion) {
+    pub fn revise(&mut self, partners: &BTreeSet<ServerId>, peers: &Peers) {
         let is_first = self.list.is_none();
         if is_first {
-            if format < FormatVersion::SAFEGUARDS || !peers.servers().any(|id| peers.is_up(id)) {
+            if !peers.servers().any(|id| peers.is_up(id)) {
                 return;
             }
             self.list = Some(WitnessList::default());

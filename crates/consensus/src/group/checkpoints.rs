@@ -6,7 +6,6 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use raft::StateRole;
-use trellis_types::format::FormatVersion;
 
 use super::{Group, start_raft};
 use crate::GroupId;
@@ -127,8 +126,6 @@ impl Group {
         if member != self.me || index < self.checkpoint().index {
             return false;
         }
-        let terms =
-            if effects.format >= FormatVersion::SAFEGUARDS { terms } else { Default::default() };
         self.saved.checkpoint = Checkpoint { index, term, membership, manifest, terms };
         self.saved.applied_bytes = applied_bytes;
         // The entries may have been relogged.

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
-use trellis_types::format::FormatVersion;
 use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, STAGGER_TICKS};
 use trellis_types::{Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -336,8 +335,7 @@ impl Group {
         if !std::mem::take(&mut self.timers.heartbeat_due) {
             return;
         }
-        let is_urgent = std::mem::take(&mut self.timers.is_renewal_urgent)
-            && effects.format >= FormatVersion::SAFEGUARDS;
+        let is_urgent = std::mem::take(&mut self.timers.is_renewal_urgent);
         let raft = &self.node.raft;
         // A replica that is far behind may follow a leader that its membership has yet to include.
         let leader = self.leader();
@@ -357,7 +355,7 @@ impl Group {
                 sender_role,
                 log_end: self.log_end(),
                 asked: asks.then_some(Stamp { boot_id: self.alias_for(to), at: now }),
-                grant: self.grant_or_recall(to, effects.format),
+                grant: self.grant_or_recall(to),
                 report: self.leases.report(&self.membership),
                 is_urgent,
             };
@@ -441,9 +439,8 @@ impl Group {
 
     /// The grant that `holder` has from this replica, recalled if the holder has stayed slow. One
     /// that is slow only for a moment, as servers on a busy host are, keeps its lease.
-    fn grant_or_recall(&self, holder: MemberId, format: FormatVersion) -> Option<Grant> {
+    fn grant_or_recall(&self, holder: MemberId) -> Option<Grant> {
         let until = self.leases.granted_until(holder);
-        let until = until.filter(|_| format >= FormatVersion::FINAL_SAFEGUARDS);
         let ends = until.map(|at| Stamp { boot_id: self.boot_id, at });
         let grant = Grant { ends, ..self.leases.grant_for(holder)? };
         let is_recalled = self.timers.slow_ticks.get(&holder.server) >= Some(&LAG_TICKS);

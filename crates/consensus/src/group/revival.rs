@@ -15,7 +15,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raft::GetEntriesContext;
 use trellis_types::ServerId;
-use trellis_types::format::FormatVersion;
 
 use super::vote_guard::LogEnd;
 use super::{Group, LiveIncarnation};
@@ -32,8 +31,6 @@ const FRESH_TICKS: u32 = 5;
 pub(crate) struct RevivalTerms<'a> {
     /// An operator has asked this server to revive its groups.
     pub is_wanted: bool,
-    /// The host cannot do without [`Membership::revivals`] for this group.
-    pub must_be_counted: bool,
     pub leader: Option<ServerId>,
     pub incarnation: Incarnation,
     /// Whether a server has left the cluster for good.
@@ -79,11 +76,6 @@ enum Declined {
     HasQuorum,
     #[error("server {0} has a later replica; restart that server with --revive")]
     Later(ServerId),
-    #[error(
-        "the cluster's upgrade must be finalized first, \
-         which waits only for every server to run the new build, and for any hold to end"
-    )]
-    OldFormat,
 }
 
 impl Group {
@@ -108,10 +100,6 @@ impl Group {
     /// revival took it into account, so applying it would only bring the lost voters back.
     pub(super) fn precedes_revival(&self, term: u64, index: u64) -> bool {
         self.revival.unlogged.is_some_and(|end| (term, index) <= end)
-    }
-
-    pub fn awaits_format_to_revive(&self) -> bool {
-        self.revival.declined == Some(Declined::OldFormat)
     }
 
     /// Revives the group if that is wanted and safe. If it is only wanted, logs why not.
@@ -163,7 +151,6 @@ impl Group {
         servers.retain(|&server| server != self.me.server && !(terms.is_removed)(server));
         self.inquire(&servers, &latest, terms, effects);
 
-        let is_counted = effects.format >= FormatVersion::SAFEGUARDS;
         let was_voter = |id| self.membership.is_voter(id) || latest.is_voter(id);
         // Voters with equal logs rank equally. A replica with no vote is not among the voters that
         // the others would choose, so it must rank above them all.
@@ -172,7 +159,7 @@ impl Group {
         if let Some((id, end)) = best
             && rank(id, end) > rank(self.me, self.log_end())
         {
-            if terms.is_wanted && is_counted {
+            if terms.is_wanted {
                 self.send(id, GroupMessage::Revive, effects);
             }
             return Err(Declined::Later(id.server));
@@ -199,11 +186,8 @@ impl Group {
         if self.membership.majority_value(|id| !is_lost(id)) {
             return Err(Declined::HasQuorum);
         }
-        if terms.must_be_counted && !is_counted {
-            return Err(Declined::OldFormat);
-        }
         let me = GroupMember { id: self.me, incarnation: terms.incarnation };
-        Ok(latest.revived(me, is_running, was_voter, is_counted))
+        Ok(latest.revived(me, is_running, was_voter))
     }
 
     /// Sends heartbeats to the members that the usual ones miss. On a server where no member is

@@ -46,7 +46,7 @@ impl Groups {
                 && others().all(|voter| probation.has_vouched(voter.server))
                 && let Some(membership) = group.steady_membership()
             {
-                let comparison = Some(Comparison { boot_id: self.boot_id, membership });
+                let comparison = Comparison { boot_id: self.boot_id, membership };
                 for to in others() {
                     let message = GroupMessage::Compare(comparison);
                     self.effects.send(GroupEnvelope { group: id, from: group.me(), to, message });
@@ -63,7 +63,7 @@ impl Groups {
             return;
         }
         if let GroupMessage::Compare(_) = envelope.message {
-            let message = GroupMessage::Same(Some(comparison));
+            let message = GroupMessage::Same(comparison);
             return self.effects.send(GroupEnvelope { group: id, from: to, to: from, message });
         }
         let Admission::Restarted(probation) = &mut self.admission else { return };

@@ -57,9 +57,7 @@ impl Groups {
             // A server that is still waiting can help its peers to stop waiting.
             let is_waiting = matches!(self.admission, Admission::Restarted(_));
             let is_for_server = envelope.to == MemberId::outside_witness(self.config.server);
-            if let GroupMessage::Compare(Some(what)) | GroupMessage::Same(Some(what)) =
-                envelope.message
-            {
+            if let GroupMessage::Compare(what) | GroupMessage::Same(what) = envelope.message {
                 self.handle_comparison(&envelope, what);
             } else if self.admission.covers(envelope.group) || is_waiting && is_for_server {
                 self.deliver(packet.claim.boot_id, envelope, now);
@@ -289,7 +287,7 @@ impl Groups {
         // The set must keep the witnesses that are still awaited, as they were.
         if self.is_admitted() {
             let had_set = self.witnesses.list().is_some();
-            self.witnesses.revise(&neighbours, &self.peers, self.effects.format);
+            self.witnesses.revise(&neighbours, &self.peers);
             // A disk from before the first set never leaps, so however long it runs alone, it stays
             // behind what the witnesses learn from now on.
             if !had_set && self.witnesses.list().is_some() {
@@ -311,7 +309,6 @@ impl Groups {
             group.forget_returned(&incarnation_of);
             let terms = RevivalTerms {
                 is_wanted: self.may_revive,
-                must_be_counted: self.revivable_uncounted != Some(group.id()),
                 leader: self.peers.leader(group.id()),
                 incarnation: self.incarnation,
                 is_removed: &self.is_removed,
@@ -449,8 +446,7 @@ impl Groups {
         }
         let (claim, boot_id) = (self.claim(), self.boot_id);
         let disk_wait = self.disk_wait(now);
-        let mut heartbeats =
-            self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait, self.effects.format);
+        let mut heartbeats = self.peers.take_heartbeats(Stamp { boot_id, at: now }, disk_wait);
         let proxy = (!heartbeats.is_empty()).then(|| self.own_proxy()).flatten();
         if let Some(proxy) = proxy {
             self.witnesses.note_proxy(proxy.absent);

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
@@ -52,8 +51,6 @@ pub struct Groups {
     witness_replies: VecDeque<(u64, GroupEnvelope)>,
     is_disk_full: bool,
     may_revive: bool,
-    /// The group that may be revived even in a format that does not count revivals.
-    revivable_uncounted: Option<GroupId>,
     is_removed: Box<dyn Fn(ServerId) -> bool + Send + Sync>,
     ticks: u64,
     next_tick: Moment,
@@ -81,7 +78,7 @@ impl Groups {
         let Recovery { incarnation, directory, groups: fragments, retired, witness, .. } = recovery;
         let boot_id = BootId(config.seed);
         let witnesses = WitnessSet::new(recovery.witnesses);
-        // Only a log of format 4 has a set. An older build would let the position fall back.
+        // A log that has no set yet must not leap. See `handle_tick`.
         if witnesses.list().is_some() {
             log.leap();
         }
@@ -118,7 +115,6 @@ impl Groups {
             witness_replies: VecDeque::new(),
             is_disk_full: false,
             may_revive: false,
-            revivable_uncounted: None,
             is_removed: Box::new(|_| false),
             ticks: 0,
             next_tick: now,
@@ -416,11 +412,8 @@ impl Groups {
 
     /// From now on, a group that has lost the disks of a majority continues from its surviving
     /// replicas. Whatever was committed without them is lost, so only an operator may ask for this.
-    ///
-    /// Before format 4 the host cannot learn of a revival from [`revivals`](Self::revivals), so
-    /// only the group `even_uncounted` is revived then.
-    pub fn allow_revival(&mut self, even_uncounted: GroupId) {
-        (self.may_revive, self.revivable_uncounted) = (true, Some(even_uncounted));
+    pub fn allow_revival(&mut self) {
+        self.may_revive = true;
     }
 
     pub fn forbid_revival(&mut self) {
@@ -455,11 +448,6 @@ impl Groups {
             (self.is_removed)(id.server) || last_heard(id.server).is_some_and(|i| i != incarnation)
         };
         !membership.majority_value(|id| !membership.get(id).is_some_and(is_lost))
-    }
-
-    /// Whether all that keeps some group from being revived is the cluster's format.
-    pub fn awaits_format_to_revive(&self) -> bool {
-        self.groups.values().any(Group::awaits_format_to_revive)
     }
 
     /// Says which servers have left the cluster for good. A revival does not wait for them.
@@ -510,11 +498,6 @@ impl Groups {
         if !self.is_disk_full {
             self.effects.log.probe();
         }
-    }
-
-    /// Allows packets and log records up to this format version.
-    pub fn set_format(&mut self, format: FormatVersion) {
-        self.effects.format = format;
     }
 
     /// Sets the host's payload: a few bytes that are sent with every heartbeat.

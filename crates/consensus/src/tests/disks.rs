@@ -282,7 +282,7 @@ fn a_restarted_majority_waits_for_the_third_replica_and_not_for_the_rest_of_the_
 fn a_group_is_revived_only_when_asked_and_only_once_every_other_voter_has_lost_its_disk() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.set_replicas(GROUP, &[0, 1, 2]);
-    cluster.act(2, |process| process.groups.allow_revival(GROUP));
+    cluster.act(2, |process| process.groups.allow_revival());
     cluster.kill(1);
     cluster.restart_with(0, Disk::new());
     cluster.run_for(ms(1200));
@@ -294,7 +294,7 @@ fn a_group_is_revived_only_when_asked_and_only_once_every_other_voter_has_lost_i
     cluster.set_replicas(GROUP, &[0, 1, 2]);
     cluster.keep("nobody serves", ms(5000), nobody_serves);
 
-    cluster.act(2, |process| process.groups.allow_revival(GROUP));
+    cluster.act(2, |process| process.groups.allow_revival());
     cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
     cluster.kill(2);
     cluster.write();
@@ -328,7 +328,7 @@ fn a_voter_whose_disk_has_come_back_is_not_rebuilt_then_or_when_it_is_next_down(
 fn a_group_is_not_revived_without_a_voter_whose_disk_has_come_back() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.set_replicas(GROUP, &[0, 1, 2]);
-    cluster.act(2, |process| process.groups.allow_revival(GROUP));
+    cluster.act(2, |process| process.groups.allow_revival());
     (0..2).for_each(|server| cluster.kill(server));
     let original = cluster.servers[0].disk.clone();
     cluster.restart_with(0, Disk::new());

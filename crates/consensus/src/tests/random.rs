@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use super::cluster::{Cluster, SYNC, ms};
@@ -227,8 +226,7 @@ fn a_volume_that_is_rolled_back_amid_random_faults_never_loses_a_write() {
     let mut found_out = 0;
     for seed in seeds() {
         println!("seed {seed}");
-        let format = if seed % 5 == 4 { FormatVersion::OLDEST } else { FormatVersion::NEWEST };
-        let mut cluster = Cluster::in_format(3 + seed as usize % 4, seed, format);
+        let mut cluster = Cluster::new(3 + seed as usize % 4, seed);
         let last = Vec::from_iter((0..cluster.servers.len()).rev().take(3));
         let placement = BTreeMap::from([(GROUPS[0], vec![0, 1, 2]), (GROUPS[1], last)]);
         placement.iter().for_each(|(&group, servers)| cluster.create(group, servers));

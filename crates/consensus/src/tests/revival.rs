@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use trellis_types::format::FormatVersion;
-use trellis_types::{PartitionId, ServerId};
+use trellis_types::ServerId;
 
 use super::cluster::{Cluster, GROUP, ids, ms};
 use super::host::Disk;
@@ -16,14 +15,9 @@ fn voter_sets(cluster: &Cluster, server: usize) -> Vec<BTreeSet<ServerId>> {
 /// Empties the `lost` disks, and asks the `asked` servers to revive the group onto `placement`.
 fn revive(cluster: &mut Cluster, lost: &[usize], asked: &[usize], placement: &[usize]) {
     lost.iter().for_each(|&server| cluster.restart_with(server, Disk::new()));
-    for server in 0..cluster.servers.len() {
-        if cluster.is_running(server) {
-            cluster.act(server, |process| process.groups.set_format(FormatVersion::SAFEGUARDS));
-        }
-    }
     cluster.set_replicas(GROUP, placement);
     for &server in asked {
-        cluster.act(server, |process| process.groups.allow_revival(GROUP));
+        cluster.act(server, |process| process.groups.allow_revival());
     }
 }
 
@@ -158,21 +152,6 @@ fn a_revival_does_not_wait_for_a_server_that_has_left_the_cluster() {
     assert!(cluster.leaders(GROUP).is_empty());
     cluster.act(0, |process| process.groups.set_removed_servers(|server| server == ServerId(2)));
     wait_until_whole(&mut cluster, &[0, 1, 3]);
-}
-
-#[test]
-fn a_group_whose_revivals_must_be_counted_waits_for_a_format_that_can() {
-    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
-    (1..3).for_each(|server| cluster.restart_with(server, Disk::new()));
-    cluster.set_replicas(GROUP, &[0, 1, 2]);
-    cluster.act(0, |process| {
-        process.groups.set_format(FormatVersion::OLDEST);
-        process.groups.allow_revival(PartitionId(7));
-    });
-    cluster.run_for(ms(5000));
-    assert!(cluster.leaders(GROUP).is_empty());
-    revive(&mut cluster, &[], &[], &[0, 1, 2]);
-    wait_until_whole(&mut cluster, &[0, 1, 2]);
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use trellis_types::format::FormatVersion;
 use trellis_types::{PartitionId, ServerId};
 
 use super::cluster::{Cluster, DELAY, GROUP, SYNC, ids, ms};
@@ -50,13 +49,8 @@ impl Cluster {
 #[test]
 fn a_rolled_back_volume_waits_for_its_only_witness_however_long() {
     for (victim, witness) in [(0, 1), (1, 0)] {
-        for (format, is_laggard_cut_off) in [
-            (FormatVersion::NEWEST, false),
-            (FormatVersion::NEWEST, true),
-            (FormatVersion::OLDEST, false),
-            (FormatVersion::OLDEST, true),
-        ] {
-            let mut cluster = Cluster::in_format(3, 1, format).and_group(&[0, 1, 2]);
+        for is_laggard_cut_off in [false, true] {
+            let mut cluster = Cluster::new(3, 1).and_group(&[0, 1, 2]);
             let old = cluster.servers[victim].disk.clone();
             if is_laggard_cut_off {
                 cluster.isolate(2)
@@ -406,11 +400,10 @@ fn a_server_that_stops_in_good_order_will_not_wait_for_one_that_has_just_fallen_
 /// who may vouch for it and is then away for an election. Returns how often the entry had been applied.
 fn roll_back_a_holder(server: usize, setting: fn(&mut Cluster)) -> usize {
     let (holder, mut seen) = (1 - server, 0);
-    let formats = [FormatVersion::OLDEST, FormatVersion::NEWEST];
-    for (format, loses_power) in formats.into_iter().flat_map(|f| [(f, false), (f, true)]) {
+    for loses_power in [false, true] {
         for (delay_ms, urgency) in (0..14).zip([Urgency::Prompt, Urgency::Lazy].into_iter().cycle())
         {
-            let mut cluster = Cluster::in_format(3, delay_ms, format).and_group(&[0, 1, 2]);
+            let mut cluster = Cluster::new(3, delay_ms).and_group(&[0, 1, 2]);
             cluster.run_for(ms(1000));
             setting(&mut cluster);
             let old = cluster.servers[server].disk.clone();

@@ -145,7 +145,7 @@ impl Member {
         let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         cx.has_old_log = has_old_log;
         if waivers.contains(&Waiver::LostWrites) {
-            cx.groups.allow_revival(METADATA_GROUP);
+            cx.groups.allow_revival();
         }
         let mut member = Self {
             addresses,

@@ -48,7 +48,6 @@ impl Server {
             recovery.replay(record).unwrap();
         }
         let mut groups = Groups::new(Config::new(id, seed), recovery, now).unwrap();
-        groups.set_format(trellis_types::format::FormatVersion::NEWEST);
         let mut partitions = Partitions::new(id, seed, Arc::new(trellis_store::NoGate));
         partitions.add_collection(layout.clone());
         let mut server =

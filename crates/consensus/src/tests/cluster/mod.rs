@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use self::events::Event;
@@ -90,7 +89,6 @@ pub struct Cluster {
     pub wiretap: Option<Vec<(usize, usize, Vec<u8>)>>,
     /// A server that has another history than the rest, and whose entries are not checked.
     pub ignores: Option<usize>,
-    format: FormatVersion,
     histories: BTreeMap<GroupId, History>,
     /// Pending events, by time and serial. Each has its server and, unless it is a packet, the seed
     /// of the boot that it is for.
@@ -104,10 +102,6 @@ pub fn ids(servers: &[usize]) -> Vec<ServerId> {
 
 impl Cluster {
     pub fn new(size: usize, seed: u64) -> Self {
-        Self::in_format(size, seed, FormatVersion::NEWEST)
-    }
-
-    pub fn in_format(size: usize, seed: u64, format: FormatVersion) -> Self {
         let server = |_| Server {
             disk: Disk::new(),
             directory: 0,
@@ -131,7 +125,6 @@ impl Cluster {
             counts: Counts::default(),
             wiretap: None,
             ignores: None,
-            format,
             histories: BTreeMap::new(),
             events: BTreeMap::new(),
             serial: 0,
@@ -191,7 +184,6 @@ impl Cluster {
         let (id, now) = (ServerId(server as u32), self.clock(server));
         let Server { disk, directory, tail_bytes, .. } = &self.servers[server];
         let mut process = Process::start(id, self.rng.random(), disk, *directory, *tail_bytes, now);
-        process.groups.set_format(self.format);
         process.groups.set_servers(&ids(&Vec::from_iter(0..self.servers.len())));
         self.servers[server].process = Some(process);
         let phase = ms(self.rng.random_range(0..100));

@@ -38,7 +38,7 @@ It has no witness yet, and nobody has been told that it is saved. But replicas h
 In one seed of 6,000 a volume went back by 70 ms, just before a power cut to all. The leader had not synced the entry
 itself, and the two elected it again while the third replica, which had applied the entry, was up. The log forked.
 
-So in the first election after a restart the longest log wins (`consensus/src/group/vote_guard.rs`). Heartbeats say where each log
+So in the first election after a restart the longest log wins (the *vote guard*). Heartbeats say where each log
 ends, and for up to a second a restarted voter backs nobody who is behind a voter that is up. That needs no witness at all.
 
 The first version waited for the voters of its checkpoint, of which some had since been removed. When the second was over two
@@ -46,8 +46,8 @@ stood at once and split the vote, so a few seeds in some thousands had no leader
 
 The guard could not save such an entry if its other holder stays away for that second. Seed 2168 of `a_volume_that_goes_back_and_forth_…` shows this: a leader is
 rolled back in the instant in which it commits, before anyone has heard of that step. No saved write is lost, but a search may have seen
-the entry. That was [L16](bug-L16-unsettled-entry.md). Since its fix a committed entry has witnesses too, and the guard matters only for what an
-older build committed.
+the entry. That was [L16](bug-L16-unsettled-entry.md). Since its fix a committed entry has witnesses too, and the guard mattered only for what an
+older build committed. It was deleted with format 7, beside which no older build runs.
 
 ## A copy is known for a copy
 The time-out was at first the only rule, and the audit's `old-unwitnessed` fault showed its price. One replica is down, a

@@ -297,11 +297,7 @@ impl Group {
         let due = self.timers.campaign_in_ticks == 0
             && self.node.raft.state != StateRole::Leader
             && self.timers.stagger_ticks >= STAGGER_TICKS * self.campaign_rank();
-        if due && !self.guard_allows(self.log_end()) {
-            // The vote guard forbids standing, so the wait for this voter's turn starts again.
-            // Otherwise voters whose guards ended together would stand at once, and split the vote.
-            self.campaign_in(0);
-        } else if due && self.may_campaign() {
+        if due && self.may_campaign() {
             self.campaign_in(if self.is_initial_leader() { 1 } else { RETRY_TICKS });
             self.ignore_leader_if_slow();
             self.node.campaign().expect("standing for election cannot fail");
@@ -381,7 +377,6 @@ impl Group {
         if !(1..MAX_COUNTER).contains(&heartbeat.term) {
             return;
         }
-        self.hear_log_end(from, heartbeat.log_end);
         let term = heartbeat.term;
         let message = |msg_type| Message { msg_type, from: from.to_raft(), term, ..Message::new() };
         let raft = &self.node.raft;

@@ -17,7 +17,6 @@ mod relog;
 mod revival;
 mod settle;
 mod tail;
-mod vote_guard;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -33,7 +32,6 @@ pub(crate) use self::revival::RevivalTerms;
 use self::revival::{Answer, Revival};
 use self::settle::{Announcements, OwedReplies};
 use self::tail::LogTail;
-use self::vote_guard::VoteGuard;
 use crate::GroupId;
 use crate::config::Config;
 use crate::effects::Effects;
@@ -79,8 +77,6 @@ pub(crate) struct Group {
     /// Those of the published lease.
     grantors: Arc<Grantors>,
     timers: Timers,
-    /// Present from a restart until the group has a leader.
-    vote_guard: Option<VoteGuard>,
     leadership: Option<Leadership>,
     next_read: u64,
     saved: SavedCheckpoint,
@@ -160,7 +156,6 @@ impl Group {
             published_lease: Moment::ZERO,
             grantors: Arc::default(),
             timers: Timers::default(),
-            vote_guard: None,
             leadership: None,
             next_read: 0,
             saved: SavedCheckpoint::new(&durable),
@@ -189,7 +184,6 @@ impl Group {
         let mut group = Self::new(id, durable, BootId(config.seed), config.tail_bytes);
         group.leases = Leases::after_restart(group.me, group.applied(), group.last_index(), now);
         group.expect_leader_soon();
-        group.vote_guard = Some(VoteGuard::default());
         group
     }
 
@@ -374,9 +368,6 @@ impl Group {
             }
             MsgHeartbeat => self.is_ignoring(from),
             MsgTimeoutNow => !self.may_campaign(),
-            MsgRequestPreVote | MsgRequestVote => {
-                !self.guard_allows((message.log_term, message.index))
-            }
             _ => false,
         };
         match message.msg_type {

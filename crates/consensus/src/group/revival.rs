@@ -16,7 +16,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use raft::GetEntriesContext;
 use trellis_types::ServerId;
 
-use super::vote_guard::LogEnd;
 use super::{Group, LiveIncarnation};
 use crate::effects::Effects;
 use crate::membership::{GroupMember, MemberId, Membership};
@@ -26,6 +25,9 @@ use crate::witness::Incarnation;
 /// How long an answer, or another replica's request to revive, is relied on. Both are repeated at
 /// every tick.
 const FRESH_TICKS: u32 = 5;
+
+/// The term and index of a log's last entry, which compare as logs do in an election.
+type LogEnd = (u64, u64);
 
 /// What the host and the other servers say about reviving a group.
 pub(crate) struct RevivalTerms<'a> {
@@ -79,6 +81,10 @@ enum Declined {
 }
 
 impl Group {
+    pub(super) fn log_end(&self) -> LogEnd {
+        (self.node.raft.raft_log.last_term(), self.last_index())
+    }
+
     pub(super) fn hear_answer(&mut self, from: MemberId, answer: Answer) {
         if self.is_leaderless() {
             self.revival.answers.insert(from, (answer, FRESH_TICKS));

@@ -315,7 +315,6 @@ impl Groups {
                 incarnation_of: &incarnation_of,
             };
             group.tick_revival(terms, &mut self.effects);
-            group.tick_vote_guard(&incarnation_of);
             group.give_up_on_initial_leader(&incarnation_of);
             group.reconfigure(&incarnation_of);
             let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);

@@ -71,12 +71,15 @@ fn a_group_that_has_lost_its_majority_does_not_keep_the_log_long() {
     let disk = cluster.kill(survivor);
     assert!(log_bytes(&disk) < MOST_LOG_BYTES, "{}", log_bytes(&disk));
     cluster.start(survivor, short_log(survivor), disk);
-    // These two cannot hear each other, so the survivor must lead, and commit its last entry.
+    // The survivor must lead, and commit its last entry. A cut between the other two is not enough
+    // for that, since they find a relay, so one of them cannot save a vote at first.
     let [one, other] = [1, 2].map(|at| *ADDRESSES.iter().find(|&&s| s == lost_on[at]).unwrap());
     cluster.cuts.extend([(one, other), (other, one)]);
     cluster.start(&lost_on[1], short_log(&lost_on[1]), disks[0].clone());
     cluster.start(&lost_on[2], short_log(&lost_on[2]), disks[1].clone());
+    cluster.hung_log = Some(other);
     cluster.until_ready(survivor);
+    cluster.resume_disks();
     cluster.run_for(3);
     assert_eq!(cluster.stored(survivor, lost), [1, 2]);
 }

@@ -8,8 +8,8 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -107,14 +107,28 @@ impl RealDisk {
         // lock is another program's, and says nothing about the file.
         let is_unlocked = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
         UNLOCKED_HANDLES.fetch_add(is_unlocked.into(), Ordering::SeqCst);
-        // Some file systems refuse direct I/O. The file then works through the page cache.
-        let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT | OFlags::NOATIME);
+        if let Err(error) = bypass_page_cache(|flags| rustix::fs::fcntl_setfl(&file, flags)) {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    "{} refuses direct I/O, so its files use the page cache, beyond --memory: {error}",
+                    self.path.display()
+                )
+            });
+        }
         let file = RealFile { name: name.to_owned(), file, is_unlocked };
         if is_unlocked && file.is_removed() {
             return Err(Error::Missing(name.to_owned()));
         }
         Ok(Arc::new(file))
     }
+}
+
+/// Turns direct I/O on, and access times off if that is allowed. Only a file's owner may do the latter.
+fn bypass_page_cache<T>(
+    set_flags: impl Fn(OFlags) -> rustix::io::Result<T>,
+) -> rustix::io::Result<T> {
+    set_flags(OFlags::DIRECT | OFlags::NOATIME).or_else(|_| set_flags(OFlags::DIRECT))
 }
 
 /// Takes away all rights but the owner's. Only the owner can, and some file systems have no rights,
@@ -262,6 +276,15 @@ impl File for RealFile {
 mod tests {
     use super::*;
     use crate::Pages;
+
+    #[test]
+    fn a_file_of_another_owner_still_gets_direct_io() {
+        let as_a_stranger = |flags: OFlags| match flags.contains(OFlags::NOATIME) {
+            true => Err(rustix::io::Errno::PERM),
+            false => Ok(flags),
+        };
+        assert_eq!(bypass_page_cache(as_a_stranger), Ok(OFlags::DIRECT));
+    }
 
     #[test]
     fn a_removed_file_is_not_given_up_while_it_is_still_open() {

@@ -10,7 +10,7 @@ mod ring;
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use rustc_hash::FxHashMap;
 use trellis_types::Moment;
@@ -84,7 +84,15 @@ impl<T> Reader<T> {
     pub fn new(cache: Arc<BlockCache>, depth: usize) -> io::Result<Self> {
         match Ring::new(AHEAD * depth) {
             Ok(ring) => Ok(Self::over(Box::new(ring), cache, depth)),
-            Err(_) => Self::with_threads(cache, depth),
+            Err(error) => {
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| {
+                    tracing::warn!(
+                        "io_uring is not available, so reads from disk are slower: {error}"
+                    )
+                });
+                Self::with_threads(cache, depth)
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 //! The rest is measured as the process's resident size, and not added up from Trellis's own
 //! structures. Such a sum would miss the allocator's waste, threads' stacks and clients' buffers.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -205,22 +206,60 @@ fn frugal_arenas(budget_bytes: u64, search_threads: u32) -> u16 {
 pub fn default_budget_bytes() -> anyhow::Result<u64> {
     let machine_kib = number_in("/proc/meminfo", 1)
         .context("cannot tell how much memory there is; give --memory")?;
-    let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
-    let limits = limits.into_iter().filter_map(|path| number_in(path, 0));
-    Ok(limits.fold(machine_kib << 10, u64::min) / 2)
+    let own = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    Ok(cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &own).min(machine_kib << 10) / 2)
+}
+
+/// The lowest memory limit of the cgroups that `own` lists as `/proc/self/cgroup` does, and of those above
+/// them. A container may have its own mounted as the root, whatever the list calls it.
+fn cgroup_limit_bytes(mount: &Path, own: &str) -> u64 {
+    let limit_of = |line: &str| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        let (root, file) = match controllers {
+            "" => (mount.to_owned(), "memory.max"),
+            _ => (mount.join(controllers), "memory.limit_in_bytes"),
+        };
+        Path::new(path)
+            .ancestors()
+            .filter_map(|group| number_in(root.join(group).join(file), 0))
+            .min()
+    };
+    own.lines().filter_map(limit_of).min().unwrap_or(u64::MAX)
 }
 
 pub fn resident_bytes() -> u64 {
     number_in("/proc/self/statm", 1).unwrap_or(0) * rustix::param::page_size() as u64
 }
 
-fn number_in(path: &str, word: usize) -> Option<u64> {
+fn number_in(path: impl AsRef<Path>, word: usize) -> Option<u64> {
     std::fs::read_to_string(path).ok()?.split_whitespace().nth(word)?.parse().ok()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_memory_limit_is_the_lowest_of_its_own_cgroup_and_those_above_it() {
+        let mount = tempfile::tempdir().unwrap();
+        for (file, limit) in [
+            ("slice/memory.max", "800\n"),
+            ("slice/small/memory.max", "300\n"),
+            ("slice/unlimited/memory.max", "max\n"),
+            ("memory/memory.limit_in_bytes", "600\n"),
+            ("memory/small/memory.limit_in_bytes", "200\n"),
+        ] {
+            let path = mount.path().join(file);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, limit).unwrap();
+        }
+        let limit = |own| cgroup_limit_bytes(mount.path(), own);
+        assert_eq!(
+            ["0::/slice/small", "0::/slice/unlimited", "0::/"].map(limit),
+            [300, 800, u64::MAX]
+        );
+        assert_eq!(["4:memory:/small\n0::/", "4:memory:/docker/unmounted"].map(limit), [200, 600]);
+    }
 
     #[test]
     fn search_threads_share_an_arena_only_if_there_is_no_memory_for_more() {

@@ -266,7 +266,8 @@ pub fn warnings(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<String>
         warnings.push(format!("no server has the memory to rebuild partitions {ids}; {ADVICE}"));
     }
     let Some(sharers) = sharers(metadata, health) else { return warnings };
-    for server in up() {
+    // One that waits for a witness is left out for that reason, of which `status` warns apart.
+    for server in up().filter(|&server| !health.awaits_witness(server)) {
         let mut steps = (metadata.target_placement.iter().flat_map(|target| &target.placements))
             .filter(|&(&id, wanted)| moves::is_step_towards(metadata, id, wanted, server))
             .filter(|&(&id, _)| !metadata.placement(id).contains(&server))

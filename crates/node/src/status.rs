@@ -44,7 +44,8 @@ pub struct PartitionStatus {
     pub id: PartitionId,
     pub collection: CollectionId,
 
-    /// The servers that vote, or are about to.
+    /// The servers that vote, or are about to. A partition that has no leader to replace a dead voter
+    /// still lists that one.
     pub replicas: Vec<ServerId>,
     /// The servers with an extra replica that has no vote: one that is moving there, or that a hot
     /// partition was given.

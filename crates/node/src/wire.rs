@@ -339,6 +339,9 @@ pub struct ServerSummary {
 pub struct ReplicaSummary {
     pub partition: PartitionId,
     pub leads: bool,
+    /// The servers that vote as far as the replica knows, which may differ from the placement. While
+    /// the group changes its voters there are two sets, and it needs a majority of each.
+    pub voters: Vec<Vec<ServerId>>,
     /// Whether the replica may answer searches. If not, its figures may be arbitrarily stale,
     /// whatever `applied` says.
     pub serves: bool,

@@ -7,10 +7,13 @@
 
 use std::time::Duration;
 
+use trellis_cluster::METADATA_GROUP;
+use trellis_cluster::planner::ClusterHealth;
 use trellis_types::Moment;
 use trellis_types::timing::{ROUTES_PERIOD, ticks};
 
-use super::MemberContext;
+use super::gossip::Gossip;
+use super::{MemberContext, MemberEnding};
 
 /// How long a leaving server stays at least, so that every client has refreshed its routes. A
 /// client that had not might send a write just as the connection closed, and could not learn its
@@ -19,12 +22,36 @@ const LINGER: Duration = ROUTES_PERIOD.saturating_add(ticks(3));
 /// After this long the server stops, whatever is unfinished.
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 pub struct Departure {
     since: Option<Moment>,
+    /// The server began with an empty disk, and has yet to see current metadata that lists it. A peer
+    /// that was cut off may have welcomed it under an id that had been removed.
+    may_have_stale_id: bool,
 }
 
 impl Departure {
+    pub fn new(cx: &MemberContext) -> Self {
+        Self { since: None, may_have_stale_id: !cx.groups.has_restarted() }
+    }
+
+    pub fn confirm_id(&mut self, cx: &MemberContext, gossip: &Gossip) {
+        self.may_have_stale_id &= !(cx.has_leader(METADATA_GROUP) && gossip.is_current(cx));
+    }
+
+    /// The cluster has removed this server's id. If that may have been before it got the id, nobody
+    /// has asked it to leave, so it gives the id up and joins as a new server.
+    pub fn handle_removal(&mut self, cx: &mut MemberContext) -> Option<MemberEnding> {
+        if !self.may_have_stale_id {
+            self.begin(cx);
+            return None;
+        }
+        tracing::warn!(
+            "this server was welcomed under an id that is no longer in use; it joins anew"
+        );
+        let peer = cx.metadata.servers.values().next()?.endpoint.clone();
+        Some(MemberEnding::GaveWay(cx.metadata.cluster, peer))
+    }
+
     pub fn begin(&mut self, cx: &mut MemberContext) {
         self.since.get_or_insert(cx.now);
         cx.is_stale = true;

@@ -152,7 +152,7 @@ impl Member {
             strangers: Default::default(),
             witnesses: witnesses::Witnesses::new(waivers),
             lone_disk: lone_disk::LoneDisk::new(&mut cx, was_only_server),
-            departure: Default::default(),
+            departure: departure::Departure::new(&cx),
             upgrade: Default::default(),
             changes: changes::MetadataChanges::new(cx.me, seed),
             metadata_voter: Default::default(),
@@ -325,6 +325,7 @@ impl Member {
         self.lookups.repeat(cx);
         self.grower.tick(cx, &mut self.changes);
         let is_handing_over = leadership::give_up_unfit_leaderships(cx);
+        self.departure.confirm_id(cx, &self.gossip);
         if self.departure.is_over(cx, is_handing_over) {
             self.ending.get_or_insert(MemberEnding::Left);
         }
@@ -376,8 +377,10 @@ impl Member {
         metadata.groups().for_each(|group| cx.follow_placement(group));
         known_voters::forget_changed(cx, former.version, self.metadata_voter.passed());
         self.witnesses.require(cx);
-        if metadata.has_removed(cx.me) {
-            self.departure.begin(cx);
+        if metadata.has_removed(cx.me)
+            && let Some(ending) = self.departure.handle_removal(cx)
+        {
+            self.ending.get_or_insert(ending);
         }
         self.routers.retain(cx, |id| metadata.collections.contains_key(id));
         self.replicas.retire_dropped(cx);
@@ -389,7 +392,7 @@ impl Member {
     /// Gives up every lease, and ends every request.
     fn close(&mut self) {
         let cx = &mut self.cx;
-        if cx.metadata.has_removed(cx.me) {
+        if cx.metadata.has_removed(cx.me) && self.departure.has_begun() {
             tracing::warn!(
                 "this server has been drained and removed from its cluster, and is stopping; \
                  empty its data directory to have it join again"

@@ -1,6 +1,7 @@
 //! What a member reports about itself, gathered from all of its parts: its condition for
 //! heartbeats, its readiness for a load balancer, and its summary for a status poll.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
@@ -73,12 +74,17 @@ impl Member {
             open.layout.partitions.iter().all(is_served) && self.has_long_vectors(open)
         });
         let clock = ClockReading { server: cx.me, boot: cx.groups.boot_id(), at: cx.now };
+        let voters = BTreeMap::from_iter(cx.groups.voter_sets().map(|(id, _, sets)| (id, sets)));
         let replica = |&partition| {
             let status = cx.groups.status(partition)?;
             let blobs = self.replicas.all().get(&partition).map(|r| r.checkpoints.blobs());
             Some(ReplicaSummary {
                 partition,
                 leads: status.leader == Some(cx.me),
+                voters: voters[&partition]
+                    .iter()
+                    .map(|set| set.iter().copied().collect())
+                    .collect(),
                 serves: cx.has_lease(partition),
                 applied: status.applied,
                 lag: status.replicas.iter().map(|replica| replica.lag).max().unwrap_or(0),

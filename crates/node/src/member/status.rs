@@ -41,6 +41,7 @@ pub fn status(
 
     let mut warnings = warnings(cx, &partitions);
     warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
+    warnings.extend(unreplaced_voters(cx, &best_replicas));
     warnings.extend(balance::warnings(cx));
     warnings.extend(drops::warnings(cx));
     warnings.extend(lone_disk::warning(cx));
@@ -67,6 +68,35 @@ pub fn status(
         }));
     }
     Status { metadata: cx.metadata.clone(), servers, partitions, warnings }
+}
+
+/// Whether a server is down, and the metadata has already given its place in a partition to another.
+fn is_being_replaced(cx: &MemberContext, server: ServerId, partition: PartitionId) -> bool {
+    !cx.liveness.is_up(server) && !cx.metadata.voters(partition).contains(&server)
+}
+
+/// Warns of the dead servers whose successors have no vote yet.
+fn unreplaced_voters(
+    cx: &MemberContext,
+    replicas: &BTreeMap<PartitionId, &ReplicaSummary>,
+) -> Vec<String> {
+    let warning = |&server: &ServerId| {
+        let still_votes = |&&id: &&PartitionId| {
+            is_being_replaced(cx, server, id)
+                && replicas
+                    .get(&id)
+                    .is_some_and(|of| of.voters.iter().any(|set| set.contains(&server)))
+        };
+        let ids = cx.metadata.partitions.keys().filter(still_votes);
+        let ids = Vec::from_iter(ids.map(PartitionId::to_string)).join(", ");
+        (!ids.is_empty()).then(|| {
+            format!(
+                "server {server} is down but still has a vote in partitions {ids}; keep its disk \
+                 until they are rebuilt"
+            )
+        })
+    };
+    cx.metadata.servers.keys().filter_map(warning).collect()
 }
 
 fn server_status(cx: &MemberContext, id: ServerId, summary: &ServerSummary) -> ServerStatus {
@@ -96,15 +126,20 @@ fn partition_status(
     let partition = &cx.metadata.partitions[&id];
     let collection = cx.metadata.collections.get(&partition.collection);
     collection.filter(|collection| collection.importer.is_none())?;
+    let leader = cx.groups.leader(id);
+    let is_stuck = |voters: &&Vec<ServerId>| {
+        leader.is_none() && voters.iter().any(|&voter| is_being_replaced(cx, voter, id))
+    };
+    let stuck_with = best_replica.and_then(|replica| replica.voters.iter().find(is_stuck)).cloned();
 
     Some(PartitionStatus {
         id,
         collection: partition.collection,
 
-        replicas: cx.metadata.voters(id).to_vec(),
+        replicas: stuck_with.unwrap_or_else(|| cx.metadata.voters(id).to_vec()),
         read_replicas: cx.metadata.non_voters(id),
         serving: cx.servers_serving(id).collect(),
-        leader: cx.groups.leader(id),
+        leader,
         count: best_replica.map_or(last_count, |replica| replica.figures.live),
         count_is_current: best_replica.is_some_and(|replica| replica.serves),
         lag: best_replica.map_or(0, |replica| replica.lag),

@@ -13,6 +13,7 @@ mod lone_disks;
 mod long_logs;
 mod memory;
 mod migration;
+mod replacements;
 mod revival;
 mod salvage;
 mod slow_links;

@@ -205,6 +205,7 @@ fn a_server_that_waits_for_a_dead_witness_is_given_no_replicas() {
     let Reply::Status(status) = cluster.ask("a", Request::Status) else { panic!("no status") };
     let waits = |text: &String| text.contains("restart server 5 with --without-witness 4");
     assert!(status.warnings.iter().any(waits), "{:?}", status.warnings);
+    assert!(!status.warnings.concat().contains("--memory"), "{:?}", status.warnings);
     for &partition in status.metadata.partitions.keys() {
         let placement = status.metadata.placement(partition);
         assert!(placement.len() == 3 && placement.iter().all(|s| s.0 < 4), "{placement:?}");

@@ -47,7 +47,7 @@ impl Server {
         for record in &log {
             recovery.replay(record).unwrap();
         }
-        let mut groups = Groups::new(Config::new(id, seed), recovery, now).unwrap();
+        let groups = Groups::new(Config::new(id, seed), recovery, now).unwrap();
         let mut partitions = Partitions::new(id, seed, Arc::new(trellis_store::NoGate));
         partitions.add_collection(layout.clone());
         let mut server =

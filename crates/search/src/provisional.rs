@@ -24,6 +24,7 @@ use trellis_vector::fingerprint;
 
 use crate::baton::{Baton, Progress};
 use crate::forwarded_hit;
+use crate::read_positions::ReplicaRead;
 use crate::request::Reason;
 use crate::result_set::VersionedHit;
 use crate::shortlist::Shortlist;
@@ -244,6 +245,18 @@ fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
             && (pending_hit.is_query || could_have_found_old)
             && results.can_reach(cell, layout, view)
     });
+}
+
+/// Has a visit confirm the leases that a resolution on this server would need after it. They then
+/// share its round of probes, and cost no round trip of their own.
+pub(crate) fn confirm_ahead(baton: &mut Baton, collection: &CollectionView, now: Moment) {
+    let Progress { pending_hits, forwarded_hits, .. } = &mut baton.progress;
+    let forwarded = forwarded_hits.lookups().map(|(_, lookup)| lookup.cell);
+    let cells =
+        Vec::from_iter(pending_hits.iter().map(|pending| pending.lookup.cell).chain(forwarded));
+    for (partition, replica) in cells.into_iter().filter_map(|cell| collection.leased(cell, now)) {
+        baton.rely_on(ReplicaRead::begin(partition, replica));
+    }
 }
 
 /// Resolves the pending hits that this server's replicas can decide. Returns the records that must

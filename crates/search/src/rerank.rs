@@ -65,6 +65,7 @@ impl Reranking {
         collection: &CollectionView,
         now: Moment,
     ) -> Self {
+        provisional::confirm_ahead(&mut baton, collection, now);
         let is_usual = shortlist.len() <= shortlist::usual_length(baton.query.k);
         Self {
             arrived: now,

@@ -132,3 +132,25 @@ fn a_pointer_is_followed_only_at_a_replica_that_has_the_new_vertex() {
     assert_eq!((answer.hits.len(), answer.partial), (60, false));
     assert_eq!(answer.trace.servers, [1, 2, 3, 1].map(ServerId));
 }
+
+/// Server 3 sifts only the last partition, and then follows the pointer into the first.
+#[test]
+fn following_a_pointer_on_the_last_holder_takes_no_second_round_of_probes() {
+    let messages = |partitions: &[u32]| {
+        let mut rig = rig_on([&[1, 3], &[2], &[3]]);
+        let ends = vec![ClockReading { server: ServerId(1), boot: 0, at: rig.now + SECOND }];
+        let grantors = Arc::new(Grantors(vec![Quorum { needed: 1, ends }]));
+        let local = &rig.views[&ServerId(3)].collections[&COLLECTION].local;
+        partitions.iter().for_each(|&id| local[&PartitionId(id)].set_grantors(grantors.clone()));
+        rig.views.get_mut(&ServerId(1)).unwrap().loads.remove(&ServerId(3));
+        let ticket = rig.begin(ServerId(1), EngineRequest { is_exact: true, ..patient(1000) });
+        while rig.engine(ServerId(1)).has_work() {
+            rig.resume_walk(ServerId(1));
+        }
+        reassign(&rig, 1, 0);
+        let answer = rig.finish(ServerId(1), ticket).unwrap();
+        assert_eq!((answer.hits.len(), answer.partial), (60, false));
+        rig.messages_sent
+    };
+    assert_eq!(messages(&[1, 3]), messages(&[3]));
+}

@@ -39,6 +39,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 ## Writing
 - [write-path.md](write-path.md): the directory of ids, and the outboxes between partitions.
 - [overwrites.md](overwrites.md): why no search returns an id's old vector after another has returned the new, and why none waits for a commit.
+- [moved-vectors.md](moved-vectors.md): why log indexes, and no clock, decide whether a search has missed a vector that moved.
 - [directory.md](directory.md): resharding the directory when a collection gains partitions.
 - [graph-upkeep.md](graph-upkeep.md): keeping recall up through many inserts and deletes, without rebuilding the graph.
 - [slot-reuse.md](slot-reuse.md): freeing deleted vertices' slots so that no edge points at a reused one.
@@ -122,7 +123,7 @@ page names no format changed none. The README's
 - [bug-W7-shadow-codes.md](bug-W7-shadow-codes.md): the shadow search shared the blind spots of what it checked.
 - [bug-W8-padding.md](bug-W8-padding.md): `search_many` padded with a legal id.
 - [bug-W8-parquet-misread.md](bug-W8-parquet-misread.md): Parquet files were misread silently.
-- [bug-W9-admitted.md](bug-W9-admitted.md): three wrong answers that the documents admitted (open for some searches on a machine that is paused with its clock).
+- [bug-W9-admitted.md](bug-W9-admitted.md): three wrong answers that the documents admitted.
 - [bug-W10-searches-after-a-revival.md](bug-W10-searches-after-a-revival.md): searches of a read-only collection contradicted its gets.
 - [bug-W11-returned-disk.md](bug-W11-returned-disk.md): a lost disk that came back gave stale answers.
 - [bug-W12-edges-after-a-long-outage.md](bug-W12-edges-after-a-long-outage.md): a partition that returns after a long outage stores dangling edges for a moment, though none is followed (open).
@@ -131,7 +132,7 @@ page names no format changed none. The README's
 - [bug-W15-stale-long-vectors.md](bug-W15-stale-long-vectors.md): a stale list of long vectors gave wrong full replies.
 - [bug-W16-deletes-during-a-hand-over.md](bug-W16-deletes-during-a-hand-over.md): a deleted id came back after a revival during a hand-over.
 - [bug-W17-oversized-cell.md](bug-W17-oversized-cell.md): searches missed a group in the newest slabs of an oversized cell.
-- [bug-W18-short-replies.md](bug-W18-short-replies.md): a full reply was short of vectors that were reassigned during its search (open).
+- [bug-W18-short-replies.md](bug-W18-short-replies.md): a full reply was short of vectors that were reassigned during its search.
 - [bug-W19-rows-along-a-line.md](bug-W19-rows-along-a-line.md): searches by dot product missed later rows whose codes erred by more than any score.
 - [bug-H1-pinned-log.md](bug-H1-pinned-log.md): one stuck group kept the whole log.
 - [bug-H2-metadata-majority.md](bug-H2-metadata-majority.md): the metadata lost its majority for good.

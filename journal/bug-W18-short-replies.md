@@ -1,5 +1,7 @@
 # W18: a full reply was short of vectors that were reassigned during its search
 
+This fix has been replaced: [every pointer now has its point](moved-vectors.md), which closed what was left.
+
 **How it showed.** Of 12,000 vectors all but 300 were deleted, so that cells merged. Searches with `k` = 1000 ran meanwhile, on six healthy
 servers. In 5 of 18 changes of cells, one reply was full and lacked a few of the 300.
 

@@ -1,4 +1,6 @@
-# W9: three wrong answers that the documents admitted (open for some searches on a paused machine)
+# W9: three wrong answers that the documents admitted
+
+The two fixes below that go by a search's age have been [replaced by log indexes](moved-vectors.md), which closed what was left.
 
 **How it showed.** The documents admitted all three. A search that outlasted a forwarding pointer could lose an overwritten id and still be full.
 A count that was called current was once 9% short. A machine that was paused with its clock gave stale answers for a second. A fourth was found

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use trellis_cluster::MetadataCommand;
-use trellis_node::{Reply, Request};
+use trellis_node::{Growth, Reply, Request};
 
 use crate::checks;
 use crate::history::{ClientCall, Response};
@@ -20,6 +20,10 @@ const SEEDS: u64 = 8;
 const PAUSE: Duration = Duration::from_secs(4);
 
 fn busy_world(seed: u64, servers: usize) -> World {
+    growing_world(seed, servers, None)
+}
+
+fn growing_world(seed: u64, servers: usize, growth: Option<Growth>) -> World {
     let mut rng = SeededRng::new(seed);
     let scenario = Scenario {
         servers,
@@ -31,7 +35,7 @@ fn busy_world(seed: u64, servers: usize) -> World {
         rebuild_after: Duration::from_secs(300),
         stalls_stop_clocks: true,
         upgrades: false,
-        growth: None,
+        growth,
         life_cycle_gap: None,
         ..Scenario::draw(seed, &mut rng)
     };
@@ -189,4 +193,30 @@ fn searches_stay_full_from_the_moment_that_a_grantor_freezes() {
             assert!(matches!(response, Response::Hits(hits) if !hits.partial), "{response:?}");
         }
     }
+}
+
+/// Too few random searches race a reassignment. Here the cells keep changing under many slow searches.
+#[test]
+fn no_search_misses_a_reassigned_vector_though_batons_are_slow_and_clocks_stop() {
+    let stopped_amid_changes = (0..4).into_par_iter().map(|seed| {
+        let growth = Growth { min_writes: 10, reassignments_per_s: 100, magnification: 12 };
+        let mut world = growing_world(seed, 7, Some(growth));
+        world.network.baton_delay = Duration::from_millis(30);
+        // Clients derive their deadline from this, and it comes to a second.
+        world.scenario.network_delay = Duration::from_millis(50);
+        for paused in 0..4 {
+            for _ in 0..1000 {
+                let vector = vec![1.0; world.scenario.schema.dim];
+                world.call_about(world.workload.collection, ClientCall::Search { vector, k: 100 });
+                world.run_for(Duration::from_millis(2));
+            }
+            world.set_stall(paused, Some(Stall::Everything));
+            world.run_for(PAUSE);
+            wake(&mut world, &[paused]);
+        }
+        let stopped = world.reshaping.stopped_clocks;
+        assert_safe(world);
+        stopped
+    });
+    assert!(stopped_amid_changes.sum::<u64>() > 0);
 }

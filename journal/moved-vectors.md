@@ -48,6 +48,10 @@ Every replica had a forgotten index for each of the 32 partitions.
 | Bytes sent | 4,208 | 4,366 |
 | CPU in three alternating runs of 10,000, of a development build on a busy host, with no sockets | 474, 473, 566 µs | 523, 432, 599 µs |
 
+It also makes A14 more frequent, since every visit now waits for probes. Of seeds 720000 to 720999, the one above failed. After `confirm_ahead`, so did one of seeds 730000 to 730999.
+Its cells were not changing. A search with overwrites to resolve went from server to server at about 17 ms a visit, one visit took 84 ms, and its reply was partial. Before, 2 of 23,500 seeds failed so.
+A lead: a visit that only resolves discovers no vector, so any confirmation from after the search began would do for it.
+
 The other rules cost a search one atomic load and two insertions into short lists for each replica that it reads, and a lock and a lookup of each of its indexes for each that it searches.
 That is lost in the noise above. A reassignment to another partition logs its vector once more.
 
@@ -63,4 +67,6 @@ every vector that is nearer than its last hit. In 219 seeds no search at all had
 A seed draws other faults once any message changes, and the last column varies from 3.8% to 4.3% between batches of 200 seeds.
 
 The old code passed those 400 seeds too, so random runs say little about these two bugs. Scripted tests catch all ten planted ones: `no-forwarding-pointers`, `pointless-reassignment`,
-`unchecked-forgetting`, `forgotten-destination`, `forgotten-departure`, `unsaved-destinations`, `latest-read`, `inherited-confirmation`, `early-follow` and `shortened-log`. No real machine was paused.
+`unchecked-forgetting`, `forgotten-destination`, `forgotten-departure`, `unsaved-destinations`, `latest-read`, `inherited-confirmation`, `early-follow` and `shortened-log`.
+`no_search_misses_a_reassigned_vector_though_batons_are_slow_and_clocks_stop` makes the race with whole servers, and fails in all four of its seeds with `pointless-reassignment`.
+None of this was tried on real processes.

@@ -8,7 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 ///
 /// It is Lamping and Veach's jump hash, so when shares are added an id moves only to a new one.
 pub fn directory_share(id: PointKey, shares: usize) -> usize {
-    let (mut hash, mut share) = (xxh3_64(&id.to_integer().to_le_bytes()), 0);
+    let bytes = id.bits().to_le_bytes();
+    let (mut hash, mut share) = (xxh3_64(if id.is_integer() { &bytes[..8] } else { &bytes }), 0);
     loop {
         let next = ((share + 1) << 31) / ((hash >> 33) + 1);
         if next >= shares as u64 {

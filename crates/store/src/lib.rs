@@ -38,7 +38,7 @@ pub use log_positions::{LogPosition, LogPositions};
 pub use reader::{Reader, read_depth};
 pub use records::{
     Located, LostRecord, OwnedRecord, Record, RecordHandle, Records, RecordsInRam, SegmentEntry,
-    SegmentWriter, Sought,
+    SegmentWriter, Sought, WholeRecord,
 };
 pub use revoked_edges::{RevokedEdges, SlotSet};
 pub use small_file::{read_small_file, write_small_file};

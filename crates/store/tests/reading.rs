@@ -239,7 +239,12 @@ fn a_segment_that_fits_is_preloaded_into_the_frames_of_one_that_is_gone() {
             let cached = cache.get(handle, &mut Vec::new()).map(|record| record.into_owned());
             assert_eq!(
                 cached,
-                Some(OwnedRecord { id: id.into(), version: 0, vector: vector(dim, id) })
+                Some(OwnedRecord {
+                    id: id.into(),
+                    version: 0,
+                    revision: 0,
+                    vector: vector(dim, id)
+                })
             );
         }
     }

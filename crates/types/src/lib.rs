@@ -6,6 +6,7 @@ mod grantors;
 mod ids;
 mod layout_version;
 pub mod misfit;
+pub mod payload;
 mod point_key;
 mod schema;
 mod time;

@@ -42,6 +42,11 @@ impl PointKey {
         (self.high as u128) << 64 | self.low as u128
     }
 
+    #[inline]
+    pub const fn is_integer(self) -> bool {
+        self.high == 0
+    }
+
     /// The id of a point in a collection of integer ids. It panics on any other key.
     #[inline]
     pub fn to_integer(self) -> u64 {

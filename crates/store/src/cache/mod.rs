@@ -64,7 +64,7 @@ impl CacheState {
             self.known.push(Known {
                 segment: Arc::downgrade(segment),
                 slots: segment.slots.clone(),
-                unloaded_blocks: 0..segment.blob.id().blocks() as usize,
+                unloaded_blocks: 0..segment.record_blocks() as usize,
             });
         }
     }
@@ -109,7 +109,7 @@ impl BlockCache {
         for (slot, part) in parts_of(handle) {
             self.arena.read(slot, |page| buffer.extend_from_slice(&page[part]))?;
         }
-        Some(Record::parse(buffer))
+        Some(handle.segment.parse(buffer))
     }
 
     /// Counts a use of a block and copies it into `buffer`, which is left empty unless all of the

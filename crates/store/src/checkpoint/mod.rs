@@ -79,7 +79,7 @@ pub struct IndexCapture {
 
 /// Enough of the graph to tell which records are to be written.
 enum Vertices {
-    /// The address and place of each live vertex that is new, in address order.
+    /// The address and place of each live vertex whose record is new, in address order.
     New(Vec<(Address, u32)>),
     /// The same of every live vertex.
     Live(Vec<(Address, u32)>),
@@ -162,7 +162,8 @@ impl VectorIndex {
             let (slab, index) = self.graph.find(address)?;
             slab.state(index).is_live().then(|| (address, slab.place(index)))
         };
-        let mut new: Vec<_> = inserted.filter_map(with_place).collect();
+        let mut new: Vec<_> =
+            inserted.chain(self.records.replaced()).filter_map(with_place).collect();
         new.sort_unstable();
         new.dedup();
         new

@@ -8,7 +8,7 @@
 use trellis_graph::{Graph, Slab};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::merge::SegmentCursor;
+use super::cursor::SegmentCursor;
 use super::{Records, TAIL, split};
 
 /// Stands for a row whose digest is not known.

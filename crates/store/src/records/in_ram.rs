@@ -34,6 +34,6 @@ impl<'a> RecordsInRam<'a> {
         });
         let bytes = segment.layout.record_bytes;
         let start = (row - first) as usize * bytes;
-        self.block.get(start..start + bytes).map(Record::parse)
+        self.block.get(start..start + bytes).map(|bytes| segment.parse(bytes))
     }
 }

@@ -7,7 +7,7 @@
 use trellis_types::{Datatype, Metric, Schema};
 
 use super::Records;
-use super::merge::SegmentCursor;
+use super::cursor::SegmentCursor;
 
 /// Lengths count as equal while they differ by less than this share.
 const EQUAL: f64 = 1e-5;

@@ -3,17 +3,16 @@
 //!
 //! Every segment is in address order, so a merge reads each of its sources front to back.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use trellis_types::Address;
 
+use super::cursor::RecordCursor;
 use super::digests::digest;
 use super::segment::Segment;
-use super::{Record, Records, SegmentEntry, SegmentWriter, TAIL, split};
-use crate::blob::CHUNK_BYTES;
+use super::{Records, SegmentEntry, SegmentWriter, TAIL, split};
 use crate::tiers::how_many_to_merge;
-use crate::{BlobId, Blobs, Error, Result};
+use crate::{BlobId, Blobs, Result};
 
 /// A segment is rewritten by the time that this share of its rows is garbage.
 pub(crate) const MAX_GARBAGE_SHARE: f64 = 0.2;
@@ -98,10 +97,13 @@ impl Merge {
         };
         let mut put_off = Vec::from_iter(records.segments.iter().filter(is_merged).cloned());
         put_off.sort_by_key(|segment| live_in(segment));
-        let room_rows = SegmentWriter::rows_within(&records.schema, room_bytes);
-        let mut rows_left = room_rows.saturating_sub(live_rows[usize::from(TAIL)]);
+        let tail_bytes = live_rows[usize::from(TAIL)] * SegmentWriter::row_bytes(&records.schema)
+            + records.tail.extension_bytes() as u64;
+        let mut bytes_left = room_bytes.saturating_sub(tail_bytes);
         put_off.retain(|segment| {
-            rows_left.checked_sub(live_in(segment)).map(|left| rows_left = left).is_none()
+            let row_bytes = segment.entry.blob.len.div_ceil(segment.entry.rows.max(1).into());
+            let left = bytes_left.checked_sub(live_in(segment) * row_bytes);
+            left.map(|left| bytes_left = left).is_none()
         });
         put_off.drain(
             ..(kept.len() + put_off.len())
@@ -140,6 +142,8 @@ impl Merge {
     /// Returns the former segments, to be dropped outside the lock.
     pub fn finish(&self, records: &mut Records) -> Vec<Arc<Segment>> {
         records.tail.release_before(self.tail_end_row);
+        let saved = records.replaced.partition_point(|&(row, _)| row < self.tail_end_row);
+        records.replaced = records.replaced.split_off(saved);
         let segments = self.kept.iter().chain(&self.written).cloned().collect();
         std::mem::replace(&mut records.segments, segments)
     }
@@ -152,56 +156,23 @@ fn is_wasteful(live: u64, rows: u64, patience: f64) -> bool {
 /// Writes the records as a new segment, and fills in where each went.
 fn copy(blobs: &Blobs, records: &Records, moves: &mut [MovedRecord]) -> Result<Arc<Segment>> {
     let number = (TAIL + 1..).find(|&n| records.segment(n).is_none()).expect("a number is free");
-    let mut writer = SegmentWriter::numbered(blobs, &records.schema, number)?;
-    let mut cursors = Vec::from_iter(records.segments.iter().map(|at| SegmentCursor::new(at)));
+    let is_extended = records.are_extended();
+    let mut writer = SegmentWriter::numbered(blobs, &records.schema, number, is_extended)?;
+    let mut cursor = RecordCursor::new(records);
     let mut digests = records.writes_digests.then(|| Vec::with_capacity(moves.len()));
-    for MovedRecord { from, to, .. } in moves {
-        let (source, row) = split(*from);
-        let record = match cursors.iter_mut().find(|c| c.segment.entry.number == source) {
-            Some(cursor) => cursor.seek(row)?,
-            None => records.tail.get(row).filter(|_| source == TAIL),
-        };
-        let record = record.ok_or_else(|| Error::damaged("the index", "a vertex has no record"))?;
-        *to = writer.push(record.id, record.version, record.vector)?;
+    for MovedRecord { from, to, .. } in &mut *moves {
+        let record = cursor.record(*from)?;
+        *to = writer.push_record(&record)?;
         if let Some(digests) = &mut digests {
             digests.push(digest(record.vector));
         }
+    }
+    if writer.begin_payloads() {
+        moves.iter().try_for_each(|moved| writer.push_payload(cursor.payload(moved.from)?))?;
     }
     let segment = Segment::open(blobs, &records.schema, &writer.finish()?)?;
     if let Some(digests) = digests {
         segment.digests.get_or_init(|| digests.into());
     }
     Ok(segment)
-}
-
-/// Reads a segment a chunk at a time.
-pub(super) struct SegmentCursor<'a> {
-    segment: &'a Segment,
-    blocks: Range<usize>,
-    payloads: Vec<u8>,
-}
-
-impl<'a> SegmentCursor<'a> {
-    pub fn new(segment: &'a Segment) -> Self {
-        Self { segment, blocks: 0..0, payloads: Vec::new() }
-    }
-
-    pub fn seek(&mut self, row: u32) -> Result<Option<Record<'_>>> {
-        let Segment { blob, layout, .. } = self.segment;
-        let payload_bytes = blob.id().payload_bytes();
-        let block = (row / layout.block_rows) as usize;
-        if !self.blocks.contains(&block) {
-            self.blocks = block..block + CHUNK_BYTES / blob.id().block_bytes();
-            let offset = (block * payload_bytes) as u64;
-            // A bad block among those that are read ahead may hold nothing that is needed.
-            self.payloads =
-                blob.read_range(offset, self.blocks.len() * payload_bytes).or_else(|_| {
-                    self.blocks.end = block + 1;
-                    blob.read_range(offset, payload_bytes)
-                })?;
-        }
-        let start = (block - self.blocks.start) * payload_bytes
-            + (row % layout.block_rows) as usize * layout.record_bytes;
-        Ok(self.payloads.get(start..start + layout.record_bytes).map(Record::parse))
-    }
 }

@@ -1,31 +1,34 @@
-//! The full vectors of one replica. A search reads them only to rerank the candidates that it has
-//! found by their codes.
+//! The full vectors of one replica, and their payloads. A search reads the vectors only to rerank the
+//! candidates that it has found by their codes.
 //!
 //! New records go to a tail in RAM. A checkpoint moves them into an immutable segment on disk. A
 //! record's **place** is its segment and row, packed into a `u32`. This module does not track which
 //! records are live: a record is live if a live vertex of the graph holds its place.
 
+mod cursor;
 mod digests;
 mod in_ram;
 mod lengths;
 mod merge;
+mod record;
 mod salvage;
 mod segment;
 mod tail;
 
 use std::sync::Arc;
 
-use trellis_types::{PointKey, Schema};
+use trellis_types::{Address, PointKey, Schema, payload};
 
 pub use self::digests::Sought;
 pub use self::in_ram::RecordsInRam;
 use self::lengths::EqualLengths;
 pub(crate) use self::merge::{MAX_GARBAGE_SHARE, Merge, MovedRecord};
+pub use self::record::{OwnedRecord, Record, WholeRecord};
 pub use self::salvage::LostRecord;
 pub(crate) use self::segment::Segment;
 pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};
 use self::tail::RecordTail;
-use crate::{BlobId, Blobs, Result};
+use crate::{BlobId, Blobs, Result, VectorIndex};
 
 /// A place has the row in this many low bits, and the segment's number above them.
 const ROW_BITS: u32 = 26;
@@ -33,8 +36,6 @@ const ROW_MASK: u32 = (1 << ROW_BITS) - 1;
 /// The segment number that stands for the tail.
 const TAIL: u8 = 0;
 const LAST_SEGMENT: u8 = (u32::MAX >> ROW_BITS) as u8;
-/// The size of a record's header, which holds its id and its version.
-const HEADER_BYTES: usize = 16;
 
 fn place(segment: u8, row: u32) -> u32 {
     u32::from(segment) << ROW_BITS | row & ROW_MASK
@@ -42,43 +43,6 @@ fn place(segment: u8, row: u32) -> u32 {
 
 fn split(place: u32) -> (u8, u32) {
     ((place >> ROW_BITS) as u8, place & ROW_MASK)
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Record<'a> {
-    pub id: PointKey,
-    pub version: u64,
-    /// The vector in its stored form. The bytes are not aligned.
-    pub vector: &'a [u8],
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct OwnedRecord {
-    pub id: PointKey,
-    pub version: u64,
-    pub vector: Vec<u8>,
-}
-
-impl<'a> Record<'a> {
-    pub(crate) fn parse(bytes: &'a [u8]) -> Self {
-        let (header, vector) = bytes.split_first_chunk().expect("a record has a header");
-        let header = u128::from_le_bytes(*header);
-        Self { id: (header as u64).into(), version: (header >> 64) as u64, vector }
-    }
-
-    fn header(&self) -> [u8; HEADER_BYTES] {
-        (u128::from(self.version) << 64 | u128::from(self.id.to_integer())).to_le_bytes()
-    }
-
-    pub fn into_owned(self) -> OwnedRecord {
-        OwnedRecord { id: self.id, version: self.version, vector: self.vector.to_vec() }
-    }
-}
-
-impl OwnedRecord {
-    pub fn as_record(&self) -> Record<'_> {
-        Record { id: self.id, version: self.version, vector: &self.vector }
-    }
 }
 
 /// A record that has been looked up by its place: either in the tail in RAM, or on disk.
@@ -95,6 +59,14 @@ impl Located<'_> {
             Self::Disk(handle) => handle.read(),
         }
     }
+
+    /// Gets the record with its payload. It blocks, and can fail, only if the record is on disk.
+    pub fn read_whole(&self) -> Result<WholeRecord> {
+        match self {
+            Self::Memory(record) => record.into_whole(|_| unreachable!("the tail is in RAM")),
+            Self::Disk(handle) => handle.read_whole(),
+        }
+    }
 }
 
 /// One replica's segments and tail. A clone shares all of the data, and is not affected by later
@@ -104,6 +76,8 @@ pub struct Records {
     schema: Schema,
     segments: Vec<Arc<Segment>>,
     tail: RecordTail,
+    /// The vertices whose records were replaced, each after its row of the tail, in that order.
+    replaced: Vec<(u64, Address)>,
     /// Segments that have bad blocks, none of which holds a live record any more.
     abandoned: Vec<BlobId>,
     /// Whether a segment that is written from these records gets [digests].
@@ -113,9 +87,17 @@ pub struct Records {
 
 impl Records {
     pub fn new(schema: Schema) -> Self {
-        let tail = RecordTail::new(HEADER_BYTES + schema.vector_bytes());
+        let tail = RecordTail::new(record::PLAIN_HEADER_BYTES + schema.vector_bytes());
         let (segments, abandoned, lengths) = (Vec::new(), Vec::new(), EqualLengths::new(&schema));
-        Self { schema, segments, tail, abandoned, writes_digests: false, lengths }
+        Self {
+            schema,
+            segments,
+            tail,
+            replaced: Vec::new(),
+            abandoned,
+            writes_digests: false,
+            lengths,
+        }
     }
 
     pub(crate) fn open(blobs: &Blobs, schema: Schema, entries: &[SegmentEntry]) -> Result<Self> {
@@ -124,11 +106,27 @@ impl Records {
         Ok(Self { lengths: records.measure_segments(), ..records })
     }
 
-    /// Adds a record and returns its place.
+    /// Adds a new vertex's record, which has no payload, and returns its place.
     pub fn append(&mut self, id: PointKey, version: u64, vector: &[u8]) -> u32 {
-        assert_eq!(vector.len(), self.schema.vector_bytes());
-        self.lengths = self.lengths.and_then(|lengths| lengths.with(vector));
-        place(TAIL, self.tail.push(Record { id, version, vector }))
+        self.push(Record::new(id, version, vector, &[]))
+    }
+
+    /// Adds a new vertex's record, and returns its place.
+    pub fn push(&mut self, record: Record<'_>) -> u32 {
+        assert_eq!(record.vector.len(), self.schema.vector_bytes());
+        assert!(record.payload_len() <= payload::MAX_STORED_BYTES);
+        self.lengths = self.lengths.and_then(|lengths| lengths.with(record.vector));
+        place(TAIL, self.tail.push(record))
+    }
+
+    /// The vertices that have been given another record since the last checkpoint was captured.
+    pub(crate) fn replaced(&self) -> impl Iterator<Item = &Address> {
+        self.replaced.iter().map(|(_, address)| address)
+    }
+
+    /// Whether any record has an extended header, and so may have a payload.
+    pub fn are_extended(&self) -> bool {
+        self.tail.is_extended() || self.segments.iter().any(|segment| segment.entry.is_extended)
     }
 
     /// Finds the record of a live vertex. The place must have been read from the graph under the
@@ -148,7 +146,7 @@ impl Records {
 
     /// The size of the records that only a checkpoint can move out of RAM.
     pub fn tail_bytes(&self) -> usize {
-        self.tail.memory_bytes()
+        self.tail.memory_bytes() + size_of_val(&self.replaced[..])
     }
 
     /// The RAM that the records use, without cached blocks, which count against the cache's budget.
@@ -162,5 +160,15 @@ impl Records {
 
     fn segment(&self, number: u8) -> Option<&Arc<Segment>> {
         self.segments.iter().find(|segment| segment.entry.number == number)
+    }
+}
+
+impl VectorIndex {
+    /// Gives a live vertex another record, which must have the same vector. No edge changes.
+    pub fn replace_record(&mut self, address: Address, record: Record<'_>) {
+        assert!(self.graph.state(address).is_live(), "only a live vertex has a record");
+        self.records.replaced.push((self.records.tail.end_row(), address));
+        let place = self.records.push(record);
+        self.graph.set_place(address, place);
     }
 }

@@ -1,13 +1,16 @@
 //! Doing without the bad blocks of segments, once their records have been got from elsewhere.
 
+use std::ops::Range;
+
 use trellis_graph::Graph;
 use trellis_types::Address;
 
+use super::cursor::SegmentCursor;
 use super::{Located, Record, Records, split};
 use crate::checkpoint::live_vertices;
 use crate::{BlobId, VectorIndex};
 
-/// A live vertex whose record is in a block that cannot be read.
+/// A live vertex whose record, or payload, is in a block that cannot be read.
 #[derive(Clone)]
 pub struct LostRecord {
     pub address: Address,
@@ -24,10 +27,19 @@ impl Records {
             let blob = segment.entry.blob;
             let is_bad = |block| segment.blob.visit(block..block + 1, |_, _| {}).is_err();
             let bad_blocks: Vec<bool> = (0..blob.blocks()).map(is_bad).collect();
+            let mut cursor = SegmentCursor::new(segment);
             let is_lost = |&(_, place): &(Address, u32)| {
                 let (number, row) = split(place);
-                let block = (row / segment.layout.block_rows) as usize;
-                number == segment.entry.number && bad_blocks.get(block) == Some(&true)
+                let is_bad = |block: u64| bad_blocks.get(block as usize) == Some(&true);
+                let block_at = |at| (segment.payloads_start() + at) / blob.payload_bytes() as u64;
+                let is_spoilt = |payload: Range<u64>| {
+                    !payload.is_empty()
+                        && (block_at(payload.start)..=block_at(payload.end - 1)).any(is_bad)
+                };
+                number == segment.entry.number
+                    && (is_bad((row / segment.layout.block_rows).into())
+                        || segment.entry.is_extended
+                            && cursor.payload_range(row).map_or(true, is_spoilt))
             };
             let vertices = live_vertices(graph).filter(is_lost).take(most - lost.len());
             lost.extend(vertices.map(|(address, place)| LostRecord { address, blob, place }));
@@ -44,16 +56,14 @@ impl Records {
 }
 
 impl VectorIndex {
-    /// Gives a vertex a copy of its lost record, unless it no longer uses that. The next checkpoint
-    /// must be taken afresh, since no other looks for the records of old vertices in the tail.
-    pub fn restore(&mut self, lost: &LostRecord, Record { id, version, vector }: Record<'_>) {
+    /// Gives a vertex a copy of its lost record, unless it no longer uses that.
+    pub fn restore(&mut self, lost: &LostRecord, record: Record<'_>) {
         let is_in_blob = |found| matches!(found, Located::Disk(it) if *it.blob() == lost.blob);
         if self.graph.place(lost.address) == Some(lost.place)
             && self.locate(lost.address).is_some_and(is_in_blob)
-            && vector.len() == self.records.schema.vector_bytes()
+            && record.vector.len() == self.records.schema.vector_bytes()
         {
-            let place = self.records.append(id, version, vector);
-            self.graph.set_place(lost.address, place);
+            self.replace_record(lost.address, record);
         }
     }
 }

@@ -1,14 +1,19 @@
 //! A segment is a blob of fixed-size records, none of which straddles two blocks. So a row number
 //! is all that it takes to find a record, and one read fetches it.
+//!
+//! The records' payloads follow in the same blob, from the next block on, end to end and in the same
+//! order. So they are copied, scrubbed and removed with it, but take no room in the blocks that
+//! searches read and cache.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use trellis_types::format::Unreadable;
+use trellis_types::format::{Since, Unreadable};
 use trellis_types::{PointKey, Schema};
 
-use super::{HEADER_BYTES, LAST_SEGMENT, OwnedRecord, ROW_MASK, Record, TAIL, place};
+use super::record::header_bytes;
+use super::{LAST_SEGMENT, OwnedRecord, ROW_MASK, Record, TAIL, WholeRecord, place};
 use crate::blob::CHECKSUM_BYTES;
 use crate::cache::Slots;
 use crate::{Blob, BlobId, BlobWriter, Blobs, Error, PAGE_BYTES, Pages, Result};
@@ -19,6 +24,9 @@ pub struct SegmentEntry {
     pub(super) number: u8,
     pub rows: u32,
     pub blob: BlobId,
+    /// Whether the records have [extended headers](super::record).
+    #[serde(with = "Since::<7>")]
+    pub(super) is_extended: bool,
 }
 
 impl SegmentEntry {
@@ -38,8 +46,8 @@ pub(super) struct SegmentLayout {
 impl SegmentLayout {
     /// Chooses the smallest block size at which whole records fill at least three quarters of a
     /// block.
-    fn of(schema: &Schema) -> Self {
-        let record_bytes = HEADER_BYTES + schema.vector_bytes();
+    fn of(schema: &Schema, is_extended: bool) -> Self {
+        let record_bytes = header_bytes(is_extended) + schema.vector_bytes();
         let fit = |block_pages| {
             let block_bytes = usize::from(block_pages) * PAGE_BYTES;
             let rows = (block_bytes - CHECKSUM_BYTES) / record_bytes;
@@ -62,10 +70,11 @@ pub(crate) struct Segment {
 impl Segment {
     pub(super) fn open(blobs: &Blobs, schema: &Schema, entry: &SegmentEntry) -> Result<Arc<Self>> {
         let blob = blobs.open(&entry.blob)?;
-        let layout = SegmentLayout::of(schema);
+        let layout = SegmentLayout::of(schema, entry.is_extended);
         let blocks = entry.rows.div_ceil(layout.block_rows);
         if entry.blob.block_bytes() != usize::from(layout.block_pages) * PAGE_BYTES
-            || entry.blob.blocks() != u64::from(blocks)
+            || entry.blob.blocks() < u64::from(blocks)
+            || entry.blob.blocks() > u64::from(blocks) && !entry.is_extended
             || !(TAIL + 1..=LAST_SEGMENT).contains(&entry.number)
         {
             let reason = format!("{} is not laid out as expected", entry.blob);
@@ -73,6 +82,31 @@ impl Segment {
         }
         let slots = Arc::new(Slots::new(blocks as usize * usize::from(layout.block_pages)));
         Ok(Arc::new(Self { entry: *entry, blob, slots, layout, digests: OnceLock::new() }))
+    }
+
+    #[inline]
+    pub fn parse<'a>(&self, record: &'a [u8]) -> Record<'a> {
+        Record::parse(record, self.entry.is_extended)
+    }
+
+    /// How many blocks hold records. Only those are cached.
+    pub fn record_blocks(&self) -> u32 {
+        self.entry.rows.div_ceil(self.layout.block_rows)
+    }
+
+    /// Where the payloads begin in the blob's contents.
+    pub(super) fn payloads_start(&self) -> u64 {
+        u64::from(self.record_blocks()) * self.entry.blob.payload_bytes() as u64
+    }
+
+    /// Reads a range of the payloads, blocking.
+    pub(super) fn read_payloads(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let len = (range.end - range.start) as usize;
+        let bytes = self.blob.read_range(self.payloads_start() + range.start, len)?;
+        if bytes.len() < len {
+            return Err(Error::bad_blob(&self.entry.blob, "a payload lies beyond its end"));
+        }
+        Ok(bytes)
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
@@ -99,6 +133,13 @@ impl RecordHandle {
     /// Reads the record, blocking and bypassing the cache.
     pub fn read(&self) -> Result<OwnedRecord> {
         Ok(self.record_in(self.read_block(&mut Pages::default())?).into_owned())
+    }
+
+    /// Like [`Self::read`], with one more read if the record has a payload.
+    pub fn read_whole(&self) -> Result<WholeRecord> {
+        let mut pages = Pages::default();
+        let record = self.record_in(self.read_block(&mut pages)?);
+        record.into_whole(|range| self.segment.read_payloads(range))
     }
 
     /// Reads many records, blocking and bypassing the cache. Each block is read once.
@@ -153,7 +194,7 @@ impl RecordHandle {
 
     pub(crate) fn record_in<'a>(&self, payload: &'a [u8]) -> Record<'a> {
         let record_bytes = self.segment.layout.record_bytes;
-        Record::parse(&payload[self.index as usize * record_bytes..][..record_bytes])
+        self.segment.parse(&payload[self.index as usize * record_bytes..][..record_bytes])
     }
 }
 
@@ -169,6 +210,9 @@ pub struct SegmentWriter {
     layout: SegmentLayout,
     number: u8,
     rows: u32,
+    is_extended: bool,
+    /// The size of the payloads of the records so far.
+    payloads_len: u64,
 }
 
 impl SegmentWriter {
@@ -178,7 +222,7 @@ impl SegmentWriter {
 
     /// Starts the one segment of a partition's first checkpoint.
     pub fn new(blobs: &Blobs, schema: &Schema) -> Result<Self> {
-        Self::numbered(blobs, schema, Self::FIRST_NUMBER)
+        Self::numbered(blobs, schema, Self::FIRST_NUMBER, false)
     }
 
     /// The place that a writer from [`Self::new`] gives to a row.
@@ -188,37 +232,66 @@ impl SegmentWriter {
 
     /// How many consecutive rows one read fetches.
     pub fn rows_per_block(schema: &Schema) -> usize {
-        SegmentLayout::of(schema).block_rows as usize
+        SegmentLayout::of(schema, false).block_rows as usize
     }
 
-    /// How many rows a segment of `bytes` holds.
-    pub(super) fn rows_within(schema: &Schema, bytes: u64) -> u64 {
-        let SegmentLayout { block_rows, block_pages, .. } = SegmentLayout::of(schema);
-        bytes / (u64::from(block_pages) * PAGE_BYTES as u64) * u64::from(block_rows)
+    /// How much of a segment a record with a plain header takes.
+    pub(super) fn row_bytes(schema: &Schema) -> u64 {
+        let SegmentLayout { block_rows, block_pages, .. } = SegmentLayout::of(schema, false);
+        (u64::from(block_pages) * PAGE_BYTES as u64).div_ceil(block_rows.into())
     }
 
-    pub(super) fn numbered(blobs: &Blobs, schema: &Schema, number: u8) -> Result<Self> {
-        let layout = SegmentLayout::of(schema);
+    pub(super) fn numbered(
+        blobs: &Blobs,
+        schema: &Schema,
+        number: u8,
+        is_extended: bool,
+    ) -> Result<Self> {
+        let layout = SegmentLayout::of(schema, is_extended);
         let writer = blobs.writer_with(layout.block_pages, u32::from(number))?;
-        Ok(Self { writer, layout, number, rows: 0 })
+        Ok(Self { writer, layout, number, rows: 0, is_extended, payloads_len: 0 })
     }
 
-    /// Adds a record and returns its place.
+    /// Adds a record that has an integer id and no payload, and returns its place.
     pub fn push(&mut self, id: PointKey, version: u64, vector: &[u8]) -> Result<u32> {
-        assert_eq!(HEADER_BYTES + vector.len(), self.layout.record_bytes);
+        self.push_record(&Record::new(id, version, vector, &[]))
+    }
+
+    /// Adds a record, and returns its place. Its payload must be given to [`Self::push_payload`].
+    pub(super) fn push_record(&mut self, record: &Record<'_>) -> Result<u32> {
+        assert_eq!(header_bytes(self.is_extended) + record.vector.len(), self.layout.record_bytes);
+        assert!(self.is_extended || !record.needs_extension());
         if self.rows == Self::MAX_ROWS {
             return Err(Error::io("segment", "a partition cannot hold this many vectors"));
         }
         if self.rows.is_multiple_of(self.layout.block_rows) {
             self.writer.end_block();
         }
-        self.writer.write(&Record { id, version, vector }.header())?;
-        self.writer.write(vector)?;
+        self.writer.write(&record.plain_header())?;
+        if self.is_extended {
+            self.writer.write(record.extension(self.payloads_len).as_flattened())?;
+            self.payloads_len += record.payload_len() as u64;
+        }
+        self.writer.write(record.vector)?;
         self.rows += 1;
         Ok(place(self.number, self.rows - 1))
     }
 
+    /// Ends the records. Returns whether any of them has a payload, which must then follow.
+    pub(super) fn begin_payloads(&mut self) -> bool {
+        if self.payloads_len > 0 {
+            self.writer.end_block();
+        }
+        self.payloads_len > 0
+    }
+
+    /// Adds the next record's payload.
+    pub(super) fn push_payload(&mut self, payload: &[u8]) -> Result<()> {
+        self.writer.write(payload)
+    }
+
     pub fn finish(self) -> Result<SegmentEntry> {
-        Ok(SegmentEntry { number: self.number, rows: self.rows, blob: self.writer.finish()? })
+        let Self { number, rows, is_extended, writer, .. } = self;
+        Ok(SegmentEntry { number, rows, blob: writer.finish()?, is_extended })
     }
 }

@@ -4,6 +4,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use trellis_types::PointKey;
+
+use super::record::PayloadAt;
 use super::{ROW_MASK, Record};
 
 const CHUNK_ROWS: usize = 64;
@@ -12,14 +15,33 @@ const CHUNK_ROWS: usize = 64;
 #[derive(Clone)]
 pub(super) struct RecordTail {
     record_bytes: usize,
-    chunks: VecDeque<Arc<Vec<u8>>>,
+    chunks: VecDeque<Arc<Chunk>>,
+    /// The memory of all chunks' extensions.
+    extension_bytes: usize,
     first_row: u64,
     end_row: u64,
 }
 
+#[derive(Clone, Default)]
+struct Chunk {
+    /// The records, with plain headers.
+    bytes: Vec<u8>,
+    /// By row, up to the last record that needs one.
+    extensions: Vec<Option<Extension>>,
+    extension_bytes: usize,
+}
+
+/// What a plain header cannot hold.
+#[derive(Clone)]
+struct Extension {
+    id: PointKey,
+    revision: u64,
+    payload: Arc<[u8]>,
+}
+
 impl RecordTail {
     pub fn new(record_bytes: usize) -> Self {
-        Self { record_bytes, chunks: VecDeque::new(), first_row: 0, end_row: 0 }
+        Self { record_bytes, chunks: VecDeque::new(), extension_bytes: 0, first_row: 0, end_row: 0 }
     }
 
     pub fn push(&mut self, record: Record<'_>) -> u32 {
@@ -29,12 +51,16 @@ impl RecordTail {
             self.chunks.push_back(Arc::default());
         }
         let chunk = Arc::make_mut(self.chunks.back_mut().expect("the last chunk has room"));
+        if record.needs_extension() {
+            self.extension_bytes += chunk.extend(row as usize % CHUNK_ROWS, &record);
+        }
+        let chunk = &mut chunk.bytes;
         if chunk.len() == chunk.capacity() {
             // A chunk grows by doubling, since a replica that is seldom written keeps its last one.
             let rows = chunk.len() / self.record_bytes;
             chunk.reserve_exact(rows.clamp(1, CHUNK_ROWS - rows) * self.record_bytes);
         }
-        chunk.extend_from_slice(&record.header());
+        chunk.extend_from_slice(&record.plain_header());
         chunk.extend_from_slice(record.vector);
         self.end_row += 1;
         row as u32 & ROW_MASK
@@ -44,7 +70,23 @@ impl RecordTail {
         let index = (row.wrapping_sub(self.first_row as u32) & ROW_MASK) as usize;
         let start = index % CHUNK_ROWS * self.record_bytes;
         let chunk = self.chunks.get(index / CHUNK_ROWS)?;
-        chunk.get(start..start + self.record_bytes).map(Record::parse)
+        let plain = Record::parse(chunk.bytes.get(start..start + self.record_bytes)?, false);
+        Some(match chunk.extensions.get(index % CHUNK_ROWS) {
+            Some(&Some(Extension { id, revision, ref payload })) => {
+                Record { id, revision, payload: PayloadAt::Memory(payload), ..plain }
+            }
+            _ => plain,
+        })
+    }
+
+    /// Whether any record needs an extended header.
+    pub fn is_extended(&self) -> bool {
+        self.extension_bytes > 0
+    }
+
+    /// About how much the records would take on disk beyond their vectors and plain headers.
+    pub fn extension_bytes(&self) -> usize {
+        self.extension_bytes
     }
 
     pub fn end_row(&self) -> u64 {
@@ -54,14 +96,30 @@ impl RecordTail {
     /// Frees the chunks that lie wholly before a row.
     pub fn release_before(&mut self, row: u64) {
         while self.first_row + CHUNK_ROWS as u64 <= row {
-            self.chunks.pop_front();
+            self.extension_bytes -= self.chunks.pop_front().map_or(0, |old| old.extension_bytes);
             self.first_row += CHUNK_ROWS as u64;
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
         let full_bytes = self.chunks.len().saturating_sub(1) * CHUNK_ROWS * self.record_bytes;
-        full_bytes + self.chunks.back().map_or(0, |last| last.capacity())
+        full_bytes
+            + self.chunks.back().map_or(0, |last| last.bytes.capacity())
+            + self.extension_bytes
+    }
+}
+
+impl Chunk {
+    /// Adds the extension of the record in this row, and returns how much memory that took.
+    fn extend(&mut self, row: usize, record: &Record<'_>) -> usize {
+        let Record { id, revision, payload: PayloadAt::Memory(payload), .. } = *record else {
+            panic!("a record from a segment comes without its payload");
+        };
+        let bytes = (row + 1 - self.extensions.len()) * size_of::<Extension>() + payload.len();
+        self.extensions.resize(row, None);
+        self.extensions.push(Some(Extension { id, revision, payload: payload.into() }));
+        self.extension_bytes += bytes;
+        bytes
     }
 }
 
@@ -73,7 +131,7 @@ mod tests {
     fn a_few_records_take_little_memory() {
         let mut tail = RecordTail::new(17);
         for rows in 1..200 {
-            tail.push(Record { id: 1.into(), version: 1, vector: &[7] });
+            tail.push(Record::new(1.into(), 1, &[7], &[]));
             assert!((17 * rows..2 * 17 * rows).contains(&tail.memory_bytes()), "at {rows} rows");
         }
     }
@@ -82,9 +140,8 @@ mod tests {
     fn rows_stay_distinct_when_their_numbers_wrap_around() {
         let start = u64::from(ROW_MASK) + 1 - CHUNK_ROWS as u64;
         let mut tail = RecordTail { first_row: start, end_row: start, ..RecordTail::new(17) };
-        let rows: Vec<u32> = (0..200)
-            .map(|id| tail.push(Record { id: id.into(), version: 1, vector: &[7] }))
-            .collect();
+        let rows: Vec<u32> =
+            (0..200).map(|id| tail.push(Record::new(id.into(), 1, &[7], &[]))).collect();
         assert!(rows.contains(&ROW_MASK) && rows.contains(&0));
         tail.release_before(start + 100);
         for (id, &row) in rows.iter().enumerate() {

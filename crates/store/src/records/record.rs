@@ -1,0 +1,137 @@
+//! A record, and the header that comes before its vector.
+//!
+//! A *plain* header has an integer id and the version. An *extended* one goes on with the rest of a
+//! wide key, the revision, and where the payload is. A segment has extended headers only if one of
+//! its sources needs them, so a collection of integer ids and no payloads pays nothing for them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trellis_types::PointKey;
+
+pub(super) const PLAIN_HEADER_BYTES: usize = 16;
+pub(super) const EXTENSION_BYTES: usize = 24;
+/// A payload's length takes this many low bits of a word, and its offset the rest.
+const LENGTH_BITS: u32 = 20;
+const _: () = assert!(trellis_types::payload::MAX_STORED_BYTES < 1 << LENGTH_BITS);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub id: PointKey,
+    /// The number of the write that stored the vector.
+    pub version: u64,
+    /// The number of the latest write, which the directory lists. It is above `version` once the
+    /// payload alone has been changed.
+    pub revision: u64,
+    /// The vector in its stored form. The bytes are not aligned.
+    pub vector: &'a [u8],
+    pub(super) payload: PayloadAt<'a>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PayloadAt<'a> {
+    Memory(&'a [u8]),
+    /// Among the payloads that follow the records of a segment.
+    Disk {
+        offset: u64,
+        len: u32,
+    },
+}
+
+/// A record without its payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OwnedRecord {
+    pub id: PointKey,
+    pub version: u64,
+    pub revision: u64,
+    pub vector: Vec<u8>,
+}
+
+/// A record with its payload, which is empty if it has none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WholeRecord {
+    pub id: PointKey,
+    pub version: u64,
+    pub revision: u64,
+    pub vector: Bytes,
+    pub payload: Bytes,
+}
+
+impl<'a> Record<'a> {
+    #[inline]
+    pub(super) fn parse(bytes: &'a [u8], is_extended: bool) -> Self {
+        let (header, vector) = bytes.split_at(header_bytes(is_extended));
+        let word = |at: usize| u64::from_le_bytes(header.as_chunks().0[at]);
+        let version = word(1);
+        if !is_extended {
+            return Self::new(word(0).into(), version, vector, &[]);
+        }
+        let id = PointKey::from_bits(u128::from(word(2)) << 64 | u128::from(word(0)));
+        let (offset, len) = (word(4) >> LENGTH_BITS, word(4) as u32 & ((1 << LENGTH_BITS) - 1));
+        Self { id, version, revision: word(3), vector, payload: PayloadAt::Disk { offset, len } }
+    }
+
+    /// A record as the write that stores its vector leaves it.
+    #[inline]
+    pub fn new(id: PointKey, version: u64, vector: &'a [u8], payload: &'a [u8]) -> Self {
+        Self { id, version, revision: version, vector, payload: PayloadAt::Memory(payload) }
+    }
+
+    pub(super) fn plain_header(&self) -> [u8; PLAIN_HEADER_BYTES] {
+        (u128::from(self.version) << 64 | u128::from(self.id.bits() as u64)).to_le_bytes()
+    }
+
+    pub(super) fn extension(&self, payload_offset: u64) -> [[u8; 8]; EXTENSION_BYTES / 8] {
+        let payload = payload_offset << LENGTH_BITS | self.payload_len() as u64;
+        [(self.id.bits() >> 64) as u64, self.revision, payload].map(u64::to_le_bytes)
+    }
+
+    pub(super) fn needs_extension(&self) -> bool {
+        !self.id.is_integer() || self.revision != self.version || self.payload_len() > 0
+    }
+
+    pub fn payload_len(&self) -> usize {
+        match self.payload {
+            PayloadAt::Memory(bytes) => bytes.len(),
+            PayloadAt::Disk { len, .. } => len as usize,
+        }
+    }
+
+    pub fn into_owned(self) -> OwnedRecord {
+        let Self { id, version, revision, vector, .. } = self;
+        OwnedRecord { id, version, revision, vector: vector.to_vec() }
+    }
+
+    /// Adds the payload. `read` is given its range among its segment's payloads, if it is on disk.
+    pub(super) fn into_whole<E>(
+        self,
+        read: impl FnOnce(Range<u64>) -> Result<Vec<u8>, E>,
+    ) -> Result<WholeRecord, E> {
+        let payload = match self.payload {
+            PayloadAt::Memory(bytes) => Bytes::copy_from_slice(bytes),
+            PayloadAt::Disk { len: 0, .. } => Bytes::new(),
+            PayloadAt::Disk { offset, len } => read(offset..offset + u64::from(len))?.into(),
+        };
+        let Self { id, version, revision, vector, .. } = self;
+        Ok(WholeRecord { id, version, revision, vector: Bytes::copy_from_slice(vector), payload })
+    }
+}
+
+#[inline]
+pub(super) fn header_bytes(is_extended: bool) -> usize {
+    PLAIN_HEADER_BYTES + if is_extended { EXTENSION_BYTES } else { 0 }
+}
+
+impl OwnedRecord {
+    pub fn as_record(&self) -> Record<'_> {
+        Record { revision: self.revision, ..Record::new(self.id, self.version, &self.vector, &[]) }
+    }
+}
+
+impl WholeRecord {
+    pub fn as_record(&self) -> Record<'_> {
+        let record = Record::new(self.id, self.version, &self.vector, &self.payload);
+        Record { revision: self.revision, ..record }
+    }
+}

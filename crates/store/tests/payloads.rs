@@ -1,0 +1,184 @@
+//! Payloads and wide keys, through checkpoints, merges and damage.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
+use trellis_store::{
+    Blobs, BlockCache, CheckpointOptions, Disk, IndexCapture, Manifest, MemoryDisk, PAGE_BYTES,
+    Pages, SharedIndex, VectorIndex, WholeRecord,
+};
+use trellis_types::payload::MAX_STORED_BYTES;
+use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, PointKey, Schema};
+
+const SCHEMA: Schema = Schema { dim: 8, metric: Metric::L2, datatype: Datatype::F32 };
+
+type Model = BTreeMap<Address, WholeRecord>;
+
+struct Replica {
+    disk: MemoryDisk,
+    blobs: Blobs,
+    shared: SharedIndex,
+    model: Model,
+    writes: u64,
+}
+
+impl Replica {
+    fn new() -> Self {
+        let disk = MemoryDisk::new();
+        let blobs = Blobs::new(Arc::new(disk.clone()), PartitionId(1));
+        let index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
+        Self { disk, blobs, shared: SharedIndex::new(index), model: Model::new(), writes: 0 }
+    }
+
+    fn insert(&mut self, count: usize, is_wide: bool, payload_bytes: usize) {
+        for _ in 0..count {
+            self.writes += 1;
+            let version = self.writes;
+            let record = WholeRecord {
+                id: PointKey::from_bits(u128::from(version) << if is_wide { 63 } else { 0 }),
+                version,
+                revision: version,
+                vector: vec![version as u8 % 64; SCHEMA.vector_bytes()].into(),
+                payload: payload(version, payload_bytes).into(),
+            };
+            let mut index = self.shared.write();
+            let place = index.records.push(record.as_record());
+            let (cell, point) = (CellId(version as u32 % 3), [version as f32; SCHEMA.dim]);
+            self.model.insert(index.graph.insert(cell, &point, place), record);
+        }
+    }
+
+    fn amend(&mut self, every: usize, payload_bytes: usize) {
+        for (&address, record) in self.model.iter_mut().step_by(every) {
+            self.writes += 1;
+            (record.revision, record.payload) =
+                (self.writes, payload(self.writes, payload_bytes).into());
+            self.shared.write().replace_record(address, record.as_record());
+        }
+    }
+
+    fn delete(&mut self, every: u64) {
+        for (address, _) in self.model.extract_if(.., |_, record| record.revision % every == 0) {
+            let graph = &mut self.shared.write().graph;
+            graph.tombstone(address);
+            graph.free(address);
+        }
+    }
+
+    fn capture(&self, afresh: bool) -> IndexCapture {
+        self.shared.capture(CheckpointOptions { afresh, ..CheckpointOptions::default() })
+    }
+
+    fn finish(&self, capture: IndexCapture) -> (Manifest, VectorIndex) {
+        let mut checkpoint = capture.write(&self.blobs).unwrap();
+        while !self.shared.install(&mut checkpoint) {}
+        let manifest = Manifest::decode(&checkpoint.manifest.encode()).unwrap();
+        self.blobs.retain(manifest.blobs()).unwrap();
+        let loaded = VectorIndex::load(&self.blobs, SCHEMA, &manifest).unwrap();
+        (manifest, loaded)
+    }
+}
+
+fn payload(write: u64, bytes: usize) -> Vec<u8> {
+    (0..bytes as u64).map(|at| ((write * 31 + at) % 251) as u8).collect()
+}
+
+fn holds(index: &VectorIndex, model: &Model) -> bool {
+    index.graph.counts().live() == model.len()
+        && model
+            .iter()
+            .all(|(&at, record)| index.locate(at).unwrap().read_whole().unwrap() == *record)
+}
+
+fn digest(index: &VectorIndex) -> u64 {
+    index.records.payload_digest(&index.graph).unwrap()
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Insert((usize, bool, usize)),
+    Amend((usize, usize)),
+    Delete(u64),
+    Capture(bool),
+    Finish,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let bytes = || prop_oneof![4 => Just(0), 8 => 1..300usize, 2 => 4000..4200usize, 1 => Just(MAX_STORED_BYTES)];
+    prop_oneof![
+        3 => (1..100usize, prop::bool::weighted(0.3), bytes()).prop_map(Step::Insert),
+        3 => (1..12usize, bytes()).prop_map(Step::Amend),
+        1 => (1..12u64).prop_map(Step::Delete),
+        3 => prop::bool::weighted(0.1).prop_map(Step::Capture),
+        3 => Just(Step::Finish),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(60))]
+    #[test]
+    fn a_checkpoint_holds_the_captured_payloads_and_undoes_no_later_change(
+        steps in prop::collection::vec(step(), 1..30),
+    ) {
+        let (mut replica, mut captured) = (Replica::new(), None);
+        for step in steps {
+            match step {
+                Step::Insert((count, is_wide, bytes)) => replica.insert(count, is_wide, bytes),
+                Step::Amend((every, bytes)) => replica.amend(every, bytes),
+                Step::Delete(every) => replica.delete(every),
+                Step::Capture(afresh) => {
+                    let digest = digest(&replica.shared.read());
+                    captured = Some((replica.capture(afresh), replica.model.clone(), digest));
+                }
+                Step::Finish => if let Some((capture, model, expected)) = captured.take() {
+                    let (_, loaded) = replica.finish(capture);
+                    prop_assert!(holds(&loaded, &model) && digest(&loaded) == expected);
+                }
+            }
+            prop_assert!(holds(&replica.shared.read(), &replica.model));
+        }
+    }
+}
+
+#[test]
+fn payloads_leave_ram_at_a_checkpoint_and_are_not_preloaded() {
+    let mut replica = Replica::new();
+    replica.insert(640, false, 4000);
+    assert!(replica.shared.read().records.memory_bytes() > 640 * 4000);
+    replica.finish(replica.capture(false));
+    assert!(replica.shared.read().records.memory_bytes() < 640);
+    let cache = BlockCache::new(64 << 20);
+    cache.set_budget(64 << 20);
+    cache.expect(std::slice::from_ref(&replica.shared.read().records), 1.0);
+    assert!(
+        cache.preload() && !cache.preload(),
+        "the records take one chunk, and the payloads ten"
+    );
+}
+
+#[test]
+fn a_bad_block_of_payloads_loses_only_its_records_and_a_copy_of_those_mends_it() {
+    let mut replica = Replica::new();
+    replica.insert(200, true, 1000);
+    let blob = replica.finish(replica.capture(false)).0.segments[0].blob;
+    let mut zeroes = Pages::default();
+    zeroes.resize(PAGE_BYTES);
+    replica
+        .disk
+        .open(&blob.file_name())
+        .unwrap()
+        .write_at(&zeroes, 20 * PAGE_BYTES as u64)
+        .unwrap();
+
+    let mut index = replica.shared.write();
+    assert!(index.records.payload_digest(&index.graph).is_err());
+    let (bad_blobs, lost) = index.records.survey(&index.graph, 1000);
+    assert_eq!((&bad_blobs[..], lost.len()), (&[blob][..], 5));
+    lost.iter().for_each(|lost| index.restore(lost, replica.model[&lost.address].as_record()));
+    index.records.abandon(&bad_blobs);
+    drop(index);
+    let (manifest, loaded) = replica.finish(replica.capture(true));
+    assert!(manifest.blobs().all(|kept| kept != blob) && holds(&loaded, &replica.model));
+}

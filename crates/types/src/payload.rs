@@ -1,0 +1,87 @@
+//! A point's payload in its stored form, and how changes are merged into one.
+//!
+//! The stored form is the length of the id's text in two bytes, that text, and then a JSON object as
+//! its writer spelled it. A point that has neither stores no bytes at all.
+
+use std::collections::BTreeMap;
+
+use serde_json::value::RawValue;
+
+/// The longest JSON text of a payload.
+pub const MAX_JSON_BYTES: usize = 64 << 10;
+/// The longest string id.
+pub const MAX_ID_BYTES: usize = 512;
+pub const MAX_STORED_BYTES: usize = size_of::<u16>() + MAX_ID_BYTES + MAX_JSON_BYTES;
+
+/// What a point stores beside its vector. Either part may be empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Payload<'a> {
+    /// A string id that cannot be worked out from its key.
+    pub id_text: &'a str,
+    pub json: &'a str,
+}
+
+/// An object's members. Their values stay text, so that no number is rounded.
+pub type Members<'a> = BTreeMap<String, &'a RawValue>;
+
+impl<'a> Payload<'a> {
+    pub fn encode(self) -> Vec<u8> {
+        if self == Self::default() {
+            return Vec::new();
+        }
+        let len = u16::try_from(self.id_text.len()).expect("an id's length has been checked");
+        [&len.to_le_bytes(), self.id_text.as_bytes(), self.json.as_bytes()].concat()
+    }
+
+    pub fn decode(stored: &'a [u8]) -> Option<Self> {
+        if stored.is_empty() {
+            return Some(Self::default());
+        }
+        let (len, text) = stored.split_first_chunk()?;
+        let (id_text, json) =
+            str::from_utf8(text).ok()?.split_at_checked(u16::from_le_bytes(*len).into())?;
+        Some(Self { id_text, json })
+    }
+}
+
+/// Merges changes into a stored payload, in order. Each is a JSON object, whose members replace those
+/// of the same name, or remove them if they are `null`. Returns `None` if the result would be too
+/// long, or if any part is malformed.
+pub fn merge<'a>(stored: &'a [u8], changes: impl IntoIterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
+    let Payload { id_text, json } = Payload::decode(stored)?;
+    let mut members: Members =
+        if json.is_empty() { Members::new() } else { serde_json::from_str(json).ok()? };
+    for change in changes {
+        for (name, value) in serde_json::from_slice::<Members>(change).ok()? {
+            match value.get() {
+                "null" => members.remove(&name),
+                _ => members.insert(name, value),
+            };
+        }
+    }
+    let json = &serde_json::to_string(&members).ok()?;
+    (json.len() <= MAX_JSON_BYTES).then(|| Payload { id_text, json }.encode())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_replaces_or_removes_whole_members_and_keeps_the_rest_as_written() {
+        let json =
+            r#"{"a": {"x": 1}, "big": 123456789012345678901234567890, "gone": 1, "n": null}"#;
+        let stored = Payload { id_text: "é", json }.encode();
+        let changes = [r#"{"a": {"y": 2}, "b": 1}"#, r#"{"b": 1.50, "gone" : null }"#];
+        let merged = merge(&stored, changes.map(str::as_bytes)).unwrap();
+        let json = r#"{"a":{"y": 2},"b":1.50,"big":123456789012345678901234567890,"n":null}"#;
+        assert_eq!(Payload::decode(&merged), Some(Payload { id_text: "é", json }));
+    }
+
+    #[test]
+    fn a_merge_may_reach_the_limit_but_not_pass_it() {
+        let change = |len| format!(r#"{{"a":"{}"}}"#, "x".repeat(len));
+        let full = merge(&[], [change(MAX_JSON_BYTES - 8).as_bytes()]).unwrap();
+        assert_eq!(merge(&full, [&br#"{"b":1}"#[..]]), None);
+    }
+}

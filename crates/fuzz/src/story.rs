@@ -96,7 +96,7 @@ fn first_boot() -> Vec<MemoryDisk> {
 
 /// Inserts, overwrites and deletes.
 fn write(cluster: &mut Cluster, server: usize, round: u64) {
-    let upsert = |id: u64| Write::Upsert { id: id.into(), vector: vector(1000 * round + id) };
+    let upsert = |id: u64| Write::upsert(id.into(), vector(1000 * round + id));
     let writes = vec![
         upsert(ROWS + round),
         upsert(round % 7),

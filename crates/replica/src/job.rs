@@ -1,11 +1,12 @@
 //! Work that reads the disk or the whole graph, and so must not run on the thread that applies writes.
 
-use trellis_store::{Error, OwnedRecord, Result};
-use trellis_types::{PartitionId, PointKey, ServerId};
+use trellis_store::{Error, Result, WholeRecord};
+use trellis_types::{PartitionId, ServerId};
 
 use crate::check::CheckResponse;
+use crate::fetch::Fetch;
 use crate::leader::{Holdings, LeaderEvent};
-use crate::message::{ItemTicket, ReplicaMessage};
+use crate::message::ReplicaMessage;
 use crate::salvage::Survey;
 
 /// A piece of blocking work for one replica. It may be run on any thread, at any later time.
@@ -30,13 +31,6 @@ pub enum Lane {
     Plan,
 }
 
-/// The version that a get has located.
-pub(crate) struct WantedVersion {
-    pub ticket: ItemTicket,
-    pub id: PointKey,
-    pub version: u64,
-}
-
 /// The check that an audit is for.
 pub(crate) struct Asker {
     pub server: ServerId,
@@ -52,7 +46,7 @@ pub struct Done {
 pub(crate) enum Product {
     /// For the leader with this epoch, unless it has been deposed since it began the job.
     ForLeader(u64, LeaderEvent),
-    Record(WantedVersion, Result<OwnedRecord>),
+    Record(Fetch, Result<WholeRecord>),
     Audited(Asker, trellis_store::Result<CheckResponse>),
     /// For the salvage with this number.
     Surveyed(u64, Survey),

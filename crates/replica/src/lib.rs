@@ -27,6 +27,7 @@
 mod check;
 mod checkpoint;
 mod context;
+mod fetch;
 mod gateway;
 mod job;
 mod layout;

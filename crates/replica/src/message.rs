@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use trellis_store::WholeRecord;
+use trellis_types::format::Since;
 use trellis_types::{CellId, PartitionId, PointKey, ServerId};
 
 use crate::Refusal;
@@ -22,8 +24,10 @@ pub(crate) enum ReplicaMessage {
     /// From a gateway to the leader of the id's directory. The leader refuses a request that it has
     /// not begun within `patience`.
     Request { partition: PartitionId, request: ItemRequest, patience: Duration },
-    /// From a gateway to a replica of the partition that stores the vector.
-    Fetch { partition: PartitionId, number: u64, id: PointKey, dir_entry: DirectoryEntry },
+    /// To a replica of the partition that stores the vector.
+    Fetch { partition: PartitionId, reader: Reader, id: PointKey, dir_entry: DirectoryEntry },
+    /// The answer to a directory's `Fetch`, for its leader.
+    Fetched { directory: PartitionId, record: WholeRecord },
     /// To the gateway that issued the ticket with this number.
     Response { number: u64, response: ItemResponse },
     /// Outbox messages, from the leader of `from` to the leader of `to`.
@@ -50,12 +54,18 @@ impl ReplicaMessage {
     /// About how large the message is once encoded.
     pub fn bytes(&self) -> usize {
         64 + match self {
-            Self::Request { request, .. } => request.action.upsert().map_or(0, |u| u.vector.len()),
-            Self::Response { response: ItemResponse::Fetched(Some(vector)), .. } => vector.len(),
-            Self::Response { response: ItemResponse::Listed(page), .. } => 8 * page.ids.len(),
+            Self::Request { request, .. } => match &request.action {
+                Action::SetPayload(change) => change.len(),
+                other => other.upsert().map_or(0, |new| new.vector.len() + new.payload.len()),
+            },
+            Self::Response { response: ItemResponse::Fetched(Some(record)), .. }
+            | Self::Fetched { record, .. } => record_bytes(record),
+            Self::Response { response: ItemResponse::Listed(page), .. } => 16 * page.ids.len(),
             Self::Batch { batch, .. } => batch.messages.iter().map(|m| m.bytes()).sum(),
             Self::SalvageResponse { found, .. } => match found {
-                Found::Records(records) => records.iter().map(|record| 24 + record.3.len()).sum(),
+                Found::Records(records) => {
+                    records.iter().map(|(_, record)| record_bytes(record)).sum()
+                }
                 Found::Entries(entries) => 24 * entries.as_ref().map_or(0, Vec::len),
             },
             Self::Revival { message, .. } => match message {
@@ -68,6 +78,22 @@ impl ReplicaMessage {
             _ => 0,
         }
     }
+}
+
+fn record_bytes(record: &WholeRecord) -> usize {
+    24 + record.vector.len() + record.payload.len()
+}
+
+/// Who wants a record, and what for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Reader {
+    /// The gateway's item with this number, which needs exactly the revision that it names.
+    Get(u64),
+    /// The gateway's item with this number, which needs only the payload. A later revision of the same
+    /// vector will do, or a search could never return a point whose payload changes often.
+    Hit(u64),
+    /// The leader of this directory, which is about to write the record again.
+    Directory(PartitionId),
 }
 
 /// How far behind a partition's linking is.
@@ -99,9 +125,15 @@ pub(crate) struct ItemRequest {
 pub(crate) enum Action {
     Upsert(Upsert),
     /// Write the id's own vector again, in its new home, but only if the id still has this
-    /// directory entry.
-    Reassign(DirectoryEntry, Upsert),
+    /// vertex. The directory fetches the payload, if there is one or the entry has changed.
+    Reassign {
+        from: DirectoryEntry,
+        has_payload: bool,
+        upsert: Upsert,
+    },
     Delete,
+    /// Merge this JSON object into the id's payload.
+    SetPayload(Bytes),
     /// Say where the id's vector is.
     Locate,
     /// List the directory's ids, starting at `from`. The request's own `id` is not used. The
@@ -115,7 +147,7 @@ pub(crate) enum Action {
 impl Action {
     /// The vector to be written, if there is one.
     pub fn upsert(&self) -> Option<&Upsert> {
-        if let Self::Upsert(upsert) | Self::Reassign(_, upsert) = self {
+        if let Self::Upsert(upsert) | Self::Reassign { upsert, .. } = self {
             Some(upsert)
         } else {
             None
@@ -129,6 +161,8 @@ pub(crate) struct Upsert {
     pub cell: CellId,
     pub generation: u32,
     pub vector: Bytes,
+    #[serde(with = "Since::<7>")]
+    pub payload: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,6 +178,6 @@ pub(crate) enum ItemResponse {
     Stalled,
     Located(Option<DirectoryEntry>),
     Listed(IdPage),
-    /// The vector, or `None` if the replica does not hold the version that was asked for.
-    Fetched(Option<Bytes>),
+    /// The record, or `None` if the replica does not hold the version that was asked for.
+    Fetched(Option<WholeRecord>),
 }

@@ -7,14 +7,15 @@ use std::sync::Arc;
 
 use trellis_consensus::Groups;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
-use trellis_store::{Located, Record, SharedIndex};
+use trellis_store::{Located, SharedIndex};
 use trellis_types::format::Unreadable;
 use trellis_types::{Address, Moment, PartitionId};
 
 use crate::check::{self, CheckRequest, CheckResponse, CheckResult};
 use crate::checkpoint::{Saver, Stored};
 use crate::context::WriteContext;
-use crate::job::{Asker, Lane, Product, WantedVersion};
+use crate::fetch::Fetch;
+use crate::job::{Asker, Lane, Product};
 use crate::leader::{Custodian, Leader, RevivalMessage};
 use crate::long_vectors::LongVectorTracker;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
@@ -206,15 +207,16 @@ impl Replica {
     }
 
     /// Answers a gateway that asks for the vector that it has located.
-    pub fn handle_fetch(&mut self, cx: &mut WriteContext, wanted: WantedVersion, at: Address) {
+    pub fn handle_fetch(&mut self, cx: &mut WriteContext, wanted: Fetch, at: Address) {
         match self.state.index.read().locate(at) {
-            Some(Located::Memory(record)) => answer_fetch(cx, &wanted, Some(record)),
+            Some(record @ Located::Memory(_)) => wanted.answer(cx, record.read_whole().ok()),
             Some(Located::Disk(record)) if self.fetches < MAX_FETCHES => {
                 self.fetches += 1;
-                let read = move || Product::Record(wanted, record.read());
+                let read = move || Product::Record(wanted, record.read_whole());
                 cx.spawn(self.state.partition, Lane::Quick, read);
             }
-            _ => answer_fetch(cx, &wanted, None),
+            Some(Located::Disk(_)) => wanted.decline(cx),
+            None => wanted.answer(cx, None),
         }
     }
 
@@ -236,7 +238,7 @@ impl Replica {
             CheckRequest::Inventory { with_census, .. } => {
                 let rest = self.state.beside_index();
                 let directory = with_census.then_some(self.state.directory.summary());
-                let records = with_census.then(|| self.state.index.read().records.clone());
+                let records = self.state.index.read().records.clone();
                 let inventory = move |graph: &_| check::inventory(graph, &rest, directory, records);
                 return self.audit(cx, asker, inventory);
             }
@@ -275,9 +277,12 @@ impl Replica {
             }
             Product::Record(wanted, record) => {
                 self.fetches = self.fetches.saturating_sub(1);
-                answer_fetch(cx, &wanted, record.as_ref().ok().map(|record| record.as_record()));
-                if let Err(error) = record {
-                    cx.output(Output::Damaged { partition, error });
+                match record {
+                    Ok(record) => wanted.answer(cx, Some(record)),
+                    Err(error) => {
+                        wanted.decline(cx);
+                        cx.output(Output::Damaged { partition, error });
+                    }
                 }
             }
             Product::Audited(asker, response) => {
@@ -349,12 +354,4 @@ impl Replica {
         let (partition, attempt) = (self.state.partition, asker.attempt);
         cx.send(asker.server, ReplicaMessage::CheckResponse { partition, attempt, response });
     }
-}
-
-/// Answers a fetch, after checking the record: the slot may by now hold another version, or another
-/// id.
-fn answer_fetch(cx: &mut WriteContext, wanted: &WantedVersion, record: Option<Record<'_>>) {
-    let record = record.filter(|record| (record.id, record.version) == (wanted.id, wanted.version));
-    let vector = record.map(|record| record.vector.to_vec().into());
-    cx.respond(wanted.ticket, ItemResponse::Fetched(vector));
 }

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_search::KeyTag;
+use trellis_types::payload::PayloadRef;
 use trellis_types::{CellId, LayoutVersion, Moment, PartitionId, PointKey, ServerId};
 
 use crate::{IdPage, WriteLayout};
@@ -28,10 +30,13 @@ impl RequestId {
 /// What a request asks of its collection.
 #[derive(Debug)]
 pub enum Operation {
-    /// Upserts and deletes, each of which has an outcome of its own.
+    /// Writes, each of which has an outcome of its own.
     Write(Vec<Write>),
     /// Reads the vectors of these ids. Each id is read linearizably.
     Get(Vec<PointKey>),
+    /// Reads the payloads of a search's hits, without their vectors. A hit is left out if its vector
+    /// has been deleted, overwritten or moved since.
+    Payloads(Vec<(PointKey, PayloadRef)>),
     /// Lists a page of ids, starting at this one. The page has every id in its range that exists
     /// from the request until the reply, and none that is absent for all that time.
     List(PointKey),
@@ -48,14 +53,23 @@ pub(crate) struct AcceptedRequest {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Write {
-    Upsert { id: PointKey, vector: Vec<f32> },
+    /// `payload` is in [its stored form](trellis_types::payload), and replaces the id's whole payload.
+    Upsert { id: PointKey, vector: Vec<f32>, payload: Bytes },
+    /// Removes the id, if it exists.
     Delete { id: PointKey },
+    /// [Merges](trellis_types::payload::merge) a JSON object into the id's payload.
+    SetPayload { id: PointKey, change: Bytes },
 }
 
 impl Write {
+    /// An upsert with no payload.
+    pub fn upsert(id: PointKey, vector: Vec<f32>) -> Self {
+        Self::Upsert { id, vector, payload: Bytes::new() }
+    }
+
     pub fn id(&self) -> PointKey {
         match *self {
-            Self::Upsert { id, .. } | Self::Delete { id } => id,
+            Self::Upsert { id, .. } | Self::Delete { id } | Self::SetPayload { id, .. } => id,
         }
     }
 }
@@ -98,6 +112,12 @@ pub enum Refusal {
          missed writes, or from none; export the collection, and import it again"
     )]
     Sealed,
+    #[error("there is no point with this id; upsert it first")]
+    NoSuchPoint,
+    #[error(
+        "the merged payload would be larger than 64 KiB; remove members by setting them to null"
+    )]
+    PayloadTooLarge,
 }
 
 impl Refusal {
@@ -106,6 +126,7 @@ impl Refusal {
         match self {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
             Self::MemoryFull(_) | Self::Overloaded | Self::Sealed => None,
+            Self::NoSuchPoint | Self::PayloadTooLarge => None,
         }
     }
 }
@@ -115,6 +136,8 @@ impl Refusal {
 pub struct StoredVector {
     pub id: PointKey,
     pub vector: Vec<f32>,
+    /// In [its stored form](trellis_types::payload).
+    pub payload: Bytes,
     pub partition: PartitionId,
 }
 
@@ -161,6 +184,8 @@ pub enum Error {
     Unavailable(String),
     #[error("the server has too many requests waiting; send fewer at once")]
     Overloaded,
+    #[error("the reply would have over 8 MiB of payloads; ask for fewer points in one call")]
+    TooLarge,
     /// The request may yet take effect.
     #[error("{0}")]
     TimedOut(String),

@@ -11,9 +11,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_store::{BlobId, Located, LostRecord, Record};
+use trellis_store::{BlobId, Located, LostRecord, WholeRecord};
 use trellis_types::{Address, Moment, PointKey, ServerId};
 
 use crate::checkpoint::Saver;
@@ -39,8 +38,7 @@ pub(crate) enum Wanted {
 /// What a peer could read of what was [`Wanted`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Found {
-    /// Each record's address, id, version and vector.
-    Records(Vec<(Address, PointKey, u64, Bytes)>),
+    Records(Vec<(Address, WholeRecord)>),
     Entries(Option<Vec<(PointKey, DirectoryEntry)>>),
 }
 
@@ -127,6 +125,9 @@ impl Salvage {
             if is_whole {
                 pieces.pop();
                 self.asked = 0;
+            } else if has_mended {
+                // The same peer may have more than fitted in its answer.
+                self.asked = self.asked.saturating_sub(1);
             }
             self.ask_at = cx.now;
         }
@@ -162,14 +163,13 @@ impl Piece {
     fn mend(&mut self, state: &mut PartitionState, found: Found) -> (bool, bool) {
         match (self, found) {
             (Self::Records(lost), Found::Records(found)) => {
-                let mut index = state.index.write();
-                for (address, id, version, vector) in &found {
+                let (mut index, wanted) = (state.index.write(), lost.len());
+                for (address, record) in &found {
                     if let Some(at) = lost.iter().position(|lost| lost.address == *address) {
-                        let record = Record { id: *id, version: *version, vector };
-                        index.restore(&lost.swap_remove(at), record);
+                        index.restore(&lost.swap_remove(at), record.as_record());
                     }
                 }
-                (!found.is_empty(), lost.is_empty())
+                (lost.len() < wanted, lost.is_empty())
             }
             (Self::Entries(rows), Found::Entries(Some(entries))) => {
                 state.directory.restore(rows, entries);
@@ -205,16 +205,24 @@ pub(crate) fn find(
             let (index, mut in_memory, mut on_disk) = (state.index.read(), Vec::new(), Vec::new());
             for address in addresses {
                 match index.locate(address) {
-                    Some(Located::Memory(record)) => in_memory.push((address, record.into_owned())),
+                    Some(record @ Located::Memory(_)) => {
+                        in_memory.extend(record.read_whole().map(|record| (address, record)))
+                    }
                     Some(Located::Disk(handle)) => on_disk.push((address, handle)),
                     None => {}
                 }
             }
             cx.spawn(partition, Lane::Transfer, move || {
-                let read =
-                    on_disk.iter().filter_map(|(at, handle)| Some((*at, handle.read().ok()?)));
-                let records = read.chain(in_memory);
-                let records = records.map(|(at, r)| (at, r.id, r.version, r.vector.into()));
+                let read = on_disk
+                    .iter()
+                    .filter_map(|(at, handle)| Some((*at, handle.read_whole().ok()?)));
+                // Payloads can make a piece far larger than its asker reckoned. It asks again for the rest.
+                let mut bytes = 0;
+                let records = read.chain(in_memory).take_while(|(_, record)| {
+                    let has_room = bytes < PIECE_BYTES;
+                    bytes += record.payload.len();
+                    has_room
+                });
                 answer(Found::Records(records.collect()))
             });
         }

@@ -229,7 +229,7 @@ impl Handle {
     ) -> Result<WritePathReply> {
         let timeout = match &operation {
             Operation::Write(writes) => limits::write_timeout(writes.len()),
-            Operation::Get(_) | Operation::List(_) => REQUEST_TIMEOUT,
+            Operation::Get(_) | Operation::Payloads(_) | Operation::List(_) => REQUEST_TIMEOUT,
             Operation::Check => CHECK_TIMEOUT,
         };
         ask!(self, Request::Operate(collection, operation, timeout), Reply::Operated(reply) => reply)
@@ -314,6 +314,7 @@ pub fn from_node(error: NodeError) -> Error {
         NodeError::Invalid(_) => ErrorCode::InvalidArgument,
         NodeError::Unavailable(_) => ErrorCode::Unavailable,
         NodeError::Overloaded => ErrorCode::Overloaded,
+        NodeError::TooLarge => ErrorCode::TooLarge,
         NodeError::TimedOut(_) => ErrorCode::DeadlineExceeded,
     };
     Error::new(code, error.to_string())

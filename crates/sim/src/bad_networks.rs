@@ -140,7 +140,7 @@ fn tally(trial: Trial) -> (Tally, Tally) {
                 outcomes.iter().for_each(|outcome| writes.count(*outcome == WriteOutcome::Saved));
             }
             (ClientCall::Write(items), _) => items.iter().for_each(|_| writes.count(false)),
-            (ClientCall::Get(_), _) => {}
+            (ClientCall::Get(_) | ClientCall::SetPayload(..), _) => {}
         }
     }
     println!("searches: {searches:?}, written items: {writes:?}");

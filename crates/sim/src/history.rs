@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trellis_node::{Write, WriteOutcome};
+use bytes::Bytes;
+use trellis_node::{Refusal, Write, WriteOutcome};
 use trellis_search::Answer;
 use trellis_types::{CollectionId, PartitionId, PointKey};
 
@@ -17,6 +18,8 @@ pub enum ClientCall {
     /// A batch of writes, in which no id appears twice.
     Write(Vec<Write>),
     Get(PointKey),
+    /// A change of payload that adds a member named after this number, which no other change has.
+    SetPayload(PointKey, u64),
     Search {
         vector: Vec<f32>,
         k: usize,
@@ -26,7 +29,8 @@ pub enum ClientCall {
 #[derive(Clone, Debug)]
 pub enum Response {
     Written(Vec<WriteOutcome>),
-    Got(Option<Vec<f32>>),
+    /// The vector, and its stored payload.
+    Got(Option<Vec<f32>>, Bytes),
     Hits(Answer),
     /// The server said that it did nothing.
     Failed(#[expect(dead_code, reason = "it is printed as evidence")] String),
@@ -221,8 +225,14 @@ impl History {
                         id_histories.entry(write.id()).or_default().changes.push(change);
                     }
                 }
-                (ClientCall::Get(id), Some((answered, Response::Got(vector)))) => {
+                (ClientCall::Get(id), Some((answered, Response::Got(vector, _)))) => {
                     let reading = RecordedRead { vector: vector.as_deref(), sent, answered };
+                    id_histories.entry(*id).or_default().readings.push(reading);
+                }
+                (ClientCall::SetPayload(id, _), Some((answered, Response::Written(outcomes))))
+                    if outcomes[0] == WriteOutcome::Refused(Refusal::NoSuchPoint) =>
+                {
+                    let reading = RecordedRead { vector: None, sent, answered };
                     id_histories.entry(*id).or_default().readings.push(reading);
                 }
                 _ => {}
@@ -249,7 +259,17 @@ impl<'a> RecordedWrite<'a> {
         let vector = match write {
             Write::Upsert { vector, .. } => Some(vector.as_slice()),
             Write::Delete { .. } => None,
+            Write::SetPayload { .. } => unreachable!("it is a call of its own"),
         };
+        Self::new(vector, item, sent, response)
+    }
+
+    pub fn new(
+        vector: Option<&'a [f32]>,
+        item: usize,
+        sent: Time,
+        response: Option<(Time, &Response)>,
+    ) -> Self {
         let mut change = Self { vector, sent, saved: Time::MAX, refused: false };
         match response {
             Some((at, Response::Written(outcomes))) => match outcomes[item] {

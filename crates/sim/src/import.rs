@@ -153,7 +153,7 @@ impl Import {
                 stored,
                 address,
             });
-            writes.push(Write::Upsert { id: id.into(), vector });
+            writes.push(Write::upsert(id.into(), vector));
         }
         world.history.operations.push(Operation {
             server: self.machine,

@@ -494,7 +494,7 @@ mod tests {
             directory.iter().all(|server| !home.contains(server))
         };
         let all = get(world, (0..world.workload.ids).map(PointKey::integer).collect());
-        let StoredVector { id, vector, partition } =
+        let StoredVector { id, vector, partition, .. } =
             all.into_iter().find(has_safe_directory).unwrap();
         let machines = |partition| {
             let is_in = |&at: &_| servers(partition).contains(&world.api_view(at).unwrap().server);
@@ -516,7 +516,7 @@ mod tests {
         home[1..].iter().for_each(|&machine| world.set_stall(machine, Some(Stall::Disk)));
         let mut later = vector.clone();
         later[0] += 0.05;
-        world.ask(gateway, write(Write::Upsert { id, vector: later })).unwrap();
+        world.ask(gateway, write(Write::upsert(id, later))).unwrap();
         for &machine in &home[1..] {
             world.crash(machine);
             world.machines[machine].disk = MemoryDisk::new();
@@ -654,10 +654,7 @@ mod tests {
             world.crash(wiped.remove(0));
             world.run_for(GRACE);
             delete(world);
-            let copy = |(id, stored): (u64, StoredVector)| Write::Upsert {
-                id: id.into(),
-                vector: stored.vector,
-            };
+            let copy = |(id, stored): (u64, StoredVector)| Write::upsert(id.into(), stored.vector);
             let copies = Operation::Write((1000..).zip(all).map(copy).collect());
             world.ask(gateway, Request::Operate(first.collection, copies, GRACE)).unwrap();
             reach(world, Phase::Switched);

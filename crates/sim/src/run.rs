@@ -53,7 +53,9 @@ pub struct RunSummary {
 
 /// Runs one seed. The same seed always gives the same result.
 pub fn run(seed: u64) -> Result<RunSummary, Breach> {
-    run_world(World::new(seed))
+    let mut world = World::new(seed);
+    world.workload.has_payloads = seed % 3 == 1;
+    run_world(world)
 }
 
 pub(crate) fn run_world(mut world: World) -> Result<RunSummary, Breach> {
@@ -206,7 +208,8 @@ fn audit(world: &mut World, collection: CollectionId) -> Result<(), Breach> {
             .collect();
         wait_for_replies(world)?;
         for get in gets {
-            if let Some((_, Response::Got(Some(vector)))) = world.history.operations[get].response()
+            if let Some((_, Response::Got(Some(vector), _))) =
+                world.history.operations[get].response()
             {
                 live += 1;
                 world.call_about(collection, ClientCall::Search { vector: vector.clone(), k: 1 });

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_node::Write;
 use trellis_types::CollectionId;
+use trellis_types::payload::Payload;
 
 use crate::history::ClientCall;
 use crate::rng::SeededRng;
@@ -26,6 +27,10 @@ pub struct Workload {
     pub collection: CollectionId,
     pub is_running: bool,
     pub ids: u64,
+    /// Whether most upserts have payloads, and clients change them.
+    pub has_payloads: bool,
+    /// How many payloads and changes have been made, each of which holds its own number.
+    payloads: u64,
     centres: Vec<Vec<i32>>,
     /// Whether new vectors come from one cluster at a time, so that some cells grow and others
     /// empty.
@@ -42,6 +47,8 @@ impl Workload {
             collection: CollectionId::default(),
             is_running: false,
             ids: 2 * scenario.imported,
+            has_payloads: false,
+            payloads: 0,
             centres: (0..CLUSTERS).map(|_| centre()).collect(),
             drifts: scenario.growth.is_some(),
             used: BTreeSet::new(),
@@ -60,6 +67,11 @@ impl Workload {
             5..7 => ClientCall::Get(id.into()),
             _ => self.search_for(id, rng),
         }
+    }
+
+    pub fn next_change_of_payload(&mut self, rng: &mut SeededRng) -> Option<ClientCall> {
+        self.payloads += 1;
+        self.has_payloads.then(|| ClientCall::SetPayload(self.id(rng).into(), self.payloads))
     }
 
     pub fn next_search(&mut self, rng: &mut SeededRng) -> ClientCall {
@@ -114,7 +126,14 @@ impl Workload {
     fn write(&mut self, id: u64, rng: &mut SeededRng) -> Write {
         match rng.chance(0.3) {
             true => Write::Delete { id: id.into() },
-            false => Write::Upsert { id: id.into(), vector: self.vector_for(id, rng) },
+            false if self.has_payloads && rng.chance(0.7) => {
+                self.payloads += 1;
+                let padding = "x".repeat(rng.pick(&[0, 10, 100, 700]));
+                let json = &format!(r#"{{"upsert":"{}{padding}"}}"#, self.payloads);
+                let payload = Payload { id_text: "", json }.encode().into();
+                Write::Upsert { id: id.into(), vector: self.vector_for(id, rng), payload }
+            }
+            false => Write::upsert(id.into(), self.vector_for(id, rng)),
         }
     }
 

@@ -46,7 +46,9 @@ impl Replica {
             let mut index = self.shared.write();
             let place = index.records.push(record.as_record());
             let (cell, point) = (CellId(version as u32 % 3), [version as f32; SCHEMA.dim]);
-            self.model.insert(index.graph.insert(cell, &point, place), record);
+            let address = index.graph.insert(cell, &point, place);
+            index.records.set_last_address(address);
+            self.model.insert(address, record);
         }
     }
 

@@ -5,7 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+
+use crate::Address;
 
 /// The longest JSON text of a payload.
 pub const MAX_JSON_BYTES: usize = 64 << 10;
@@ -19,6 +22,14 @@ pub struct Payload<'a> {
     /// A string id that cannot be worked out from its key.
     pub id_text: &'a str,
     pub json: &'a str,
+}
+
+/// Names a payload, so that a search can pass on these few bytes in its place. Any replica of the
+/// vertex's partition can read it, for as long as the vertex lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayloadRef {
+    pub address: Address,
+    pub revision: u64,
 }
 
 /// An object's members. Their values stay text, so that no number is rounded.
@@ -42,15 +53,22 @@ impl<'a> Payload<'a> {
             str::from_utf8(text).ok()?.split_at_checked(u16::from_le_bytes(*len).into())?;
         Some(Self { id_text, json })
     }
+
+    pub fn members(self) -> Option<Members<'a>> {
+        if self.json.is_empty() {
+            Some(Members::new())
+        } else {
+            serde_json::from_str(self.json).ok()
+        }
+    }
 }
 
 /// Merges changes into a stored payload, in order. Each is a JSON object, whose members replace those
 /// of the same name, or remove them if they are `null`. Returns `None` if the result would be too
 /// long, or if any part is malformed.
 pub fn merge<'a>(stored: &'a [u8], changes: impl IntoIterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
-    let Payload { id_text, json } = Payload::decode(stored)?;
-    let mut members: Members =
-        if json.is_empty() { Members::new() } else { serde_json::from_str(json).ok()? };
+    let payload @ Payload { id_text, .. } = Payload::decode(stored)?;
+    let mut members = payload.members()?;
     for change in changes {
         for (name, value) in serde_json::from_slice::<Members>(change).ok()? {
             match value.get() {

@@ -294,5 +294,5 @@ pub fn settings() -> Settings {
 }
 
 pub fn upsert(id: u64) -> Write {
-    Write::Upsert { id: id.into(), vector: vec![id as f32; DIM] }
+    Write::upsert(id.into(), vec![id as f32; DIM])
 }

@@ -16,7 +16,7 @@ fn informed(cluster: &Cluster, collection: CollectionId) -> usize {
 
 fn upsert(id: u64, length: f32) -> Write {
     let vector = (1..=64).map(|axis| length * ((id * axis) as f32).sin()).collect();
-    Write::Upsert { id: id.into(), vector }
+    Write::upsert(id.into(), vector)
 }
 
 fn save_ordinary_vectors(cluster: &mut Cluster, collection: CollectionId) {

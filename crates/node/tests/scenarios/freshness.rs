@@ -36,7 +36,7 @@ fn a_restarted_replica_answers_no_search_until_it_has_replayed_its_log() {
     cluster.dim = Some(DIM);
     let collection = cluster.create();
     for id in 0..200 {
-        let write = Write::Upsert { id: id.into(), vector: vec![id as f32; DIM] };
+        let write = Write::upsert(id.into(), vec![id as f32; DIM]);
         assert_eq!(cluster.write("a", collection, write), WriteOutcome::Saved);
     }
     let disk = cluster.kill("c");

@@ -91,11 +91,7 @@ fn a_replica_that_has_halted_does_not_keep_the_log_long_and_loses_no_entry() {
     let (busy, _) = create(&mut cluster, "busy");
     for id in 0..10 {
         assert_eq!(
-            cluster.write(
-                "a",
-                halted,
-                Write::Upsert { id: id.into(), vector: vec![0.5 + id as f32; 64] }
-            ),
+            cluster.write("a", halted, Write::upsert(id.into(), vec![0.5 + id as f32; 64])),
             WriteOutcome::Saved
         );
     }
@@ -169,7 +165,7 @@ fn a_follower_with_a_small_disk_keeps_its_last_room_and_catches_up_after_deletes
         cluster.ask("a", Request::Operate(collection, writes, Duration::from_secs(5)));
         (0..30).for_each(|_| cluster.step());
     };
-    let upsert = |id: u64| Write::Upsert { id: id.into(), vector: vec![id as f32; schema.dim] };
+    let upsert = |id: u64| Write::upsert(id.into(), vec![id as f32; schema.dim]);
     for first in (0..800).step_by(10) {
         write(&mut cluster, (first..first + 10).map(upsert).collect());
         assert!(disk.used_bytes() < capacity, "the disk has no free byte");

@@ -41,7 +41,7 @@ fn insert(cluster: &mut Cluster, to: CollectionId, ids: Range<u64>) -> usize {
     let dim = cluster.dim.unwrap_or(settings().schema.dim);
     let upsert = |id: u64| {
         let vector = trellis_golden::floats(id as u32).take(dim).collect();
-        Write::Upsert { id: id.into(), vector }
+        Write::upsert(id.into(), vector)
     };
     write(cluster, to, ids.map(upsert))
 }
@@ -374,7 +374,7 @@ fn a_server_does_not_start_with_less_memory_than_it_had_if_its_replicas_cannot_f
     let schema = Schema { dim: 4096, ..settings().schema };
     let reply = cluster.ask("a", Request::Create(Settings { schema, ..settings() }));
     let Reply::Changed { collection: Some(collection), .. } = reply else { panic!("{reply:?}") };
-    let upsert = |id: u64| Write::Upsert { id: id.into(), vector: vec![id as f32; schema.dim] };
+    let upsert = |id: u64| Write::upsert(id.into(), vec![id as f32; schema.dim]);
     for first in (0..800).step_by(50) {
         assert_eq!(write(&mut cluster, collection, (first..first + 50).map(upsert)), 50);
     }

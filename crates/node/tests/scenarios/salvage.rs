@@ -49,10 +49,7 @@ fn three_replicas_with_different_bad_blocks_repair_each_other_under_writes() {
     for id in (0..IDS).step_by(251) {
         let (write, value) = match id % 2 {
             0 => (Write::Delete { id: id.into() }, None),
-            _ => (
-                Write::Upsert { id: id.into(), vector: vec![-1.0; settings().schema.dim] },
-                Some(-1.0),
-            ),
+            _ => (Write::upsert(id.into(), vec![-1.0; settings().schema.dim]), Some(-1.0)),
         };
         match cluster.write("b", collection, write) {
             WriteOutcome::Saved => _ = expected.insert(id, vec![value]),

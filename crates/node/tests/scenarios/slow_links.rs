@@ -18,7 +18,7 @@ const VECTOR_BYTES: usize = 4 * DIM;
 fn upserts(ids: std::ops::Range<u64>) -> Operation {
     let component = |id: u64, at: usize| ((id + 1) * (at as u64 + 7).pow(2) % 1009) as f32;
     let vector = |id| (0..DIM).map(|at| component(id, at)).collect();
-    Operation::Write(ids.map(|id| Write::Upsert { id: id.into(), vector: vector(id) }).collect())
+    Operation::Write(ids.map(|id| Write::upsert(id.into(), vector(id))).collect())
 }
 
 /// Three servers with a collection in several partitions, which grows no further.

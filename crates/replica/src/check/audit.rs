@@ -54,20 +54,19 @@ pub(crate) struct EdgeTally {
     pub dangling: u64,
 }
 
-/// `rest` is the encoded state apart from the graph. `directory` is set only if a census is wanted,
-/// and `records` only if that may compare them with the directory.
+/// `rest` is the encoded state apart from the graph. `directory` is set only if a census is wanted.
 pub(crate) fn inventory(
     graph: &Graph,
     rest: &[u8],
     directory: Option<DirectorySummary>,
-    records: Option<Records>,
+    records: Records,
 ) -> trellis_store::Result<CheckResult> {
-    let digest = xxh3_64_with_seed(rest, graph.digest());
+    let payloads = if records.are_extended() { records.payload_digest(graph)? } else { 0 };
+    let digest = xxh3_64_with_seed(rest, graph.digest() ^ payloads);
     let Some(directory) = directory else {
         return Ok(CheckResult::Inventoried { digest, census: None });
     };
-    let stored = records.map(|records| stored_checksum(graph, &records)).transpose()?;
-    let imbalance = stored.map(|stored| stored ^ directory.checksum());
+    let imbalance = Some(stored_checksum(graph, &records)? ^ directory.checksum());
     let census = Some(Census { imbalance, ..census(graph, directory.count) });
     Ok(CheckResult::Inventoried { digest, census })
 }
@@ -75,7 +74,7 @@ pub(crate) fn inventory(
 /// The checksum that a directory of just this graph's live records would have. It reads them all.
 fn stored_checksum(graph: &Graph, records: &Records) -> trellis_store::Result<u64> {
     let mut checksum = 0;
-    let mut add = |&address: &Address, Record { id, version, .. }: Record<'_>| {
+    let mut add = |&address: &Address, Record { id, revision: version, .. }: Record<'_>| {
         checksum ^= DirectorySummary::checksum_of(id, DirectoryEntry { address, version });
     };
     for slab in graph.all_slabs() {

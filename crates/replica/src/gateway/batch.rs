@@ -15,6 +15,8 @@ pub(super) struct RequestBatch {
     /// The ids as the client gave them, repeats included.
     pub ids: Vec<PointKey>,
     pub results: Results,
+    /// The size of the payloads among the results.
+    pub payload_bytes: usize,
     /// Whether the request comes from a leader's reassigner instead of a client.
     pub is_reassign_batch: bool,
 }
@@ -28,7 +30,15 @@ pub(super) enum Results {
 
 impl RequestBatch {
     pub fn new(request: AcceptedRequest, ids: Vec<PointKey>, results: Results) -> Self {
-        Self { request, items: Vec::new(), unfinished: 0, ids, results, is_reassign_batch: false }
+        Self {
+            request,
+            items: Vec::new(),
+            unfinished: 0,
+            ids,
+            results,
+            payload_bytes: 0,
+            is_reassign_batch: false,
+        }
     }
 
     pub fn unsaved(&self) -> Vec<PointKey> {

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use trellis_store::WholeRecord;
 use trellis_types::{PartitionId, ServerId};
 
 use super::Gateway;
@@ -12,6 +13,9 @@ use super::item::PendingItem;
 use crate::context::WriteContext;
 use crate::request::AcceptedRequest;
 use crate::{Error, Refusal, RequestId, StoredVector, WriteLayout, WriteOutcome};
+
+/// The most bytes of payloads in one reply.
+const MAX_REPLY_PAYLOAD_BYTES: usize = 8 << 20;
 
 impl Gateway {
     /// Stops waiting for servers that have just `failed`, and for directories that have no
@@ -40,6 +44,7 @@ impl Gateway {
         for request in items.map(|item| item.request).collect::<BTreeSet<_>>() {
             self.expire(cx, request);
         }
+        self.payload_bytes.remove(&layout.collection);
         self.queues.retain(|partition, _| !layout.partitions.contains(partition));
     }
 
@@ -101,14 +106,37 @@ impl Gateway {
         });
     }
 
-    pub(super) fn end_get(&mut self, cx: &mut WriteContext, number: u64, stored: Option<&[u8]>) {
-        self.end(cx, number, |PendingItem { id, layout, .. }, results| {
-            if let (Some(stored), Results::Found(found)) = (stored, results) {
-                let vector = layout.space.load(stored);
-                let partition = layout.owner(layout.home(stored));
-                found.insert(*id, StoredVector { id: *id, vector, partition });
+    pub(super) fn end_get(
+        &mut self,
+        cx: &mut WriteContext,
+        number: u64,
+        record: Option<WholeRecord>,
+    ) {
+        self.end(cx, number, |&mut PendingItem { id, ref layout, awaited, .. }, results| {
+            if let (Some(WholeRecord { vector, payload, .. }), Results::Found(found)) =
+                (record, results)
+            {
+                let (vector, partition) = match vector.is_empty() {
+                    true => (Vec::new(), awaited),
+                    false => (layout.space.load(&vector), layout.owner(layout.home(&vector))),
+                };
+                found.insert(id, StoredVector { id, vector, payload, partition });
             }
         });
+    }
+
+    /// Ends a read with its record, and fails its whole request if the reply has grown too large.
+    pub(super) fn take_record(&mut self, cx: &mut WriteContext, number: u64, record: WholeRecord) {
+        let PendingItem { request, ref layout, .. } = self.items[&number];
+        let usual = self.payload_bytes.entry(layout.collection).or_default();
+        *usual = record.payload.len().max(*usual * 15 / 16);
+        let batch = self.batches.get_mut(&request).expect("an item has a batch");
+        batch.payload_bytes += record.payload.len();
+        if batch.payload_bytes <= MAX_REPLY_PAYLOAD_BYTES {
+            return self.end_get(cx, number, Some(record));
+        }
+        self.withdraw(cx, request);
+        cx.reply(request, Err(Error::TooLarge));
     }
 
     /// Ends an item, calling `record` to add its result to the request's. Replies to the request if

@@ -7,7 +7,7 @@ use trellis_search::KeyTag;
 use trellis_types::{CellId, Moment, PartitionId, PointKey, ServerId};
 
 use crate::context::WriteContext;
-use crate::message::{Action, ReplicaMessage, Upsert};
+use crate::message::{Action, ItemRequest, ItemTicket, Reader, ReplicaMessage, Upsert};
 use crate::state::DirectoryEntry;
 use crate::{Refusal, RequestId, WriteLayout};
 
@@ -36,8 +36,17 @@ pub(super) struct PendingItem {
 pub(super) enum ItemTask {
     /// `home` is computed only when it is first needed, so that routing a large batch does not
     /// stall the control thread. `from` is set for a reassignment: it is the directory entry that
-    /// the id must still have for the reassignment to take effect.
-    Upsert { vector: Bytes, home: Option<CellId>, from: Option<DirectoryEntry> },
+    /// the id must still have for the reassignment to take effect, and whether it has a payload.
+    Upsert {
+        vector: Bytes,
+        payload: Bytes,
+        home: Option<CellId>,
+        from: Option<(DirectoryEntry, bool)>,
+    },
+    /// A change to be merged into the id's payload.
+    SetPayload(Bytes),
+    /// A read of a hit's payload. It needs no directory, so it queues for the partition that stores it.
+    Payload(DirectoryEntry),
     /// A delete of the item's id.
     Delete,
     /// A read of the id's vector: first located in the directory, and then fetched.
@@ -68,8 +77,8 @@ impl Flow {
 impl PendingItem {
     pub fn flow(&self) -> Flow {
         match self.task {
-            ItemTask::Upsert { .. } | ItemTask::Delete => Flow::Writes,
-            ItemTask::Get => Flow::Gets(self.request.key()),
+            ItemTask::Upsert { .. } | ItemTask::Delete | ItemTask::SetPayload(_) => Flow::Writes,
+            ItemTask::Get | ItemTask::Payload(_) => Flow::Gets(self.request.key()),
             ItemTask::List { .. } => Flow::Lists(self.request.key()),
         }
     }
@@ -83,7 +92,7 @@ impl PendingItem {
 
     /// The partition that a reassigned vector is leaving.
     pub fn reassigned_from(&self) -> Option<PartitionId> {
-        let ItemTask::Upsert { from: Some(from), .. } = &self.task else { return None };
+        let ItemTask::Upsert { from: Some((from, _)), .. } = &self.task else { return None };
         self.layout.owners.get(from.address.cell.0 as usize).copied()
     }
 
@@ -98,38 +107,55 @@ impl PendingItem {
     /// How much of the gateway's memory the item takes.
     pub fn bytes(&self) -> usize {
         match &self.task {
-            ItemTask::Upsert { vector, .. } => size_of::<Self>() + vector.len(),
+            ItemTask::Upsert { vector, payload, .. } => {
+                size_of::<Self>() + vector.len() + payload.len()
+            }
+            ItemTask::SetPayload(change) => size_of::<Self>() + change.len(),
             _ => size_of::<Self>(),
         }
     }
 
     /// About how much the item puts on a link, either in its request or in the answer.
-    pub fn traffic_bytes(&self) -> usize {
-        64 + match self.task {
-            ItemTask::Upsert { .. } | ItemTask::Get => self.layout.space.schema().vector_bytes(),
+    /// A stored payload is taken to have `payload_bytes`.
+    pub fn traffic_bytes(&self, payload_bytes: usize) -> usize {
+        let record_bytes = self.layout.space.schema().vector_bytes() + payload_bytes;
+        64 + match &self.task {
+            ItemTask::Upsert { from: Some(_), .. } | ItemTask::Get => record_bytes,
+            ItemTask::Upsert { vector, payload, .. } => vector.len() + payload.len(),
+            ItemTask::SetPayload(change) => record_bytes + change.len(),
+            ItemTask::Payload(_) => payload_bytes,
             ItemTask::Delete | ItemTask::List { .. } => 0,
         }
     }
 
-    pub fn action(&mut self) -> Action {
-        match &mut self.task {
-            ItemTask::Upsert { vector, home, from } => {
+    /// What to send to the leader of the partition that the item is queued for.
+    pub fn message(&mut self, ticket: ItemTicket, now: Moment) -> ReplicaMessage {
+        let (id, partition) = (self.id, self.directory_owner);
+        let action = match &mut self.task {
+            ItemTask::Upsert { vector, payload, home, from } => {
                 let cell = *home.get_or_insert_with(|| self.layout.home(vector));
                 let generation = self.layout.version.written_generation();
-                let upsert = Upsert { cell, generation, vector: vector.clone() };
+                let upsert =
+                    Upsert { cell, generation, vector: vector.clone(), payload: payload.clone() };
                 match *from {
-                    Some(from) => Action::Reassign(from, upsert),
+                    Some((from, has_payload)) => Action::Reassign { from, has_payload, upsert },
                     None => Action::Upsert(upsert),
                 }
             }
+            ItemTask::SetPayload(change) => Action::SetPayload(change.clone()),
             ItemTask::Delete => Action::Delete,
             ItemTask::Get => Action::Locate,
             &mut ItemTask::List { from, shares, .. } => Action::List { from, shares },
-        }
+            &mut ItemTask::Payload(dir_entry) => {
+                let reader = Reader::Hit(ticket.number);
+                return ReplicaMessage::Fetch { partition, reader, id, dir_entry };
+            }
+        };
+        let request = ItemRequest { ticket, id, action };
+        ReplicaMessage::Request { partition, request, patience: self.take_by - now }
     }
 
-    /// Asks for the vector that a get has located. The vector of a given version never changes, so
-    /// the replica that answers needs no lease.
+    /// Asks for the vector that a get has located.
     pub fn fetch(&mut self, cx: &mut WriteContext, number: u64, dir_entry: DirectoryEntry) {
         // A server that is a generation behind may not know the cell, and retries the get. If that does
         // not help it asks every partition, since a revival may have lost the generation for good.
@@ -140,7 +166,12 @@ impl PendingItem {
         };
         for &partition in partitions {
             self.awaited = partition;
-            let fetch = ReplicaMessage::Fetch { partition, number, id: self.id, dir_entry };
+            let fetch = ReplicaMessage::Fetch {
+                partition,
+                reader: Reader::Get(number),
+                id: self.id,
+                dir_entry,
+            };
             if let Some(server) = cx.topology.leader(partition) {
                 cx.send(server, fetch);
             }
@@ -149,7 +180,7 @@ impl PendingItem {
 
     /// The partition that is to store an upsert's vector.
     pub fn home_partition(&mut self) -> Option<PartitionId> {
-        let cell = self.action().upsert()?.cell;
-        Some(self.layout.owner(cell))
+        let ItemTask::Upsert { vector, home, .. } = &mut self.task else { return None };
+        Some(self.layout.owner(*home.get_or_insert_with(|| self.layout.home(vector))))
     }
 }

@@ -17,10 +17,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use trellis_search::has_room;
+use trellis_types::payload::PayloadRef;
 use trellis_types::timing::LONGEST_ELECTION;
-use trellis_types::{Moment, PartitionId, PointKey};
+use trellis_types::{CollectionId, Moment, PartitionId, PointKey};
 
 use self::batch::{RequestBatch, Results};
 use self::item::{Flow, ItemTask, PendingItem};
@@ -29,6 +31,7 @@ use crate::context::WriteContext;
 use crate::leader::{Misplaced, ReassignBatch};
 use crate::message::ItemResponse;
 use crate::request::AcceptedRequest;
+use crate::state::DirectoryEntry;
 use crate::window::SharedWindows;
 use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout, WriteOutcome};
 
@@ -54,6 +57,8 @@ pub(crate) struct Gateway {
     repeats: BTreeSet<(Moment, u64)>,
     /// The items that each server holds, counted by the vectors that go to it or may come back.
     windows: SharedWindows,
+    /// How large each collection's payloads have lately been, which is what a read is expected to bring.
+    payload_bytes: BTreeMap<CollectionId, usize>,
     /// The reassignment batches that have ended, each with the ids whose reassignments were not
     /// saved.
     ended_reassignments: Vec<(RequestId, Vec<PointKey>)>,
@@ -62,19 +67,25 @@ pub(crate) struct Gateway {
 impl Gateway {
     /// Starts a batch of writes. Of several writes to one id only the last is sent, and the others
     /// share its outcome. That is the same as if they took effect in order, with no time between
-    /// them.
+    /// them. So the caller must first combine an id's changes of payload into one.
     pub fn write(&mut self, cx: &mut WriteContext, request: AcceptedRequest, writes: Vec<Write>) {
         let (request_id, mut tasks) = (request.id, Tasks::new());
         for write in &writes {
             let task = match write {
-                Write::Upsert { id, vector } => match request.layout.space.store(vector) {
-                    Ok(bytes) => ItemTask::Upsert { vector: bytes.into(), home: None, from: None },
+                Write::Upsert { id, vector, payload } => match request.layout.space.store(vector) {
+                    Ok(bytes) => ItemTask::Upsert {
+                        vector: bytes.into(),
+                        payload: payload.clone(),
+                        home: None,
+                        from: None,
+                    },
                     Err(why) => {
                         return cx
                             .reply(request_id, Err(Error::Invalid(format!("id {id}: {why}"))));
                     }
                 },
                 Write::Delete { .. } => ItemTask::Delete,
+                Write::SetPayload { change, .. } => ItemTask::SetPayload(change.clone()),
             };
             tasks.insert(write.id(), task);
         }
@@ -91,12 +102,39 @@ impl Gateway {
     }
 
     pub fn get(&mut self, cx: &mut WriteContext, request: AcceptedRequest, ids: Vec<PointKey>) {
+        let tasks = ids.iter().map(|&id| (id, ItemTask::Get)).collect();
+        self.read(cx, request, ids, tasks);
+    }
+
+    pub fn read_payloads(
+        &mut self,
+        cx: &mut WriteContext,
+        request: AcceptedRequest,
+        hits: &[(PointKey, PayloadRef)],
+    ) {
+        let task = |&(id, PayloadRef { address, revision })| {
+            (id, ItemTask::Payload(DirectoryEntry { address, version: revision }))
+        };
+        self.read(
+            cx,
+            request,
+            hits.iter().map(|&(id, _)| id).collect(),
+            hits.iter().map(task).collect(),
+        );
+    }
+
+    fn read(
+        &mut self,
+        cx: &mut WriteContext,
+        request: AcceptedRequest,
+        ids: Vec<PointKey>,
+        tasks: Tasks,
+    ) {
         let gets = self.waiting_bytes.iter().filter(|(flow, _)| matches!(flow, Flow::Gets(_)));
         let (used, own) = (gets.map(|(_, bytes)| bytes).sum(), Flow::Gets(request.id.key()));
         if !has_room(used, MAX_WAITING_BYTES, |much| self.holds(own, much)) {
             return cx.reply(request.id, Err(Error::Overloaded));
         }
-        let tasks = ids.iter().map(|&id| (id, ItemTask::Get)).collect();
         let results = Results::Found(FxHashMap::default());
         self.start(cx, RequestBatch::new(request, ids, results), tasks);
     }
@@ -116,8 +154,16 @@ impl Gateway {
         cx: &mut WriteContext,
         ReassignBatch { request, layout, reassignments }: ReassignBatch,
     ) {
-        let task = |Misplaced { id, dir_entry, vector, home }| {
-            (id, ItemTask::Upsert { vector, home: Some(home), from: Some(dir_entry) })
+        let task = |Misplaced { id, dir_entry, vector, has_payload, home }| {
+            (
+                id,
+                ItemTask::Upsert {
+                    vector,
+                    payload: Bytes::new(),
+                    home: Some(home),
+                    from: Some((dir_entry, has_payload)),
+                },
+            )
         };
         let tasks = reassignments.into_iter().map(task).collect();
         let request =
@@ -165,6 +211,11 @@ impl Gateway {
         for (id, task) in tasks {
             let awaited = match task {
                 ItemTask::List { directory, .. } => directory,
+                // A server that is a generation behind may not know the cell. It then asks a partition
+                // that has no such record, and the search is repeated.
+                ItemTask::Payload(at) => {
+                    *layout.owners.get(at.address.cell.0 as usize).unwrap_or(&layout.partitions[0])
+                }
                 _ => layout.directory_owner(id),
             };
             let (number, layout) = (cx.number(), layout.clone());
@@ -215,7 +266,10 @@ impl Gateway {
             }),
             (ItemResponse::Located(None), true) => self.end_get(cx, number, None),
             (ItemResponse::Located(Some(dir_entry)), true) => item.fetch(cx, number, dir_entry),
-            (ItemResponse::Fetched(Some(stored)), true) => self.end_get(cx, number, Some(&stored)),
+            (ItemResponse::Fetched(Some(record)), true) => self.take_record(cx, number, record),
+            (ItemResponse::Fetched(None), true) if matches!(item.task, ItemTask::Payload(_)) => {
+                self.end_get(cx, number, None)
+            }
             (ItemResponse::Elsewhere(owner), _) => self.redirect(cx, number, owner),
             (ItemResponse::NotTaken, _)
             | (ItemResponse::Refused(_) | ItemResponse::Fetched(None), true) => {

@@ -14,7 +14,7 @@ use super::Gateway;
 use super::item::Flow;
 use crate::Refusal;
 use crate::context::WriteContext;
-use crate::message::{BacklogLevel, ItemRequest, ItemTicket, ReplicaMessage};
+use crate::message::{BacklogLevel, ItemTicket};
 use crate::window::{Charge, SharedWindows};
 
 /// How many requests one directory's leader may hold from this gateway.
@@ -194,12 +194,11 @@ impl Gateway {
             cx.wake_at(cx.now + patience);
         }
         let Some(leader) = queue.leader else { return };
-        let charge = self.windows.charge(leader, item.flow().key(), item.traffic_bytes());
+        let payload_bytes = self.payload_bytes.get(&item.layout.collection).copied().unwrap_or(0);
+        let charge =
+            self.windows.charge(leader, item.flow().key(), item.traffic_bytes(payload_bytes));
         queue.window.insert(number, (item.flow(), charge));
-        let ticket = ItemTicket { gateway: cx.me, number };
-        let request = ItemRequest { ticket, id: item.id, action: item.action() };
-        let patience = item.take_by - cx.now;
-        cx.send(leader, ReplicaMessage::Request { partition, request, patience });
+        cx.send(leader, item.message(ItemTicket { gateway: cx.me, number }, cx.now));
     }
 
     /// Takes an item back from a server that has not acted on it, to be sent again.

@@ -167,9 +167,10 @@ impl Custodian {
     ) {
         let response = match item.action {
             _ if !state.is_sealed() => ItemResponse::NotTaken,
-            Action::Upsert(_) | Action::Reassign(..) | Action::Delete => {
-                ItemResponse::Refused(Refusal::Sealed)
-            }
+            Action::Upsert(_)
+            | Action::Reassign { .. }
+            | Action::Delete
+            | Action::SetPayload(_) => ItemResponse::Refused(Refusal::Sealed),
             _ if cx.now >= state.index.lease_until() => ItemResponse::NotTaken,
             // Nothing changes any more, but the collection may have been dropped. The lease does not
             // rule that out, since this machine may have been paused with its clock.

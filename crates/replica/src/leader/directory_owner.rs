@@ -9,13 +9,15 @@
 //! once, and they share its outcome. The partitions that would have stored the coalesced vectors
 //! get a forwarding pointer to the id's new place.
 
+mod payloads;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
-use trellis_store::Result;
+use trellis_store::{Result, WholeRecord};
 use trellis_types::{CellId, Moment, PartitionId, PointKey};
 
 use super::{LeaderEvent, LeaderTurn};
@@ -61,9 +63,17 @@ struct IdQueue {
     /// How many gets were at the front when the present lookup began. It serves them all, or a flood
     /// of gets for one id would hold up its other requests for a lookup each.
     gets_looked_up: usize,
+    /// The id's record, if it has been fetched for the first request. It may be out of date.
+    record: Option<Box<WholeRecord>>,
+    /// The changes of payload that were merged into the write that is under way.
+    merged: Vec<ItemTicket>,
 }
 
 impl IdQueue {
+    fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.merged.is_empty()
+    }
+
     /// If a client's write is first in the queue, brings the last such write to the front, and
     /// marks the others as coalesced.
     fn coalesce(&mut self) {
@@ -100,6 +110,8 @@ enum QueueStep {
     Free,
     /// The id's directory entry is being read from disk.
     LookingUp,
+    /// The record that this directory entry names is being fetched.
+    Fetching(DirectoryEntry),
     /// An intent has been decided on but not applied.
     Proposed,
 }
@@ -136,7 +148,7 @@ impl DirectoryOwner {
 
     /// Whether a request waits for `id`'s present write to finish.
     pub fn is_awaited(&self, id: PointKey) -> bool {
-        self.queues.get(&id).is_some_and(|queue| !queue.waiting.is_empty())
+        self.queues.get(&id).is_some_and(|queue| !queue.is_empty())
     }
 
     /// Holds back requests for the ids in this range that are leaving, until
@@ -174,7 +186,7 @@ impl DirectoryOwner {
 
     pub fn handle_looked_up(&mut self, turn: &mut LeaderTurn, found: Vec<LookedUp>) {
         for (id, dir_entry) in found {
-            if dir_entry.as_ref().is_ok_and(|&old| self.pause_for_hung_disk(turn, id, old)) {
+            if dir_entry.as_ref().is_ok_and(|&old| self.must_wait(turn, id, old)) {
                 continue;
             }
             let request = self.take_first(id);
@@ -261,7 +273,7 @@ impl DirectoryOwner {
         let state = turn.state;
         loop {
             let queue = self.queues.get_mut(&id).filter(|queue| queue.step == QueueStep::Free)?;
-            if queue.waiting.is_empty() {
+            if queue.is_empty() {
                 self.queues.remove(&id);
                 return None;
             }
@@ -274,7 +286,7 @@ impl DirectoryOwner {
             // The surviving write has finished, so the writes that were coalesced into it are saved
             // too.
             if let Some(owner) = queue.coalesced_to.take() {
-                for ticket in queue.take_coalesced() {
+                for ticket in queue.take_coalesced().into_iter().chain(queue.merged.drain(..)) {
                     self.waiting_requests -= 1;
                     turn.cx.respond(ticket, ItemResponse::Saved(owner));
                 }
@@ -298,7 +310,7 @@ impl DirectoryOwner {
             queue.coalesce();
             match state.directory.lookup(id) {
                 DirectoryLookup::Known(dir_entry) => {
-                    if self.pause_for_hung_disk(turn, id, dir_entry) {
+                    if self.must_wait(turn, id, dir_entry) {
                         return None;
                     }
                     let request = self.take_first(id);
@@ -312,6 +324,17 @@ impl DirectoryOwner {
                 }
             }
         }
+    }
+
+    /// Whether the first request for `id` has to wait, now that its entry is known to be `old`.
+    fn must_wait(
+        &mut self,
+        turn: &mut LeaderTurn,
+        id: PointKey,
+        old: Option<DirectoryEntry>,
+    ) -> bool {
+        self.pause_for_hung_disk(turn, id, old)
+            || old.is_some_and(|old| self.fetch_record(turn, id, old))
     }
 
     /// Leaves a write in its queue until the next expiry, if the partition of the `old` vector waits
@@ -346,7 +369,7 @@ impl DirectoryOwner {
     fn decide(&mut self, turn: &mut LeaderTurn, request: ItemRequest, old: Option<DirectoryEntry>) {
         let ItemRequest { ticket, id, action } = request;
         let state = turn.state;
-        let is_reassignment = matches!(action, Action::Reassign(..));
+        let is_reassignment = matches!(action, Action::Reassign { .. });
         let mut new = match (action, old) {
             (Action::Locate, _) => {
                 return self.unconfirmed.push((ticket, ItemResponse::Located(old)));
@@ -359,12 +382,23 @@ impl DirectoryOwner {
                 return self.unconfirmed.extend(coalesced.into_iter().chain([ticket]).map(saved));
             }
             (Action::Delete, Some(_)) => None,
-            // A client has overwritten or deleted the id since the reassigner read it, so there is
-            // nothing left to reassign.
-            (Action::Reassign(from, _), _) if old != Some(from) => {
-                return self.unconfirmed.push((ticket, ItemResponse::Saved(state.partition)));
+            (Action::SetPayload(change), _) => return self.amend(turn, ticket, id, old, &change),
+            (Action::Reassign { from, has_payload, upsert }, _)
+                if old == Some(from) && !has_payload =>
+            {
+                Some(upsert)
             }
-            (Action::Upsert(upsert) | Action::Reassign(_, upsert), _) => Some(upsert),
+            (Action::Reassign { from, upsert, .. }, _) => match self
+                .payload_to_reassign(id, old, from, &upsert)
+            {
+                Some(payload) => Some(Upsert { payload, ..upsert }),
+                // A client has overwritten or deleted the id since the reassigner read it, so there is
+                // nothing left to reassign.
+                None => {
+                    return self.unconfirmed.push((ticket, ItemResponse::Saved(state.partition)));
+                }
+            },
+            (Action::Upsert(upsert), _) => Some(upsert),
         };
         // The directory's leader decides a vector's home, so that an id never returns to its home
         // in a former generation. If this server's layout is behind the log, it cannot decide.
@@ -451,6 +485,11 @@ impl DirectoryOwner {
         self.next_expiry = cx.now + EXPIRY_INTERVAL;
         cx.wake_at(self.next_expiry);
         for (&id, queue) in self.queues.iter_mut().filter(|(_, q)| q.step != QueueStep::LookingUp) {
+            if matches!(queue.step, QueueStep::Fetching(_)) {
+                // The request or its answer may have been lost.
+                queue.step = QueueStep::Free;
+                self.ready.push(id);
+            }
             let ahead = state.protocol.intents.get(&id).into_iter();
             let mut needed = ahead.flat_map(|intent| intent.needs());
             let obstacle = needed.find_map(|partition| cx.topology.accepts(partition, true).err());

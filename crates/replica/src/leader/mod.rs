@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_search::LinkCandidate;
-use trellis_store::{Error, Result};
+use trellis_store::{Error, Result, WholeRecord};
 use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey};
 
 use self::back_edges::BackEdgePlanner;
@@ -87,6 +87,7 @@ pub(crate) enum LeaderEvent {
     Readable(ReadId),
     Neighbours(LinkingTicket, Option<Vec<LinkCandidate>>),
     LookedUp(Vec<LookedUp>),
+    Fetched(WholeRecord),
     Listed(ItemTicket, IdPage),
     RangeRead(Result<Vec<(PointKey, DirectoryEntry)>>),
     Inspected(Result<Vec<Misplaced>>),
@@ -142,6 +143,9 @@ impl Leader {
         for ticket in self.directory_owner.tickets().chain(self.proposals.tickets()) {
             cx.respond(ticket, ItemResponse::NotTaken);
         }
+        self.directory_owner
+            .merged_tickets()
+            .for_each(|ticket| cx.respond(ticket, ItemResponse::Stalled));
         self.outbox_sender.abdicate(cx);
     }
 
@@ -218,6 +222,7 @@ impl Leader {
                 self.linking.handle_neighbours(turn, ticket, found)
             }
             LeaderEvent::LookedUp(found) => owner.handle_looked_up(turn, found),
+            LeaderEvent::Fetched(record) => owner.handle_fetched(turn, record),
             LeaderEvent::Listed(ticket, page) => owner.handle_page(ticket, page),
             LeaderEvent::RangeRead(dir_entries) => self.donor.handle_read(turn, dir_entries),
             LeaderEvent::Inspected(found) => self.reassigner.handle_inspected(turn, found),

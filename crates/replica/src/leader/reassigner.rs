@@ -2,7 +2,7 @@
 //! and reassigns the vectors whose homes have changed.
 //!
 //! A reassignment is an ordinary overwrite of an id with its own vector, which the directory
-//! accepts only if the id still has the version that was read here. So a reassignment never undoes
+//! accepts only if the id still has the vector that was read here. So a reassignment never undoes
 //! a client's write, and is safe to repeat: a new leader simply starts again from the first slab.
 //!
 //! A revived partition may have lost reassignments that were reported as done (see `state::revival`).
@@ -38,6 +38,7 @@ pub(crate) struct Misplaced {
     pub id: PointKey,
     pub dir_entry: DirectoryEntry,
     pub vector: Bytes,
+    pub has_payload: bool,
     pub home: CellId,
 }
 
@@ -237,7 +238,8 @@ fn has_reassignments(state: &PartitionState, version: LayoutVersion) -> bool {
 /// vectors, since codes are too coarse to tell which centroid is nearest.
 struct Inspection {
     layout: Arc<WriteLayout>,
-    in_memory: Vec<(Address, OwnedRecord)>,
+    /// Each with whether it has a payload.
+    in_memory: Vec<(Address, OwnedRecord, bool)>,
     on_disk: Vec<(Address, RecordHandle)>,
 }
 
@@ -246,7 +248,9 @@ impl Inspection {
         let (mut in_memory, mut on_disk) = (Vec::new(), Vec::new());
         for address in slots.map(|slot| slab.id().address(slot)) {
             match index.locate(address) {
-                Some(Located::Memory(record)) => in_memory.push((address, record.into_owned())),
+                Some(Located::Memory(record)) => {
+                    in_memory.push((address, record.into_owned(), record.payload_len() > 0))
+                }
                 Some(Located::Disk(handle)) => on_disk.push((address, handle)),
                 None => {}
             }
@@ -257,16 +261,21 @@ impl Inspection {
     /// Returns the vectors that are not in their homes. Blocks on the disk.
     fn run(self) -> Result<Vec<Misplaced>> {
         let mut misplaced = Vec::new();
-        let mut inspect = |&address: &Address, Record { id, version, vector }: Record<'_>| {
+        let mut inspect = |address: Address, record: Record<'_>, has_payload| {
+            let Record { id, revision: version, vector, .. } = record;
             let home = self.layout.home(vector);
             if home != address.cell {
                 let dir_entry = DirectoryEntry { address, version };
                 let vector = vector.to_vec().into();
-                misplaced.push(Misplaced { id, dir_entry, vector, home });
+                misplaced.push(Misplaced { id, dir_entry, vector, has_payload, home });
             }
         };
-        self.in_memory.iter().for_each(|(address, record)| inspect(address, record.as_record()));
-        RecordHandle::read_all(self.on_disk, inspect)?;
+        self.in_memory
+            .iter()
+            .for_each(|(at, record, has_payload)| inspect(*at, record.as_record(), *has_payload));
+        RecordHandle::read_all(self.on_disk, |&at, record| {
+            inspect(at, record, record.payload_len() > 0)
+        })?;
         Ok(misplaced)
     }
 }

@@ -384,12 +384,12 @@ impl Holdings {
             let mut on_disk = Vec::new();
             for address in (0..slab.slots()).map(|slot| slab.id().address(slot)) {
                 match index.locate(address) {
-                    Some(Located::Memory(record)) => add(address, record.id, record.version),
+                    Some(Located::Memory(record)) => add(address, record.id, record.revision),
                     Some(Located::Disk(handle)) => on_disk.push((address, handle)),
                     None => {}
                 }
             }
-            RecordHandle::read_all(on_disk, |&at, record| add(at, record.id, record.version))?;
+            RecordHandle::read_all(on_disk, |&at, record| add(at, record.id, record.revision))?;
         }
         records.sort_unstable_by_key(|&(id, entry)| (id, entry.version));
 

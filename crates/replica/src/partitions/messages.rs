@@ -4,9 +4,10 @@
 use trellis_types::{PartitionId, ServerId};
 
 use super::Partitions;
-use crate::job::{Asker, WantedVersion};
+use crate::fetch::Fetch;
+use crate::job::Asker;
 use crate::leader::LeaderEvent;
-use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
+use crate::message::{ItemResponse, ReplicaMessage};
 use crate::salvage;
 
 impl Partitions {
@@ -26,16 +27,18 @@ impl Partitions {
                     self.cx.respond(ticket, ItemResponse::NotTaken);
                 }
             }
-            ReplicaMessage::Fetch { partition, number, id, dir_entry } => {
-                let ticket = ItemTicket { gateway: sender, number };
-                let wanted = WantedVersion { ticket, id, version: dir_entry.version };
+            ReplicaMessage::Fetch { partition, reader, id, dir_entry } => {
+                let wanted = Fetch { sender, reader, id, revision: dir_entry.version };
                 match self.replicas.get_mut(&partition) {
                     Some(replica) => replica.handle_fetch(&mut self.cx, wanted, dir_entry.address),
                     None => {
                         self.redirect(sender, partition);
-                        self.cx.respond(ticket, ItemResponse::Fetched(None));
+                        wanted.decline(&mut self.cx);
                     }
                 }
+            }
+            ReplicaMessage::Fetched { directory, record } => {
+                self.tell_leader(directory, LeaderEvent::Fetched(record));
             }
             ReplicaMessage::Response { number, response } => {
                 self.gateway.handle_response(&mut self.cx, number, response)

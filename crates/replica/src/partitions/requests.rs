@@ -30,6 +30,7 @@ impl Partitions {
         match operation {
             Operation::Write(writes) => self.gateway.write(cx, request, writes),
             Operation::Get(ids) => self.gateway.get(cx, request, ids),
+            Operation::Payloads(hits) => self.gateway.read_payloads(cx, request, &hits),
             Operation::List(from) => self.gateway.list(cx, request, from),
             Operation::Check if self.checks.len() >= MAX_CHECKS => {
                 cx.reply(id, Err(Error::Overloaded))

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{Adoption, Neighbour, Radius, Splice};
+use trellis_store::WholeRecord;
 use trellis_types::format::{self, Format, FormatVersion, Since, Unreadable};
 use trellis_types::{Address, PartitionId, PointKey};
 use trellis_vector::Frame;
@@ -77,6 +78,9 @@ pub(crate) enum PartitionCommand {
     Misplaced { partition: PartitionId, since: u32 },
     /// Record that every vector of this revived partition is in its home.
     Placed,
+    /// Begin a change of the payload alone. `old` is the id's present directory entry, and `record` its
+    /// present record with the new payload.
+    Amend { ticket: ItemTicket, old: DirectoryEntry, record: WholeRecord },
 }
 
 impl Format for PartitionCommand {
@@ -117,6 +121,7 @@ impl PartitionCommand {
         match self {
             Self::Intend { .. } | Self::Deliver { .. } | Self::Acknowledge { .. } => "write",
             Self::Link { .. } | Self::PlaceBackEdges(_) | Self::Adopt(_) => "link",
+            Self::Amend { .. } => "write",
             Self::Condemn => "condemn",
             Self::Sweep { .. } => "sweep",
             Self::Free | Self::Pack(_) | Self::Excuse(_) => "free",
@@ -127,9 +132,13 @@ impl PartitionCommand {
         }
     }
 
-    /// The ticket of the write that the command begins, if it is an `Intend`.
+    /// The ticket of the write that the command begins, if it begins one.
     pub fn ticket(&self) -> Option<ItemTicket> {
-        if let Self::Intend { ticket, .. } = self { Some(*ticket) } else { None }
+        if let Self::Intend { ticket, .. } | Self::Amend { ticket, .. } = self {
+            Some(*ticket)
+        } else {
+            None
+        }
     }
 
     /// Whether a client is waiting for the command to settle.

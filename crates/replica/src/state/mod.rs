@@ -179,6 +179,9 @@ impl PartitionState {
                 self.protocol.totals.reassignments += u64::from(is_reassignment);
                 self.intend(ticket, id, old, new, is_reassignment, coalesced_in);
             }
+            PartitionCommand::Amend { ticket, old, record } => {
+                self.intend_amendment(ticket, old, record)
+            }
             PartitionCommand::Deliver { from, batch } => self.deliver(from, batch),
             PartitionCommand::Acknowledge { from, ack } => {
                 self.protocol.epochs.note_seen(from, ack.follows);
@@ -217,6 +220,9 @@ impl PartitionState {
                 OutboxMessage::Put(put) => {
                     let address = self.put(put);
                     self.protocol.mailboxes.inbox(sender).keep_answer(number, address);
+                }
+                OutboxMessage::Amend { address, record } => {
+                    self.index.write().replace_record(address, record.as_record())
                 }
                 OutboxMessage::Remove { address, .. } => self.remove_vertex(address),
                 OutboxMessage::Supersede { id, address, new, vector, there_by } => {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_graph::Neighbour;
+use trellis_store::WholeRecord;
 use trellis_types::format::Since;
 use trellis_types::{Address, CellId, PartitionId, PointKey};
 
@@ -56,6 +57,9 @@ pub(crate) enum OutboxMessage {
         #[serde(with = "Since::<7>")]
         there_by: u64,
     },
+    /// Give this vertex a record with the same vector and another payload. The message has the whole
+    /// record, so that no replica need read its disk to apply it.
+    Amend { address: Address, record: WholeRecord },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,6 +74,8 @@ pub(crate) struct Put {
     /// Until the vector is confirmed, a search may return it only after seeing that the removal of
     /// the old one has settled.
     pub is_provisional: bool,
+    #[serde(with = "Since::<7>")]
+    pub payload: Bytes,
 }
 
 impl OutboxMessage {
@@ -77,6 +83,7 @@ impl OutboxMessage {
     pub fn id(&self) -> Option<PointKey> {
         match *self {
             Self::Put(Put { id, .. })
+            | Self::Amend { record: WholeRecord { id, .. }, .. }
             | Self::Remove { id, .. }
             | Self::Supersede { id, .. }
             | Self::ForwardingPointer { id, .. }
@@ -93,9 +100,11 @@ impl OutboxMessage {
     /// About how large the message is once encoded.
     pub fn bytes(&self) -> usize {
         24 + match self {
-            Self::Put(Put { vector, .. })
-            | Self::Supersede { vector, .. }
-            | Self::ForwardingPointer { vector, .. } => vector.len(),
+            Self::Put(Put { vector, payload, .. })
+            | Self::Amend { record: WholeRecord { vector, payload, .. }, .. } => {
+                vector.len() + payload.len()
+            }
+            Self::Supersede { vector, .. } | Self::ForwardingPointer { vector, .. } => vector.len(),
             Self::TakeOver { id_range, .. } => size_of_val(id_range.dir_entries.as_slice()),
             Self::OfferBackEdges { from, .. } => size_of_val(from.as_slice()),
             Self::Condemn { slots, .. } => size_of_val::<[Address]>(slots),

@@ -248,8 +248,15 @@ mod tests {
     fn a_log_that_has_every_message_is_behind_if_it_needs_a_forgotten_answer() {
         let (mut revived, mut home) = (PartitionState::empty(REVIVED), PartitionState::empty(HOME));
         let (cell, vector) = (CellId(0), Default::default());
-        let put =
-            Put { id: 7.into(), version: 1, cell, vector, replaces: None, is_provisional: false };
+        let put = Put {
+            id: 7.into(),
+            version: 1,
+            cell,
+            vector,
+            replaces: None,
+            is_provisional: false,
+            payload: Default::default(),
+        };
         let messages = [OutboxMessage::Put(put), OutboxMessage::Swept { epoch: 0 }];
         messages.iter().for_each(|message| revived.enqueue(HOME, message.clone()));
         // The second batch is from a leader that has recorded the answer to the first.

@@ -14,7 +14,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_store::{ForwardingPointer, LogPosition, LogPositions, Provisional};
+use trellis_store::{
+    ForwardingPointer, LogPosition, LogPositions, Provisional, Record, WholeRecord,
+};
 use trellis_types::{Address, LayoutVersion, PartitionId, PointKey};
 use trellis_vector::fingerprint;
 
@@ -121,10 +123,10 @@ impl PartitionState {
         let is_provisional = old.is_some() && new.is_some() && !is_reassignment;
         let is_delete = new.is_none();
         let (owner, message) = match (new, replaces) {
-            (Some(Upsert { cell, vector, .. }), _) => {
+            (Some(Upsert { cell, vector, payload, .. }), _) => {
                 self.protocol.last_version += 1;
                 let version = self.protocol.last_version;
-                let put = Put { id, version, cell, vector, replaces, is_provisional };
+                let put = Put { id, version, cell, vector, replaces, is_provisional, payload };
                 (self.owner(cell), OutboxMessage::Put(put))
             }
             (None, Some(address)) => {
@@ -147,6 +149,37 @@ impl PartitionState {
             unacked: 1,
             is_delete,
         };
+        self.begin(id, intent, message);
+    }
+
+    /// At the directory: begins a change of payload, which is one message. The vertex stays, and so does
+    /// the version by which searches know its vector. The directory lists the new revision.
+    pub(super) fn intend_amendment(
+        &mut self,
+        ticket: ItemTicket,
+        old: DirectoryEntry,
+        mut record: WholeRecord,
+    ) {
+        self.protocol.last_version += 1;
+        record.revision = self.protocol.last_version;
+        let (id, address, owner) = (record.id, old.address, self.owner(old.address.cell));
+        let intent = Intent {
+            ticket,
+            owner,
+            layout_version: self.layout_version(),
+            old: Some(old),
+            new: Some(DirectoryEntry { address, version: record.revision }),
+            removes_in: None,
+            confirms: false,
+            coalesced_in: BTreeSet::new(),
+            unacked: 1,
+            is_delete: false,
+        };
+        self.begin(id, intent, OutboxMessage::Amend { address, record });
+    }
+
+    fn begin(&mut self, id: PointKey, intent: Intent, message: OutboxMessage) {
+        let Intent { ticket, owner, .. } = intent;
         let earlier = self.protocol.intents.insert(id, intent);
         assert!(earlier.is_none(), "an id has one write at a time");
         self.enqueue(owner, message);
@@ -181,7 +214,7 @@ impl PartitionState {
 
     /// At the home cell's partition: stores the vector, as a fresh vertex.
     pub(super) fn put(&mut self, put: Put) -> Address {
-        let Put { id, version, cell, vector, replaces, is_provisional } = put;
+        let Put { id, version, cell, vector, replaces, is_provisional, payload } = put;
         assert_eq!(self.owner(cell), self.partition);
         let point = self.space().point_of_stored(&vector);
         if let Some(replaces) = replaces.filter(|_| is_provisional) {
@@ -191,8 +224,10 @@ impl PartitionState {
         }
         let address = {
             let mut index = self.index.write();
-            let place = index.records.append(id, version, &vector);
-            index.graph.insert(cell, &point, place)
+            let place = index.records.push(Record::new(id, version, &vector, &payload));
+            let address = index.graph.insert(cell, &point, place);
+            index.records.set_last_address(address);
+            address
         };
         self.protocol.totals.inserts += 1;
         self.events.push(StateEvent::Inserted(address));
@@ -269,7 +304,15 @@ mod tests {
         let mut old = PartitionState::empty(OLD);
         let vector = Bytes::copy_from_slice(&old.space().store(&[1.0]).unwrap());
         let (id, cell) = (PointKey::from(7), CellId(0));
-        let put = Put { id, version: 1, cell, vector, replaces: None, is_provisional: false };
+        let put = Put {
+            id,
+            version: 1,
+            cell,
+            vector,
+            replaces: None,
+            is_provisional: false,
+            payload: Default::default(),
+        };
         let mut intent = Intent {
             ticket: ItemTicket { gateway: ServerId(1), number: 1 },
             owner: DIRECTORY,

@@ -50,10 +50,9 @@ impl Register {
     /// `upserts` is the chance that the write is not a delete.
     fn begin_with(&mut self, cluster: &mut Cluster, id: u64, upserts: f64) {
         let value = cluster.rng.random_bool(upserts).then(|| cluster.vector());
-        let write = value.clone().map_or(Write::Delete { id: id.into() }, |vector| Write::Upsert {
-            id: id.into(),
-            vector,
-        });
+        let write = value
+            .clone()
+            .map_or(Write::Delete { id: id.into() }, |vector| Write::upsert(id.into(), vector));
         let via = cluster.any_server();
         self.writing = Some((via, cluster.begin_write(via, vec![write]), value));
     }
@@ -203,7 +202,7 @@ fn batches_that_overtake_each_other_need_not_be_sent_again() {
     let begin = |id: u64| {
         cluster.step();
         let (via, vector) = (cluster.any_server(), cluster.vector());
-        let writes = vec![Write::Upsert { id: id.into(), vector }];
+        let writes = vec![Write::upsert(id.into(), vector)];
         cluster.begin_write_within(via, writes, Duration::from_millis(100))
     };
     let requests = Vec::from_iter((0..1000).map(begin));

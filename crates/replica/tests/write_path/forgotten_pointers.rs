@@ -27,7 +27,7 @@ fn would_be_partial(cluster: &Cluster, read: &LogPositions) -> Vec<bool> {
 
 fn upsert_in(cluster: &mut Cluster, partition: PartitionId) {
     let vector = vector_in(cluster, partition.0);
-    save(cluster, vec![Write::Upsert { id: 7.into(), vector }]);
+    save(cluster, vec![Write::upsert(7.into(), vector)]);
 }
 
 /// Among the new places are the old one itself, the id's directory, and others.

@@ -21,8 +21,7 @@ pub fn vector_in(cluster: &mut Cluster, partition: u32) -> Vec<f32> {
 /// Sends an upsert of each vector through one server, all at once.
 pub fn begin_upserts(cluster: &mut Cluster, id: u64, vectors: &[Vec<f32>]) -> Vec<RequestId> {
     let begin = |vector: &Vec<f32>| {
-        cluster
-            .begin_write(ServerId(3), vec![Write::Upsert { id: id.into(), vector: vector.clone() }])
+        cluster.begin_write(ServerId(3), vec![Write::upsert(id.into(), vector.clone())])
     };
     vectors.iter().map(begin).collect()
 }

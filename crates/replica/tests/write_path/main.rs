@@ -23,7 +23,7 @@ use crate::cluster::Cluster;
 use crate::hot_ids::vector_in;
 
 fn upserts(cluster: &mut Cluster, ids: impl IntoIterator<Item = u64>) -> Vec<Write> {
-    ids.into_iter().map(|id| Write::Upsert { id: id.into(), vector: cluster.vector() }).collect()
+    ids.into_iter().map(|id| Write::upsert(id.into(), cluster.vector())).collect()
 }
 
 fn deletes(ids: impl IntoIterator<Item = u64>) -> Vec<Write> {
@@ -72,8 +72,7 @@ fn every_replica_shows_a_write_by_the_time_that_it_is_saved() {
     for id in 0..30 {
         for _ in 0..3 {
             let vector = cluster.vector();
-            let written =
-                save(&mut cluster, vec![Write::Upsert { id: id.into(), vector: vector.clone() }]);
+            let written = save(&mut cluster, vec![Write::upsert(id.into(), vector.clone())]);
             assert_eq!(written[0].partition, cluster.owner(&vector));
             assert_eq!(copies(&cluster, id), [(vector.clone(), 3)]);
             assert_eq!(cluster.get(vec![id])[0].vector, vector);
@@ -108,8 +107,8 @@ fn the_old_place_of_an_overwritten_id_says_for_a_second_where_it_has_gone() {
     };
     for id in 0..20 {
         let (old, new) = (cluster.vector(), cluster.vector());
-        save(&mut cluster, vec![Write::Upsert { id: id.into(), vector: old.clone() }]);
-        save(&mut cluster, vec![Write::Upsert { id: id.into(), vector: new.clone() }]);
+        save(&mut cluster, vec![Write::upsert(id.into(), old.clone())]);
+        save(&mut cluster, vec![Write::upsert(id.into(), new.clone())]);
         for index in cluster.searchable(cluster.owner(&old)) {
             let [forwarding_pointer] = &forwarding_pointers(index)[..] else {
                 panic!("not one forwarding pointer")
@@ -161,7 +160,7 @@ fn writes_that_queue_up_for_one_id_are_all_saved_by_making_the_last() {
         assert_eq!(written[0].outcome, WriteOutcome::Saved);
     }
     let vector = cluster.get(vec![1]).remove(0).vector;
-    assert_eq!(Write::Upsert { id: 1.into(), vector }, writes[99]);
+    assert_eq!(Write::upsert(1.into(), vector), writes[99]);
     let slots = |&partition| {
         cluster
             .searchable(partition)
@@ -178,7 +177,7 @@ fn writes_that_queue_up_for_one_id_are_all_saved_by_making_the_last() {
 fn one_bad_vector_fails_its_whole_batch() {
     let mut cluster = Cluster::new(3);
     let mut writes = upserts(&mut cluster, 0..5);
-    writes.push(Write::Upsert { id: 5.into(), vector: vec![1.0] });
+    writes.push(Write::upsert(5.into(), vec![1.0]));
     let request = cluster.begin_write(ServerId(0), writes);
     assert!(matches!(cluster.wait(request), Err(Error::Invalid(_))));
     assert_sound(&mut cluster, 0);
@@ -220,10 +219,7 @@ fn a_slow_linking_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile() {
 fn thousands_of_equal_vectors_are_all_kept_and_reachable() {
     let mut cluster = Cluster::new(6);
     let vector = cluster.vector();
-    save(
-        &mut cluster,
-        (0..3000).map(|id| Write::Upsert { id: id.into(), vector: vector.clone() }).collect(),
-    );
+    save(&mut cluster, (0..3000).map(|id| Write::upsert(id.into(), vector.clone())).collect());
     assert_sound(&mut cluster, 3000);
     save(&mut cluster, deletes(0..1500));
     assert_sound(&mut cluster, 1500);
@@ -234,9 +230,8 @@ fn writers_are_held_back_and_then_refused_when_linking_stalls() {
     let mut cluster = Cluster::new(7);
     cluster.search_time = Duration::from_secs(3600);
     let vector = cluster.vector();
-    let written = cluster.write(
-        (0..5000).map(|id| Write::Upsert { id: id.into(), vector: vector.clone() }).collect(),
-    );
+    let written =
+        cluster.write((0..5000).map(|id| Write::upsert(id.into(), vector.clone())).collect());
     let count = |outcome| written.iter().filter(|written| written.outcome == outcome).count();
     let saved = count(WriteOutcome::Saved);
     let refused = count(WriteOutcome::Refused(Refusal::Overloaded));
@@ -295,7 +290,7 @@ fn no_partition_acts_on_another_partitions_entry_until_that_has_settled() {
 
     // The directory's entries commit without this replica, but settle only when its lease lapses.
     cluster.crash(ServerId(2));
-    let request = cluster.begin_write(ServerId(0), vec![Write::Upsert { id: id.into(), vector }]);
+    let request = cluster.begin_write(ServerId(0), vec![Write::upsert(id.into(), vector)]);
     cluster.run_for(Duration::from_millis(500));
     assert!(!is_stored(&cluster));
     let Ok(WritePathReply::Written(written)) = cluster.wait(request) else { panic!("it failed") };
@@ -314,9 +309,7 @@ fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
     let lost = |partition| partition == PartitionId(1);
     let mut vectors = std::iter::repeat_with(|| cluster.vector()).take(100).collect::<Vec<_>>();
     vectors.retain(|vector| lost(cluster.owner(vector)));
-    let doomed = (3000..4000)
-        .map(|id| Write::Upsert { id: id.into(), vector: vectors[0].clone() })
-        .collect();
+    let doomed = (3000..4000).map(|id| Write::upsert(id.into(), vectors[0].clone())).collect();
     let overwrites = upserts(&mut cluster, 1000..1200);
     let requests = [cluster.begin_write(via, doomed), cluster.begin_write(ServerId(4), overwrites)];
     requests.into_iter().for_each(|request| drop(cluster.wait(request)));
@@ -345,7 +338,7 @@ fn a_partition_that_an_id_has_left_is_not_needed_for_its_next_write() {
             loop {
                 let vector = cluster.vector();
                 if cluster.owner(&vector) == PartitionId(partition) {
-                    break vec![Write::Upsert { id: id.into(), vector }];
+                    break vec![Write::upsert(id.into(), vector)];
                 }
             }
         });
@@ -364,9 +357,8 @@ fn an_overwrite_does_not_begin_while_its_old_vector_is_behind_hung_disks() {
         let mut cluster = Cluster::new(14);
         let id =
             (0..).find(|&id| cluster.layout.directory_owner(id.into()) == PartitionId(3)).unwrap();
-        let [in_2, in_4] = [2, 4].map(|partition| {
-            vec![Write::Upsert { id: id.into(), vector: vector_in(&mut cluster, partition) }]
-        });
+        let [in_2, in_4] = [2, 4]
+            .map(|partition| vec![Write::upsert(id.into(), vector_in(&mut cluster, partition))]);
         save(&mut cluster, in_2);
         cluster.disk_hung.extend([1, 2].map(ServerId));
         cluster.run_for(Duration::from_millis(200));
@@ -386,12 +378,11 @@ fn the_last_of_the_overwrites_that_wait_for_hung_disks_is_the_one_that_is_made()
         let id =
             (0..).find(|&id| cluster.layout.directory_owner(id.into()) == PartitionId(3)).unwrap();
         let [old, first, last] = [2, 4, 4].map(|partition| vector_in(&mut cluster, partition));
-        save(&mut cluster, vec![Write::Upsert { id: id.into(), vector: old }]);
+        save(&mut cluster, vec![Write::upsert(id.into(), old)]);
         cluster.disk_hung.extend([1, 2].map(ServerId));
         cluster.run_for(Duration::from_millis(200));
         let writes = [first, last.clone()].map(|vector| {
-            let write =
-                cluster.begin_write(ServerId(0), vec![Write::Upsert { id: id.into(), vector }]);
+            let write = cluster.begin_write(ServerId(0), vec![Write::upsert(id.into(), vector)]);
             cluster.run_for(ticks * Duration::from_millis(100));
             write
         });

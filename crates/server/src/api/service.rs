@@ -60,7 +60,7 @@ impl Service {
         let bytes = points.iter().map(copy_bytes).sum();
         call.claim(if bytes > UNCLAIMED_BYTES { bytes + WRITE_PATH_BYTES } else { bytes }).await?;
         let writes =
-            points.into_iter().map(|Point { id, vector }| Write::Upsert { id: id.into(), vector });
+            points.into_iter().map(|Point { id, vector }| Write::upsert(id.into(), vector));
         self.write(call, name, id, writes.collect()).await
     }
 
@@ -100,7 +100,7 @@ impl Service {
         let found =
             call.detach(async move { handle.operate(id, Operation::Get(ids)).await }).await?;
         let WritePathReply::Found(found) = found.map_err(about(name))? else { unreachable!() };
-        let point = |StoredVector { id, vector, partition }| StoredPoint {
+        let point = |StoredVector { id, vector, partition, .. }| StoredPoint {
             id: id.to_integer(),
             vector,
             partition: partition.0,

@@ -3,6 +3,7 @@
 
 mod edges;
 mod names;
+mod payloads;
 mod register;
 mod replies;
 mod searches;
@@ -28,6 +29,9 @@ pub enum Rule {
     /// A collection's name is a linearizable register too, which creates, imports and drops write,
     /// and which every reply reads.
     NameIsLinearizable,
+    /// A get returns the payload that was upserted with its vector, merged with every change that has
+    /// been saved or seen since, and with no change that was refused or that came before.
+    PayloadIsCurrent,
     /// A vector that was refused, or never sent, is never returned.
     RefusedStaysOut,
     /// No search returns a vector after its delete or overwrite was saved.
@@ -97,6 +101,7 @@ fn safety_of(history: &History, metric: Metric) -> Result<u64, Breach> {
     for (&id, id_history) in &id_histories {
         register::check(id, id_history, hits.get(&id).map_or(&[], Vec::as_slice))?;
     }
+    payloads::check(history)?;
     Ok(bound_to_find)
 }
 

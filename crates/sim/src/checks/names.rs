@@ -109,7 +109,7 @@ fn served_at(operation: &Operation) -> Option<Time> {
     let (at, response) = operation.response()?;
     let is_served = match response {
         Response::Written(outcomes) => outcomes.contains(&WriteOutcome::Saved),
-        Response::Got(_) => true,
+        Response::Got(..) => true,
         Response::Hits(answer) => !answer.partial || !answer.hits.is_empty(),
         Response::Failed(_) | Response::Lost => false,
     };

@@ -34,7 +34,7 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
         };
         let obstacles = |item| calm.obstacles(operation, item);
         let is_right = |(item, outcome): (usize, &WriteOutcome)| match outcome {
-            WriteOutcome::Saved => true,
+            WriteOutcome::Saved | WriteOutcome::Refused(Refusal::NoSuchPoint) => true,
             WriteOutcome::Refused(Refusal::NoMajority(blamed)) => obstacles(item).contains(blamed),
             WriteOutcome::Refused(_) | WriteOutcome::Unknown => false,
         };
@@ -45,7 +45,7 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
                     && obstacles(0).iter().all(|home| missing.contains(home))
             }
             Response::Written(outcomes) => outcomes.iter().enumerate().all(is_right),
-            Response::Got(_) => true,
+            Response::Got(..) => true,
             Response::Failed(_) | Response::Lost => {
                 matches!(operation.call, ClientCall::Get(_)) && !obstacles(0).is_empty()
             }

@@ -34,7 +34,7 @@ fn operation(sent_s: f32, call: ClientCall, response: Response) -> Operation {
 }
 
 fn put(sent_s: f32, value: f32, outcome: WriteOutcome) -> Operation {
-    let write = Write::Upsert { id: 7.into(), vector: vec![value] };
+    let write = Write::upsert(7.into(), vec![value]);
     operation(sent_s, ClientCall::Write(vec![write]), Response::Written(vec![outcome]))
 }
 
@@ -47,7 +47,11 @@ fn delete(sent_s: f32, outcome: WriteOutcome) -> Operation {
 }
 
 fn get(sent_s: f32, value: Option<f32>) -> Operation {
-    operation(sent_s, ClientCall::Get(7.into()), Response::Got(value.map(|value| vec![value])))
+    operation(
+        sent_s,
+        ClientCall::Get(7.into()),
+        Response::Got(value.map(|value| vec![value]), Default::default()),
+    )
 }
 
 fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {

@@ -47,6 +47,9 @@ impl World {
                 self.call_any_server(rival);
             }
             self.call_any_server(call);
+            if let Some(change) = self.workload.next_change_of_payload(&mut self.rng) {
+                self.call_any_server(change);
+            }
             self.act_as_client_of_second_name();
             self.event_queue.add(self.rng.up_to(2 * self.scenario.request_gap), WorldEvent::Client);
         }
@@ -55,8 +58,11 @@ impl World {
     /// Reads an id right after a write to it is acknowledged, which is when a stale replica is most
     /// likely to show.
     pub(super) fn follow_up(&mut self, operation: usize) {
-        let ClientCall::Write(writes) = &self.history.operations[operation].call else { return };
-        let id = writes[self.rng.below(writes.len())].id();
+        let id = match &self.history.operations[operation].call {
+            ClientCall::Write(writes) => writes[self.rng.below(writes.len())].id(),
+            &ClientCall::SetPayload(id, _) => return self.call_any_server(ClientCall::Get(id)),
+            _ => return,
+        };
         if self.history.operations[operation].collection != self.workload.collection {
             return self.follow_up_under_second_name(id.to_integer());
         }
@@ -113,6 +119,14 @@ impl World {
                 trellis_node::Operation::Write(writes),
                 timeout,
             )),
+            ClientCall::SetPayload(id, number) => {
+                let write = Write::SetPayload { id, change: format!(r#"{{"{number}":1}}"#).into() };
+                to_node(Request::Operate(
+                    collection,
+                    trellis_node::Operation::Write(vec![write]),
+                    timeout,
+                ))
+            }
             ClientCall::Get(id) => to_node(Request::Operate(
                 collection,
                 trellis_node::Operation::Get(vec![id]),
@@ -177,15 +191,17 @@ impl World {
             stored_in.chain([layout.directory_owner(id)]).chain(recipient)
         };
         let of_write = |write: &Write| match write {
-            Write::Upsert { id, vector } => of_id(*id).chain(homes(vector).next_back()).collect(),
-            Write::Delete { id } => of_id(*id).collect(),
+            Write::Upsert { id, vector, .. } => {
+                of_id(*id).chain(homes(vector).next_back()).collect()
+            }
+            Write::Delete { id } | Write::SetPayload { id, .. } => of_id(*id).collect(),
         };
         match call {
             // Only a gentle run has a calm period in which a partition is lost.
             _ if !self.scenario.gentle => Vec::new(),
             _ if collection != self.workload.collection => Vec::new(),
             ClientCall::Write(writes) => writes.iter().map(of_write).collect(),
-            ClientCall::Get(id) => vec![of_id(*id).collect()],
+            ClientCall::Get(id) | ClientCall::SetPayload(id, _) => vec![of_id(*id).collect()],
             // Under the dot product a search begins in the cell that scores best, which need not
             // be the one that would store its query.
             ClientCall::Search { vector, .. } => {
@@ -216,7 +232,9 @@ impl From<Reply> for Response {
                 Self::Written(items.iter().map(|item| item.outcome).collect())
             }
             Reply::Operated(WritePathReply::Found(mut found)) => {
-                Self::Got(found.pop().map(|found| found.vector))
+                let (vector, payload) =
+                    found.pop().map(|found| (found.vector, found.payload)).unzip();
+                Self::Got(vector, payload.unwrap_or_default())
             }
             Reply::Failed(trellis_node::Error::TimedOut(_)) => Self::Lost,
             Reply::Failed(error) => Self::Failed(error.to_string()),

@@ -111,12 +111,17 @@ impl Records {
         self.push(Record::new(id, version, vector, &[]))
     }
 
-    /// Adds a new vertex's record, and returns its place.
+    /// Adds a new vertex's record, and returns its place. [`Self::set_last_address`] must follow.
     pub fn push(&mut self, record: Record<'_>) -> u32 {
         assert_eq!(record.vector.len(), self.schema.vector_bytes());
         assert!(record.payload_len() <= payload::MAX_STORED_BYTES);
         self.lengths = self.lengths.and_then(|lengths| lengths.with(record.vector));
         place(TAIL, self.tail.push(record))
+    }
+
+    /// Tells the record that was pushed last which vertex it belongs to.
+    pub fn set_last_address(&mut self, address: Address) {
+        self.tail.set_last_address(address);
     }
 
     /// The vertices that have been given another record since the last checkpoint was captured.
@@ -169,6 +174,7 @@ impl VectorIndex {
         assert!(self.graph.state(address).is_live(), "only a live vertex has a record");
         self.records.replaced.push((self.records.tail.end_row(), address));
         let place = self.records.push(record);
+        self.records.set_last_address(address);
         self.graph.set_place(address, place);
     }
 }

@@ -1,17 +1,19 @@
 //! A record, and the header that comes before its vector.
 //!
 //! A *plain* header has an integer id and the version. An *extended* one goes on with the rest of a
-//! wide key, the revision, and where the payload is. A segment has extended headers only if one of
+//! wide key, the revision, the vertex's address, and where the payload is.
+//! A segment has extended headers only if one of
 //! its sources needs them, so a collection of integer ids and no payloads pays nothing for them.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_types::PointKey;
+use trellis_types::payload::PayloadRef;
+use trellis_types::{Address, CellId, PointKey};
 
 pub(super) const PLAIN_HEADER_BYTES: usize = 16;
-pub(super) const EXTENSION_BYTES: usize = 24;
+pub(super) const EXTENSION_BYTES: usize = 32;
 /// A payload's length takes this many low bits of a word, and its offset the rest.
 const LENGTH_BITS: u32 = 20;
 const _: () = assert!(trellis_types::payload::MAX_STORED_BYTES < 1 << LENGTH_BITS);
@@ -27,6 +29,8 @@ pub struct Record<'a> {
     /// The vector in its stored form. The bytes are not aligned.
     pub vector: &'a [u8],
     pub(super) payload: PayloadAt<'a>,
+    /// The record's vertex. It is known only if the record has an extended header.
+    pub(super) address: Address,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,13 +73,29 @@ impl<'a> Record<'a> {
         }
         let id = PointKey::from_bits(u128::from(word(2)) << 64 | u128::from(word(0)));
         let (offset, len) = (word(4) >> LENGTH_BITS, word(4) as u32 & ((1 << LENGTH_BITS) - 1));
-        Self { id, version, revision: word(3), vector, payload: PayloadAt::Disk { offset, len } }
+        let address = Address { cell: CellId((word(5) >> 32) as u32), slot: word(5) as u32 };
+        Self {
+            id,
+            version,
+            revision: word(3),
+            vector,
+            address,
+            payload: PayloadAt::Disk { offset, len },
+        }
     }
 
     /// A record as the write that stores its vector leaves it.
     #[inline]
     pub fn new(id: PointKey, version: u64, vector: &'a [u8], payload: &'a [u8]) -> Self {
-        Self { id, version, revision: version, vector, payload: PayloadAt::Memory(payload) }
+        let address = Address { cell: CellId(0), slot: 0 };
+        Self {
+            id,
+            version,
+            revision: version,
+            vector,
+            address,
+            payload: PayloadAt::Memory(payload),
+        }
     }
 
     pub(super) fn plain_header(&self) -> [u8; PLAIN_HEADER_BYTES] {
@@ -84,13 +104,21 @@ impl<'a> Record<'a> {
 
     pub(super) fn extension(&self, payload_offset: u64) -> [[u8; 8]; EXTENSION_BYTES / 8] {
         let payload = payload_offset << LENGTH_BITS | self.payload_len() as u64;
-        [(self.id.bits() >> 64) as u64, self.revision, payload].map(u64::to_le_bytes)
+        let address = u64::from(self.address.cell.0) << 32 | u64::from(self.address.slot);
+        [(self.id.bits() >> 64) as u64, self.revision, payload, address].map(u64::to_le_bytes)
     }
 
     pub(super) fn needs_extension(&self) -> bool {
         !self.id.is_integer() || self.revision != self.version || self.payload_len() > 0
     }
 
+    #[inline]
+    pub fn payload_ref(&self) -> Option<PayloadRef> {
+        (self.payload_len() > 0)
+            .then_some(PayloadRef { address: self.address, revision: self.revision })
+    }
+
+    #[inline]
     pub fn payload_len(&self) -> usize {
         match self.payload {
             PayloadAt::Memory(bytes) => bytes.len(),

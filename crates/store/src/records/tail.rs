@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use trellis_types::PointKey;
+use trellis_types::{Address, PointKey};
 
 use super::record::PayloadAt;
 use super::{ROW_MASK, Record};
@@ -36,6 +36,7 @@ struct Chunk {
 struct Extension {
     id: PointKey,
     revision: u64,
+    address: Address,
     payload: Arc<[u8]>,
 }
 
@@ -66,14 +67,24 @@ impl RecordTail {
         row as u32 & ROW_MASK
     }
 
+    /// Tells the newest record which vertex it belongs to.
+    pub fn set_last_address(&mut self, address: Address) {
+        let row = (self.end_row - 1) as usize % CHUNK_ROWS;
+        if let Some(chunk) = self.chunks.back_mut().filter(|chunk| row < chunk.extensions.len())
+            && let Some(extension) = &mut Arc::make_mut(chunk).extensions[row]
+        {
+            extension.address = address;
+        }
+    }
+
     pub fn get(&self, row: u32) -> Option<Record<'_>> {
         let index = (row.wrapping_sub(self.first_row as u32) & ROW_MASK) as usize;
         let start = index % CHUNK_ROWS * self.record_bytes;
         let chunk = self.chunks.get(index / CHUNK_ROWS)?;
         let plain = Record::parse(chunk.bytes.get(start..start + self.record_bytes)?, false);
         Some(match chunk.extensions.get(index % CHUNK_ROWS) {
-            Some(&Some(Extension { id, revision, ref payload })) => {
-                Record { id, revision, payload: PayloadAt::Memory(payload), ..plain }
+            Some(&Some(Extension { id, revision, address, ref payload })) => {
+                Record { id, revision, address, payload: PayloadAt::Memory(payload), ..plain }
             }
             _ => plain,
         })
@@ -112,12 +123,13 @@ impl RecordTail {
 impl Chunk {
     /// Adds the extension of the record in this row, and returns how much memory that took.
     fn extend(&mut self, row: usize, record: &Record<'_>) -> usize {
-        let Record { id, revision, payload: PayloadAt::Memory(payload), .. } = *record else {
+        let Record { id, revision, address, payload: PayloadAt::Memory(payload), .. } = *record
+        else {
             panic!("a record from a segment comes without its payload");
         };
         let bytes = (row + 1 - self.extensions.len()) * size_of::<Extension>() + payload.len();
         self.extensions.resize(row, None);
-        self.extensions.push(Some(Extension { id, revision, payload: payload.into() }));
+        self.extensions.push(Some(Extension { id, revision, address, payload: payload.into() }));
         self.extension_bytes += bytes;
         bytes
     }

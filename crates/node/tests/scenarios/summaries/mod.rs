@@ -45,8 +45,7 @@ fn cluster_with(others: &[&str]) -> (Cluster, CollectionId) {
 }
 
 fn save(cluster: &mut Cluster, collection: CollectionId, size: f32) {
-    let write =
-        Write::Upsert { id: (size as u64).into(), vector: vec![size; settings().schema.dim] };
+    let write = Write::upsert((size as u64).into(), vec![size; settings().schema.dim]);
     assert_eq!(cluster.write("b", collection, write), WriteOutcome::Saved);
 }
 
@@ -151,7 +150,7 @@ fn an_outdated_list_is_not_used_after_all_who_knew_a_later_one_have_failed() {
 fn after_a_pause(steps: usize) -> [Option<f32>; 2] {
     let (mut cluster, collection) = cluster_with(&["d", "e", "f"]);
     cluster.slow = Some(("d", Duration::from_millis(50)));
-    let write = Write::Upsert { id: 2.into(), vector: vec![2.0; settings().schema.dim] };
+    let write = Write::upsert(2.into(), vec![2.0; settings().schema.dim]);
     begin(&mut cluster, collection, write);
     (0..steps).for_each(|_| cluster.step());
     let (paused, socket) = (cluster.hosts.remove_entry("d"), take(&mut cluster.delayed));
@@ -250,7 +249,7 @@ fn die_once_saved(cluster: &mut Cluster, write: RequestId) {
 }
 
 fn sized(size: u64) -> Write {
-    Write::Upsert { id: size.into(), vector: vec![size as f32; settings().schema.dim] }
+    Write::upsert(size.into(), vec![size as f32; settings().schema.dim])
 }
 
 #[test]
@@ -290,7 +289,7 @@ fn a_slow_replicas_earlier_list_does_not_displace_one_for_which_a_write_waited()
 fn a_silent_server_holds_up_only_long_vectors_and_those_not_for_long() {
     let (mut cluster, collection) = cluster();
     for id in 100..300 {
-        let write = Write::Upsert { id: id.into(), vector: vec![1.0; settings().schema.dim] };
+        let write = Write::upsert(id.into(), vec![1.0; settings().schema.dim]);
         assert_eq!(cluster.write("b", collection, write), WriteOutcome::Saved);
     }
     let time_to_save = |cluster: &mut Cluster, size| {

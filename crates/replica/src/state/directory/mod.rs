@@ -7,6 +7,7 @@
 
 mod page;
 mod range_scan;
+mod row;
 mod salvage;
 
 use std::collections::BTreeSet;
@@ -15,16 +16,13 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_store::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Error, Result};
-use trellis_types::format::{Format, Unreadable};
-use trellis_types::{Address, CellId, PointKey};
-use xxhash_rust::xxh3::xxh3_64;
+use trellis_types::format::{Format, Since, Unreadable};
+use trellis_types::{Address, PointKey};
 
 pub use self::page::IdPage;
 use self::range_scan::RangeScan;
 pub(crate) use self::salvage::LostRows;
 
-const ROW_BYTES: usize = 24;
-const ROWS_PER_BLOCK: usize = BLOCK_PAYLOAD_BYTES / ROW_BYTES;
 /// How much of the old table a rewrite holds in RAM.
 const REWRITE_BLOCKS: usize = 64;
 /// The table is rewritten, at the latest, when the patch has this share of the table's number of
@@ -35,22 +33,8 @@ const MAX_PATCH_SHARE: f64 = 1.0 / 16.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DirectoryEntry {
     pub address: Address,
-    /// Rises with every write of the id, even across a delete.
+    /// The record's revision. It rises with every write of the id, even across a delete.
     pub version: u64,
-}
-
-type Row = [u8; ROW_BYTES];
-
-fn encode_row(id: PointKey, DirectoryEntry { address, version }: DirectoryEntry) -> Row {
-    let address = u64::from(address.cell.0) << 32 | u64::from(address.slot);
-    let words = [id.to_integer(), address, version].map(u64::to_le_bytes);
-    words.as_flattened().try_into().expect("a row is three words")
-}
-
-fn decode_row(row: &Row) -> (PointKey, DirectoryEntry) {
-    let word = |at: usize| u64::from_le_bytes(row.as_chunks().0[at]);
-    let address = Address { cell: CellId((word(1) >> 32) as u32), slot: word(1) as u32 };
-    (word(0).into(), DirectoryEntry { address, version: word(2) })
 }
 
 /// The count and checksum of a set of directory entries. They do not depend on how the entries are
@@ -73,17 +57,17 @@ impl DirectorySummary {
 
     /// What an entry adds to a checksum, by exclusive or.
     pub fn checksum_of(id: PointKey, dir_entry: DirectoryEntry) -> u64 {
-        xxh3_64(&encode_row(id, dir_entry))
+        row::checksum(id, dir_entry)
     }
 
-    fn add(&mut self, row: &Row) {
+    fn add(&mut self, id: PointKey, dir_entry: DirectoryEntry) {
         self.count += 1;
-        self.checksum ^= xxh3_64(row);
+        self.checksum ^= row::checksum(id, dir_entry);
     }
 
-    fn remove(&mut self, row: &Row) {
+    fn remove(&mut self, id: PointKey, dir_entry: DirectoryEntry) {
         self.count = self.count.checked_sub(1).expect("only a listed id is removed");
-        self.checksum ^= xxh3_64(row);
+        self.checksum ^= row::checksum(id, dir_entry);
     }
 }
 
@@ -96,6 +80,9 @@ struct Fences {
     /// without a read.
     last_id: PointKey,
     summary: DirectorySummary,
+    /// Whether the rows have room for keys that are not integers.
+    #[serde(with = "Since::<7>")]
+    is_wide: bool,
 }
 
 /// Directory entries on disk, ascending by id.
@@ -130,8 +117,10 @@ impl DirectoryTable {
         }
         let offset = (first_block * BLOCK_PAYLOAD_BYTES) as u64;
         let bytes = self.blob.read_range(offset, blocks * BLOCK_PAYLOAD_BYTES)?;
-        let rows = bytes.chunks(BLOCK_PAYLOAD_BYTES).flat_map(|block| block.as_chunks().0);
-        Ok(rows.map(decode_row).collect())
+        let rows = bytes
+            .chunks(BLOCK_PAYLOAD_BYTES)
+            .flat_map(|block| block.chunks_exact(row::bytes(self.fences.is_wide)));
+        Ok(rows.map(row::decode).collect())
     }
 
     /// Looks an id up, blocking on at most one read.
@@ -155,14 +144,15 @@ impl TableWriter {
     pub fn push(&mut self, id: PointKey, dir_entry: DirectoryEntry) -> Result<()> {
         let count = self.fences.summary.count;
         assert!(count == 0 || id > self.fences.last_id, "ids must be strictly ascending");
-        if count.is_multiple_of(ROWS_PER_BLOCK as u64) {
+        if count.is_multiple_of(row::per_block(self.fences.is_wide) as u64) {
             self.writer.end_block();
             self.fences.first_ids.push(id);
         }
-        let row = encode_row(id, dir_entry);
+        assert!(self.fences.is_wide || id.is_integer());
         self.fences.last_id = id;
-        self.fences.summary.add(&row);
-        self.writer.write(&row)
+        self.fences.summary.add(id, dir_entry);
+        self.writer
+            .write(&row::encode(id, dir_entry).as_flattened()[..row::bytes(self.fences.is_wide)])
     }
 
     pub fn finish(self, blobs: &Blobs) -> Result<DirectoryTable> {
@@ -253,10 +243,10 @@ impl Directory {
         new: Option<DirectoryEntry>,
     ) {
         if let Some(old) = old {
-            self.summary.remove(&encode_row(id, old));
+            self.summary.remove(id, old);
         }
         if let Some(new) = new {
-            self.summary.add(&encode_row(id, new));
+            self.summary.add(id, new);
         }
         self.recent.insert(id, new);
     }
@@ -320,6 +310,8 @@ fn rewrite(
     mut patch: &[DirectoryChange],
 ) -> Result<DirectoryTable> {
     let mut writer = TableWriter::new(blobs)?;
+    writer.fences.is_wide = table.is_some_and(|table| table.fences.is_wide)
+        || patch.iter().any(|(id, _)| !id.is_integer());
     let mut push =
         |(id, new): DirectoryChange| new.map_or(Ok(()), |dir_entry| writer.push(id, dir_entry));
     if let Some(table) = table {
@@ -345,7 +337,7 @@ mod tests {
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
     use trellis_store::MemoryDisk;
-    use trellis_types::PartitionId;
+    use trellis_types::{CellId, PartitionId};
 
     use super::*;
 
@@ -376,6 +368,25 @@ mod tests {
         let sizes: Vec<_> = in_id_ranges(&directory).iter().map(Vec::len).collect();
         assert_eq!((directory.patch.len(), sizes.iter().sum::<usize>()), (6000, 112_000));
         assert!(sizes.iter().all(|&size| size < 3000), "{sizes:?}");
+    }
+
+    #[test]
+    fn a_table_widens_for_its_first_key_that_is_not_an_integer() {
+        let blobs = Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1));
+        let (mut directory, mut model) = (Directory::default(), BTreeMap::new());
+        for high in [0, 7, 0] {
+            for slot in model.len() as u32..model.len() as u32 + 3000 {
+                let id = PointKey::from_bits(high << 64 | u128::from(slot * 7919 % 10_007));
+                let entry =
+                    DirectoryEntry { address: Address { cell: CellId(1), slot }, version: 2 };
+                directory.replace(id, model.insert(id, entry), Some(entry));
+            }
+            let (table, delta) = directory.write(&blobs, 1.0).unwrap().saved_form();
+            directory = Directory::open(&blobs, &table, delta).unwrap();
+            assert_eq!(in_id_ranges(&directory).concat(), Vec::from_iter(model.clone()));
+            let table = directory.table.as_ref().unwrap();
+            assert!(model.iter().all(|(&id, &entry)| table.find(id).unwrap() == Some(entry)));
+        }
     }
 
     #[test]

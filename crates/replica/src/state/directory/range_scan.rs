@@ -6,12 +6,12 @@ use std::sync::Arc;
 use trellis_store::Result;
 use trellis_types::PointKey;
 
-use super::{Directory, DirectoryChange, DirectoryEntry, DirectoryTable, ROWS_PER_BLOCK, overlay};
+use super::{Directory, DirectoryChange, DirectoryEntry, DirectoryTable, overlay, row};
 
 /// A range covers at most this many blocks of the table. The patch and the recent changes may each
 /// add as many rows as those blocks hold.
 const ID_RANGE_BLOCKS: usize = 8;
-pub(super) const ID_RANGE_ROWS: usize = ID_RANGE_BLOCKS * ROWS_PER_BLOCK;
+pub(super) const ID_RANGE_ROWS: usize = ID_RANGE_BLOCKS * row::per_block(false);
 
 /// A snapshot of the directory entries for a range of ids. The entries in the table have yet to be
 /// read from disk.

@@ -1,0 +1,47 @@
+//! Answering another server's request for one record. A revision's record never changes, so the
+//! replica that answers needs no lease.
+
+use bytes::Bytes;
+use trellis_store::WholeRecord;
+use trellis_types::{PointKey, ServerId};
+
+use crate::context::WriteContext;
+use crate::message::{ItemResponse, ItemTicket, Reader, ReplicaMessage};
+
+pub(crate) struct Fetch {
+    pub sender: ServerId,
+    pub reader: Reader,
+    pub id: PointKey,
+    pub revision: u64,
+}
+
+impl Fetch {
+    /// Answers with the record that is at the wanted address, if it is the wanted one.
+    pub fn answer(self, cx: &mut WriteContext, record: Option<WholeRecord>) {
+        let record = record.filter(|record| record.id == self.id);
+        let record = match self.reader {
+            Reader::Hit(_) => record
+                .filter(|record| (record.version..=record.revision).contains(&self.revision))
+                .map(|record| WholeRecord { vector: Bytes::new(), ..record }),
+            _ => record.filter(|record| record.revision == self.revision),
+        };
+        match (self.reader, record) {
+            (Reader::Directory(directory), Some(record)) => {
+                cx.send(self.sender, ReplicaMessage::Fetched { directory, record })
+            }
+            (_, record) => self.respond(cx, ItemResponse::Fetched(record)),
+        }
+    }
+
+    /// Answers that this replica cannot say what is at the address.
+    pub fn decline(self, cx: &mut WriteContext) {
+        self.respond(cx, ItemResponse::NotTaken);
+    }
+
+    /// A directory is told nothing, since it asks again by itself.
+    fn respond(self, cx: &mut WriteContext, response: ItemResponse) {
+        if let Reader::Get(number) | Reader::Hit(number) = self.reader {
+            cx.respond(ItemTicket { gateway: self.sender, number }, response);
+        }
+    }
+}

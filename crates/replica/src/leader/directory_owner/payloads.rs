@@ -1,0 +1,146 @@
+//! The writes that build on an id's stored payload: a change of it, and a reassignment.
+//!
+//! The directory fetches the record while it holds the id's queue, so no other write can come between
+//! the read and the write, and nothing has to be tried again. The changes that have queued up for one
+//! id are merged in order and made as one write, so a hot id's queue does not grow.
+
+use bytes::Bytes;
+use trellis_store::WholeRecord;
+use trellis_types::{PointKey, payload};
+
+use super::{DirectoryOwner, IdQueue, MAX_WAITING_REQUESTS, QueueStep, has_room};
+use crate::Refusal;
+use crate::leader::LeaderTurn;
+use crate::message::{Action, ItemResponse, ItemTicket, Reader, ReplicaMessage, Upsert};
+use crate::state::{DirectoryEntry, PartitionCommand};
+
+/// Further changes join a write until they have this many bytes, which bounds the time of one merge.
+const MAX_MERGED_BYTES: usize = payload::MAX_JSON_BYTES;
+
+impl DirectoryOwner {
+    /// Asks for the record that `old` names, if the id's first request needs it and it is not here.
+    /// Returns whether that request cannot be decided now.
+    pub(super) fn fetch_record(
+        &mut self,
+        turn: &mut LeaderTurn,
+        id: PointKey,
+        old: DirectoryEntry,
+    ) -> bool {
+        let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
+        let is_needed = match queue.waiting[0].request.action {
+            Action::SetPayload(_) => true,
+            Action::Reassign { from, has_payload, .. } => {
+                from.address == old.address && (has_payload || from != old)
+            }
+            _ => false,
+        };
+        if !is_needed || queue.record.as_ref().is_some_and(|record| record.revision == old.version)
+        {
+            return false;
+        }
+        let partition = turn.state.owner(old.address.cell);
+        if let Err(why) = has_room(turn, partition, false) {
+            turn.cx.respond(self.take_first(id).ticket, ItemResponse::Refused(why));
+            self.ready.push(id);
+            turn.cx.resume_soon();
+            return true;
+        }
+        queue.step = QueueStep::Fetching(old);
+        if let Some(server) = turn.cx.topology.leader(partition) {
+            let reader = Reader::Directory(turn.state.partition);
+            turn.cx.send(server, ReplicaMessage::Fetch { partition, reader, id, dir_entry: old });
+        }
+        true
+    }
+
+    pub fn handle_fetched(&mut self, turn: &mut LeaderTurn, record: WholeRecord) {
+        let WholeRecord { id, revision, .. } = record;
+        let Some(queue) = self.queues.get_mut(&id) else { return };
+        queue.record = Some(Box::new(record));
+        if let QueueStep::Fetching(old) = queue.step
+            && old.version == revision
+        {
+            queue.gets_looked_up = 0;
+            self.handle_looked_up(turn, vec![(id, Ok(Some(old)))]);
+        }
+    }
+
+    /// The changes whose outcome only this leader would have learnt.
+    pub fn merged_tickets(&self) -> impl Iterator<Item = ItemTicket> {
+        self.queues.values().flat_map(|queue| queue.merged.iter().copied())
+    }
+
+    /// The payload that a reassigned vector has now, or `None` if the id no longer has that vector.
+    pub(super) fn payload_to_reassign(
+        &mut self,
+        id: PointKey,
+        old: Option<DirectoryEntry>,
+        from: DirectoryEntry,
+        upsert: &Upsert,
+    ) -> Option<Bytes> {
+        let old = old.filter(|old| old.address == from.address)?;
+        let record = self.queues.get_mut(&id)?.take_record(old);
+        (record.vector == upsert.vector).then_some(record.payload)
+    }
+
+    /// Refuses a change of payload, or proposes it along with the others that wait for the same id.
+    pub(super) fn amend(
+        &mut self,
+        turn: &mut LeaderTurn,
+        ticket: ItemTicket,
+        id: PointKey,
+        old: Option<DirectoryEntry>,
+        change: &[u8],
+    ) {
+        // These two refusals are reads of the id, so they wait for the leadership to be confirmed.
+        let Some(old) = old else {
+            return self.unconfirmed.push((ticket, ItemResponse::Refused(Refusal::NoSuchPoint)));
+        };
+        let is_crowded = self.queues.len() > MAX_WAITING_REQUESTS;
+        let queue = self.queues.get_mut(&id).expect("its first request has just been taken");
+        let record = queue.take_record(old);
+        let Some((payload, merged)) = queue.merge(&record.payload, change) else {
+            return self
+                .unconfirmed
+                .push((ticket, ItemResponse::Refused(Refusal::PayloadTooLarge)));
+        };
+        let owner = turn.state.owner(old.address.cell);
+        let needed = [owner, turn.state.partition].into_iter();
+        let mut obstacles = needed.filter_map(|partition| has_room(turn, partition, false).err());
+        if let Some(why) = obstacles.next().or(is_crowded.then_some(Refusal::Overloaded)) {
+            return turn.cx.respond(ticket, ItemResponse::Refused(why));
+        }
+        // The merged changes are the first that wait, so one pass finds them.
+        let mut rest = merged.iter().peekable();
+        queue.waiting.retain(|waiting| rest.next_if_eq(&&waiting.request.ticket).is_none());
+        // A mark is left behind if the write that another was coalesced into has been refused.
+        queue.waiting.iter_mut().for_each(|waiting| waiting.is_coalesced = false);
+        (queue.merged, queue.step, queue.coalesced_to) = (merged, QueueStep::Proposed, Some(owner));
+        let record = WholeRecord { payload: payload.into(), ..record };
+        turn.proposals.push(PartitionCommand::Amend { ticket, old, record });
+    }
+}
+
+impl IdQueue {
+    fn take_record(&mut self, old: DirectoryEntry) -> WholeRecord {
+        let record = self.record.take().filter(|record| record.revision == old.version);
+        *record.expect("the request has waited for its record")
+    }
+
+    /// Merges `first` into a stored payload, and then the waiting changes unless the result would be too
+    /// large. Returns the new payload, and the tickets of the waiting changes that it includes.
+    fn merge(&self, stored: &[u8], first: &[u8]) -> Option<(Vec<u8>, Vec<ItemTicket>)> {
+        let (mut changes, mut tickets, mut bytes) = (vec![first], Vec::new(), 0);
+        for waiting in &self.waiting {
+            if let Action::SetPayload(change) = &waiting.request.action
+                && bytes < MAX_MERGED_BYTES
+            {
+                bytes += change.len();
+                changes.push(change);
+                tickets.push(waiting.request.ticket);
+            }
+        }
+        let all = payload::merge(stored, changes).map(|payload| (payload, tickets));
+        all.or_else(|| Some((payload::merge(stored, [first])?, Vec::new())))
+    }
+}

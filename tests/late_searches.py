@@ -45,7 +45,8 @@ def is_documented(case, response):
 
 
 def is_late(response):
-    deadline_ms = json.loads(response.request.body).get("deadline_ms", DEFAULT_DEADLINE_MS)
+    deadline_ms = json.loads(response.request.body).get("deadline_ms")
+    deadline_ms = DEFAULT_DEADLINE_MS if deadline_ms is None else deadline_ms
     # A server keeps back time for its reply (`limits::search_time`) and timers (`Engine::search`).
     search_time_ms = (deadline_ms - min(deadline_ms / 12, 40)) * 39 / 40
     return 0 < deadline_ms < LONG_DEADLINE_MS and response.elapsed * 1000 >= search_time_ms

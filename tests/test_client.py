@@ -75,6 +75,17 @@ def test_each_query_gets_its_own_row_with_exact_distances(client):
     assert_allclose(hits.distances, exact, atol=1e-4)
 
 
+def test_thousands_of_queries_keep_their_rows_across_batches(client):
+    points, vectors = client.create("batches", dim=8), random_vectors(3000)
+    points.upsert(range(3000), vectors)
+    hits = points.search_many(vectors, k=2, deadline=PATIENCE_S, exact=True)
+    assert_array_equal(hits.ids[:, 0], range(3000))
+    assert points.search(vectors[7], k=1, deadline=PATIENCE_S, exact=True).ids.tolist() == [7]
+    with pytest.raises(trellis.TrellisError) as raised:
+        points.search_many(vectors[:5, :7], deadline=PATIENCE_S)
+    assert raised.value.code == "invalid_argument"
+
+
 def test_ids_keep_all_64_bits_and_short_rows_are_padded(client):
     points, large = client.create("ids", dim=1), 2**64 - 2
     points.upsert([1, large], [[1], [2]])

@@ -88,7 +88,7 @@ class Trellis(BaseANN):
 
     def set_query_arguments(self, arguments):
         self.beam = arguments.get("beam")
-        self.at_once = arguments.get("at_once", 16)
+        self.at_once = arguments.get("at_once", 1024)
 
     def query(self, queries, k):
         hits = self.collection.search_many(

@@ -11,4 +11,4 @@ any:
         # A null beam is left to each search. The streaming track replays its whole runbook for each
         # entry, on the same collection, so give it only one.
         query-args: |
-          [{"beam": null, "at_once": 16}]
+          [{"beam": null, "at_once": 1024}]

@@ -23,6 +23,8 @@ const JSON_MESSAGES: &[&str] = &[
     "SearchParts",
     "Stall",
 ];
+/// The fields of a search that are optional in JSON, but not in protobuf.
+const SEARCH_FLAGS: &[&str] = &["trace", "exact"];
 const JSON_ENUMS: &[&str] = &["Outcome", "Metric", "Datatype"];
 const ID_FIELDS: &[(&str, &str)] = &[
     ("Point.id", "crate::id::Id"),
@@ -54,7 +56,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let vector =
         "#[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]";
     let omit_if_none = r#"#[serde(default, skip_serializing_if = "Option::is_none")]"#;
+    for flag in SEARCH_FLAGS {
+        let null_is_absent = r#"#[serde(default, deserialize_with = "crate::search::or_default")]"#;
+        builder =
+            builder.field_attribute(format!(".trellis.v1.SearchRequest.{flag}"), null_is_absent);
+    }
+    let from_json = "#[derive(serde::Deserialize)] #[serde(deny_unknown_fields)]";
     let builder = builder
+        .type_attribute(".trellis.v1.SearchRequest", from_json)
+        .field_attribute(".trellis.v1.SearchRequest.collection", "#[serde(skip)]")
         .type_attribute(".trellis.v1.Point", "#[serde(deny_unknown_fields)]")
         .field_attribute(".trellis.v1.Point.vector", vector)
         .field_attribute("SearchReply.trace", omit_if_none)

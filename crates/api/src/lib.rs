@@ -11,6 +11,7 @@ mod import;
 pub mod limits;
 mod point;
 mod search;
+mod search_batch;
 mod slow_log;
 
 /// The types and the gRPC stubs that are generated from the `proto` folder.
@@ -27,6 +28,7 @@ pub use proto::{
     StoredPoint, Trace,
 };
 pub use search::{SearchRequest, pack_vector, unpack_vector};
+pub use search_batch::{BatchSearchReply, BatchSearchRequest, SearchResult};
 pub use trellis_types::{Datatype, Metric};
 
 /// The header, or gRPC metadata key, by which a call names the only cluster that may take it.

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use serde::de::{self, Deserializer, SeqAccess, Visitor};
+use serde::de::{self, Deserialize, Deserializer, SeqAccess, Visitor};
 use trellis_types::timing::REQUEST_TIMEOUT;
 pub use trellis_types::{MAX_DIM, MAX_K};
 
@@ -14,10 +14,13 @@ use crate::{Error, ErrorCode, Point, Result};
 pub const MAX_BODY_BYTES: usize = 32 << 20;
 /// The largest request of any other kind. A search of 4,096 floats takes a tenth of this in JSON.
 pub const MAX_QUERY_BYTES: usize = 1 << 20;
-/// The largest batch in a stream of searches. It is gRPC's usual limit.
+/// The largest batch of searches, in a call or in a stream. It is gRPC's usual limit.
 pub const MAX_STREAM_MESSAGE_BYTES: usize = 4 << 20;
 /// The most points or ids in one call.
 pub const MAX_BATCH: usize = 10_000;
+/// The most searches in one call, and the most that their `k` may add up to.
+pub const MAX_BATCH_SEARCHES: usize = 1000;
+pub const MAX_BATCH_HITS: u32 = 100_000;
 pub const MAX_NAME_BYTES: usize = 128;
 
 pub const DIM: RangeInclusive<u32> = 1..=MAX_DIM as u32;
@@ -29,6 +32,11 @@ pub const DEADLINE_MS: RangeInclusive<u32> = 1..=600_000;
 pub const DEFAULT_TARGET_RECALL: f32 = 0.95;
 pub const DEFAULT_K: u32 = 10;
 pub const DEFAULT_DEADLINE_MS: u32 = 50;
+
+/// The deadline of a search that names none, in a batch of `searches`. They wait for each other.
+pub fn default_batch_deadline_ms(searches: usize) -> u32 {
+    DEFAULT_DEADLINE_MS + 5 * searches.saturating_sub(1) as u32
+}
 
 /// How long a server waits for a batch of writes before it reports the rest as unknown. Writers are
 /// slowed to the pace of linking, so a large batch takes long even when all is well.
@@ -57,10 +65,14 @@ pub fn within<T: PartialOrd + Display>(
 
 /// Checks the length of the list `name`.
 pub fn batch(name: &str, items: usize) -> Result<()> {
-    if items <= MAX_BATCH {
+    at_most(name, items, MAX_BATCH)
+}
+
+pub(crate) fn at_most(name: &str, items: usize, most: usize) -> Result<()> {
+    if items <= most {
         return Ok(());
     }
-    Err(Error::invalid(format!("`{name}` has {items} items; send at most {MAX_BATCH} in one call")))
+    Err(Error::invalid(format!("`{name}` has {items} items; send at most {most} in one call")))
 }
 
 /// Checks the size of a request against its limit, which is a whole number of MiB.
@@ -150,32 +162,41 @@ pub fn decoded_vector_bytes(mut upsert: &[u8]) -> usize {
     bytes
 }
 
-/// Deserializes a list, and gives up as soon as it is longer than a batch may be.
 pub(crate) fn batch_of_points<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<Point>, D::Error> {
-    struct Batch;
+    bounded_list(list, MAX_BATCH, |point: &mut Point| point.vector.shrink_to_fit())
+}
 
-    impl<'de> Visitor<'de> for Batch {
-        type Value = Vec<Point>;
+/// Deserializes a list, and gives up as soon as it has over `most` items. `shrink` frees the spare
+/// memory of each.
+pub(crate) fn bounded_list<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    list: D,
+    most: usize,
+    shrink: fn(&mut T),
+) -> Result<Vec<T>, D::Error> {
+    struct Bounded<T>(usize, fn(&mut T));
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Bounded<T> {
+        type Value = Vec<T>;
 
         fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
             formatter.write_str("a sequence")
         }
 
-        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<Point>, A::Error> {
-            let mut points = Vec::new();
-            while let Some(mut point) = items.next_element::<Point>()? {
-                if points.len() == MAX_BATCH {
-                    let message = format!("too many items; send at most {MAX_BATCH} in one call");
+        fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<T>, A::Error> {
+            let (Self(most, shrink), mut items) = (self, Vec::new());
+            while let Some(mut item) = list.next_element()? {
+                if items.len() == most {
+                    let message = format!("too many items; send at most {most} in one call");
                     return Err(de::Error::custom(message));
                 }
-                point.vector.shrink_to_fit();
-                points.push(point);
+                shrink(&mut item);
+                items.push(item);
             }
-            Ok(points)
+            Ok(items)
         }
     }
 
-    list.deserialize_seq(Batch)
+    list.deserialize_seq(Bounded(most, shrink))
 }
 
 #[cfg(test)]
@@ -188,10 +209,17 @@ mod tests {
     #[test]
     fn the_fullest_batch_of_searches_passes_but_no_fields_can_hide_in_a_search_or_a_group() {
         let vector = vec![0; 4].into();
-        let search =
-            TaggedSearch { tag: 1, vector, k: 1, time_left_us: 1, beam: Some(1), trace: true };
+        let search = TaggedSearch {
+            tag: 1,
+            vector,
+            k: 1,
+            time_left_us: 1,
+            beam: Some(1),
+            trace: true,
+            exact: true,
+        };
         let fullest = SearchBatch { collection: "c".into(), searches: vec![search; MAX_BATCH] };
-        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 7 * MAX_BATCH);
+        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 8 * MAX_BATCH);
         let tags = b"\x08\x01".repeat(1 << 20);
         assert!(fields_of_searches(&[b"\x12\x80\x80\x80\x01", &tags[..]].concat()).is_err());
         assert!(fields(&[b"\x4b", &tags[..], b"\x4c"].concat()).is_err());

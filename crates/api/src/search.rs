@@ -1,39 +1,41 @@
 //! A search and its reply.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::{self, DEFAULT_DEADLINE_MS, DEFAULT_K};
 use crate::proto::{self, tagged_answer};
 use crate::{Error, Result, SearchReply};
 
-/// A search for the `k` points nearest to `vector`.
+/// A search for the `k` points nearest to `vector`. A field that is `null` has its default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, from = "proto::SearchRequest")]
 pub struct SearchRequest {
     #[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]
     pub vector: Vec<f32>,
-    #[serde(default = "default_k")]
-    #[schema(minimum = 1, maximum = 1000, default = 10)]
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 1000, default = 10)]
     pub k: u32,
     /// The reply comes within this time, marked partial if the search had to stop early.
-    #[serde(default = "default_deadline_ms")]
-    #[schema(minimum = 1, maximum = 600_000, default = 50)]
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 600_000, default = 50)]
     pub deadline_ms: u32,
     /// Fixes how many candidates the walk keeps. Without it, each search decides that for itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(minimum = 1, maximum = 4096)]
     pub beam: Option<u32>,
     /// Whether to report the path that the search took.
-    #[serde(default)]
+    #[schema(value_type = Option<bool>, default = false)]
     pub trace: bool,
+    /// Whether to score every vector, and so miss none. A large collection needs a long deadline for
+    /// that. `beam` is then ignored.
+    #[schema(value_type = Option<bool>, default = false)]
+    pub exact: bool,
 }
 
 impl SearchRequest {
     /// A search with the default settings.
     pub fn new(vector: Vec<f32>) -> Self {
-        Self { vector, k: DEFAULT_K, deadline_ms: DEFAULT_DEADLINE_MS, beam: None, trace: false }
+        proto::SearchRequest { vector, ..Default::default() }.into()
     }
 
     /// Checks every field but the vector, which can be checked only against the collection's
@@ -59,12 +61,11 @@ pub fn unpack_vector(bytes: &[u8]) -> Result<Vec<f32>> {
     }
 }
 
-fn default_k() -> u32 {
-    DEFAULT_K
-}
-
-fn default_deadline_ms() -> u32 {
-    DEFAULT_DEADLINE_MS
+/// Reads `null` as the default.
+pub(crate) fn or_default<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+    value: D,
+) -> Result<T, D::Error> {
+    Option::deserialize(value).map(Option::unwrap_or_default)
 }
 
 impl From<proto::SearchRequest> for SearchRequest {
@@ -75,6 +76,7 @@ impl From<proto::SearchRequest> for SearchRequest {
             deadline_ms: request.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS),
             beam: request.beam,
             trace: request.trace,
+            exact: request.exact,
         }
     }
 }
@@ -107,6 +109,16 @@ mod tests {
         let protobuf = proto::SearchRequest { vector: vec![1.0, 2.5], ..Default::default() };
         assert_eq!((json.k, json.deadline_ms, json.beam, json.trace), (10, 50, None, false));
         assert_eq!(SearchRequest::from(protobuf), json);
+    }
+
+    #[test]
+    fn null_means_absent_but_an_unknown_field_is_an_error() {
+        let parse = serde_json::from_str::<SearchRequest>;
+        let nulls = r#"{"vector": [1], "k": null, "deadline_ms": null, "beam": null,
+                        "trace": null, "exact": null}"#;
+        assert_eq!(parse(nulls).unwrap(), SearchRequest::new(vec![1.0]));
+        assert!(parse(r#"{"vector": [1], "collection": "c"}"#).is_err());
+        assert!(parse(r#"{"vector": null}"#).is_err() && parse("{}").is_err());
     }
 
     #[test]

@@ -121,7 +121,7 @@ pub struct Asking {
 impl Asking {
     pub fn request(&self, vector: Vec<f32>) -> SearchRequest {
         let Self { k, deadline_ms, beam, .. } = *self;
-        SearchRequest { vector, k, deadline_ms, beam, trace: false }
+        SearchRequest { k, deadline_ms, beam, ..SearchRequest::new(vector) }
     }
 
     pub fn deadline(&self) -> Duration {

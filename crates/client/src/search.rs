@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 use trellis_api::{
     Error, ErrorCode, Result, SearchReply, SearchRequest, limits, pack_vector, validate_name,
@@ -25,11 +26,40 @@ use crate::server::Server;
 use crate::stream::SearchEnding::{Answered, Lost};
 use crate::stream::{Asked, Query, SearchEnding};
 
+/// How many of a batch's searches are in flight at once.
+const BATCH_WINDOW: usize = 256;
+
 impl Client {
     /// Finds the points nearest to a vector. Ends within the request's deadline, in a reply or in
     /// an error, whatever the servers do.
     pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchReply> {
-        let (start, deadline) = (Instant::now(), Duration::from_millis(request.deadline_ms.into()));
+        self.search_since(Instant::now(), collection, request).await
+    }
+
+    /// Runs any number of searches, and returns each one's result, in their order. Each goes to the
+    /// best server for it. Every deadline counts from this call, so a large batch needs long ones.
+    pub async fn search_batch(
+        &self,
+        collection: &str,
+        requests: Vec<SearchRequest>,
+    ) -> Vec<Result<SearchReply>> {
+        let start = Instant::now();
+        let search = |(position, request)| async move {
+            (position, self.search_since(start, collection, request).await)
+        };
+        let running = stream::iter(requests).enumerate().map(search).buffer_unordered(BATCH_WINDOW);
+        let mut results: Vec<_> = running.collect().await;
+        results.sort_unstable_by_key(|&(position, _)| position);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+
+    async fn search_since(
+        &self,
+        start: Instant,
+        collection: &str,
+        request: SearchRequest,
+    ) -> Result<SearchReply> {
+        let deadline = Duration::from_millis(request.deadline_ms.into());
         request.validate()?;
         validate_name(collection)?;
         limits::within("the length of `vector`", request.vector.len(), 1..=limits::MAX_DIM)?;
@@ -43,9 +73,9 @@ impl Client {
         // The hedge is late enough for the coordinator to have tried its own, and early enough to
         // leave another server time for a whole search.
         let hedge_at = start + (deadline * 2 / 5).min(Duration::from_secs(1));
-        let SearchRequest { vector, k, beam, trace, .. } = request;
+        let SearchRequest { vector, k, beam, trace, exact, .. } = request;
         let (collection, packed) = (collection.into(), pack_vector(&vector));
-        let query = Query { collection, vector: packed, k, beam, trace, answer_by };
+        let query = Query { collection, vector: packed, k, beam, trace, exact, answer_by };
         let (tried, open, fallback) = Default::default();
         let search = ClientSearch { client: self, vector, query, tried, open, fallback };
         search.run(hedge_at, give_up_at).await

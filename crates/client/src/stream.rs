@@ -34,6 +34,7 @@ pub struct Query {
     pub k: u32,
     pub beam: Option<u32>,
     pub trace: bool,
+    pub exact: bool,
     /// When the server must be done for its answer to arrive in time.
     pub answer_by: Instant,
 }
@@ -174,13 +175,13 @@ impl StreamSession {
             if !self.waiting.contains_key(&tag) {
                 continue;
             }
-            let Query { collection, vector, k, beam, trace, answer_by } = query;
+            let Query { collection, vector, k, beam, trace, exact, answer_by } = query;
             if batch.searches.is_empty() {
                 batch.collection = collection.to_string();
             }
             bytes += vector.len();
             let time_left_us = u32::try_from((answer_by - now).as_micros()).unwrap_or(u32::MAX);
-            batch.searches.push(TaggedSearch { tag, vector, k, time_left_us, beam, trace });
+            batch.searches.push(TaggedSearch { tag, vector, k, time_left_us, beam, trace, exact });
         }
         batch
     }
@@ -230,7 +231,8 @@ mod tests {
 
     fn enqueue(session: &mut StreamSession, collection: &str, answer_by: Instant) -> u64 {
         let (collection, vector) = (collection.into(), Bytes::from_static(&[0; 8]));
-        let query = Query { collection, vector, k: 1, beam: None, trace: false, answer_by };
+        let query =
+            Query { collection, vector, k: 1, beam: None, trace: false, exact: false, answer_by };
         session.enqueue(query, oneshot::channel().0)
     }
 

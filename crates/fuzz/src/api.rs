@@ -55,6 +55,7 @@ fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
         deadline_ms,
         beam,
         trace,
+        ..Default::default()
     };
     let (vector, time_left_us) = (pack_vector(&vector()), 50_000);
     let tagged = proto::TaggedSearch { tag: 1, vector, k: 3, time_left_us, ..Default::default() };

@@ -2,7 +2,7 @@
 
 import asyncio
 import operator
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
 import numpy as np
@@ -18,6 +18,11 @@ MAX_BATCH_COMPONENTS = 250_000
 # About 4 MB of vectors. A server whose memory is full may refuse a get of over 6 MiB.
 MAX_GET_COMPONENTS = 1_000_000
 MAX_DIM = 4096
+# The most hits that the searches of one call may ask for.
+MAX_BATCH_HITS = 100_000
+SEARCH_CALLS_AT_ONCE = 8
+# The share of their deadline that a batch of searches should take.
+SEARCH_BATCH_SHARE = 0.05
 
 
 def batch_points(dim: int) -> int:
@@ -26,6 +31,26 @@ def batch_points(dim: int) -> int:
 
 def get_points(dim: int) -> int:
     return min(MAX_BATCH_POINTS, MAX_GET_COMPONENTS // dim)
+
+
+class SearchBatches:
+    """Cuts `count` queries into batches. The first are small, and later ones are as large as can be
+    answered well within the deadline, so that slow searches do not time out behind each other."""
+
+    def __init__(self, count: int, most: int, deadline_s: float) -> None:
+        self._count, self._most, self._aim_s = count, most, SEARCH_BATCH_SHARE * deadline_s
+        self._size = min(2, most)
+
+    def __iter__(self) -> Iterator[slice]:
+        start = 0
+        while start < self._count:
+            rows = slice(start, min(start + self._size, self._count))
+            start = rows.stop
+            yield rows
+
+    def record(self, size: int, took_s: float) -> None:
+        growth = self._aim_s / max(took_s, self._aim_s / 4)
+        self._size = max(1, min(int(size * growth), self._most))
 
 
 def as_ids(ids: Iterable[int] | NDArray[np.integer[Any]]) -> Ids:

@@ -3,13 +3,25 @@
 import math
 import os
 from collections.abc import Iterable, Sequence
+from time import monotonic
 from typing import Any
 from urllib.parse import quote
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from .batches import MAX_BATCH_POINTS, MAX_DIM, as_floats, as_ids, batch_points, each, get_points
+from .batches import (
+    MAX_BATCH_HITS,
+    MAX_BATCH_POINTS,
+    MAX_DIM,
+    SEARCH_CALLS_AT_ONCE,
+    SearchBatches,
+    as_floats,
+    as_ids,
+    batch_points,
+    each,
+    get_points,
+)
 from .errors import PartialResult
 from .results import (
     NO_ID,
@@ -184,6 +196,7 @@ class AsyncCollection:
         *,
         deadline: float = 1.0,
         beam: int | None = None,
+        exact: bool = False,
         allow_partial: bool = False,
         trace: bool = False,
     ) -> Hits:
@@ -191,8 +204,10 @@ class AsyncCollection:
 
         It ends within `deadline` seconds, whatever the servers do. If it had to stop early it
         raises `PartialResult`, unless that is allowed. `beam` fixes the width of the walk.
+        `exact` scores every vector, for which a large collection needs a long deadline.
         """
-        request = {"vector": as_floats(vector, axes=1), "k": k, "beam": beam, "trace": trace}
+        query = as_floats(vector, axes=1)
+        request = {"vector": query, "k": k, "beam": beam, "exact": exact, "trace": trace}
         reply = await self._client._servers.read(
             f"{self._path}/search",
             deadline,
@@ -218,10 +233,14 @@ class AsyncCollection:
         *,
         deadline: float = 1.0,
         beam: int | None = None,
+        exact: bool = False,
         allow_partial: bool = False,
-        at_once: int = 16,
+        at_once: int = 1024,
     ) -> BatchHits:
-        """A `search` for each row, `at_once` at a time. Each has a `deadline` of its own."""
+        """A `search` for each row, sent in batches, with at most `at_once` searches in flight.
+
+        Each search's `deadline` counts from when its batch is sent.
+        """
         queries = as_floats(vectors, axes=2)
         found = BatchHits(
             ids=np.full((len(queries), k), NO_ID),
@@ -230,14 +249,37 @@ class AsyncCollection:
             counts=np.zeros(len(queries), np.intp),
         )
 
-        async def search(row: int) -> None:
-            query = queries[row]
-            hits = await self.search(query, k, deadline=deadline, beam=beam, allow_partial=True)
-            found.ids[row, : len(hits.ids)] = hits.ids
-            found.distances[row, : len(hits.ids)] = hits.distances
-            found.partial[row], found.counts[row] = hits.partial, len(hits.ids)
+        calls = min(SEARCH_CALLS_AT_ONCE, at_once)
+        limits = (
+            at_once // max(calls, 1),
+            batch_points(queries.shape[1]),
+            MAX_BATCH_HITS // max(k, 1),
+        )
+        batches = SearchBatches(len(queries), max(1, min(limits)), deadline)
 
-        await each(range(len(queries)), search, at_once)
+        async def search(rows: slice) -> None:
+            def body(left_s: float) -> Any:
+                rest = {
+                    "k": k,
+                    "beam": beam,
+                    "exact": exact,
+                    "deadline_ms": math.ceil(1000 * left_s),
+                }
+                return {"searches": [{"vector": query, **rest} for query in queries[rows]]}
+
+            began, path = monotonic(), f"{self._path}/search/batch"
+            results = (await self._client._servers.read(path, deadline, body))["results"]
+            batches.record(len(results), monotonic() - began)
+            if error := next((result["error"] for result in results if "error" in result), None):
+                raise TrellisError(error["code"], error["message"])
+            found.partial[rows] = [result["partial"] for result in results]
+            found.counts[rows] = [len(result["hits"]) for result in results]
+            hits = [hit for result in results for hit in result["hits"]]
+            is_hit = np.arange(k) < found.counts[rows, None]
+            found.ids[rows][is_hit] = np.array([int(hit["id"]) for hit in hits], np.uint64)
+            found.distances[rows][is_hit] = [hit["distance"] for hit in hits]
+
+        await each(batches, search, calls)
         if found.partial.any() and not allow_partial:
             raise PartialResult(found, f"{found.partial.sum()} of the searches stopped early")
         return found

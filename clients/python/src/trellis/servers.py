@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import random
 import ssl
 from collections.abc import Callable, Iterable
@@ -41,6 +42,13 @@ async def send_once(
         raise
     except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as cause:
         raise aiohttp.ClientConnectionError(str(cause)) from cause
+
+
+def shortfall(reply: dict[str, Any]) -> float:
+    """How much a search's reply, or a batch's, lacks that another server might give."""
+    if "error" in reply:
+        return math.inf if reply["error"]["code"] in NOT_TAKEN | IN_DOUBT else 0
+    return len(reply.get("missing_partitions", ())) + sum(map(shortfall, reply.get("results", ())))
 
 
 class Servers:
@@ -96,7 +104,7 @@ class Servers:
                             raise
                         failure = error
                     else:
-                        if reply.get("missing_partitions"):
+                        if shortfall(reply):
                             partials[url] = reply
                             continue
                         self._unready.update(partials)
@@ -107,7 +115,7 @@ class Servers:
                 if not task.cancel():
                     task.exception()
         if partials:
-            return min(partials.values(), key=lambda reply: len(reply["missing_partitions"]))
+            return min(partials.values(), key=shortfall)
         if failure and not asked:
             raise failure
         raise TrellisError("deadline_exceeded", f"no server answered within {timeout_s:g} s")

@@ -84,11 +84,12 @@ fn needed(method: &Method, path: &str) -> Trust {
         // These static files are the same in every cluster, so they need no key.
         ["" | "openapi.json"] | ["page", _] => Trust::Anonymous,
         ["metrics"] | ["v1", "collections", _, "search" | "get" | "ids"] => Trust::Reader,
+        ["v1", "collections", _, "search", "batch"] => Trust::Reader,
         ["v1", ..] if is_get => Trust::Reader,
         [
             "trellis.v1.Trellis",
             "Search" | "SearchStream" | "Get" | "GetCollection" | "ListCollections" | "GetCluster"
-            | "GetUsage" | "GetSlowLog" | "GetTimes" | "ListIds" | "GetRoutes",
+            | "GetUsage" | "GetSlowLog" | "GetTimes" | "ListIds" | "GetRoutes" | "BatchSearch",
         ] => Trust::Reader,
         ["trellis.v1.Import", "Run" | "SendRows"] => Trust::Writer,
         ["trellis.v1.Import", ..] => Trust::Peer,

@@ -121,6 +121,9 @@ async fn read_whole(
             return Err(Error::invalid("this call takes one message"));
         }
         let message = bytes.get(GRPC_PREFIX_BYTES..).unwrap_or_default();
+        if head.uri.path().ends_with("/BatchSearch") {
+            limits::fields_of_searches(message)?;
+        }
         limits::fields(message)?;
         // The decoder's copy replaces the body, and the vectors are then made from that.
         let is_upsert = head.uri.path().ends_with("/Upsert");

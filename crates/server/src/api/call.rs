@@ -85,6 +85,9 @@ impl Terms {
             (_, "upsert" | "Upsert" | "SendRows" | "Build") if side == Side::Writes => {
                 (CallShape::Unary, MAX_BODY_BYTES, CALL_BYTES)
             }
+            (_, "batch" | "BatchSearch") => {
+                (CallShape::Unary, MAX_STREAM_MESSAGE_BYTES, CALL_BYTES)
+            }
             (_, "search" | "Search" | "get" | "Get" | "delete" | "Delete") => {
                 (CallShape::Unary, MAX_QUERY_BYTES, CALL_BYTES)
             }

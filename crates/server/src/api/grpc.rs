@@ -106,6 +106,18 @@ impl Trellis for Grpc {
         reply(self.0.search(&call, &collection, search.into()).await)
     }
 
+    async fn batch_search(
+        &self,
+        request: Request<BatchSearchRequest>,
+    ) -> GrpcResult<BatchSearchReply> {
+        let (call, BatchSearchRequest { collection, searches }) = open(request);
+        if searches.iter().any(|one| !one.collection.is_empty() && one.collection != collection) {
+            Err(Error::invalid("a batch searches one collection; leave it out of each search"))?;
+        }
+        let batch = trellis_api::BatchSearchRequest { searches };
+        reply(self.0.search_batch(&call, &collection, batch).await)
+    }
+
     async fn search_stream(
         &self,
         request: Request<Streaming<SearchBatch>>,

@@ -4,8 +4,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::oneshot;
-use trellis_api::{Error, ErrorCode, Hit, Result, SearchReply, SearchRequest, Trace, limits};
+use futures::{StreamExt, stream};
+use tokio::sync::{OnceCell, oneshot};
+use trellis_api::{
+    BatchSearchReply, BatchSearchRequest, Error, ErrorCode, Hit, Result, SearchReply,
+    SearchRequest, Trace, limits,
+};
 use trellis_search::{Answer, EngineRequest, SearchError};
 use trellis_types::CollectionId;
 use trellis_vector::Space;
@@ -15,6 +19,11 @@ use super::service::Service;
 use crate::handle::from_node;
 
 const LOOKUP_SLACK: Duration = Duration::from_millis(100);
+/// How many of a batch's searches run at once. More would only make other clients' searches queue.
+const BATCH_WINDOW: usize = 32;
+/// The memory that a batch holds for each result and for each hit, with their JSON.
+const RESULT_BYTES: usize = 512;
+const HIT_BYTES: usize = 96;
 
 /// The collection that a search is for.
 pub struct SearchTarget {
@@ -29,7 +38,11 @@ impl SearchTarget {
         search.validate()?;
         self.space.check_query(&search.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
         let (vector, k) = (std::mem::take(&mut search.vector), search.k as usize);
-        Ok(EngineRequest { beam: search.beam, ..EngineRequest::new(self.id, vector, k, time_left) })
+        Ok(EngineRequest {
+            beam: search.beam,
+            is_exact: search.exact,
+            ..EngineRequest::new(self.id, vector, k, time_left)
+        })
     }
 }
 
@@ -39,31 +52,77 @@ pub fn memory_bytes(request: &EngineRequest) -> usize {
     2048 + 16 * request.vector.len() + 256 * request.k + 32 * beam
 }
 
+/// What the searches of one unary call have in common.
+struct CallSearches<'a> {
+    service: &'a Service,
+    call: &'a Call,
+    name: &'a str,
+    began: Instant,
+    known: Option<SearchTarget>,
+    /// The one lookup, for all the searches that `known` does not accept.
+    looked_up: OnceCell<Result<SearchTarget>>,
+}
+
+impl<'a> CallSearches<'a> {
+    fn new(service: &'a Service, call: &'a Call, name: &'a str) -> Self {
+        let (began, known) = (Instant::now(), service.known_target(name));
+        Self { service, call, name, began, known, looked_up: OnceCell::new() }
+    }
+
+    async fn run(&self, mut search: SearchRequest) -> Result<SearchReply> {
+        let Self { service, call, name, began, .. } = *self;
+        search.validate()?;
+        let budget = limits::search_time(Duration::from_millis(search.deadline_ms.into()));
+        let time_left = || budget.saturating_sub(began.elapsed());
+        let request = match self.known.as_ref().map(|known| known.admit(&mut search, time_left())) {
+            Some(Ok(request)) => request,
+            _ => {
+                let target =
+                    self.looked_up.get_or_init(|| service.look_up_target(name, time_left()));
+                target.await.as_ref().map_err(Error::clone)?.admit(&mut search, time_left())?
+            }
+        };
+        let mut charge = call.new_charge();
+        charge.resize(memory_bytes(&request))?;
+        // A search runs to its end even if its client leaves, so the callback keeps the memory
+        // charged until then.
+        let (reply, answer) = oneshot::channel();
+        let held = (call.clone(), charge);
+        call.searcher().submit(request, move |answer| drop(reply.send((answer, held))));
+        let answer = answer.await.map_or(Err(SearchError::Overloaded), |(answer, _)| answer);
+        service.conclude(answer, search.trace, began)
+    }
+}
+
 impl Service {
     pub async fn search(
         &self,
         call: &Call,
         name: &str,
-        mut search: SearchRequest,
+        search: SearchRequest,
     ) -> Result<SearchReply> {
-        let began = Instant::now();
-        search.validate()?;
-        let budget = limits::search_time(Duration::from_millis(search.deadline_ms.into()));
-        let mut admit = |target: SearchTarget| {
-            target.admit(&mut search, budget.saturating_sub(began.elapsed()))
-        };
-        let request = match self.known_target(name).map(&mut admit) {
-            Some(Ok(request)) => request,
-            _ => admit(self.look_up_target(name, budget).await?)?,
-        };
-        call.reserve_now(memory_bytes(&request))?;
-        // A search runs to its end even if its client leaves, so the callback owns a clone of
-        // `call` to keep the memory charged until then.
-        let (reply, answer) = oneshot::channel();
-        let held = call.clone();
-        call.searcher().submit(request, move |answer| drop(reply.send((answer, held))));
-        let answer = answer.await.map_or(Err(SearchError::Overloaded), |(answer, _)| answer);
-        self.conclude(answer, search.trace, began)
+        CallSearches::new(self, call, name).run(search).await
+    }
+
+    /// Runs a batch. Each search ends as it would have alone, but the call fails as a whole if it is
+    /// too large or its collection cannot be found.
+    pub async fn search_batch(
+        &self,
+        call: &Call,
+        name: &str,
+        batch: BatchSearchRequest,
+    ) -> Result<BatchSearchReply> {
+        let (shared, searches) = (&CallSearches::new(self, call, name), batch.into_searches()?);
+        let hits = searches.iter().filter(|search| search.validate().is_ok()).map(|s| s.k as usize);
+        call.reserve_now(RESULT_BYTES * searches.len() + HIT_BYTES * hits.sum::<usize>())?;
+        let run = |(position, search)| async move { (position, shared.run(search).await) };
+        let running = stream::iter(searches).enumerate().map(run).buffer_unordered(BATCH_WINDOW);
+        let mut results: Vec<_> = running.collect().await;
+        if let (None, Some(Err(error))) = (&shared.known, shared.looked_up.get()) {
+            return Err(error.clone());
+        }
+        results.sort_unstable_by_key(|&(position, _)| position);
+        Ok(BatchSearchReply { results: results.into_iter().map(|(_, one)| one.into()).collect() })
     }
 
     /// The collection `name` in this server's own copy of the metadata. The copy may be stale, so

@@ -214,9 +214,9 @@ impl Starter {
     /// Starts one search, or queues its refusal. On an error nothing has been queued, and the
     /// caller must retry or refuse the search.
     fn start(self: &Arc<Self>, target: &SearchTarget, search: &TaggedSearch) -> Result<()> {
-        let (&TaggedSearch { tag, k, beam, trace, .. }, began) = (search, self.began);
+        let (&TaggedSearch { tag, k, beam, trace, exact, .. }, began) = (search, self.began);
         let mut request =
-            SearchRequest { k, beam, ..SearchRequest::new(unpack_vector(&search.vector)?) };
+            SearchRequest { k, beam, exact, ..SearchRequest::new(unpack_vector(&search.vector)?) };
         let request =
             target.admit(&mut request, time_left(search).saturating_sub(began.elapsed()))?;
         let mut charge = self.charge.sibling();

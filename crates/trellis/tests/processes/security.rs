@@ -130,6 +130,7 @@ async fn a_client_needs_a_key_and_a_write_needs_a_read_write_one() {
         ("GET /v1/cluster", 401, 200, 200),
         ("GET /v1/slow-log", 401, 200, 200),
         ("POST /v1/collections/c/search", 401, 400, 400),
+        ("POST /v1/collections/c/search/batch", 401, 400, 400),
         ("POST /v1/collections/c/upsert", 401, 403, 400),
         ("DELETE /v1/collections/absent", 401, 403, 404),
         ("POST /v1/servers/x/drain", 401, 403, 400),

@@ -14,9 +14,10 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use trellis_api::{
-    CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionList, CollectionSettings,
-    DrainReport, Error, ErrorBody, ErrorCode, GetReply, Health, IdPage, IdsRequest, ListIdsRequest,
-    SearchReply, SearchRequest, SlowLog, UpsertRequest, WriteReply,
+    BatchSearchReply, BatchSearchRequest, CheckReport, ClusterSettings, ClusterStatus, Collection,
+    CollectionList, CollectionSettings, DrainReport, Error, ErrorBody, ErrorCode, GetReply, Health,
+    IdPage, IdsRequest, ListIdsRequest, SearchReply, SearchRequest, SlowLog, UpsertRequest,
+    WriteReply,
 };
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
@@ -59,6 +60,7 @@ pub fn routes(service: Arc<Service>) -> Router {
         .routes(routes!(get_points))
         .routes(routes!(list_ids))
         .routes(routes!(search))
+        .routes(routes!(search_batch))
         .routes(routes!(check))
         .routes(routes!(cluster))
         .routes(routes!(configure))
@@ -196,6 +198,25 @@ async fn search(
     JsonBody(request): JsonBody<SearchRequest>,
 ) -> HttpResult<SearchReply> {
     Ok(Json(service.search(&call, &name.collection, request).await?))
+}
+
+/// Run many searches
+///
+/// Each has a result of its own: a reply, or an error. They are sent when the last search has ended.
+#[utoipa::path(post, path = "/v1/collections/{collection}/search/batch", tag = "points",
+    params(Name), request_body = BatchSearchRequest,
+    responses((status = OK, description = "Each search's result", body = BatchSearchReply), Failures))]
+async fn search_batch(
+    State(service): ServiceState,
+    Extension(call): Extension<Call>,
+    name: Name,
+    JsonBody(batch): JsonBody<BatchSearchRequest>,
+) -> Result<Response, Failed> {
+    let reply = service.search_batch(&call, &name.collection, batch).await?;
+    // A hit is two numbers.
+    let is_small = 2 * reply.hit_count() <= MAX_INLINE_FLOATS;
+    let print = move || Json(reply).into_response();
+    Ok(if is_small { print() } else { call.offload(print).await? })
 }
 
 /// Audit a collection's graph

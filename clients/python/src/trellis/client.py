@@ -22,7 +22,7 @@ from .batches import (
     each,
     get_points,
 )
-from .errors import PartialResult
+from .errors import PartialResult, TrellisError
 from .results import (
     NO_ID,
     BatchHits,

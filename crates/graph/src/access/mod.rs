@@ -190,7 +190,7 @@ impl<'a> Accessor<'a> {
     #[inline]
     pub fn locate(&self, address: Address) -> Option<(&'a Slab, usize)> {
         let (number, index) = self.buffers.table.number(address);
-        if SlabTable::is_unmet(number) {
+        if !self.buffers.table.has_met(address.cell) {
             return (self.graph_of)(address.cell)?.find(address);
         }
         self.buffers.table.slab(number).filter(|slab| slab.has(index)).map(|slab| (slab, index))

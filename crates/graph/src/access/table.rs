@@ -117,8 +117,8 @@ impl<'a> SlabTable<'a> {
     }
 
     #[inline]
-    pub fn is_unmet(number: usize) -> bool {
-        number == UNMET as usize
+    pub fn has_met(&self, cell: CellId) -> bool {
+        (cell.0 as usize) < self.spans.len() - 1 && self.span(cell).first != UNMET
     }
 
     #[inline]

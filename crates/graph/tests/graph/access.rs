@@ -119,6 +119,7 @@ fn a_scan_finds_just_the_live_vertices_that_may_be_below_its_bound() {
 #[test]
 fn edges_entries_and_details_are_those_of_the_slabs() {
     for_each_case(|graph, all, _, _, accessor| {
+        assert!(all.iter().all(|&at| accessor.locate(at).is_some() == graph.find(at).is_some()));
         let (mut edges, mut ends) = (all.to_vec(), vec![7]);
         accessor.expand(all, &mut edges, &mut ends);
         accessor.prefetch_details(all.iter().copied());

@@ -7,10 +7,12 @@
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
-use trellis_vector::squared_distance;
+use trellis_types::format::Since;
+use trellis_vector::{Ranked, squared_distance, squared_distances};
 
 use crate::graph::Graph;
-use crate::linking::Neighbour;
+use crate::linking::{Neighbour, demoted};
+use crate::radius::Radius;
 use crate::slab::{DEGREE_LIMIT, Slab, SlabId};
 
 /// An edge that a shorter one covers by this factor is evicted ahead of longer edges. "Covers" is
@@ -28,13 +30,25 @@ type Overfull<T> = ArrayVec<T, { DEGREE_LIMIT + 1 }>;
 pub struct Splice {
     position: u8,
     evicted: Option<Address>,
+    /// The vertex's radius with its new edge.
+    #[serde(with = "Since::<7>")]
+    radius: Radius,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rules {
+    OfFormat3,
+    Present,
 }
 
 impl Graph {
     /// Offers one more edge to the vertex at `from`, if that vertex is live. If its list is full,
     /// the least useful edge is dropped, which may be the new one.
+    ///
+    /// Replicas do this for themselves, so it keeps to the rules of format 3, which know nothing of
+    /// radii and copies.
     pub fn add_back_edge(&mut self, from: Address, to: Neighbour) {
-        if let Some(splice) = self.plan_back_edge(from, to) {
+        if let Some(splice) = self.plan(from, to, Rules::OfFormat3) {
             self.splice(from, to.address, splice);
         }
     }
@@ -49,13 +63,18 @@ impl Graph {
         }
     }
 
-    /// Works out where a back-edge goes, without changing the graph. This is the costly half of
-    /// [`Self::add_back_edge`]. Returns `None` if the edge should not be added.
+    /// Works out where a back-edge goes, without changing the graph.
+    /// Returns `None` if the edge should not be added.
     pub fn plan_back_edge(&self, from: Address, to: Neighbour) -> Option<Splice> {
+        // A copy has its edge from the ring.
+        (to.distance > 0.0).then(|| self.plan(from, to, Rules::Present))?
+    }
+
+    fn plan(&self, from: Address, to: Neighbour, rules: Rules) -> Option<Splice> {
         let (slab, index) = self.slab_for_back_edge(from, to.address)?;
         let mut targets: Overfull<Address> = slab.neighbours(index).chain([to.address]).collect();
         let is_remote = |target: &Address| !self.holds(target.cell);
-        let measured = MeasuredEdges::new(self, from, &targets);
+        let measured = MeasuredEdges::new(self, (slab, index), &targets, rules);
         measured.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
         let is_full = targets.len() > self.max_degree();
         if is_full && measured.is_covered(to.address, REFUSAL_FACTOR) {
@@ -74,7 +93,12 @@ impl Graph {
         });
         targets.retain(|&mut target| Some(target) != evicted);
         let position = targets.iter().position(|&target| target == to.address)? as u8;
-        Some(Splice { position, evicted })
+        let radius = if rules == Rules::Present {
+            measured.radius(evicted, targets.len())
+        } else {
+            Radius::UNKNOWN
+        };
+        Some(Splice { position, evicted, radius })
     }
 
     /// Adds a back-edge as [`Self::plan_back_edge`] planned it. If the vertex is full and the
@@ -85,6 +109,7 @@ impl Graph {
         let degree = slab.each_edge(index).len();
         let planned = || splice.evicted.and_then(|evicted| slab.position_of_edge(index, evicted));
         let evicted = (degree == self.max_degree()).then(|| planned().unwrap_or(degree - 1));
+        self.set_radius(from, splice.radius);
         self.add_edge(from, to, evicted, splice.position.into());
     }
 
@@ -99,83 +124,107 @@ impl Graph {
 
 /// Those of a vertex's edges that stay within the partition, with their lengths.
 struct MeasuredEdges {
-    shortest_first: Overfull<Measured>,
-    /// Where these edges are in the vertex's list, in ascending order.
-    positions: Overfull<usize>,
+    /// In the order of the vertex's list, as are `lengths` and `points`.
+    edges: Overfull<Measured>,
+    lengths: Overfull<f32>,
     points: Vec<f32>,
     dim: usize,
+    /// The numbers of those that may cover or be evicted, the best first.
+    ranked: Overfull<Ranked>,
 }
 
 struct Measured {
     target: Address,
-    distance: f32,
-    /// Which row of `points` is the target's.
-    row: usize,
+    /// Where it is in the vertex's list.
+    position: usize,
     is_live: bool,
 }
 
 impl MeasuredEdges {
-    fn new(graph: &Graph, from: Address, targets: &[Address]) -> Self {
-        let mut positions = Overfull::new();
-        let mut slots = Overfull::<(Address, &Slab, usize)>::new();
+    fn new(graph: &Graph, from: (&Slab, usize), targets: &[Address], rules: Rules) -> Self {
+        let mut slots = Overfull::<(usize, &Slab, usize)>::new();
         for (position, &target) in targets.iter().enumerate() {
             let (id, index) = SlabId::of(target);
             if let Some(slab) = graph.slab(id).filter(|slab| index < slab.slots()) {
                 slab.prefetch_row(index);
-                positions.push(position);
-                slots.push((target, slab, index));
+                slab.prefetch_details(index);
+                slots.push((position, slab, index));
             }
         }
         let dim = graph.dim();
-        let centre = graph.point(from).expect("a live vertex");
-        let mut points = vec![0.0; dim * slots.len()];
-        let mut shortest_first = Overfull::new();
-        for (row, (target, slab, index)) in slots.into_iter().enumerate() {
-            let point = &mut points[row * dim..][..dim];
-            slab.decode(index, point);
-            let distance = squared_distance(&centre, point);
+        let mut points = vec![0.0; dim * (slots.len() + 1)];
+        let (ends, centre) = points.split_at_mut(dim * slots.len());
+        from.0.decode(from.1, centre);
+        let (mut edges, mut radii) = (Overfull::new(), Overfull::new());
+        for (&(position, slab, index), end) in slots.iter().zip(ends.chunks_exact_mut(dim)) {
+            slab.decode(index, end);
             let is_live = slab.state(index).is_live();
-            shortest_first.push(Measured { target, distance, row, is_live });
+            edges.push(Measured { target: targets[position], position, is_live });
+            radii.push(slab.radius(index).get().filter(|_| rules == Rules::Present).unwrap_or(0.0));
         }
-        shortest_first.sort_by(|a, b| a.distance.total_cmp(&b.distance));
-        Self { shortest_first, positions, points, dim }
+        let mut lengths = radii.clone();
+        squared_distances(centre, &Overfull::from_iter(ends.chunks_exact(dim)), &mut lengths);
+        let mut ranked = Overfull::from_iter(demoted(&lengths, &radii));
+        if rules == Rules::Present {
+            // An edge to a copy keeps their ring whole, and leads no nearer to anything else.
+            ranked.retain(|edge| lengths[edge.number() as usize] > 0.0);
+        }
+        ranked.sort_unstable();
+        Self { edges, lengths, points, dim, ranked }
     }
 
     /// Sorts the measured edges by length, within the positions that they occupy in `targets`. If
     /// the new edge, which is last, is remote, `stated` is its squared length, and the edge is
     /// moved to the position that suits that length.
     fn sort(&self, targets: &mut [Address], stated: Option<f32>) {
-        for (&position, edge) in self.positions.iter().zip(&self.shortest_first) {
-            targets[position] = edge.target;
+        let by_length =
+            (0..).zip(&self.lengths).map(|(number, &length)| Ranked::new(length, number));
+        let mut by_length = Overfull::from_iter(by_length);
+        by_length.sort_unstable();
+        for (edge, ranked) in self.edges.iter().zip(&by_length) {
+            targets[edge.position] = self.edges[ranked.number() as usize].target;
         }
         if let Some(distance) = stated {
-            let shorter = self.shortest_first.partition_point(|edge| edge.distance <= distance);
-            let earliest = self.positions[..shorter].last().map_or(0, |position| position + 1);
-            let latest = self.positions.get(shorter).copied().unwrap_or(targets.len() - 1);
+            let shorter = by_length.partition_point(|edge| edge.score() <= distance);
+            let earliest = self.edges[..shorter].last().map_or(0, |edge| edge.position + 1);
+            let latest = self.edges.get(shorter).map_or(targets.len() - 1, |edge| edge.position);
             targets[earliest.midpoint(latest)..].rotate_right(1);
         }
     }
 
-    /// The longest edge that a shorter one covers, or else simply the longest.
+    /// The worst edge that a better one covers, or else simply the worst.
     fn least_useful(&self) -> Option<Address> {
-        let mut longest_first = self.shortest_first.iter().rev().map(|edge| edge.target);
-        let covered = longest_first.clone().find(|&target| self.is_covered(target, COVER_FACTOR));
-        covered.or(longest_first.next())
+        let mut worst_first = (0..self.ranked.len()).rev();
+        let covered = worst_first.clone().find(|&rank| self.is_covered_at(rank, COVER_FACTOR));
+        covered.or(worst_first.next()).map(|rank| self.edges[self.number(rank)].target)
     }
 
-    /// Whether the edge to `target` was measured, and a shorter edge ends `factor` times nearer to
+    /// Whether the edge to `target` was measured, and a better edge ends `factor` times nearer to
     /// `target` than the vertex is, in squared distance.
-    ///
+    fn is_covered(&self, target: Address, factor: f32) -> bool {
+        let rank =
+            (0..self.ranked.len()).find(|&rank| self.edges[self.number(rank)].target == target);
+        rank.is_some_and(|rank| self.is_covered_at(rank, factor))
+    }
+
     /// An edge to a tombstone covers nothing, because a tombstone is given no new edges. Otherwise,
     /// when a vector is overwritten with a nearly equal one, edges to the old vertex would cover
     /// every edge to the new vertex, and none would be added.
-    fn is_covered(&self, target: Address, factor: f32) -> bool {
-        let edges = &self.shortest_first;
-        let point = |edge: &Measured| &self.points[edge.row * self.dim..][..self.dim];
-        edges.iter().position(|edge| edge.target == target).is_some_and(|rank| {
-            let gap = |near| squared_distance(point(near), point(&edges[rank]));
-            let mut shorter = edges[..rank].iter().filter(|near| near.is_live);
-            shorter.any(|near| factor * gap(near) <= edges[rank].distance)
-        })
+    fn is_covered_at(&self, rank: usize, factor: f32) -> bool {
+        let point = |number: usize| &self.points[number * self.dim..][..self.dim];
+        let own = self.number(rank);
+        let mut better =
+            (0..rank).map(|rank| self.number(rank)).filter(|&at| self.edges[at].is_live);
+        better.any(|at| factor * squared_distance(point(at), point(own)) <= self.lengths[own])
+    }
+
+    fn number(&self, rank: usize) -> usize {
+        self.ranked[rank].number() as usize
+    }
+
+    fn radius(&self, evicted: Option<Address>, degree: usize) -> Radius {
+        let kept =
+            self.edges.iter().zip(&self.lengths).filter(|(edge, _)| Some(edge.target) != evicted);
+        Radius::of_sample(&Overfull::from_iter(kept.map(|(_, &length)| length)), degree)
     }
 }

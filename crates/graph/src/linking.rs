@@ -5,9 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
-use trellis_vector::{Scoring, squared_distance};
+use trellis_vector::{Ranked, Scoring, squared_distance, squared_distances};
 
 use crate::graph::Graph;
+use crate::radius::Radius;
 use crate::slab::SlotState;
 
 /// How many of a vertex's nearest neighbours are candidates for its edges.
@@ -19,6 +20,11 @@ pub const LINKING_CANDIDATES: usize = 96;
 /// again, each time it lost one.
 const COVER_FACTORS: [f32; 4] = [1.0, 1.2, 1.44, f32::MAX];
 
+/// An edge ranks by its squared length, less this share of its target's radius. A vertex in a dense
+/// spot is among the nearest of many others, and would otherwise take the edges that those in
+/// sparse spots need. See journal/hub-demotion.md.
+const DEMOTION: f32 = 0.8;
+
 /// The far end of an edge.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Neighbour {
@@ -27,57 +33,105 @@ pub struct Neighbour {
     pub distance: f32,
 }
 
-/// Chooses the edges of a vertex at `point`, nearest first. The vertex must not be among the
-/// candidates.
+/// An edge that [`prune`] chose.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Chosen {
+    /// Its target's position among the candidates.
+    pub position: usize,
+    /// Its squared length.
+    pub distance: f32,
+}
+
+/// A candidate that has not been chosen so far.
+#[derive(Clone, Copy)]
+struct Open<'a> {
+    edge: Chosen,
+    point: &'a [f32],
+    /// How many of the chosen it has been compared with, and its least squared distance to one of
+    /// them that ranks before it.
+    compared: usize,
+    gap: f32,
+}
+
+/// Chooses the edges of a vertex at `point`, the most useful first. Each candidate is a point and
+/// its [radius](Radius), which is zero if unknown. The vertex must not be among them.
+///
+/// Of the vertex's exact copies, only the first is chosen, and it covers nothing.
 pub fn prune<'a>(
     point: &[f32],
-    candidates: impl IntoIterator<Item = (Address, &'a [f32])>,
+    candidates: impl IntoIterator<Item = (&'a [f32], f32)>,
     max_degree: usize,
     scoring: Scoring,
-) -> Vec<Neighbour> {
-    let measure =
-        |(address, at)| (Neighbour { address, distance: squared_distance(point, at) }, at);
-    let mut candidates: Vec<_> = candidates.into_iter().map(measure).collect();
-    candidates.sort_by(|(a, _), (b, _)| a.distance.total_cmp(&b.distance));
+) -> Vec<Chosen> {
+    let (points, radii): (Vec<&[f32]>, Vec<f32>) = candidates.into_iter().unzip();
+    let mut distances = vec![0.0; points.len()];
+    squared_distances(point, &points, &mut distances);
+    let edge = |position: usize| Chosen { position, distance: distances[position] };
+    let mut edges = Vec::with_capacity(max_degree);
+    edges.extend(distances.iter().position(|&distance| distance == 0.0).map(edge));
 
-    // For each candidate: how many of the chosen neighbours it has been compared with, and its
-    // least squared distance to one of them.
-    let mut gaps = vec![(0, f32::INFINITY); candidates.len()];
-    let mut chosen: Vec<usize> = Vec::with_capacity(max_degree);
+    let mut ranked = Vec::from_iter(demoted(&distances, &radii));
+    ranked.sort_unstable();
+    let ranked = ranked.iter().map(|ranked| edge(ranked.number() as usize));
+    let open =
+        |edge: Chosen| Open { edge, point: points[edge.position], compared: 0, gap: f32::INFINITY };
+    let mut candidates = Vec::with_capacity(points.len());
+    candidates.extend(ranked.filter(|edge| edge.distance > 0.0).map(open));
+
+    let mut chosen: Vec<(usize, &[f32])> = Vec::with_capacity(max_degree);
     for factor in COVER_FACTORS {
         if factor == f32::MAX && scoring == Scoring::Dot {
             // A search by dot product ends among the longest vectors. The cover rule gives those
             // few edges, and all of them to shorter vectors. So the room that is left goes to the
             // candidates with the greatest dot products.
-            let rest = (0..candidates.len()).filter(|&rank| gaps[rank].1 > 0.0);
-            let mut rest: Vec<_> =
-                rest.map(|rank| (scoring.score(point, candidates[rank].1), rank)).collect();
-            rest.sort_by(|a, b| a.0.total_cmp(&b.0));
-            chosen.extend(rest.iter().take(max_degree - chosen.len()).map(|&(_, rank)| rank));
+            candidates.retain(|open| open.gap > 0.0);
+            candidates.sort_by_cached_key(|open| Ranked::new(scoring.score(point, open.point), 0));
+            edges.extend(candidates.iter().take(max_degree - edges.len()).map(|open| open.edge));
             break;
         }
-        for (rank, (candidate, at)) in candidates.iter().enumerate() {
-            if chosen.len() == max_degree {
-                break;
+        for (rank, open) in candidates.iter_mut().enumerate() {
+            if edges.len() >= max_degree {
+                return edges;
             }
-            let (compared, gap) = &mut gaps[rank];
-            let is_clear = |gap: f32| factor * gap > candidate.distance;
-            while is_clear(*gap)
-                && let Some(&other) = chosen.get(*compared)
+            let is_clear = |gap: f32| factor * gap > open.edge.distance;
+            while is_clear(open.gap)
+                && let Some(&(other_rank, other)) = chosen.get(open.compared)
             {
-                if other < rank {
-                    *gap = gap.min(squared_distance(candidates[other].1, at));
+                if other_rank < rank {
+                    open.gap = open.gap.min(squared_distance(other, open.point));
                 }
-                *compared += 1;
+                open.compared += 1;
             }
-            if is_clear(*gap) {
-                chosen.push(rank);
-                *gap = 0.0;
+            if is_clear(open.gap) {
+                chosen.push((rank, open.point));
+                edges.push(open.edge);
+                open.gap = 0.0;
             }
         }
     }
-    chosen.sort_unstable();
-    chosen.into_iter().map(|rank| candidates[rank].0).collect()
+    edges
+}
+
+/// What [`prune`] chose, as [`Graph::link`] takes it, and the vertex's radius.
+pub fn nearest_first(
+    chosen: &[Chosen],
+    address: impl Fn(usize) -> Address,
+) -> (Vec<Neighbour>, Radius) {
+    let edge = |&Chosen { position, distance }| Neighbour { address: address(position), distance };
+    let mut edges = Vec::from_iter(chosen.iter().map(edge));
+    edges.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+    (edges, Radius::of(chosen.iter().map(|edge| edge.distance)))
+}
+
+/// The key by which each of a vertex's possible edges ranks, with its position. An unknown radius
+/// counts as the mean of the others.
+pub(crate) fn demoted(distances: &[f32], radii: &[f32]) -> impl Iterator<Item = Ranked> {
+    let known = radii.iter().filter(|&&radius| radius > 0.0).count().max(1) as f32;
+    let usual: f32 = radii.iter().map(|radius| radius / known).sum();
+    let key = move |(position, (&distance, &radius)): (u32, (&f32, &f32))| {
+        Ranked::new(distance - DEMOTION * if radius > 0.0 { radius } else { usual }, position)
+    };
+    (0..).zip(distances.iter().zip(radii)).map(key)
 }
 
 impl Graph {

@@ -41,10 +41,24 @@ impl Radius {
     /// The radius of a vertex whose edges have these squared lengths, in any order. Edges to its
     /// exact copies do not count. With no other edge, the radius is known to be zero.
     pub fn of(lengths: impl IntoIterator<Item = f32>) -> Self {
+        Self::of_nearest(lengths, NEAREST_EDGES)
+    }
+
+    /// As [`Self::of`], from only some of a vertex's `degree` edges.
+    pub(crate) fn of_sample(lengths: &[f32], degree: usize) -> Self {
+        let nearest = (NEAREST_EDGES * lengths.len()).div_ceil(degree.max(1));
+        if lengths.is_empty() {
+            Self::UNKNOWN
+        } else {
+            Self::of_nearest(lengths.iter().copied(), nearest)
+        }
+    }
+
+    fn of_nearest(lengths: impl IntoIterator<Item = f32>, nearest: usize) -> Self {
         let lengths = lengths.into_iter().filter(|&length| length > 0.0).take(DEGREE_LIMIT);
         let mut lengths = ArrayVec::<u32, DEGREE_LIMIT>::from_iter(lengths.map(f32::to_bits));
         lengths.sort_unstable();
-        lengths.truncate(NEAREST_EDGES);
+        lengths.truncate(nearest);
         let share = |&bits: &u32| f32::from_bits(bits) / lengths.len() as f32;
         let mean = lengths.iter().map(share).fold(0.0, |sum, share| sum + share);
         Self(1 + (mean.to_bits() >> DROPPED_BITS) as u16)
@@ -69,7 +83,8 @@ impl Graph {
                 slab.decode(index, &mut point);
                 squared_distance(&centre, &point)
             });
-            Radius::of(lengths).get()
+            let lengths = ArrayVec::<f32, DEGREE_LIMIT>::from_iter(lengths);
+            Radius::of_sample(&lengths, slab.neighbours(index).len()).get()
         };
         slab.radius(index).get().or_else(measure).unwrap_or(0.0)
     }

@@ -194,10 +194,10 @@ fn build(
     let schema = world.scenario.schema;
     let max_degree = world.scenario.max_degree;
     let neighbours_of = |row: &ImportedRow| -> Vec<Address> {
-        let others = rows.iter().filter(|other| other.id != row.id);
-        let edges =
-            prune(&row.point, others.map(|o| (o.address, &o.point[..])), max_degree, Scoring::L2);
-        edges.into_iter().map(|edge| edge.address).collect()
+        let others = Vec::from_iter(rows.iter().filter(|other| other.id != row.id));
+        let candidates = others.iter().map(|other| (&other.point[..], 0.0));
+        let edges = prune(&row.point, candidates, max_degree, Scoring::L2);
+        edges.into_iter().map(|edge| others[edge.position].address).collect()
     };
     let mut graph = Graph::new(schema.dim, max_degree);
     let mut segment = SegmentWriter::new(blobs, &schema)?;

@@ -25,7 +25,7 @@ mod space;
 pub use apart::Apart;
 pub use code::{code_bytes, code_signs, decode, encode, squared_offset};
 pub use columns::{COLUMNS, ColumnTable, Columns};
-pub use distance::{Scoring, dot, squared_distance};
+pub use distance::{Scoring, dot, squared_distance, squared_distances};
 pub use frame::Frame;
 pub use kmeans::{Clustering, kmeans, mean};
 pub use scorer::{ROW_PREFIX_BYTES, Scorer, ScorerSet, blur_sigma};

@@ -1,8 +1,10 @@
 //! Which edges are chosen, evicted and swept, and how orphans are adopted.
 
+use std::collections::BTreeSet;
+
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use trellis_graph::{Graph, Neighbour, SlotState, prune};
+use trellis_graph::{Chosen, Graph, Neighbour, SlotState, prune};
 use trellis_types::{Address, CellId};
 use trellis_vector::Scoring;
 
@@ -27,19 +29,58 @@ fn star(max_degree: usize, points: &[[f32; 2]]) -> (Graph, Address, Vec<Address>
 #[test]
 fn pruning_prefers_a_new_direction_to_a_nearer_vertex_behind_another() {
     let points = [[2.0, 0.0], [-5.0, 0.0], [1.0, 0.0], [1.0, 0.0]];
-    let candidates = (0..).map(abroad).zip(points.iter().map(|point| &point[..]));
-    let edge = |slot, distance| Neighbour { address: abroad(slot), distance };
+    let candidates = points.iter().map(|point| (&point[..], 0.0));
+    let edge = |position, distance| Chosen { position, distance };
     assert_eq!(prune(&[0.0; 2], candidates.clone(), 2, Scoring::L2), [edge(2, 1.0), edge(1, 25.0)]);
-    let all_but_the_duplicate = [edge(2, 1.0), edge(0, 4.0), edge(1, 25.0)];
+    let all_but_the_duplicate = [edge(2, 1.0), edge(1, 25.0), edge(0, 4.0)];
     assert_eq!(prune(&[0.0; 2], candidates, 4, Scoring::L2), all_but_the_duplicate);
+}
+
+fn positions(chosen: Vec<Chosen>) -> Vec<usize> {
+    chosen.into_iter().map(|edge| edge.position).collect()
+}
+
+#[test]
+fn pruning_prefers_a_vertex_in_a_sparse_spot_to_a_slightly_nearer_hub() {
+    let points = [[1.0, 0.0], [0.0, 1.1], [-1.05, 0.0]];
+    let chosen = |radii: [f32; 3]| {
+        positions(prune(&[0.0; 2], points.iter().map(|at| &at[..]).zip(radii), 3, Scoring::L2))
+    };
+    assert_eq!(chosen([1.0; 3]), [0, 2, 1]);
+    // The last radius is unknown, and counts as the mean of the others.
+    assert_eq!(chosen([0.2, 1.0, 0.0]), [1, 2, 0]);
 }
 
 #[test]
 fn under_dot_the_spare_room_goes_to_the_longest_in_the_same_direction() {
     let points = [[2.0], [3.0], [4.0], [5.0]];
-    let candidates = (0..).map(abroad).zip(points.iter().map(|point| &point[..]));
-    let chosen = prune(&[1.0], candidates, 3, Scoring::Dot);
-    assert_eq!(chosen.iter().map(|edge| edge.address.slot).collect::<Vec<_>>(), [0, 2, 3]);
+    let candidates = points.iter().map(|point| (&point[..], 0.0));
+    assert_eq!(positions(prune(&[1.0], candidates, 3, Scoring::Dot)), [0, 3, 2]);
+}
+
+#[test]
+fn every_copy_leads_to_all_the_others_and_spends_few_edges_on_them() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let mut graph = Graph::new(8, 8);
+    let mut insert = |graph: &mut Graph| graph.insert(CELL, &near(&[0.0; 8], 1.0, rng), 0);
+    for _ in 0..200 {
+        let vertex = insert(&mut graph);
+        link(&mut graph, vertex);
+    }
+    // The first few have coarser codes than those that find an anchor made for them.
+    let copies = Vec::from_iter((0..150).map(|_| graph.insert(CELL, &[0.5; 8], 0)));
+    copies.iter().rev().chain(&copies).for_each(|&copy| link(&mut graph, copy));
+    let is_copy = |vertex: &Address| graph.point(*vertex).unwrap() == [0.5; 8];
+    let copies = Vec::from_iter(copies.into_iter().filter(is_copy));
+    assert!(copies.len() > 130);
+    for &start in &copies {
+        assert!(graph.neighbours(start).filter(is_copy).count() <= 3);
+        let (mut reached, mut pending) = (BTreeSet::from([start]), vec![start]);
+        while let Some(next) = pending.pop() {
+            pending.extend(graph.neighbours(next).filter(|to| is_copy(to) && reached.insert(*to)));
+        }
+        assert_eq!(reached.len(), copies.len());
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ mod slabs;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand_distr::StandardNormal;
-use trellis_graph::{Graph, Neighbour, SlabId, SlotState, prune};
+use trellis_graph::{Graph, Neighbour, SlabId, SlotState, nearest_first, prune};
 use trellis_types::{Address, CellId};
 use trellis_vector::Scoring;
 
@@ -26,11 +26,14 @@ fn near(centre: &[f32], spread: f32, rng: &mut StdRng) -> Vec<f32> {
 fn link(graph: &mut Graph, address: Address) {
     let others = graph.addresses(SlotState::Linked).filter(|&other| other != address);
     let others: Vec<_> = others.map(|other| (other, graph.point(other).unwrap())).collect();
-    let candidates = others.iter().map(|(other, point)| (*other, &point[..]));
+    let candidates = others.iter().map(|(other, point)| (&point[..], graph.radius(*other)));
     let chosen = prune(&graph.point(address).unwrap(), candidates, graph.max_degree(), Scoring::L2);
-    graph.link(address, &chosen);
+    let (chosen, radius) = nearest_first(&chosen, |position| others[position].0);
+    graph.link_with_radius(address, &chosen, radius);
     for Neighbour { address: from, distance } in chosen {
-        graph.add_back_edge(from, Neighbour { address, distance });
+        if let Some(splice) = graph.plan_back_edge(from, Neighbour { address, distance }) {
+            graph.splice(from, address, splice);
+        }
     }
 }
 

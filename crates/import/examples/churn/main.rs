@@ -1,5 +1,6 @@
 //! Measures how well the graph holds up under churn. It reports the work that a search needs for
-//! recall@10 0.95 on three graphs: one built in bulk, one in which every vector has been replaced
+//! recall@10 0.95 in the sparsest tenth of the queries,
+//! on three graphs: one built in bulk, one in which every vector has been replaced
 //! three times, and one grown from nothing. All three end up holding the same vectors.
 //!
 //!     cargo run --release -p trellis-import --example churn -- FILE.fbin
@@ -19,10 +20,11 @@ use trellis_types::{Address, Datatype, Metric, Schema};
 use trellis_vector::{Scoring, Space};
 use world::World;
 
-const QUERIES: usize = 4000;
+const QUERIES: usize = 10_000;
 const K: usize = 10;
 const RERANKED: usize = 20;
 const TARGET_RECALL: f64 = 0.95;
+const SLACK_STEP: f32 = 0.03;
 const CELL_SIZE: usize = 1750;
 const PARTITIONS: usize = 12;
 const RECLAIMS_PER_TURNOVER: usize = 50;
@@ -74,10 +76,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let bars = queries.par_iter().map(bar).collect();
 
     let experiment = Experiment { scoring, space, vectors, queries, rows, live, bars };
-    experiment.report("imported", &experiment.bulk(0).0);
+    let (imported, _) = experiment.bulk(0);
+    experiment.report("imported", &imported);
     if turnovers > 0 {
         experiment.report("churned", &experiment.churned(turnovers));
-        experiment.report("grown", &experiment.grown());
+        experiment.report("grown", &experiment.grown(imported));
     }
     Ok(())
 }
@@ -100,6 +103,7 @@ impl Experiment {
             router: Router::clone(&built.plan.router),
             partitions: assembled().map(|partition| partition.graph.clone()).collect(),
             partition_of_cell: built.plan.owners.clone(),
+            spent: Default::default(),
         };
         let mut directory: Vec<_> =
             assembled().flat_map(|partition| &partition.directory).collect();
@@ -143,12 +147,9 @@ impl Experiment {
         world
     }
 
-    /// One cell and one partition, as in a collection that was created empty and has yet to split.
-    fn grown(&self) -> World {
-        let dim = self.space.schema().dim;
-        let partitions = vec![Graph::new(dim, DEFAULT_MAX_DEGREE)];
-        let mut world =
-            World { router: Router::single(dim), partitions, partition_of_cell: vec![0] };
+    /// Fills an import's cells and partitions from nothing, by inserts.
+    fn grown(&self, mut world: World) -> World {
+        world.partitions.fill(Graph::new(self.space.schema().dim, DEFAULT_MAX_DEGREE));
         for row in 0..self.live {
             self.insert(&mut world, row);
         }
@@ -163,10 +164,10 @@ impl Experiment {
         address
     }
 
-    /// The mean recall, steps and codes scored at one beam width.
-    fn measure(&self, world: &World, width: usize) -> [f64; 3] {
+    /// The mean recall of the sparsest tenth of the queries, and the mean steps and codes of all.
+    fn measure(&self, world: &World, slack: f32) -> [f64; 3] {
         let search = |(query, &bar): (&Vec<f32>, &f32)| {
-            let walk = world.walk(self.scoring, query, width);
+            let walk = world.walk(self.scoring, query, K, slack);
             let rows =
                 walk.found.iter().filter_map(|found| world.graph(found.1.cell).place(found.1));
             let is_hit = |&row: &u32| self.scoring.score(query, &self.rows[row as usize]) <= bar;
@@ -174,27 +175,37 @@ impl Experiment {
             [hits as f64 / K as f64, walk.steps as f64, walk.scored as f64]
         };
         let each: Vec<[f64; 3]> = self.queries.par_iter().zip(&self.bars).map(search).collect();
-        [0, 1, 2].map(|i| each.iter().map(|one| one[i]).sum::<f64>() / QUERIES as f64)
+        let mut each = Vec::from_iter(each.into_iter().zip(&self.bars));
+        each.sort_by(|a, b| b.1.total_cmp(a.1));
+        let mean = |(i, count): (usize, usize)| {
+            each[..count].iter().map(|one| one.0[i]).sum::<f64>() / count as f64
+        };
+        [(0, QUERIES / 10), (1, QUERIES), (2, QUERIES)].map(mean)
     }
 
     fn report(&self, name: &str, world: &World) {
         assert_eq!(world.addresses(SlotState::Linked).count(), self.live);
-        let mut width = K;
-        let mut above = self.measure(world, width);
+        let mut slack = 2.0 * SLACK_STEP;
+        let mut above = self.measure(world, slack);
         let mut below = [0.0; 3];
-        while above[0] < TARGET_RECALL && width < 1000 {
-            width += width.div_ceil(10);
-            below = std::mem::replace(&mut above, self.measure(world, width));
+        while above[0] < TARGET_RECALL && slack < 1.0 {
+            slack += SLACK_STEP;
+            below = std::mem::replace(&mut above, self.measure(world, slack));
         }
         let share = ((TARGET_RECALL - below[0]) / (above[0] - below[0])).min(1.0);
         let [recall, steps, scored] = [0, 1, 2].map(|i| below[i] + share * (above[i] - below[i]));
         let (degree, crossing) = world.edge_statistics();
         let bytes = world.partitions.iter().map(|graph| graph.memory_bytes()).sum::<usize>();
         println!(
-            "{name}: recall {recall:.3} takes {steps:.1} steps and {scored:.0} codes; \
+            "{name}: recall {recall:.3} takes {steps:.1} steps and {scored:.0} codes, at slack {:.3}; \
              degree {degree:.1}, {:.0}% crossing, {:.1} bytes a vector",
+            slack - SLACK_STEP * (1.0 - share as f32),
             100.0 * crossing,
             bytes as f64 / self.live as f64
+        );
+        let [pruning, planning, adding] = world.spent.map(|spent| spent / self.live as u32);
+        println!(
+            "  for each live vector: pruning {pruning:.1?}, planning {planning:.1?}, adding {adding:.1?}"
         );
     }
 }

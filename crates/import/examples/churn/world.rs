@@ -1,24 +1,32 @@
-//! A whole collection in one process: its partitions' graphs, and a plain beam search over them.
+//! A whole collection in one process: its partitions' graphs, and a plain search over them.
 
-use rustc_hash::{FxHashMap, FxHashSet};
-use trellis_graph::{Graph, LINKING_CANDIDATES, Neighbour, Router, SlabId, SlotState, prune};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::{Duration, Instant};
+
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use trellis_graph::{
+    AccessScratch, Accessor, Graph, LINKING_CANDIDATES, Neighbour, Presence, Router, Scored,
+    SlabId, SlotState, nearest_first, prune,
+};
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scorer, Scoring};
+use trellis_vector::{Ranked, Scoring};
 
-/// A walk starts from the best of up to this many codes of its home cell, as a real search does.
-const SEED_SCAN: usize = 4096;
+const ENTRY_CELLS: usize = 4;
+const STRIDE: usize = 4;
 
 pub struct World {
     pub router: Router,
     pub partitions: Vec<Graph>,
     pub partition_of_cell: Vec<u32>,
+    /// The time spent on pruning, on planning back-edges, and on adding edges.
+    pub spent: [Duration; 3],
 }
 
 pub struct Walk {
     /// The live vertices seen, best first.
     pub found: Vec<(f32, Address)>,
     pub steps: usize,
-    /// The codes scored, not counting the seeds.
     pub scored: usize,
 }
 
@@ -35,67 +43,84 @@ impl World {
         self.partitions.iter().flat_map(move |graph| graph.addresses(state))
     }
 
-    /// The slots to start from: the home cell's, or if that has nothing linked, every cell's entry.
-    fn seeds(&self, home: CellId) -> Vec<Address> {
-        if self.graph(home).entry(home).is_none() {
-            let cells = (0..self.router.cell_count() as u32).map(CellId);
-            return cells.filter_map(|cell| self.graph(cell).entry(cell)).collect();
+    /// Expands every candidate that is within `slack` of the `width`-th best score, from a few
+    /// vertices of each of the nearest cells.
+    pub fn walk(&self, scoring: Scoring, query: &[f32], width: usize, slack: f32) -> Walk {
+        let (graph_of, mut scratch) = (|cell| Some(self.graph(cell)), AccessScratch::default());
+        let mut accessor = Accessor::new(scoring, query, &graph_of, &mut scratch);
+        let (mut targets, mut scored, mut ends) = (Vec::new(), Scored::default(), Vec::new());
+        for (cell, _) in self.router.nearest(scoring, query, ENTRY_CELLS) {
+            accessor.entries(cell, &mut targets);
         }
-        let slabs = self.graph(home).slabs(home).iter();
-        let slots = slabs.flat_map(|slab| (0..slab.slots()).map(|i| slab.id().address(i)));
-        slots.take(SEED_SCAN).collect()
-    }
-
-    pub fn walk(&self, scoring: Scoring, query: &[f32], width: usize) -> Walk {
-        let mut scorers = FxHashMap::<(SlabId, u8), Scorer>::default();
-        let mut seen = FxHashSet::default();
-        let mut found = Vec::new();
-        // Each candidate's score, its address, and whether it has been expanded.
-        let mut beam: Vec<(f32, Address, bool)> = Vec::new();
-        let mut targets = self.seeds(self.router.nearest(scoring, query, 1)[0].0);
-        let (mut steps, seeds) = (0, targets.len());
-        loop {
-            for address in targets.drain(..).filter(|&address| seen.insert(address)) {
-                let Some((slab, index)) = self.graph(address.cell).find(address) else { continue };
-                let anchor = slab.anchor_number(index);
-                let prepare = || Scorer::new(scoring, query, slab.anchor(anchor));
-                let scorer = scorers.entry((slab.id(), anchor)).or_insert_with(prepare);
-                let score = scorer.score(slab.code(index));
-                let rank = beam.partition_point(|other| other.0 <= score);
-                if rank < width {
-                    beam.truncate(width - 1);
-                    beam.insert(rank, (score, address, false));
-                    found.extend(slab.state(index).is_live().then_some((score, address)));
+        let mut seen = FxHashSet::with_capacity_and_hasher(2048, FxBuildHasher);
+        let (mut frontier, mut best) = (BinaryHeap::new(), BinaryHeap::<Ranked>::new());
+        let (mut candidates, mut steps, mut bound) = (Vec::new(), 0, f32::INFINITY);
+        while !targets.is_empty() {
+            targets.retain(|target| seen.insert(target.packed()));
+            accessor.score(&targets, &mut scored);
+            for (at, &score) in
+                scored.scores.iter().enumerate().filter(|(_, score)| **score < bound)
+            {
+                let (ranked, is_live) = (
+                    Ranked::new(score, candidates.len() as u32),
+                    scored.presence[at] == Presence::Live,
+                );
+                candidates.push((score, targets[at], is_live));
+                frontier.push(Reverse(ranked));
+                best.extend(is_live.then_some(ranked));
+                if best.len() > width {
+                    best.pop();
                 }
             }
-            let Some((_, next, expanded)) = beam.iter_mut().find(|entry| !entry.2) else { break };
-            *expanded = true;
-            steps += 1;
-            targets.extend(self.graph(next.cell).neighbours(*next));
+            if let Some(last) = best.peek().filter(|_| best.len() == width) {
+                bound = last.score() + slack * last.score().abs();
+            }
+            let next = std::iter::from_fn(|| frontier.pop().filter(|next| next.0.score() <= bound));
+            let sources = Vec::from_iter(
+                next.take(STRIDE).map(|next| candidates[next.0.number() as usize].1),
+            );
+            steps += sources.len();
+            accessor.expand(&sources, &mut targets, &mut ends);
         }
-        found.sort_by(|a, b| a.0.total_cmp(&b.0));
-        Walk { found, steps, scored: seen.len() - seeds }
+        let live = candidates.into_iter().filter(|candidate| candidate.2);
+        let mut found = Vec::from_iter(live.map(|(score, address, _)| (score, address)));
+        found.sort_unstable_by_key(|found| Ranked::new(found.0, 0));
+        Walk { found, steps, scored: seen.len() }
     }
 
     /// Links a vertex as its partition's leader would: from codes alone.
     pub fn link(&mut self, address: Address, scoring: Scoring) {
         let point = self.graph(address.cell).point(address).expect("a vertex");
-        let found = self.walk(Scoring::L2, &point, LINKING_CANDIDATES).found;
-        let others = found
-            .iter()
-            .map(|found| found.1)
-            .filter(|&other| other != address)
-            .take(LINKING_CANDIDATES);
-        let candidates: Vec<_> = others
-            .filter_map(|other| Some((other, self.graph(other.cell).point(other)?)))
-            .collect();
-        let graph = self.graph_mut(address.cell);
-        let borrowed = candidates.iter().map(|(other, point)| (*other, &point[..]));
-        let chosen = prune(&point, borrowed, graph.max_degree(), scoring);
-        graph.link(address, &chosen);
-        for Neighbour { address: from, distance } in chosen {
-            self.graph_mut(from.cell).add_back_edge(from, Neighbour { address, distance });
-        }
+        let found = self.walk(Scoring::L2, &point, LINKING_CANDIDATES, 0.0).found;
+        let others = found.iter().map(|found| found.1).filter(|&other| other != address);
+        let others = Vec::from_iter(others.take(LINKING_CANDIDATES));
+        let describe = |&other: &Address| {
+            let graph = self.graph(other.cell);
+            (graph.point(other).expect("a vertex"), graph.radius(other))
+        };
+        let candidates = Vec::from_iter(others.iter().map(describe));
+
+        let mut began = Instant::now();
+        let mut lap = |spent: &mut Duration| {
+            *spent += std::mem::replace(&mut began, Instant::now()).elapsed()
+        };
+        let borrowed = candidates.iter().map(|(point, radius)| (&point[..], *radius));
+        let chosen = prune(&point, borrowed, self.graph(address.cell).max_degree(), scoring);
+        let (edges, radius) = nearest_first(&chosen, |position| others[position]);
+        lap(&mut self.spent[0]);
+        self.graph_mut(address.cell).link_with_radius(address, &edges, radius);
+        lap(&mut self.spent[2]);
+        let plan = |&Neighbour { address: from, distance }: &Neighbour| {
+            Some((
+                from,
+                self.graph(from.cell).plan_back_edge(from, Neighbour { address, distance })?,
+            ))
+        };
+        let plan = Vec::from_iter(edges.iter().filter_map(plan));
+        lap(&mut self.spent[1]);
+        plan.into_iter()
+            .for_each(|(from, splice)| self.graph_mut(from.cell).splice(from, address, splice));
+        lap(&mut self.spent[2]);
     }
 
     /// Sweeps and frees all tombstones. Returns the vertices that should be linked again.

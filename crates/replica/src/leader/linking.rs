@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use trellis_graph::{LINKING_CANDIDATES, Radius, SlotState as Slot, prune};
+use trellis_graph::{LINKING_CANDIDATES, SlotState as Slot, nearest_first, prune};
 use trellis_search::{LinkCandidate, LinkingRequest};
 use trellis_types::{Address, Moment, PartitionId};
 
@@ -130,15 +130,17 @@ impl Linking {
             self.paused_until = turn.cx.now + PAUSE_AFTER_FAILURE;
             return self.fresh.push_back(vertex);
         };
-        let candidates =
-            found.iter().filter(is_known).map(|found| (found.address, found.point.as_slice()));
+        let found = Vec::from_iter(found.iter().filter(is_known));
+        let candidates = found.iter().map(|found| (&found.point[..], graph.radius(found.address)));
         let chosen = prune(&point, candidates, graph.max_degree(), state.layout.space.scoring());
-        let radius = Radius::of(chosen.iter().map(|neighbour| neighbour.distance));
-        let edges = chosen.into_iter().map(|neighbour| {
+        let (chosen, radius) = nearest_first(&chosen, |position| found[position].address);
+        let mut edges = Vec::from_iter(chosen.into_iter().map(|neighbour| {
             let seen = found.iter().find(|found| found.address == neighbour.address);
-            ObservedNeighbour { neighbour, epoch: seen.expect("pruning only chooses").epoch }
-        });
-        turn.propose_lazily(PartitionCommand::Link { vertex, edges: edges.collect(), radius });
+            let epoch = seen.expect("pruning only chooses").epoch;
+            ObservedNeighbour { neighbour, epoch, back_edge: None }
+        }));
+        ObservedNeighbour::plan_back_edges(&mut edges, graph, vertex);
+        turn.propose_lazily(PartitionCommand::Link { vertex, edges, radius });
         self.proposed.insert(vertex);
         if self.proposed.len() >= MAX_UNDER_WAY / 16 {
             turn.proposals.hurry();

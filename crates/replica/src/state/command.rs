@@ -100,6 +100,9 @@ pub fn may_begin_a_write(entry: &[u8]) -> bool {
 pub(crate) struct ObservedNeighbour {
     pub neighbour: Neighbour,
     pub epoch: u64,
+    /// What becomes of the edge back, if the leader has planned that already.
+    #[serde(with = "Since::<7>")]
+    pub back_edge: Option<Option<Splice>>,
 }
 
 impl PartitionCommand {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Adoption, EdgeRef, Neighbour, Radius, Splice};
+use trellis_graph::{Adoption, EdgeRef, Graph, Neighbour, Radius, Splice};
 use trellis_types::{Address, PartitionId};
 
 use super::{ObservedNeighbour, OutboxMessage, PartitionState, StateEvent};
@@ -15,7 +15,7 @@ const MAX_UNACKED_MESSAGES: usize = 8192;
 /// each replica works out a back-edge's place for itself. That slows writes, whereas dropping the
 /// edge would cost recall for good.
 const MAX_OFFERS: usize = 4096;
-/// How many of a new vertex's nearest local neighbours get a back-edge without waiting for a plan.
+/// How many of a new vertex's nearest local neighbours get a back-edge in the same command.
 const BACK_EDGES_AT_ONCE: usize = 2;
 
 /// A back-edge that waits for the leader to plan its place among the edges of `from`.
@@ -25,13 +25,24 @@ pub(crate) struct Offer {
     pub to: Neighbour,
 }
 
+impl ObservedNeighbour {
+    /// Plans the back-edges that the `Link` of these edges adds at once, so that no replica has to.
+    pub fn plan_back_edges(edges: &mut [Self], graph: &Graph, vertex: Address) {
+        let local = edges.iter_mut().filter(|edge| graph.state(edge.neighbour.address).is_live());
+        for edge in local.take(BACK_EDGES_AT_ONCE) {
+            let back = Neighbour { address: vertex, ..edge.neighbour };
+            edge.back_edge = Some(graph.plan_back_edge(edge.neighbour.address, back));
+        }
+    }
+}
+
 impl PartitionState {
     /// Gives a vertex its edges, and offers each of their targets a back-edge.
     pub(super) fn link(&mut self, vertex: Address, edges: Vec<ObservedNeighbour>, radius: Radius) {
         self.events.push(StateEvent::Linked(vertex));
-        for observed in &edges {
-            self.index.read().graph.prefetch_back_edge(observed.neighbour.address);
-        }
+        let index = self.index.read();
+        edges.iter().for_each(|edge| index.graph.prefetch_back_edge(edge.neighbour.address));
+        drop(index);
         let admitted = edges.iter().filter(|observed| self.admits(observed));
         let chosen: Vec<_> = admitted.map(|observed| observed.neighbour).collect();
         if chosen.is_empty() && !edges.is_empty() {
@@ -40,8 +51,7 @@ impl PartitionState {
             return self.events.push(StateEvent::UnderLinked(vertex));
         }
         self.protocol.under_linked.remove(&vertex);
-        self.index.write().graph.set_radius(vertex, radius);
-        if !self.index.write().graph.link(vertex, &chosen) {
+        if !self.index.write().graph.link_with_radius(vertex, &chosen, radius) {
             return;
         }
         self.protocol.totals.edits += 1;
@@ -54,7 +64,16 @@ impl PartitionState {
                 // The vertex is no longer fresh, so scans will not find it. Its nearest neighbours
                 // get their back-edges at once, so that it stays reachable.
                 let (nearest, others) = from.split_at(from.len().min(BACK_EDGES_AT_ONCE));
-                self.add_back_edges_at_once(nearest, vertex);
+                for near in nearest {
+                    let observed = edges.iter().find(|observed| observed.neighbour == *near);
+                    match observed.and_then(|observed| observed.back_edge) {
+                        Some(Some(splice)) => {
+                            self.index.write().graph.splice(near.address, vertex, splice)
+                        }
+                        Some(None) => {}
+                        None => self.add_back_edges_at_once(&[*near], vertex),
+                    }
+                }
                 self.offer(others, vertex);
             } else if self.protocol.mailboxes.outbox(owner).len() < MAX_UNACKED_MESSAGES {
                 // The vertex is live, so this message is ahead of any `Condemn` of its slot.
@@ -65,7 +84,7 @@ impl PartitionState {
 
     /// Whether an edge to an observed neighbour may be added: it must not be in any `Condemn` that
     /// this partition has applied. If it is condemned later, the sweep will remove the edge.
-    fn admits(&self, &ObservedNeighbour { neighbour, epoch }: &ObservedNeighbour) -> bool {
+    fn admits(&self, &ObservedNeighbour { neighbour, epoch, .. }: &ObservedNeighbour) -> bool {
         match self.owner(neighbour.address.cell) {
             owner if owner == self.partition => {
                 self.index.read().graph.state(neighbour.address).is_live()

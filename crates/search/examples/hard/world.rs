@@ -198,15 +198,16 @@ impl World {
             let (collection, count) = (COLLECTION, LINKING_CANDIDATES);
             let request = LinkingRequest { collection, vertex, point: point.clone(), count };
             let found = rig.link_via(leader, request).expect("all servers are up");
-            let candidates = found.iter().map(|found| (found.address, &found.point[..]));
-            prune(&point, candidates, DEFAULT_MAX_DEGREE, scoring)
+            let candidates = found.iter().map(|found| (&found.point[..], 0.0));
+            let chosen = prune(&point, candidates, DEFAULT_MAX_DEGREE, scoring);
+            trellis_graph::nearest_first(&chosen, |position| found[position].address)
         };
         for vertices in vertices.chunks(LINKED_TOGETHER) {
             let each = vertices.par_iter().with_min_len(32);
             let chosen: Vec<_> = each.map_init(|| self.rig(), choose).collect();
             let mut offers = vec![Vec::new(); self.replicas.len()];
-            for (&address, chosen) in vertices.iter().zip(chosen) {
-                self.replica(address.cell).write().graph.link(address, &chosen);
+            for (&address, (chosen, radius)) in vertices.iter().zip(chosen) {
+                self.replica(address.cell).write().graph.link_with_radius(address, &chosen, radius);
                 for Neighbour { address: from, distance } in chosen {
                     let owner = self.plan.owners[from.cell.0 as usize] as usize;
                     offers[owner].push((from, Neighbour { address, distance }));

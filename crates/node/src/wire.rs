@@ -217,6 +217,8 @@ pub enum SummaryMessage {
     Receipt(PartitionId, u64),
     /// The leader of `term` grants no more, and only `holders` may have leases from it or from earlier ones.
     Resigned { partition: PartitionId, term: u64, holders: Vec<ServerId> },
+    /// From a server that is stopping: it uses no lease that it asked for until this time.
+    GivenBack(ClockReading),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -219,7 +219,7 @@ impl Member {
         for job_result in self.transfers.poll(&mut self.cx) {
             self.handle_job_result(job_result);
         }
-        if self.summaries.poll(&mut self.cx, is_tick) {
+        if self.summaries.poll(&mut self.cx, is_tick && self.ending.is_none()) {
             self.published.update_lists(&mut self.cx, &self.summaries);
             self.update_api_view();
         }
@@ -398,6 +398,7 @@ impl Member {
                  empty its data directory to have it join again"
             );
         }
+        self.summaries.give_back(cx);
         cx.groups.leave();
         self.routers.retain(cx, |_| false);
         self.changes.fail_overdue(cx, Moment::NEVER);

@@ -89,6 +89,14 @@ impl SummaryGrants {
         }
     }
 
+    pub fn handle_given_back(&mut self, at: ClockReading) {
+        for holder in self.led.values_mut().filter_map(|led| led.holders.get_mut(&at.server)) {
+            if holder.asked.is_some_and(|asked| asked.is_of_same_clock(&at) && asked.at <= at.at) {
+                holder.until = Moment::ZERO;
+            }
+        }
+    }
+
     pub fn next_timeout(&self) -> Moment {
         self.tell_at.unwrap_or(Moment::NEVER)
     }

@@ -12,7 +12,7 @@
 mod grants;
 pub(crate) mod saved;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,6 +112,23 @@ impl Summaries {
                 self.grants.handle_resigned(partition, term, holders, cx.now)
             }
             SummaryMessage::Receipt(id, version) => self.grants.handle_receipt(from, id, version),
+            SummaryMessage::GivenBack(at) => {
+                self.grants.handle_given_back(ClockReading { server: from, ..at })
+            }
+        }
+    }
+
+    /// Ends the leases of a server that is stopping, so that no write waits for them to run out.
+    pub fn give_back(&mut self, cx: &mut MemberContext) {
+        let mut leaders = BTreeSet::new();
+        for (&id, fetched) in &mut self.fetched {
+            if cx.now < std::mem::take(&mut fetched.until) {
+                (fetched.asked, self.is_unpublished) = (Moment::NEVER, true);
+                leaders.extend(cx.groups.leader(id));
+            }
+        }
+        for leader in leaders {
+            cx.send(leader, Message::Summaries(SummaryMessage::GivenBack(read_clock(cx))));
         }
     }
 

@@ -47,6 +47,16 @@ fn a_hand_over_makes_no_write_wait_for_a_server_that_has_long_been_dead() {
 }
 
 #[test]
+fn a_server_that_stops_in_good_order_makes_no_write_wait_for_its_lease() {
+    let (mut cluster, collection) = cluster();
+    cluster.give("d", Input::Shutdown);
+    cluster.until("it has stopped", |cluster| cluster.hosts["d"].node.inspect().is_none());
+    let began = cluster.now;
+    assert_eq!(cluster.write("e", collection, sized(5)), WriteOutcome::Saved);
+    assert!(cluster.now - began < LONG_HOLD / 2);
+}
+
+#[test]
 fn a_leader_that_was_replaced_while_it_was_paused_gives_no_lease() {
     let (mut cluster, collection) = cluster();
     let leader = leader(&mut cluster);

@@ -109,3 +109,8 @@ three servers, of ten threads each, were run flat out three times with each sett
 | glibc set as on a large server | 31,996, 49,795, 53,553 | 396, 342, 326 | 155 |
 
 So about a tenth is still lost at 256 MiB. A server of 128 MiB keeps its one arena, since four took about 10 MiB more under writes of long vectors.
+
+## Since format 7
+
+A server refuses to start with under 128 MiB, in place of the warning, and the guarantees ask for 256. The loads that took a server of 128 MiB
+to 140 or 150 now run against one of 256, as ordinary tests. Tests that used 64 MiB to have little to spare now fill a larger server, and restart it with 128.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde::Deserialize;
+use trellis_cluster::memory::LEAST_KEPT_BYTES;
 use trellis_cluster::{Build, Endpoint, ServerMetadata};
 use trellis_node::Growth;
 use trellis_security::{Identity, Keys};
@@ -18,8 +19,6 @@ use trellis_types::ServerId;
 use crate::memory;
 use crate::transport::Transport;
 
-/// The smallest memory budget: what a server with no data uses, plus a little working space.
-const MIN_MEMORY_BYTES: u64 = 64 << 20;
 const MAX_THREADS: usize = 256;
 const DEFAULT_LISTEN: &str = "127.0.0.1:7700";
 
@@ -157,9 +156,9 @@ impl Config {
         let memory_bytes =
             self.memory.map_or_else(memory::default_budget_bytes, |size| Ok(size.0))?;
         ensure!(
-            memory_bytes >= MIN_MEMORY_BYTES,
-            "--memory must be at least {} MiB",
-            MIN_MEMORY_BYTES >> 20
+            memory_bytes >= LEAST_KEPT_BYTES,
+            "--memory must be at least {} MiB, since a busy server cannot keep within less",
+            LEAST_KEPT_BYTES >> 20
         );
         let cores = || std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
         let threads = self.threads.map_or_else(cores, usize::from);

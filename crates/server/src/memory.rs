@@ -191,10 +191,6 @@ pub fn tune_for(budget_bytes: u64, search_threads: u32) {
     if budget_bytes < FRUGAL_BELOW_BYTES {
         trellis_allocator::be_frugal(frugal_arenas(budget_bytes, search_threads));
     }
-    if budget_bytes < LEAST_KEPT_BYTES {
-        let mib = LEAST_KEPT_BYTES >> 20;
-        tracing::warn!("with less than {mib} MiB, a server that fills up will exceed --memory");
-    }
 }
 
 fn frugal_arenas(budget_bytes: u64, search_threads: u32) -> u16 {

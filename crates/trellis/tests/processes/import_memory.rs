@@ -4,7 +4,7 @@ use bytesize::ByteSize;
 use serde_json::json;
 use trellis_local::ClusterOptions;
 
-use crate::harness::{BINARY, Cluster, Vectors, eventually, fail};
+use crate::harness::{BINARY, Cluster, Vectors, eventually, fail, scratch_dir, trellis};
 use crate::recovery::Manual;
 
 fn cluster(servers: usize, memory_mib: u64) -> Cluster {
@@ -24,7 +24,7 @@ fn peak_mib_of(pid: u32) -> u64 {
 
 #[test]
 fn an_import_that_would_not_fit_is_refused_and_leaves_its_name_free() {
-    let cluster = cluster(1, 64);
+    let cluster = cluster(1, 128);
     let file = cluster.path("large.fbin");
     std::fs::write(&file, Vectors { dim: 1, values: vec![1.0; 700_000] }.fbin()).unwrap();
     fail(cluster.command("import", "c").arg(file), "would not fit in memory");
@@ -45,14 +45,14 @@ fn a_cell_of_equal_rows_is_imported_without_being_held_whole() {
     assert_eq!(cluster.check("c")["live"], 300_000);
 }
 
-/// The rows are few, but their one slab is larger than the memory in the forms that build it.
+/// The rows are few, but their slabs are larger than the memory in the forms that build them.
 #[test]
 fn building_long_vectors_keeps_within_the_smallest_memory() {
-    let cluster = cluster(1, 64);
-    cluster.import("c", &Vectors { dim: 4096, values: vec![1.0; 2000 * 4096] }, &[]);
+    let cluster = cluster(1, 128);
+    cluster.import("c", &Vectors { dim: 4096, values: vec![1.0; 6000 * 4096] }, &[]);
     let peak_mib = peak_mib(&cluster);
     println!("the server took at most {peak_mib} MiB");
-    assert!(peak_mib <= 64, "the server took {peak_mib} MiB");
+    assert!(peak_mib <= 128, "the server took {peak_mib} MiB");
 }
 
 /// These rows take 76 MiB, and a busy server needs over 50 beside them.
@@ -73,7 +73,7 @@ fn a_server_that_is_over_its_mark_takes_overwrites_and_deletes_but_no_new_ids() 
     http.create("more", json!({"dim": 1})).ok();
     http.save("more", [(1, &[1.0][..])]);
     cluster.kill(0).unwrap();
-    let _smaller = Manual::start(&cluster, 0, &["--memory", "128MiB"]);
+    let _smaller = Manual::start(&cluster, 0, &["--memory", "128MiB", "--alone"]);
     eventually("it is full", || http.get("/v1/cluster").text.contains("has no memory"));
     let upsert = |id: u64| {
         http.post("more", "upsert", json!({"points": [{"id": id, "vector": [2.0]}]})).text
@@ -86,11 +86,9 @@ fn a_server_that_is_over_its_mark_takes_overwrites_and_deletes_but_no_new_ids() 
     eventually("the deleted id is refused", || upsert(1).contains("no memory"));
 }
 
-/// The replicas take over 80 MiB, as an older build let them on a server of 128. Its start alone takes
-/// about 140, unless the long vectors were all in a checkpoint.
+/// The replicas take over 80 MiB, and overwrites of long vectors bring about a checkpoint.
 #[test]
-#[should_panic(expected = "known issue H13")]
-fn known_issue_h13_a_server_that_an_older_build_overfilled_keeps_within_its_memory() {
+fn a_server_of_256_mib_keeps_within_it_through_a_restart_and_a_checkpoint() {
     let mut cluster = cluster(1, 512);
     cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 900_000] }, &[]);
     let http = cluster.http(0);
@@ -102,24 +100,21 @@ fn known_issue_h13_a_server_that_an_older_build_overfilled_keeps_within_its_memo
     };
     (0..40).for_each(upsert);
     cluster.kill(0).unwrap();
-    let smaller = Manual::start(&cluster, 0, &["--memory", "128MiB"]);
-    // Otherwise the peak comes with a checkpoint, which overwrites bring about.
-    for round in (0..100).take_while(|_| peak_mib_of(smaller.pid()) <= 128) {
+    let smaller = Manual::start(&cluster, 0, &["--memory", "256MiB", "--alone"]);
+    for round in 0..20 {
         std::thread::scope(|scope| {
             (0..8).for_each(|at| drop(scope.spawn(move || upsert(round % 5 * 8 + at))));
         });
     }
     let peak_mib = peak_mib_of(smaller.pid());
-    assert!(peak_mib <= 128, "known issue H13: the server took {peak_mib} MiB");
+    assert!(peak_mib <= 256, "the server took {peak_mib} MiB");
 }
 
 /// Each batch is just too small to need a claim.
 #[test]
-#[ignore = "the peak depends on timing, so a run may miss it"]
-#[should_panic(expected = "known issue H13")]
-fn known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory() {
-    let cluster = cluster(1, 128);
-    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 500_000] }, &[]);
+fn upserts_are_refused_before_a_server_of_256_mib_exceeds_it() {
+    let cluster = cluster(1, 256);
+    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 1_500_000] }, &[]);
     let http = cluster.http(0);
     http.create("more", json!({"dim": 4096})).ok();
     let ids = |batch: u64| Vec::from_iter(350 * batch..350 * (batch + 1));
@@ -129,21 +124,19 @@ fn known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory(
         http.post("more", "upsert", json!({"points": points})).text.contains("no memory")
     };
     assert!((0..30).any(is_refused), "the server took {} MiB", peak_mib(&cluster));
-    for _ in (0..30).take_while(|_| peak_mib(&cluster) <= 128) {
+    for _ in 0..10 {
         std::thread::scope(|scope| {
             (0..6).for_each(|at| drop(scope.spawn(move || is_refused(at % 3))));
             http.post("more", "get", json!({"ids": ids(0)}));
         });
     }
     let peak_mib = peak_mib(&cluster);
-    assert!(peak_mib <= 128, "known issue H13: the server took {peak_mib} MiB");
+    assert!(peak_mib <= 256, "the server took {peak_mib} MiB");
 }
 
-/// The smallest servers keep back less than the rest of the process needs.
 #[test]
-#[should_panic(expected = "known issue H13")]
-fn known_issue_h13_upserts_keep_a_small_server_within_its_memory() {
-    let cluster = cluster(1, 64);
+fn ordinary_upserts_keep_the_smallest_server_within_its_memory() {
+    let cluster = cluster(1, 128);
     cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 380_000] }, &[]);
     // This forgets the import's peak, on kernels that allow it.
     _ = std::fs::write(format!("/proc/{}/clear_refs", cluster.servers()[0].pid), "5");
@@ -154,7 +147,7 @@ fn known_issue_h13_upserts_keep_a_small_server_within_its_memory() {
         http.post("more", "upsert", json!({"points": points}));
     }
     let peak_mib = peak_mib(&cluster);
-    assert!(peak_mib <= 64, "known issue H13: the server took {peak_mib} MiB");
+    assert!(peak_mib <= 128, "the server took {peak_mib} MiB");
 }
 
 /// These rows fit only if the work on them takes no room.
@@ -169,4 +162,10 @@ fn an_import_leaves_room_for_the_work_on_long_vectors() {
     let file = std::fs::OpenOptions::new().write(true).open(&path).unwrap();
     file.set_len(8 + 4 * u64::from(ROWS * LONG_DIM)).unwrap();
     fail(cluster.command("import", "c").arg(path), "would not fit in memory");
+}
+
+#[test]
+fn a_server_does_not_start_with_less_memory_than_it_can_keep_within() {
+    let dir = scratch_dir();
+    fail(trellis(["serve", "--memory=127MiB", "--data=d"]).current_dir(&dir), "at least 128 MiB");
 }

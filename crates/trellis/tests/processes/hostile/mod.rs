@@ -13,6 +13,7 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -26,7 +27,7 @@ const MEMORY_MIB: u64 = 600;
 struct Target {
     process: Child,
     address: String,
-    dir: TempDir,
+    dir: Arc<TempDir>,
 }
 
 impl Target {
@@ -44,13 +45,26 @@ impl Target {
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
         let dir = scratch_dir();
         succeed(trellis(["init", "--data", "data"]).current_dir(&dir));
-        let serve = "serve --listen 127.0.0.1:0 --threads 2 --data data --exit-with-stdin";
+        Self::serve(Arc::new(dir), "127.0.0.1:0", flags)
+    }
+
+    fn restart(self, flags: &[&str]) -> Self {
+        let (dir, address) = (self.dir.clone(), self.address.clone());
+        drop(self);
+        let target = Self::serve(dir, &address, &[flags, &["--alone"]].concat());
+        eventually("it is ready", || target.http().get("/readyz").status == 200);
+        target
+    }
+
+    fn serve(dir: Arc<TempDir>, address: &str, flags: &[&str]) -> Self {
+        let serve = format!("serve --listen {address} --threads 2 --data data --exit-with-stdin");
         let script = format!(r#"ulimit -c 0; ulimit -n 1024; exec "$0" {serve} "$@""#);
         let mut command = Command::new("sh");
         command.args(["-c", &script, BINARY]).args(flags);
         command.env("TRELLIS_MEMORY", format!("{MEMORY_MIB}MiB"));
         let log = File::create(dir.path().join("log")).unwrap();
-        let process = command.current_dir(&dir).stdin(Stdio::piped()).stderr(log).spawn().unwrap();
+        let process =
+            command.current_dir(dir.path()).stdin(Stdio::piped()).stderr(log).spawn().unwrap();
         let mut target = Self { process, address: String::new(), dir };
         eventually("it listens", || target.log().contains("memory_mib"));
         let log = target.log();

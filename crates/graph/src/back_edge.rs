@@ -4,11 +4,12 @@
 //! So a vertex keeps its edges roughly in order of length, and the length of an edge to another
 //! partition is inferred from its position among the local edges.
 
+use aligned_vec::{AVec, ConstAlign};
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
 use trellis_types::format::Since;
-use trellis_vector::{Ranked, squared_distance, squared_distances};
+use trellis_vector::{Ranked, prefetch, squared_distances};
 
 use crate::graph::Graph;
 use crate::linking::{Neighbour, demoted};
@@ -21,6 +22,10 @@ const COVER_FACTOR: f32 = 1.1;
 
 /// A full vertex refuses a new edge that a shorter one covers by this factor, and evicts nothing.
 const REFUSAL_FACTOR: f32 = 1.2;
+
+const COMPARED_AT_ONCE: usize = 8;
+/// No load should straddle two cache lines. An alignment of just one would ask for the slabs' heap.
+const POINTS_ALIGN: usize = 128;
 
 /// A list with room for all of a vertex's edges and one new edge.
 type Overfull<T> = ArrayVec<T, { DEGREE_LIMIT + 1 }>;
@@ -53,13 +58,19 @@ impl Graph {
         }
     }
 
-    /// Prefetches the row and the edges of the vertex at `from`. Calling this for many back-edges
-    /// before adding the first lets their cache misses overlap.
-    pub fn prefetch_back_edge(&self, from: Address) {
-        let (id, index) = SlabId::of(from);
-        if let Some(slab) = self.slab(id).filter(|slab| index < slab.slots()) {
+    /// Prefetches what planning or adding back-edges reads of their sources, so that the cache misses
+    /// overlap: the rows, radii and edges, and then those edges' entries in the dictionary.
+    pub fn prefetch_back_edges(&self, sources: impl Iterator<Item = Address>) {
+        let sources = Vec::from_iter(sources.map(SlabId::of).filter_map(|(id, index)| {
+            let slab = self.slab(id).filter(|slab| index < slab.slots())?;
+            prefetch(slab);
             slab.prefetch_row(index);
             slab.prefetch_edges(index);
+            slab.prefetch_details(index);
+            Some((slab, index))
+        }));
+        for (slab, index) in sources {
+            slab.each_edge(index).for_each(|edge| prefetch(&slab.dictionary()[edge.entry()].cell));
         }
     }
 
@@ -127,7 +138,7 @@ struct MeasuredEdges {
     /// In the order of the vertex's list, as are `lengths` and `points`.
     edges: Overfull<Measured>,
     lengths: Overfull<f32>,
-    points: Vec<f32>,
+    points: AVec<f32, ConstAlign<POINTS_ALIGN>>,
     dim: usize,
     /// The numbers of those that may cover or be evicted, the best first.
     ranked: Overfull<Ranked>,
@@ -152,7 +163,8 @@ impl MeasuredEdges {
             }
         }
         let dim = graph.dim();
-        let mut points = vec![0.0; dim * (slots.len() + 1)];
+        let mut points = AVec::with_capacity(POINTS_ALIGN, dim * (slots.len() + 1));
+        points.resize(dim * (slots.len() + 1), 0.0);
         let (ends, centre) = points.split_at_mut(dim * slots.len());
         from.0.decode(from.1, centre);
         let (mut edges, mut radii) = (Overfull::new(), Overfull::new());
@@ -215,7 +227,13 @@ impl MeasuredEdges {
         let own = self.number(rank);
         let mut better =
             (0..rank).map(|rank| self.number(rank)).filter(|&at| self.edges[at].is_live);
-        better.any(|at| factor * squared_distance(point(at), point(own)) <= self.lengths[own])
+        (0..rank.div_ceil(COMPARED_AT_ONCE)).any(|_| {
+            let some = better.by_ref().take(COMPARED_AT_ONCE).map(point);
+            let some = ArrayVec::<_, COMPARED_AT_ONCE>::from_iter(some);
+            let mut gaps = [f32::INFINITY; COMPARED_AT_ONCE];
+            squared_distances(point(own), &some, &mut gaps[..some.len()]);
+            gaps.iter().fold(false, |any, gap| any | (factor * gap <= self.lengths[own]))
+        })
     }
 
     fn number(&self, rank: usize) -> usize {

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
-use trellis_vector::{Ranked, Scoring, squared_distance, squared_distances};
+use trellis_vector::{Ranked, Scoring, squared_distances};
 
 use crate::graph::Graph;
 use crate::radius::Radius;
@@ -15,10 +15,8 @@ use crate::slab::SlotState;
 pub const LINKING_CANDIDATES: usize = 96;
 
 /// The cover factor on squared distances, for each pass over the candidates. The first pass gives
-/// an edge in every direction, and the others fill the room that is left. The last pass skips only
-/// duplicates, because a vertex that started with few edges would be under-linked, and so linked
-/// again, each time it lost one.
-const COVER_FACTORS: [f32; 4] = [1.0, 1.2, 1.44, f32::MAX];
+/// an edge in every direction, and the others fill the room that is left.
+const COVER_FACTORS: [f32; 3] = [1.0, 1.2, 1.44];
 
 /// An edge ranks by its squared length, less this share of its target's radius. A vertex in a dense
 /// spot is among the nearest of many others, and would otherwise take the edges that those in
@@ -42,17 +40,6 @@ pub struct Chosen {
     pub distance: f32,
 }
 
-/// A candidate that has not been chosen so far.
-#[derive(Clone, Copy)]
-struct Open<'a> {
-    edge: Chosen,
-    point: &'a [f32],
-    /// How many of the chosen it has been compared with, and its least squared distance to one of
-    /// them that ranks before it.
-    compared: usize,
-    gap: f32,
-}
-
 /// Chooses the edges of a vertex at `point`, the most useful first. Each candidate is a point and
 /// its [radius](Radius), which is zero if unknown. The vertex must not be among them.
 ///
@@ -72,41 +59,54 @@ pub fn prune<'a>(
 
     let mut ranked = Vec::from_iter(demoted(&distances, &radii));
     ranked.sort_unstable();
-    let ranked = ranked.iter().map(|ranked| edge(ranked.number() as usize));
-    let open =
-        |edge: Chosen| Open { edge, point: points[edge.position], compared: 0, gap: f32::INFINITY };
-    let mut candidates = Vec::with_capacity(points.len());
-    candidates.extend(ranked.filter(|edge| edge.distance > 0.0).map(open));
+    let ranked = ranked.iter().map(|ranked| ranked.number() as usize);
+    let mut open = Vec::with_capacity(points.len());
+    open.extend(ranked.filter(|&position| distances[position] > 0.0));
+    let ranked = open.clone();
 
-    let mut chosen: Vec<(usize, &[f32])> = Vec::with_capacity(max_degree);
+    // The open candidates' points, and the least squared distance of each to a chosen one that ranks
+    // before it. A candidate is closed once it is chosen, or covered by the widest factor.
+    let mut open_points = Vec::from_iter(open.iter().map(|&position| points[position]));
+    let (mut gaps, mut apart) = (vec![f32::INFINITY; open.len()], vec![0.0; open.len()]);
+    let [.., widest] = COVER_FACTORS;
     for factor in COVER_FACTORS {
-        if factor == f32::MAX && scoring == Scoring::Dot {
-            // A search by dot product ends among the longest vectors. The cover rule gives those
-            // few edges, and all of them to shorter vectors. So the room that is left goes to the
-            // candidates with the greatest dot products.
-            candidates.retain(|open| open.gap > 0.0);
-            candidates.sort_by_cached_key(|open| Ranked::new(scoring.score(point, open.point), 0));
-            edges.extend(candidates.iter().take(max_degree - edges.len()).map(|open| open.edge));
-            break;
+        let mut rank = 0;
+        while rank < open.len() && edges.len() < max_degree {
+            if factor * gaps[rank] <= distances[open[rank]] {
+                rank += 1;
+                continue;
+            }
+            edges.push(edge(open[rank]));
+            squared_distances(
+                open_points[rank],
+                &open_points[rank + 1..],
+                &mut apart[rank + 1..open.len()],
+            );
+            let mut kept = rank;
+            for later in rank + 1..open.len() {
+                let (position, gap) = (open[later], gaps[later].min(apart[later]));
+                (open[kept], open_points[kept], gaps[kept]) = (position, open_points[later], gap);
+                kept += usize::from(widest * gap > distances[position]);
+            }
+            open.truncate(kept);
+            open_points.truncate(kept);
         }
-        for (rank, open) in candidates.iter_mut().enumerate() {
-            if edges.len() >= max_degree {
-                return edges;
-            }
-            let is_clear = |gap: f32| factor * gap > open.edge.distance;
-            while is_clear(open.gap)
-                && let Some(&(other_rank, other)) = chosen.get(open.compared)
-            {
-                if other_rank < rank {
-                    open.gap = open.gap.min(squared_distance(other, open.point));
-                }
-                open.compared += 1;
-            }
-            if is_clear(open.gap) {
-                chosen.push((rank, open.point));
-                edges.push(open.edge);
-                open.gap = 0.0;
-            }
+    }
+
+    // A vertex that started with few edges would be under-linked, and so linked again, each time it
+    // lost one. So the room that is left goes to any candidate but a copy of one that is chosen.
+    let mut rest = ranked;
+    if scoring == Scoring::Dot && edges.len() < max_degree {
+        // A search by dot product ends among the longest vectors. The cover rule gives those few
+        // edges, and all of them to shorter vectors. So the greatest dot products come first.
+        rest.sort_by_cached_key(|&position| Ranked::new(scoring.score(point, points[position]), 0));
+    }
+    for position in rest {
+        let is_alike = |chosen: &Chosen| {
+            chosen.distance == distances[position] && points[chosen.position] == points[position]
+        };
+        if edges.len() < max_degree && !edges.iter().any(is_alike) {
+            edges.push(edge(position));
         }
     }
     edges

@@ -3,18 +3,22 @@
 //!     cargo run --release -p trellis-import --example access -- --rows 10000000 --keep FILE
 //!
 //! It imports stand-in vectors, records the batches of a plain beam search for each query, and then
-//! replays them through the accessor on several threads at once.
+//! replays them through the accessor on several threads at once. Lastly it links some of the queries
+//! into the graph, one step at a time for all, so that each step finds the caches cold as on a server.
 
 use std::error::Error;
 use std::hint::black_box;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
-use trellis_graph::{AccessScratch, Accessor, DEFAULT_MAX_DEGREE, Graph, Router, Scored, Slab};
+use trellis_graph::{
+    AccessScratch, Accessor, DEFAULT_MAX_DEGREE, Graph, LINKING_CANDIDATES, Neighbour, Router,
+    Scored, Slab, nearest_first, prune,
+};
 use trellis_import::{BuildOptions, build_in_process};
 use trellis_standin::{DIM, RowStream, Standin};
 use trellis_types::{Address, CellId, Datatype, Metric, Schema, format};
@@ -24,6 +28,7 @@ use trellis_vector::{Scoring, prefetch};
 static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
 
 const QUERIES_PER_THREAD: usize = 2000;
+const OFFERS_AT_ONCE: usize = 48;
 const BEAM: usize = 100;
 
 #[derive(Parser)]
@@ -115,6 +120,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             *sum = black_box(batch.iter().map(line).sum());
         }
     });
+    collection.time_linking(&points[..QUERIES_PER_THREAD], &walks);
     Ok(())
 }
 
@@ -178,6 +184,67 @@ impl Collection {
 
     fn graph_of(&self, cell: CellId) -> Option<&Graph> {
         self.graphs.get(*self.owners.get(cell.0 as usize)? as usize)
+    }
+
+    fn graph_mut(&mut self, cell: CellId) -> &mut Graph {
+        &mut self.graphs[self.owners[cell.0 as usize] as usize]
+    }
+
+    fn time_linking(mut self, points: &[Vec<f32>], walks: &[Vec<Round>]) {
+        self.graphs.iter_mut().for_each(|graph| drop(graph.rotate_journal()));
+        let report =
+            |name, spent: Duration| println!("{name}: {:.1?}", spent / points.len() as u32);
+        let (mut pruning, mut links) = (Duration::ZERO, Vec::new());
+        for (point, walk) in points.iter().zip(walks) {
+            let near = walk.iter().flat_map(|round| &round.1).rev().take(LINKING_CANDIDATES);
+            let near = Vec::from_iter(near.filter_map(|&at| {
+                let graph = self.graph_of(at.cell)?;
+                Some((at, graph.point(at)?, graph.radius(at)))
+            }));
+            let began = Instant::now();
+            let candidates = near.iter().map(|(_, point, radius)| (&point[..], *radius));
+            let chosen = prune(point, candidates, DEFAULT_MAX_DEGREE, Scoring::L2);
+            let (edges, radius) = nearest_first(&chosen, |position| near[position].0);
+            pruning += began.elapsed();
+            let home = self.router.home(point);
+            links.push((self.graph_mut(home).insert(home, point, 0), edges, radius));
+        }
+        report("prune", pruning);
+
+        let began = Instant::now();
+        for (vertex, edges, radius) in &links {
+            self.graph_mut(vertex.cell).link_with_radius(*vertex, edges, *radius);
+        }
+        report("link", began.elapsed());
+
+        let mut offers = vec![Vec::new(); self.graphs.len()];
+        for (vertex, edges, _) in &links {
+            for &Neighbour { address: from, distance } in edges {
+                let owner = self.owners[from.cell.0 as usize];
+                offers[owner as usize].push((from, Neighbour { address: *vertex, distance }, None));
+            }
+        }
+        let began = Instant::now();
+        for (graph, offers) in self.graphs.iter().zip(&mut offers) {
+            for batch in offers.chunks_mut(OFFERS_AT_ONCE) {
+                graph.prefetch_back_edges(batch.iter().map(|offer| offer.0));
+                batch
+                    .iter_mut()
+                    .for_each(|(from, to, plan)| *plan = graph.plan_back_edge(*from, *to));
+            }
+        }
+        report("plan back-edges", began.elapsed());
+
+        let began = Instant::now();
+        for (graph, offers) in self.graphs.iter_mut().zip(&offers) {
+            for batch in offers.chunks(OFFERS_AT_ONCE) {
+                let planned =
+                    batch.iter().filter_map(|&(from, to, plan)| Some((from, to.address, plan?)));
+                graph.prefetch_back_edges(planned.clone().map(|offer| offer.0));
+                planned.for_each(|(from, to, splice)| graph.splice(from, to, splice));
+            }
+        }
+        report("splice back-edges", began.elapsed());
     }
 
     fn record_walk(&self, point: &[f32]) -> Vec<Round> {

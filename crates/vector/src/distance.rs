@@ -34,16 +34,6 @@ widest! {
 }
 
 widest! {
-    /// Sets each of `distances` to the [`squared_distance`] from `point` to one of `others`. In one
-    /// loop their horizontal sums overlap.
-    pub fn squared_distances(point: &[f32], others: &[&[f32]], distances: &mut [f32]) {
-        for (distance, other) in distances.iter_mut().zip(others) {
-            *distance = sum(point, other, |a, b| (a - b) * (a - b));
-        }
-    }
-}
-
-widest! {
     pub fn dot(a: &[f32], b: &[f32]) -> f32 {
         sum(a, b, |a, b| a * b)
     }

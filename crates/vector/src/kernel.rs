@@ -123,6 +123,12 @@ impl Kernel {
     }
 }
 
+/// As `array::from_fn`, whose loop the compiler may keep, and with it the array in memory.
+#[inline(always)]
+pub(crate) fn unrolled<T>(mut make: impl FnMut(usize) -> T) -> [T; TOGETHER] {
+    [make(0), make(1), make(2), make(3), make(4), make(5), make(6), make(7)]
+}
+
 fn weigh_portable((levels, weights): Pair) -> i32 {
     let (low, high) = weights.split_at(levels.len());
     let term = |((&byte, &low), &high): ((&u8, &i8), &i8)| {

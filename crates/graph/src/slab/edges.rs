@@ -66,6 +66,10 @@ impl Edge {
 fn write_list(list: &mut [u8], bits: usize, edges: &[Edge]) {
     list.fill(0);
     list[0] = edges.len() as u8;
+    if bits == NARROW_BITS {
+        let slots = list[1..].chunks_exact_mut(3).zip(edges);
+        return slots.for_each(|(bytes, edge)| bytes.copy_from_slice(&edge.0.to_le_bytes()[..3]));
+    }
     for (start, edge) in (8..).step_by(bits).zip(edges) {
         let word = u64::from(edge.0) << (start % 8);
         let bytes = &mut list[start / 8..(start + bits).div_ceil(8)];

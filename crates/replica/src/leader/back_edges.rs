@@ -57,7 +57,7 @@ impl BackEdgePlanner {
         let index = state.index.read();
         let batch = offers.take(MAX_BATCH);
         self.under_way.push_back(batch.len());
-        batch.clone().flatten().for_each(|offer| index.graph.prefetch_back_edge(offer.from));
+        index.graph.prefetch_back_edges(batch.clone().flatten().map(|offer| offer.from));
         let plan = batch
             .map(|offer| offer.and_then(|offer| index.graph.plan_back_edge(offer.from, offer.to)));
         turn.propose_lazily(PartitionCommand::PlaceBackEdges(plan.collect()));

@@ -40,9 +40,7 @@ impl PartitionState {
     /// Gives a vertex its edges, and offers each of their targets a back-edge.
     pub(super) fn link(&mut self, vertex: Address, edges: Vec<ObservedNeighbour>, radius: Radius) {
         self.events.push(StateEvent::Linked(vertex));
-        let index = self.index.read();
-        edges.iter().for_each(|edge| index.graph.prefetch_back_edge(edge.neighbour.address));
-        drop(index);
+        self.index.read().graph.prefetch_back_edges(edges.iter().map(|to| to.neighbour.address));
         let admitted = edges.iter().filter(|observed| self.admits(observed));
         let chosen: Vec<_> = admitted.map(|observed| observed.neighbour).collect();
         if chosen.is_empty() && !edges.is_empty() {
@@ -116,7 +114,7 @@ impl PartitionState {
         let mut index = self.index.write();
         let planned = self.protocol.offers.iter().zip(&plan).filter(|(_, splice)| splice.is_some());
         let offers = planned.filter_map(|(offer, _)| *offer);
-        offers.for_each(|offer| index.graph.prefetch_back_edge(offer.from));
+        index.graph.prefetch_back_edges(offers.map(|offer| offer.from));
         for splice in plan {
             if let Some((offer, splice)) = self.protocol.offers.pop_front().flatten().zip(splice) {
                 index.graph.splice(offer.from, offer.to.address, splice);

@@ -8,7 +8,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 use super::{AnchorTerms, Scorer};
 use crate::code::{SCALAR_BYTES, Scalars};
 use crate::distance::Scoring;
-use crate::kernel::{HEAD_BYTES, LANES, TOGETHER, with_kernel};
+use crate::kernel::{HEAD_BYTES, LANES, TOGETHER, unrolled, with_kernel};
 
 /// How many bytes of a row come before its code. They are the caller's.
 pub const ROW_PREFIX_BYTES: usize = HEAD_BYTES - SCALAR_BYTES;
@@ -138,10 +138,4 @@ impl ScorerSet {
         }
         (scores, sigmas)
     }
-}
-
-/// As `array::from_fn`, whose loop the compiler may keep, and with it the array in memory.
-#[inline(always)]
-fn unrolled<T>(mut make: impl FnMut(usize) -> T) -> [T; TOGETHER] {
-    [make(0), make(1), make(2), make(3), make(4), make(5), make(6), make(7)]
 }

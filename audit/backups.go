@@ -197,7 +197,7 @@ func (r *recording) contentsOf(name string) (c contents, err error) {
 		return c, err
 	}
 	c.vectors = map[uint64]history.Print{}
-	for from := new(uint64); from != nil; {
+	for from := new(api.ID); from != nil; {
 		var page load.ListReply
 		var points load.GetReply
 		if err := api.Call("POST", url+"/ids", time.Minute, map[string]any{"from": *from}, &page); err != nil {
@@ -210,7 +210,7 @@ func (r *recording) contentsOf(name string) (c contents, err error) {
 			return c, err
 		}
 		for _, p := range points.Points {
-			c.vectors[p.ID] = history.PrintOf(p.Vector)
+			c.vectors[uint64(p.ID)] = history.PrintOf(p.Vector)
 		}
 	}
 	return c, nil

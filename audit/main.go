@@ -68,6 +68,8 @@ type settings struct {
 	data           string
 	dataRate       int
 	oddBatches     bool
+	longVectors    bool
+	census         bool
 	requireWitness bool
 	once           bool
 	losePartition  bool
@@ -125,6 +127,8 @@ func (s *settings) flags() *flag.FlagSet {
 	f.StringVar(&s.data, "data", "", "also search these hard collections, or groups of them: numbers, dot, limits, large, costly, burst")
 	f.IntVar(&s.dataRate, "data-rate", 40, "searches a second in those")
 	f.BoolVar(&s.oddBatches, "odd-batches", false, "also send batches with an invalid item, with an id twice, and of the largest size")
+	f.BoolVar(&s.longVectors, "long-vectors", false, "also keep saving long vectors under dot, and seek each through every server")
+	f.BoolVar(&s.census, "census", false, "also keep searching for all the vectors of a small collection, while they move")
 	f.BoolVar(&s.losePartition, "lose-partition", false, "at the end, empty all three disks of a partition, and rescue the rest of its collection")
 	f.BoolVar(&s.once, "once", false, "deal each fault once, in the order given and for all of -hold, and then end")
 	f.StringVar(&s.parts, "parts", "safety,time", "promises: safety, time, or the names of parts")
@@ -221,7 +225,7 @@ func onCluster(s *settings, script func(*recording, *faults.Injector) error) err
 		return err
 	}
 	r.readOnlyKey, r.nodes, r.placements = c.ReadOnlyKey, c.Nodes, c.Placements
-	clients := faults.Clients{Heat: r.loads[0].Heat, Burst: r.loads[0].Burst, Export: r.exportThrough, Imitate: r.imitate}
+	clients := faults.Clients{Heat: r.loads[0].Heat, Burst: r.loads[0].Burst, Export: r.exportThrough, Serves: r.serves, Imitate: r.imitate}
 	if err := script(r, &faults.Injector{Cluster: c, Log: r.log, Seed: s.seed, Hold: s.hold, Calm: s.calm, Clients: clients}); err != nil {
 		return err
 	}

@@ -18,6 +18,9 @@ const (
 	// A revival may lose a vector that was being reassigned, which no record could tell from a bug.
 	revival = drill + "-calm 5s -serve --reassign-rate=0 "
 
+	// These put a server behind without its knowing.
+	jolts = "-hold 4s -faults stutter,pausing,freeze,isolate,split,mute,deafen,slow,cut-link,kill-leaders,freeze-majority,rolling-restart,storm"
+
 	timed = "local -timely -rows 10000 -rate 150 -calm 4s -once -for 3m "
 )
 
@@ -29,6 +32,11 @@ var parts = []part{
 	{name: "disks", args: ordinary + "-grow 60 -chase 3 -list 2 " +
 		"-faults empty-witness,old-witness,damaged-witness,rollback-witness,old-disk-all-down,empty-in-turn,broken-rebuild,damage-live,kill-compacting,kill-leaders,overlap"},
 	{name: "changes", args: ordinary + "-servers 6 -zones 3 -metric dot -odd-batches -faults drain,replace,drain-in-storm,zone-loss-in-drain,rolling-restart,restart-drained"},
+	{name: "standing", args: ordinary + "-own-network -own-disks -grow 20 -chase 3 -faults standing,standing,flurries"},
+	{name: "wedge-5", args: drill + "-own-network -metric cosine -faults split-then-death,rollback-after-split,rollback-after-split,split-then-death,rollback-after-split"},
+	{name: "wedge-3", args: drill + "-servers 3 -own-network -own-disks -faults restart-beside-hung,rollback-beside-hung,rollback-beside-hung,standing"},
+	{name: "long-vectors", args: ordinary + "-servers 7 -rate 30 -metric dot -grow 40 -long-vectors " + jolts},
+	{name: "census", args: ordinary + "-servers 6 -rate 30 -chase 5 -census " + jolts},
 	{name: "names", args: ordinary + "-for 3m -rate 40 -names 3 -list 3 -damage-exports 30 -exports 2 -faults split,isolate,kill-majority,freeze-majority,kill-all,mute,deafen,cut-link,slow,stutter"},
 	{name: "numbers", args: ordinary + "-for 150s -rate 20 -servers 4 -memory 1GiB -calm 8s -data numbers,limits -faults kill,freeze"},
 	{name: "dot", args: ordinary + "-for 1m -rate 20 -servers 3 -memory 1GiB -calm 8s -metric dot -datatype f16 -data dot -data-rate 12 -faults kill,freeze"},
@@ -80,12 +88,12 @@ const notChecked = "-"
 var promiseList = []promise{
 	{1, "Saved means saved", "disks overlaps rollback-3 rollback-5 dead-witness forgotten-flags locked-files stale-blocks forged-batch empty-founder strangers", nil, "a copy from before its partitions moved; damage to an import in flight; a lone server"},
 	{2, "A saved insert can be found", "numbers dated", nil, ""},
-	{3, "A saved delete is never returned; each id is linearizable", "disks overlaps rollback-3 stale-blocks", nil, "a machine paused with its clock; a search that outlasts a forwarding pointer"},
+	{3, "A saved delete is never returned; each id is linearizable", "disks overlaps rollback-3 stale-blocks census", nil, "a machine paused with its clock"},
 	{4, "One reply within the deadline", "large bad-network one-down", nil, "the client libraries' own deadline"},
 	{5, "Distinct ids, in order, at exact distances", "numbers overlaps changes", nil, ""},
-	{6, "Full replies keep the target recall", "numbers dot dated", nil, "overload; tight groups that come while a collection grows"},
+	{6, "Full replies keep the target recall", "numbers dot dated long-vectors", nil, "overload; tight groups that come while a collection grows"},
 	{7, "Recall holds while every partition has a majority", "large costly bad-network one-down", nil, "60% of the rated load; more than 700,000 vectors"},
-	{8, "No majority, no writes; service resumes", "names overlaps long-outage long-loss", nil, "full memory; every address changing at once"},
+	{8, "No majority, no writes; service resumes", "names overlaps long-outage long-loss standing wedge-3 wedge-5", nil, "a server that fails with others and never returns, which is a known issue; full memory; every address changing at once"},
 	{9, "Searches that need a lost partition are partial", "names zones dot-loss", nil, ""},
 	{10, "Throughput rises with servers", notChecked, nil, "it needs a benchmark on separate machines"},
 	{11, "Few hand-offs", notChecked, nil, "it needs a benchmark"},

@@ -282,6 +282,12 @@ var doctored = []struct {
 	{"full despite a lost partition", 9, "was full, but sought", func(s *story) {
 		s.without(oddPartition, func() { s.search(Own, 1, 1, 1) })
 	}},
+	{"full under dot, far from a lost partition", 9, "full under dot", func(s *story) {
+		s.Setup.Form.Metric = "dot"
+		s.get(1).Items[0].Partition = 3
+		s.without(3, func() { s.ask(0) })
+		s.get(1).Items[0].Partition = 3
+	}},
 	{"served by a minority", 9, "was full, with id", func(s *story) {
 		s.without(oddPartition, func() { s.ask(0) })
 	}},

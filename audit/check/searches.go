@@ -129,13 +129,39 @@ func checkHits(r *run, v *Verdict) {
 	v.figure("%d replies, %d of them to a search for duplicates", replies, duplicates)
 }
 
+type holding struct {
+	collection string
+	partition  int
+}
+
+// holdings returns from when until when gets showed each partition to hold vectors of a collection.
+func (r *run) holdings() map[holding]history.Span {
+	spans := map[holding]history.Span{}
+	for _, op := range r.Ops {
+		for _, item := range op.Items {
+			if op.Kind != history.Get || item.Found == 0 {
+				continue
+			}
+			key := holding{op.Collection, item.Partition}
+			span, isKnown := spans[key]
+			if span.To = op.Sent; !isKnown {
+				span.From = op.Done
+			}
+			spans[key] = span
+		}
+	}
+	return spans
+}
+
 // checkMarking is promise 9. A search needs a partition, for certain, if it is for a vector stored
 // there or returns one. Once that partition has been without a majority for the grace period, the
-// search must be partial, and must name it unless it may have run out of time first.
+// search must be partial, and must name it unless it may have run out of time first. Under dot,
+// every search needs every partition.
 func checkMarking(r *run, v *Verdict) {
 	r.checkWithoutMetadata(v)
 	var needing, moving, farFull, allFull share
 	var rest mean
+	isDot, inUse := r.Setup.Form.Metric == "dot", r.holdings()
 	for _, s := range r.searches {
 		lost := r.lostDuring(s.Op, grace)
 		if lost == nil || s.Error != "" {
@@ -148,6 +174,11 @@ func checkMarking(r *run, v *Verdict) {
 				v.breach("%s was full, but sought id %d in lost partition %d", s.Op, w.id, r.locate(w, s.Op))
 			} else if !named && s.Done-s.Sent < s.Query.Deadline/2 {
 				v.breach("%s named %v, but sought id %d in lost partition %d", s.Op, s.Query.Missing, w.id, r.locate(w, s.Op))
+			}
+		}
+		for _, partition := range lost {
+			if span := inUse[holding{s.Collection, partition}]; isDot && s.Full() && span.From < s.Sent && s.Done < span.To {
+				v.breach("%s was full under dot, though partition %d was lost", s.Op, partition)
 			}
 		}
 		// Wherever a moving vector is, a reply that had time to spare holds it or names what it lacks.
@@ -184,7 +215,7 @@ func checkMarking(r *run, v *Verdict) {
 		v.figure("searches for a vector in a lost partition that were partial and named it: %s", needing)
 		v.figure("searches that lacked a vector which may have moved, and named a partition: %s", moving)
 		v.figure("fresh searches that stayed full: %s", allFull)
-		v.target(!farFull.atMost(0.5) || farFull.all == 0, "of those with no true neighbour in a lost partition: %s", farFull)
+		v.target(isDot || !farFull.atMost(0.5) || farFull.all == 0, "of those with no true neighbour in a lost partition: %s", farFull)
 		v.target(!rest.below(recallTarget), "partial replies held %.4f of the true neighbours in other partitions", rest.value())
 	}
 }

@@ -53,14 +53,22 @@ func (n *Network) Delay(from, to []*Node, delay time.Duration) {
 }
 
 // Heal ends every cut, delay and loss.
-func (n *Network) Heal() {
+func (n *Network) Heal() { n.HealAmong(n.cluster.Nodes) }
+
+// HealAmong ends those between the given servers.
+func (n *Network) HealAmong(group []*Node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.links = map[link]time.Duration{}
+	wasLossy := len(n.losses) > 0
+	for _, a := range group {
+		for _, b := range group {
+			delete(n.links, link{a, b})
+			delete(n.losses, link{a, b})
+		}
+	}
 	n.healed.Broadcast()
-	if len(n.losses) > 0 {
-		n.losses = map[link]int{}
-		n.filter(n.cluster.Nodes)
+	if wasLossy {
+		n.filter(group)
 	}
 }
 

@@ -103,6 +103,12 @@ var Kinds = []Kind{
 	{"clone", plain, clone},
 	{"keyless-flood", secured, keylessFlood},
 	{"signals", nothing, signals},
+	{"flurries", nothing, flurries},
+	{"standing", nothing, standing},
+	{"split-then-death", twoAreFew, splitThenDeath},
+	{"restart-beside-hung", ownDisks, restartBesideHung},
+	{"rollback-after-split", twoAreFew, rolledBackAfterSplit},
+	{"rollback-beside-hung", ownDisks, rolledBackBesideHung},
 }
 
 // Drills are dealt only if they are named, since each needs a run that is set up for it.

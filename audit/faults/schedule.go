@@ -35,6 +35,7 @@ type Clients struct {
 	Heat    func(context.Context)  // makes a hot spot, until the context is done
 	Burst   func(ids int) int      // writes many ids at once, and returns how many were saved
 	Export  func(url string)       // exports each collection through one server
+	Serves  func(url string) error // returns nil if a server saves writes and gives full replies
 	Imitate func(url string) error // gives another cluster collections of the same names, with other vectors
 }
 

@@ -55,11 +55,11 @@ func staleBlocks(s *strike) {
 	var deleted struct{ Results []load.WriteResult }
 	_ = api.Call(http.MethodPost, f.url()+"/delete", time.Minute, map[string]any{"ids": doomed}, &deleted) // no results, then
 	for i := 0; i < len(deleted.Results); i += 10 {
-		var reply struct{ Hits []history.Hit }
+		var reply struct{ Hits load.Hits }
 		id := deleted.Results[i].ID
 		_ = api.Call(http.MethodPost, f.url()+"/search", time.Minute, map[string]any{"vector": vectors[id], "deadline_ms": 2000}, &reply) // no hits, then
 		for _, hit := range reply.Hits {
-			if hit.ID == id && deleted.Results[i].Outcome == history.Saved {
+			if hit.ID == uint64(id) && deleted.Results[i].Outcome == history.Saved {
 				s.log.Mishap(3, fmt.Sprintf("after a lost write on server %d, id %d was returned though its delete was saved", leader.Index, id))
 			}
 		}

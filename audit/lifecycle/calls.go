@@ -163,7 +163,7 @@ func (n *name) search(server int, id uint64, dim int) {
 	call := &history.Call{Kind: history.Search, Server: server, ID: id, Dim: dim}
 	vector := n.Space.Vector(history.Key(id))
 	var reply struct {
-		Hits    []history.Hit
+		Hits    load.Hits
 		Partial bool
 	}
 	n.send(call, "POST", n.path(call.Kind), map[string]any{"vector": vector[:dim], "deadline_ms": 1000}, &reply, func() error {

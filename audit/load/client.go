@@ -3,6 +3,7 @@
 package load
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand"
@@ -25,7 +26,7 @@ type Client struct {
 }
 
 type point struct {
-	ID        uint64    `json:"id"`
+	ID        api.ID    `json:"id"`
 	Vector    []float32 `json:"vector"`
 	Partition int       `json:"partition,omitempty"`
 }
@@ -61,7 +62,7 @@ func (c *Client) Upsert(items []history.Item) *history.Op {
 	points := make([]point, len(items))
 	for i, item := range items {
 		vector := c.Space.Vector(item.Vector)
-		points[i] = point{ID: item.ID, Vector: vector[:]}
+		points[i] = point{ID: api.ID(item.ID), Vector: vector[:]}
 	}
 	return c.write(&history.Op{Kind: history.Upsert, Items: items}, map[string]any{"points": points})
 }
@@ -73,7 +74,7 @@ func (c *Client) Delete(ids []uint64) *history.Op {
 
 // WriteResult is one item of the reply to a write.
 type WriteResult struct {
-	ID        uint64
+	ID        api.ID
 	Outcome   history.Outcome
 	Partition *int
 	Reason    string
@@ -111,7 +112,7 @@ func Answers(results []WriteResult, items []history.Item) bool {
 	}
 	for i, r := range results {
 		known := r.Outcome == history.Saved || r.Outcome == history.Refused || r.Outcome == history.Unknown
-		if r.ID != items[i].ID || !known {
+		if uint64(r.ID) != items[i].ID || !known {
 			return false
 		}
 	}
@@ -142,12 +143,12 @@ func (r *GetReply) Items(ids []uint64) ([]history.Item, error) {
 		unanswered[id] = &items[i]
 	}
 	for _, p := range r.Points {
-		item := unanswered[p.ID]
+		item := unanswered[uint64(p.ID)]
 		if item == nil {
 			return items, fmt.Errorf("%w: id %d is repeated or was not asked for", api.ErrMalformed, p.ID)
 		}
 		item.Found, item.Partition = history.PrintOf(p.Vector), p.Partition
-		delete(unanswered, p.ID)
+		delete(unanswered, uint64(p.ID))
 	}
 	return items, nil
 }
@@ -163,6 +164,22 @@ func (c *Client) Count() {
 		op.Done, op.Count, op.Current = c.Log.Now(), reply.Count, reply.Current
 		c.record(op, nil)
 	}
+}
+
+// Hits are those of a reply.
+type Hits []history.Hit
+
+// UnmarshalJSON takes ids in either of their forms.
+func (hits *Hits) UnmarshalJSON(text []byte) error {
+	var sent []struct {
+		ID       api.ID
+		Distance float32
+	}
+	err := json.Unmarshal(text, &sent)
+	for _, hit := range sent {
+		*hits = append(*hits, history.Hit{ID: uint64(hit.ID), Distance: hit.Distance})
+	}
+	return err
 }
 
 // Search asks for the nearest neighbours.
@@ -182,7 +199,7 @@ func (c *Client) SearchFor(vector []float32, query history.Query) (*history.Op, 
 		request["beam"] = query.Beam
 	}
 	var reply struct {
-		Hits    []history.Hit
+		Hits    Hits
 		Partial bool
 		Missing []int `json:"missing_partitions"`
 	}

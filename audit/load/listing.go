@@ -48,23 +48,26 @@ func (c *Client) List(from uint64) *history.Op {
 
 // ListReply is the reply to a listing.
 type ListReply struct {
-	IDs  []uint64
-	Next *uint64
+	IDs  []api.ID
+	Next *api.ID
 }
 
 // Page returns the start of the reply, for the record. It fails unless all the ids are in ascending order.
 func (r *ListReply) Page(from uint64) (*history.Page, error) {
-	page := &history.Page{From: from, Through: math.MaxUint64, IDs: r.IDs}
+	page := &history.Page{From: from, Through: math.MaxUint64}
 	if r.Next != nil {
-		page.Through = *r.Next - 1
+		page.Through = uint64(*r.Next) - 1
 	}
-	for i, id := range r.IDs {
-		if id < from || id > page.Through || i > 0 && id <= r.IDs[i-1] {
+	for _, id := range r.IDs {
+		page.IDs = append(page.IDs, uint64(id))
+	}
+	for i, id := range page.IDs {
+		if id < from || id > page.Through || i > 0 && id <= page.IDs[i-1] {
 			return nil, fmt.Errorf("%w: id %d is out of order in the page from %d", api.ErrMalformed, id, from)
 		}
 	}
 	if len(r.IDs) > recordedIDs {
-		page.IDs, page.Through = r.IDs[:recordedIDs], r.IDs[recordedIDs-1]
+		page.IDs, page.Through = page.IDs[:recordedIDs], page.IDs[recordedIDs-1]
 	}
 	return page, nil
 }

@@ -66,12 +66,15 @@ func insist(ctx context.Context, call func() error) bool {
 }
 
 // fullReply returns the ids of a search's hits, or nil unless the reply was full.
-func fullReply(url string, vector history.Vector, k int) map[api.ID]bool {
+func fullReply(url string, vector history.Vector, k int, exact bool) map[api.ID]bool {
 	var reply struct {
 		Hits    []struct{ ID api.ID }
 		Partial bool
 	}
 	request := map[string]any{"vector": vector, "k": k, "deadline_ms": 5000}
+	if exact { // older builds refuse the field
+		request["exact"] = true
+	}
 	if api.Call(http.MethodPost, url+"/search", 20*time.Second, request, &reply) != nil || reply.Partial {
 		return nil
 	}
@@ -107,7 +110,7 @@ func (r *recording) serves(server string) error {
 			return err
 		}
 		for i := 0; i < 10; i++ {
-			if fullReply(url, l.Space.Vector(history.Key(rand.Int31())), history.K) == nil {
+			if fullReply(url, l.Space.Vector(history.Key(rand.Int31())), history.K, false) == nil {
 				return errors.New("a search was not full")
 			}
 		}
@@ -138,7 +141,7 @@ func (r *recording) seekLongVectors(ctx context.Context) {
 				return
 			}
 			parallel.AtMost(len(r.urls), len(r.urls), func(server int) {
-				if ids := fullReply(r.urls[server]+"/v1/collections/"+name, query, history.K+len(r.urls)); ids != nil {
+				if ids := fullReply(r.urls[server]+"/v1/collections/"+name, query, history.K+len(r.urls), false); ids != nil {
 					if judged.Add(1); !ids[api.ID(id)] {
 						r.log.Mishap(6, fmt.Sprintf("a full reply of server %d lacked the long vector %d of %s, which had just been saved", server, id, name))
 					}
@@ -168,7 +171,7 @@ func (r *recording) takeCensuses(ctx context.Context) {
 			for ; round.Err() == nil; time.Sleep(30 * time.Millisecond) {
 				if url, vector := r.anyURL(name), gaussian(1); client < writers {
 					_ = upsertAll(url, []any{pointOf(uint64(rand.Intn(censusIDs)), vector[:]...)}) // the id lives either way
-				} else if ids := fullReply(url, vector, 1000); ids != nil {
+				} else if ids := fullReply(url, vector, 1000, client == writers); ids != nil {
 					if judged.Add(1); len(ids) != censusIDs {
 						r.log.Mishap(3, fmt.Sprintf("a full reply from %s had %d ids, of the %d that all lived", url, len(ids), censusIDs))
 					}

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"regexp"
 	"strings"
 	"time"
 )
@@ -97,23 +96,10 @@ func CallAs(key, method, url string, patience time.Duration, request, reply any)
 	if response.StatusCode != http.StatusOK {
 		return &StatusError{response.StatusCode, string(text)}
 	}
-	if reply != nil && json.Unmarshal(unquoteIDs(url, text), reply) != nil {
+	if reply != nil && json.Unmarshal(text, reply) != nil {
 		return fmt.Errorf("%w: %.200s", ErrMalformed, text)
 	}
 	return nil
-}
-
-var (
-	callOnPoints = regexp.MustCompile(`/(upsert|delete|get|ids|search)$`)
-	quotedID     = regexp.MustCompile(`"([0-9]{16,20})"`)
-)
-
-// unquoteIDs turns a reply's ids of 2^53 or more, which come as strings, into numbers. Go reads those exactly.
-func unquoteIDs(url string, reply []byte) []byte {
-	if !callOnPoints.MatchString(url) {
-		return reply
-	}
-	return quotedID.ReplaceAll(reply, []byte("$1"))
 }
 
 // Status is the reply to GET /v1/cluster.

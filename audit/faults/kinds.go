@@ -104,7 +104,7 @@ var Kinds = []Kind{
 	{"keyless-flood", secured, keylessFlood},
 	{"signals", nothing, signals},
 	{"flurries", nothing, flurries},
-	{"standing", nothing, standing},
+	{"standing", spareServer, standing}, // promise 8 excepts a cluster of three
 	{"split-then-death", twoAreFew, splitThenDeath},
 	{"restart-beside-hung", ownDisks, restartBesideHung},
 	{"rollback-after-split", twoAreFew, rolledBackAfterSplit},

@@ -32,10 +32,11 @@ type History struct {
 	Pauses     []Pause
 }
 
-// Two of the numbered promises of docs/guarantees.md.
+// Three of the numbered promises of docs/guarantees.md.
 const (
 	LifeCyclePromise = 14
 	ExportPromise    = 16
+	PayloadPromise   = 17
 )
 
 // The audit's own numbers for what the other documents promise.

@@ -72,6 +72,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [export.md](export.md): a backup that misses no id while vectors move, detecting damage to it, and refusing other versions.
 
 ## Testing and measuring
+- [audit-of-format-7.md](audit-of-format-7.md): what the audit could not see, the attempts to break each fix, and the check of every promise.
+- [audits-to-d7f54cc.md](audits-to-d7f54cc.md): every audit up to that release.
 - [simulator.md](simulator.md): running a whole cluster on one thread, deterministically from a seed.
 - [boundaries.md](boundaries.md): keeping storage out of the client, clocks out of the state machines, and the parts of a server separate.
 - [words.md](words.md): replacing coined words with the field's terms, with a table for reading older commits.

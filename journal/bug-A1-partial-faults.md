@@ -48,7 +48,7 @@ whose limit is 12. A leader that is slow when it is elected is now challenged wi
 
 **A detour that ended by luck.** At first a detour ended 6 s after the last late probe. At 15% loss each end sees one only every 4 s or so, and an end
 that had given up stopped looking. With real processes, 19 and 37 of 2,000 writes suffered in two runs of 40 s
-([the audit](../docs/audit.md#every-promise-at-8342024)). One of 60 simulated seeds showed it too. There are now three rules, each with a test in `relay_routes.rs`:
+([the audit](audits-to-d7f54cc.md#every-promise-at-8342024)). One of 60 simulated seeds showed it too. There are now three rules, each with a test in `relay_routes.rs`:
 
 - Each late probe adds 6 s, up to 18 s from then. Both ends watch the probes for as long as either goes round.
 - A probe is late only if relayed messages kept arriving meanwhile. Otherwise the pauses of a busy host would keep a detour going.
@@ -129,7 +129,7 @@ of time is late if its thread then waits longer than that for a core. That is th
   `known_issue_a1_a_lossy_link_is_no_worse_than_a_broken_one_if_the_only_relay_is_far_away`.
 - A server that pauses less often than every 10 s stalls writes each time, as a crash would.
 
-**A slow server got sound ones blamed.** In [the audit at 45f256a](../docs/audit.md#the-targets-for-time-at-45f256a), server 0 became slow 4 s after server 3 had woken from a freeze.
+**A slow server got sound ones blamed.** In [the audit at 45f256a](audits-to-d7f54cc.md#the-targets-for-time-at-45f256a), server 0 became slow 4 s after server 3 had woken from a freeze.
 Servers 3 and 4 were also held to be too slow, and writes took 4.2 s to resume. The record has no relays, but real servers that logged them showed the cause. One that wakes
 may read a relayed message before any direct one. It then took that link for lossy, and went round it for 6 s or more, usually through server 0. So when that one
 turned slow, the link's two ends seemed twice as slow to each other. A server with several such links took its host to be starved, and did without nobody for 2.5 s.

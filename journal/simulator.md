@@ -28,7 +28,7 @@ digest of the seeds' traces: the bytes of every message between servers, when ea
   needs a partition that has lost its majority. This check found five of the bugs in [bugs-found.md](bugs-found.md).
 
 ## Results
-[docs/audit.md](../docs/audit.md#results) has the latest runs. At 12996a2, `cargo run -p trellis-sim -- --count 10000` **passes every seed, with none excused.** It takes about four hours of CPU,
+[audits-to-d7f54cc.md](audits-to-d7f54cc.md) has the latest runs. At 12996a2, `cargo run -p trellis-sim -- --count 10000` **passes every seed, with none excused.** It takes about four hours of CPU,
 and was run as 16 ranges of 625 seeds, on as many eight-core VMs. All pass again at 86b6c66, which changed the walk.
 
 | In seeds 0 to 9,999 | |

@@ -13,6 +13,7 @@ use trellis_types::{CellId, Datatype, Metric, Schema};
 use trellis_vector::{Scorer, Scoring, Space, code_bytes, encode, squared_distance};
 
 const SAMPLE_PER_CELL: usize = 40;
+const COLD_CELLS: usize = 2_000_000;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let cells: usize = std::env::args().nth(1).ok_or("usage: speed CELLS")?.parse()?;
@@ -39,6 +40,13 @@ fn main() -> Result<(), Box<dyn Error>> {
 fn measure_router(router: &Router, points: &[Vec<f32>], homes: &[CellId]) {
     time("home", points, |point| router.home(point));
     time("16 nearest cells", points, |point| router.nearest(Scoring::L2, point, 16));
+    time("256 nearest cells", points, |point| router.nearest_widely(Scoring::L2, point, 256));
+    // Between two lookups, a server's walks push its router out of the caches. So do these copies.
+    let copies = vec![router.clone(); COLD_CELLS.div_ceil(router.cell_count())];
+    let mut cold = copies.iter().cycle();
+    time("16 nearest cells, from memory", points, |point| {
+        cold.next().map(|router| router.nearest(Scoring::L2, point, 16))
+    });
 
     let cells = || (0..router.cell_count() as u32).map(CellId);
     let is_nearest = |&(point, &home): &(&Vec<f32>, &CellId)| {

@@ -6,6 +6,8 @@
 
 #![allow(unsafe_code)]
 
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
 /// How many dot products are computed in one call.
 pub(crate) const TOGETHER: usize = 8;
 
@@ -13,6 +15,11 @@ pub(crate) const TOGETHER: usize = 8;
 pub(crate) const LANES: usize = 2 * TOGETHER;
 pub(crate) const HEAD_BYTES: usize = 16;
 type Heads = [[u8; HEAD_BYTES]; LANES];
+
+/// Four bytes of each of sixteen codes, in one cache line.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C, align(64))]
+pub(crate) struct Words(pub [[u8; 4]; LANES]);
 
 /// Packed 4-bit levels, and their 8-bit weights: one for each low half, then one for each high half.
 type Pair<'a> = (&'a [u8], &'a [i8]);
@@ -103,6 +110,30 @@ impl Kernel {
         words
     }
 
+    /// The products of sixteen codes, whose levels are interleaved in `lines`, with the same weights.
+    #[inline(always)]
+    pub fn weigh_lanes(self, lines: &[Words], weights: &[i8]) -> [i32; LANES] {
+        assert!(4 * lines.len() == self.bytes && weights.len() == 2 * self.bytes);
+        let (low, high) = weights.as_chunks::<4>().0.split_at(lines.len());
+        match self.instructions {
+            Instructions::Portable => std::array::from_fn(|lane| {
+                let part = |at: usize| {
+                    weigh_portable((&lines[at].0[lane], [low[at], high[at]].as_flattened()))
+                };
+                (0..lines.len()).map(part).sum()
+            }),
+            // SAFETY: the CPU has the instructions.
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx2 => unsafe { x86::weigh_lanes_avx2(lines, low, high) },
+            // SAFETY: the CPU has the instructions.
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx512 => unsafe { x86::weigh_lanes_avx512(lines, low, high) },
+            // SAFETY: the CPU has the instructions.
+            #[cfg(target_arch = "aarch64")]
+            Instructions::Neon => unsafe { weigh_lanes_neon(lines, low, high) },
+        }
+    }
+
     #[inline(always)]
     pub fn weigh(self, pairs: [Pair; TOGETHER]) -> [i32; TOGETHER] {
         for (levels, weights) in pairs {
@@ -168,6 +199,31 @@ fn weigh_neon(pairs: [Pair; TOGETHER]) -> [i32; TOGETHER] {
     transmute!([first, vpaddq_s32(vpaddq_s32(e, f), vpaddq_s32(g, h))])
 }
 
+#[cfg(target_arch = "aarch64")]
+#[target_feature(enable = "neon")]
+#[inline]
+fn weigh_lanes_neon(lines: &[Words], low: &[[i8; 4]], high: &[[i8; 4]]) -> [i32; LANES] {
+    use std::arch::aarch64::*;
+
+    use zerocopy::transmute;
+
+    let mut totals = [vdupq_n_s32(0); 4];
+    for (at, &line) in lines.iter().enumerate() {
+        let (low, high): (int8x16_t, int8x16_t) =
+            (transmute!([low[at]; 4]), transmute!([high[at]; 4]));
+        let quarters: [uint8x16_t; 4] = transmute!(line);
+        for (total, packed) in totals.iter_mut().zip(quarters) {
+            let lows = vreinterpretq_s8_u8(vandq_u8(packed, vdupq_n_u8(15)));
+            let highs = vreinterpretq_s8_u8(vshrq_n_u8::<4>(packed));
+            let first = vmull_s8(vget_low_s8(lows), vget_low_s8(low));
+            let first = vmlal_s8(first, vget_low_s8(highs), vget_low_s8(high));
+            let second = vmlal_high_s8(vmull_high_s8(lows, low), highs, high);
+            *total = vpadalq_s16(*total, vpaddq_s16(first, second));
+        }
+    }
+    transmute!(totals)
+}
+
 /// # Safety
 /// For each function, the CPU has its instructions, `bytes` is a multiple of 16, and each pair
 /// has that many bytes of levels and twice as many weights.
@@ -177,7 +233,7 @@ mod x86 {
 
     use zerocopy::transmute;
 
-    use super::{Heads, LANES, Pair, TOGETHER};
+    use super::{Heads, LANES, Pair, TOGETHER, Words};
 
     /// How many bytes of levels can be summed in 16-bit lanes. A level times a weight is at most 15
     /// × 128, and each lane receives four such terms for every 16 bytes of levels.
@@ -229,6 +285,53 @@ mod x86 {
                 _mm512_shuffle_i32x4::<0xdd>(halves, halves),
             );
             transmute!(_mm512_castsi512_si256(sums))
+        }
+    }
+
+    /// The high halves are weighed where they lie, which makes their sum sixteen times too large.
+    #[inline(always)]
+    pub unsafe fn weigh_lanes_avx512(
+        lines: &[Words],
+        low: &[[i8; 4]],
+        high: &[[i8; 4]],
+    ) -> [i32; LANES] {
+        // SAFETY: nothing is loaded through a pointer.
+        unsafe {
+            let nibble = _mm512_set1_epi8(15);
+            let (mut lows, mut highs) = (_mm512_setzero_si512(), _mm512_setzero_si512());
+            for (at, &line) in lines.iter().enumerate() {
+                let packed: __m512i = transmute!(line);
+                let low = _mm512_set1_epi32(transmute!(low[at]));
+                let high = _mm512_set1_epi32(transmute!(high[at]));
+                lows = _mm512_dpbusd_epi32(lows, _mm512_and_si512(nibble, packed), low);
+                highs = _mm512_dpbusd_epi32(highs, _mm512_andnot_si512(nibble, packed), high);
+            }
+            transmute!(_mm512_add_epi32(lows, _mm512_srai_epi32::<4>(highs)))
+        }
+    }
+
+    #[inline(always)]
+    pub unsafe fn weigh_lanes_avx2(
+        lines: &[Words],
+        low: &[[i8; 4]],
+        high: &[[i8; 4]],
+    ) -> [i32; LANES] {
+        // SAFETY: nothing is loaded through a pointer.
+        unsafe {
+            let (nibble, one) = (_mm256_set1_epi8(15), _mm256_set1_epi16(1));
+            let mut totals = [_mm256_setzero_si256(); 2];
+            for (at, &line) in lines.iter().enumerate() {
+                let halves: [__m256i; 2] = transmute!(line);
+                let low = _mm256_set1_epi32(transmute!(low[at]));
+                let high = _mm256_set1_epi32(transmute!(high[at]));
+                for (total, packed) in totals.iter_mut().zip(halves) {
+                    let lows = _mm256_maddubs_epi16(_mm256_and_si256(packed, nibble), low);
+                    let highs = _mm256_and_si256(_mm256_srli_epi16::<4>(packed), nibble);
+                    let sum = _mm256_add_epi16(lows, _mm256_maddubs_epi16(highs, high));
+                    *total = _mm256_add_epi32(*total, _mm256_madd_epi16(sum, one));
+                }
+            }
+            transmute!(totals)
         }
     }
 
@@ -335,6 +438,21 @@ mod tests {
             };
             let sums = by_each_kernel(&Vec::from_iter((0..TOGETHER).map(pair)));
             assert!(sums.iter().all(|other| *other == sums[0]), "{sums:?}");
+        }
+    }
+
+    #[test]
+    fn every_kernel_weighs_lanes_alike() {
+        let line = |seed: usize| -> Words {
+            zerocopy::transmute!(std::array::from_fn::<u8, 64, _>(|at| (37 * at + 5 * seed) as u8))
+        };
+        let lines = Vec::from_iter((0..12).map(line));
+        let weights = Vec::from_iter((0..96).map(|at| (91 * at + 128) as i8));
+        let by = |instructions| Kernel { instructions, bytes: 48 }.weigh_lanes(&lines, &weights);
+        with_kernel(48, |best| assert_eq!(by(best.instructions), by(Instructions::Portable)));
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            assert_eq!(by(Instructions::Avx2), by(Instructions::Portable));
         }
     }
 

@@ -30,7 +30,7 @@ pub use distance::{Scoring, dot, squared_distance};
 pub use frame::Frame;
 pub use kmeans::{Clustering, kmeans, mean};
 pub use one_to_many::squared_distances;
-pub use scorer::{ROW_PREFIX_BYTES, Scorer, ScorerSet, blur_sigma};
+pub use scorer::{CodeTable, ROW_PREFIX_BYTES, Scorer, ScorerSet, blur_sigma};
 pub use select::{Ranked, likely_cut, lowest, positions_below};
 pub use simd::{prefetch, prefetch_beyond};
 pub use space::{BadVector, Space, fingerprint, narrowed};

@@ -13,13 +13,15 @@ use serde::{Deserialize, Serialize, Serializer};
 use trellis_types::format::{Format, Since};
 use trellis_types::{CellId, MAX_DIM, Schema};
 use trellis_vector::{
-    ColumnTable, Frame, Scorer, Scoring, Space, code_bytes, encode, lowest, prefetch,
+    CodeTable, ColumnTable, Frame, Scorer, Scoring, Space, code_bytes, encode, lowest, prefetch,
 };
 
 // How many groups a lookup scans, and how many centroids it measures exactly to choose a home. They
 // decide which cell a vector is stored in, so changing either changes the file format.
 const GROUPS_SCANNED: usize = 16;
 const CONTENDERS: usize = 6;
+/// How many groups ahead of its scan a lookup prefetches.
+const GROUPS_AHEAD: usize = 2;
 /// The group number that marks a cell as retired.
 const RETIRED: u32 = u32::MAX;
 
@@ -50,11 +52,11 @@ struct Centroids {
     frame: Frame,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct CentroidGroup {
     cells: Vec<CellId>,
     /// The codes of the cells' centroids, with the group's centroid as their anchor.
-    codes: Vec<u8>,
+    codes: CodeTable,
 }
 
 impl Router {
@@ -72,7 +74,8 @@ impl Router {
 
     fn new(centroids: Centroids) -> Self {
         let Centroids { dim, of_cells, of_groups, group_of_cell, .. } = &centroids;
-        let mut groups = vec![CentroidGroup::default(); of_groups.len() / dim];
+        let empty = CentroidGroup { cells: Vec::new(), codes: CodeTable::new(*dim) };
+        let mut groups = vec![empty; of_groups.len() / dim];
         let mut code = vec![0; code_bytes(*dim)];
         for ((cell, centroid), &group) in (0..).zip(of_cells.chunks(*dim)).zip(group_of_cell) {
             if group == RETIRED {
@@ -80,7 +83,7 @@ impl Router {
             }
             encode(centroid, &of_groups[group as usize * dim..][..*dim], &mut code);
             groups[group as usize].cells.push(CellId(cell));
-            groups[group as usize].codes.extend(&code);
+            groups[group as usize].codes.push(&code);
         }
         let group_centroids = ColumnTable::new(*dim, of_groups);
         let empty_groups = groups.iter().filter(|group| group.cells.is_empty()).count();
@@ -170,26 +173,34 @@ impl Router {
         let groups = self.nearest_groups(scoring, point);
         let anchor = |number: usize| &self.centroids.of_groups[number * self.dim()..][..self.dim()];
         for &number in &groups {
-            let CentroidGroup { cells, codes } = &self.groups[number];
+            prefetch(&self.groups[number]);
             prefetch(anchor(number));
-            prefetch(&cells[..]);
-            prefetch(&codes[..]);
         }
-        let scanned = groups.iter().map(|&number| self.groups[number].cells.len()).sum();
-        let (mut cells, mut estimates) = (Vec::with_capacity(scanned), Vec::with_capacity(scanned));
-        let mut scorer = Scorer::default();
-        for number in groups {
-            let group = &self.groups[number];
+        let group = |nth: usize| &self.groups[groups[nth.min(groups.len() - 1)]];
+        (0..GROUPS_AHEAD).for_each(|nth| group(nth).codes.prefetch());
+        // Where each group's estimates begin.
+        let (mut starts, mut scanned) = ([u32::MAX; GROUPS_SCANNED], 0);
+        for (nth, start) in starts[..groups.len()].iter_mut().enumerate() {
+            *start = scanned as u32;
+            scanned += group(nth).cells.len();
+        }
+        // A table's last block is padded.
+        let (mut scorer, mut estimates) = (Scorer::default(), Vec::with_capacity(scanned + 16));
+        for (nth, &number) in groups.iter().enumerate() {
             scorer.prepare(scoring, point, anchor(number));
-            scorer.scan(&group.codes, code_bytes(self.dim()), &mut estimates);
-            cells.extend_from_slice(&group.cells);
+            scorer.scan_table(&group(nth).codes, &group(nth + GROUPS_AHEAD).codes, &mut estimates);
         }
+        let cell_at = |position: u32| {
+            let nth = starts[1..].iter().filter(|&&start| start <= position).count();
+            group(nth).cells[(position - starts[nth]) as usize]
+        };
 
         let best = lowest(&estimates, count.max(CONTENDERS).min(scanned));
-        let best = best.iter().map(|ranked| cells[ranked.number() as usize]);
-        best.clone().for_each(|cell| prefetch(self.centroid(cell)));
-        let mut ranked =
-            Vec::from_iter(best.map(|cell| (cell, scoring.score(point, self.centroid(cell)))));
+        let mut ranked = Vec::from_iter(best.iter().map(|best| (cell_at(best.number()), 0.0)));
+        ranked.iter().for_each(|&(cell, _)| prefetch(self.centroid(cell)));
+        for (cell, score) in &mut ranked {
+            *score = scoring.score(point, self.centroid(*cell));
+        }
         // The first cell is chosen from a fixed number of contenders, so that it does not depend on
         // `count`.
         let contenders = CONTENDERS.min(ranked.len());

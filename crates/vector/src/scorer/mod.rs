@@ -6,6 +6,7 @@
 
 mod set;
 mod sigma;
+mod table;
 
 use std::array::from_fn;
 
@@ -13,6 +14,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub use self::set::{ROW_PREFIX_BYTES, ScorerSet};
 pub use self::sigma::blur_sigma;
+pub use self::table::CodeTable;
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
 use crate::distance::{Scoring, dot, precise_dot};
 use crate::kernel::{Kernel, TOGETHER, with_kernel};

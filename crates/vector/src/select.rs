@@ -1,9 +1,14 @@
 //! Picks the lowest few of many scores. A comparison whose outcome is random costs a mispredicted
 //! branch, so nearly all scores are ruled out by comparisons that are vectorised.
 
+use std::hint::black_box;
+use std::ops::AddAssign;
+
 use crate::simd::widest;
 
 const SIGN: u32 = 1 << 31;
+/// The longest list whose values are ranked by comparing all pairs.
+const MOST_COUNTED: usize = 48;
 
 /// A score and a number packed into an integer, which sorts by the score and then by the number.
 /// Integers sort several times as fast as floats.
@@ -40,9 +45,48 @@ pub fn lowest(scores: &[f32], count: usize) -> Vec<Ranked> {
     }
     let mut ranked =
         Vec::from_iter(positions.into_iter().map(|at| Ranked::new(scores[at as usize], at)));
-    ranked.sort_unstable();
+    sort(&mut ranked);
     ranked.truncate(count);
     ranked
+}
+
+widest! {
+    /// Sorts values whose numbers are distinct. A short list is sorted with no branch that depends on
+    /// it, by counting how many values are below each.
+    fn sort(ranked: &mut [Ranked]) {
+        match ranked.len() {
+            0..=16 => sort_by_counting::<16>(ranked),
+            17..=32 => sort_by_counting::<32>(ranked),
+            33..=MOST_COUNTED => sort_by_counting::<MOST_COUNTED>(ranked),
+            _ => ranked.sort_unstable(),
+        }
+    }
+}
+
+#[inline(always)]
+fn sort_by_counting<const MOST: usize>(ranked: &mut [Ranked]) {
+    let mut keys = [u64::MAX; MOST];
+    keys.iter_mut().zip(&*ranked).for_each(|(key, ranked)| *key = ranked.0);
+    for (&key, below) in keys[..ranked.len()].iter().zip(count_below(&keys, ranked.len())) {
+        ranked[below as usize] = Ranked(key);
+    }
+}
+
+/// For each key, how many of the first `used` are below it.
+#[inline(always)]
+fn count_below<T, const MOST: usize>(keys: &[T; MOST], used: usize) -> [T; MOST]
+where
+    T: Copy + Default + Ord + AddAssign + From<bool>,
+{
+    let mut below = [T::default(); MOST];
+    for &other in &keys[..used] {
+        // Otherwise the compiler may vectorise the outer loop, which is several times slower.
+        let other = black_box(other);
+        for at in 0..MOST {
+            below[at] += T::from(other < keys[at]);
+        }
+    }
+    black_box(below)
 }
 
 widest! {
@@ -53,12 +97,28 @@ widest! {
     /// the lowest of each.
     pub fn likely_cut(scores: &[f32], count: usize) -> f32 {
         let groups = (2 * count + 1).next_multiple_of(16);
-        let Some((first, rest)) = scores.split_at_checked(groups) else { return f32::INFINITY };
-        let mut lowest = first.to_vec();
-        for run in rest.chunks(groups) {
-            for (lowest, &score) in lowest.iter_mut().zip(run) {
-                *lowest = if score < *lowest { score } else { *lowest };
+        if scores.len() < groups {
+            return f32::INFINITY;
+        }
+        let (runs, mut lowest) = (scores.as_chunks::<16>().0, Vec::with_capacity(groups));
+        for first in 0..groups / 16 {
+            let (mut least, mut next) = (runs[first], first + groups / 16);
+            while let Some(run) = runs.get(next) {
+                for lane in 0..16 {
+                    least[lane] = if run[lane] < least[lane] { run[lane] } else { least[lane] };
+                }
+                next += groups / 16;
             }
+            lowest.extend_from_slice(&least);
+        }
+        if groups <= MOST_COUNTED {
+            let mut keys = [u32::MAX; MOST_COUNTED];
+            for (key, &score) in keys.iter_mut().zip(&lowest) {
+                *key = (Ranked::new(score, 0).0 >> 32) as u32;
+            }
+            let below = count_below(&keys, groups);
+            let low = below.iter().zip(keys).map(|(&below, key)| if below <= count as u32 { key } else { 0 });
+            return Ranked(u64::from(low.fold(0, u32::max)) << 32).score();
         }
         let mut ranked = Vec::from_iter(lowest.into_iter().map(|score| Ranked::new(score, 0)));
         ranked.select_nth_unstable(count).1.score()

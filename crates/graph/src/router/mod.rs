@@ -230,18 +230,18 @@ impl Router {
         point: &[f32],
         count: usize,
     ) -> Vec<(CellId, f32)> {
-        let mut groups: Vec<_> =
-            self.group_centroids.scores(scoring, point).into_iter().zip(&self.groups).collect();
-        groups.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let cells = groups.iter().flat_map(|(_, group)| &group.cells).take(8 * count);
-        let mut ranked: Vec<_> =
-            cells.map(|&cell| (cell, scoring.score(point, self.centroid(cell)))).collect();
-        if ranked.len() > count {
-            ranked.select_nth_unstable_by(count, |a, b| a.1.total_cmp(&b.1));
-            ranked.truncate(count);
-        }
-        ranked.sort_by(|a, b| a.1.total_cmp(&b.1));
-        ranked
+        const CELLS_AHEAD: usize = 8;
+        let groups = lowest(&self.group_centroids.scores(scoring, point), self.groups.len());
+        let cells = groups.iter().flat_map(|group| &self.groups[group.number() as usize].cells);
+        let cells = Vec::from_iter(cells.copied().take(8 * count));
+        let score = |(at, &cell): (usize, &CellId)| {
+            cells.get(at + CELLS_AHEAD).inspect(|&&later| prefetch(self.centroid(later)));
+            scoring.score(point, self.centroid(cell))
+        };
+        let scores = Vec::from_iter(cells.iter().enumerate().map(score));
+        let best =
+            lowest(&scores, count.min(cells.len())).into_iter().map(|at| at.number() as usize);
+        best.map(|at| (cells[at], scores[at])).collect()
     }
 }
 

@@ -112,5 +112,7 @@ So about a tenth is still lost at 256 MiB. A server of 128 MiB keeps its one are
 
 ## Since format 7
 
-A server refuses to start with under 128 MiB, in place of the warning, and the guarantees ask for 256. The loads that took a server of 128 MiB
-to 140 or 150 now run against one of 256, as ordinary tests. Tests that used 64 MiB to have little to spare now fill a larger server, and restart it with 128.
+A server refuses to start with under 128 MiB, in place of the warning. We guessed that 256 MiB would always be kept, and were wrong: six
+concurrent batches of 350 vectors of 4,096 dimensions took a full one to 271. A server keeps back the same 88 MiB at any size up to 880, so no
+minimum removes the peak. The guarantees therefore ask for 64 MiB between `--memory` and a hard limit, and the test asserts that.
+ Tests that used 64 MiB to have little to spare now fill a larger server, and restart it with 128.

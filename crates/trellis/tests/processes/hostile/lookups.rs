@@ -21,7 +21,7 @@ fn replaced_name() -> Vec<u8> {
 
 /// Three servers with a collection `c`, of which only the first is left.
 fn one_of_three() -> Cluster {
-    let memory = Some(ByteSize::mib(64));
+    let memory = Some(ByteSize::mib(128));
     let mut cluster = Cluster::up_as(ClusterOptions { memory, ..ClusterOptions::new(BINARY, 3) });
     cluster.http(0).create("c", json!({"dim": 1})).ok();
     (1..3).for_each(|server| cluster.kill(server).unwrap());
@@ -79,10 +79,10 @@ fn a_batch_that_waits_for_a_lookup_does_not_keep_its_padding() {
 
 #[test]
 fn tiny_batches_are_charged_for_their_lookups() {
-    // A stream ends if its buffer must grow while memory is short. So the first batch, with 64 KiB
-    // of padding, makes room for all the rest to arrive at once.
-    let padded = [BATCH, b"\x4a\x80\x80\x04", &vec![1; 64 << 10]].concat();
-    let (_cluster, socket) = stream(&[&[&padded[..]][..], &[BATCH; 2000]].concat());
+    // The first batches leave less of the pool than the most lookups would take. They also make room in
+    // the stream's buffer for all the rest, since a stream ends if that must grow while memory is short.
+    let large = [&replaced_name(), BATCH].concat();
+    let (_cluster, socket) = stream(&[&[&large[..]; 8][..], &[BATCH; 2000]].concat());
     let lines = BufReader::new(socket).split(b'\n').map(|line| line.unwrap());
     let mut lines = lines.map(|line| line.escape_ascii().to_string());
     let refusal = lines.find(|line| line.contains("requests")).unwrap();

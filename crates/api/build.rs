@@ -4,10 +4,7 @@ const PROTO_FILES: &[&str] = &["trellis.proto", "import.proto"];
 
 /// The protobuf messages whose generated types are also used, unchanged, for JSON.
 const JSON_MESSAGES: &[&str] = &[
-    "Point",
-    "StoredPoint",
     "GetReply",
-    "Hit",
     "SearchReply",
     "Trace",
     "ClusterStatus",
@@ -17,22 +14,16 @@ const JSON_MESSAGES: &[&str] = &[
     "CheckReport",
     "DrainReport",
     "Health",
-    "IdPage",
     "SlowLog",
     "Span",
     "SearchParts",
     "Stall",
 ];
 /// The fields of a search that are optional in JSON, but not in protobuf.
-const SEARCH_FLAGS: &[&str] = &["trace", "exact"];
-const JSON_ENUMS: &[&str] = &["Outcome", "Metric", "Datatype"];
-const ID_FIELDS: &[(&str, &str)] = &[
-    ("Point.id", "crate::id::Id"),
-    ("StoredPoint.id", "crate::id::Id"),
-    ("Hit.id", "crate::id::Id"),
-    ("IdPage.ids", "Vec<crate::id::Id>"),
-    ("IdPage.next", "Option<crate::id::Id>"),
-];
+const SEARCH_FLAGS: &[&str] = &["trace", "exact", "with_payload"];
+const JSON_ENUMS: &[&str] = &["Outcome", "Metric", "Datatype", "IdType", "FieldType"];
+/// The messages that have another shape in JSON, which the type of the same name in `json.rs` gives.
+const RESHAPED: &[&str] = &["Point", "PayloadChange", "StoredPoint", "Hit", "IdPage"];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
@@ -49,12 +40,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let lowercase = r#"#[serde(rename_all = "lowercase")]"#;
         builder = builder.type_attribute(format!(".trellis.v1.{name}"), lowercase);
     }
-    for (field, kind) in ID_FIELDS {
-        let attributes = format!(r#"#[serde(with = "crate::id")] #[schema(value_type = {kind})]"#);
-        builder = builder.field_attribute(format!(".trellis.v1.{field}"), attributes);
+    for name in RESHAPED {
+        let shape =
+            format!(r#"#[serde(from = "crate::json::{name}", into = "crate::json::{name}")]"#);
+        let attributes = format!("#[derive(serde::Serialize, serde::Deserialize)] {shape}");
+        builder = builder.type_attribute(format!(".trellis.v1.{name}"), attributes);
     }
-    let vector =
-        "#[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]";
     let omit_if_none = r#"#[serde(default, skip_serializing_if = "Option::is_none")]"#;
     for flag in SEARCH_FLAGS {
         let null_is_absent = r#"#[serde(default, deserialize_with = "crate::search::or_default")]"#;
@@ -65,10 +56,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let builder = builder
         .type_attribute(".trellis.v1.SearchRequest", from_json)
         .field_attribute(".trellis.v1.SearchRequest.collection", "#[serde(skip)]")
-        .type_attribute(".trellis.v1.Point", "#[serde(deny_unknown_fields)]")
-        .field_attribute(".trellis.v1.Point.vector", vector)
         .field_attribute("SearchReply.trace", omit_if_none)
-        .field_attribute("IdPage.partial", omit_if_none)
         .field_attribute("GetReply.partial", omit_if_none)
         .type_attribute(".trellis.v1.ClusterSettings", "#[serde(deny_unknown_fields)]");
     Ok(builder.compile_fds(protox::compile(PROTO_FILES, ["proto"])?)?)

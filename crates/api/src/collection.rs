@@ -1,11 +1,11 @@
 //! Collections: their names, the settings that their owners choose, and how they are described.
 
-use serde::{Deserialize, Serialize};
-use trellis_types::{Datatype, Metric, Schema};
+use serde::{Deserialize, Deserializer, Serialize};
+use trellis_types::{Datatype, FieldType, Fields, IdType, Metric, PointSchema, Schema};
 use utoipa::ToSchema;
 
 use crate::limits::{self, DEFAULT_TARGET_RECALL, MAX_NAME_BYTES};
-use crate::{Error, Result, proto};
+use crate::{Error, Result, payload, proto};
 
 /// Checks a collection's name, which must be safe in a URL, a file name and a metric's label.
 pub fn validate_name(name: &str) -> Result<()> {
@@ -21,34 +21,68 @@ pub fn validate_name(name: &str) -> Result<()> {
 }
 
 /// What the owner of a collection chooses.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CollectionSettings {
     /// The length of every vector.
     #[schema(minimum = 1, maximum = 4096, example = 4)]
     pub dim: u32,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "crate::search::or_default")]
+    #[schema(nullable)]
     #[schema(value_type = proto::Metric)]
     pub metric: Metric,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "crate::search::or_default")]
+    #[schema(nullable)]
     #[schema(value_type = proto::Datatype)]
     pub datatype: Datatype,
     /// The share of its true nearest neighbours that each search aims to return.
-    #[serde(default = "default_target_recall")]
+    #[serde(default = "default_target_recall", deserialize_with = "recall_or_default")]
+    #[schema(nullable)]
     #[schema(minimum = 0.5, maximum = 1.0, default = 0.95)]
     pub target_recall: f32,
+    #[serde(default, deserialize_with = "crate::search::or_default")]
+    #[schema(nullable)]
+    #[schema(value_type = proto::IdType)]
+    pub id_type: IdType,
+    /// The members of payloads whose types are checked, by path: `a.b` is the member `b` of `a`.
+    #[serde(default, deserialize_with = "crate::search::or_default")]
+    #[schema(nullable)]
+    #[schema(value_type = BTreeMap<String, proto::FieldType>)]
+    pub fields: Fields,
 }
 
 impl CollectionSettings {
     /// The default settings for vectors of length `dim`.
     pub fn new(dim: u32) -> Self {
         let target_recall = DEFAULT_TARGET_RECALL;
-        Self { dim, metric: Metric::default(), datatype: Datatype::default(), target_recall }
+        Self {
+            dim,
+            metric: Metric::default(),
+            datatype: Datatype::default(),
+            target_recall,
+            id_type: IdType::default(),
+            fields: Fields::new(),
+        }
     }
 
     pub fn validate(&self) -> Result<()> {
         limits::within("dim", self.dim, limits::DIM)?;
+        payload::validate_fields(&self.fields)?;
         limits::within("target_recall", self.target_recall, limits::TARGET_RECALL)
+    }
+
+    pub fn point_schema(&self) -> PointSchema {
+        PointSchema { id_type: self.id_type, fields: self.fields.clone() }
+    }
+
+    /// The same for a bulk import, whose rows have integer ids.
+    pub fn point_schema_to_import(&self) -> Result<PointSchema> {
+        match self.id_type {
+            IdType::Integer => Ok(self.point_schema()),
+            IdType::String => {
+                Err(Error::invalid("a bulk import needs integer ids; upsert the points"))
+            }
+        }
     }
 
     pub fn schema(&self) -> Schema {
@@ -69,6 +103,10 @@ pub struct Collection {
     #[schema(value_type = proto::Datatype)]
     pub datatype: Datatype,
     pub target_recall: f32,
+    #[schema(value_type = proto::IdType)]
+    pub id_type: IdType,
+    #[schema(value_type = BTreeMap<String, proto::FieldType>)]
+    pub fields: Fields,
     /// Live vectors.
     pub count: u64,
     /// False if some partition has no replica serving. `count` then includes only an old figure for
@@ -90,8 +128,15 @@ pub struct Collection {
 
 impl Collection {
     pub fn settings(&self) -> CollectionSettings {
-        let Self { dim, metric, datatype, target_recall, .. } = *self;
-        CollectionSettings { dim, metric, datatype, target_recall }
+        let Self { dim, metric, datatype, target_recall, id_type, .. } = *self;
+        CollectionSettings {
+            dim,
+            metric,
+            datatype,
+            target_recall,
+            id_type,
+            fields: self.fields.clone(),
+        }
     }
 }
 
@@ -105,9 +150,16 @@ fn default_target_recall() -> f32 {
     DEFAULT_TARGET_RECALL
 }
 
+fn recall_or_default<'de, D: Deserializer<'de>>(field: D) -> Result<f32, D::Error> {
+    Ok(Option::deserialize(field)?.unwrap_or(DEFAULT_TARGET_RECALL))
+}
+
 /// In the order of their numbers, which are the same in Rust and in protobuf.
 const METRICS: [Metric; 3] = [Metric::L2, Metric::Cosine, Metric::Dot];
 const DATATYPES: [Datatype; 2] = [Datatype::F32, Datatype::F16];
+const ID_TYPES: [IdType; 2] = [IdType::Integer, IdType::String];
+const FIELD_TYPES: [FieldType; 4] =
+    [FieldType::Keyword, FieldType::Integer, FieldType::Float, FieldType::Bool];
 
 impl From<CollectionSettings> for proto::CollectionSettings {
     fn from(settings: CollectionSettings) -> Self {
@@ -116,6 +168,8 @@ impl From<CollectionSettings> for proto::CollectionSettings {
             metric: settings.metric as i32,
             datatype: settings.datatype as i32,
             target_recall: Some(settings.target_recall),
+            id_type: settings.id_type as i32,
+            fields: settings.fields.into_iter().map(|(path, kind)| (path, kind as i32)).collect(),
         }
     }
 }
@@ -131,7 +185,15 @@ impl TryFrom<proto::CollectionSettings> for CollectionSettings {
             .get(settings.datatype as usize)
             .ok_or_else(|| Error::invalid("`datatype` must be f32 or f16"))?;
         let target_recall = settings.target_recall.unwrap_or(DEFAULT_TARGET_RECALL);
-        Ok(Self { dim: settings.dim, metric, datatype, target_recall })
+        let &id_type = ID_TYPES
+            .get(settings.id_type as usize)
+            .ok_or_else(|| Error::invalid("`id_type` must be integer or string"))?;
+        let field = |(path, kind)| Some((path, *FIELD_TYPES.get(kind as usize)?));
+        let fields =
+            settings.fields.into_iter().map(field).collect::<Option<_>>().ok_or_else(|| {
+                Error::invalid("a field must be a keyword, integer, float or bool")
+            })?;
+        Ok(Self { dim: settings.dim, metric, datatype, target_recall, id_type, fields })
     }
 }
 
@@ -156,7 +218,7 @@ impl TryFrom<proto::Collection> for Collection {
     type Error = Error;
 
     fn try_from(collection: proto::Collection) -> Result<Self> {
-        let CollectionSettings { dim, metric, datatype, target_recall } =
+        let CollectionSettings { dim, metric, datatype, target_recall, id_type, fields } =
             collection.settings.unwrap_or_default().try_into()?;
         Ok(Self {
             name: collection.name,
@@ -165,6 +227,8 @@ impl TryFrom<proto::Collection> for Collection {
             metric,
             datatype,
             target_recall,
+            id_type,
+            fields,
             count: collection.count,
             count_is_current: collection.count_is_current,
             partitions: collection.partitions,

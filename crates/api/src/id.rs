@@ -1,25 +1,88 @@
-//! A point's id in JSON.
+//! A point's id, as callers give it.
 //!
-//! Many parsers read every number as a double, which rounds integers from 2^53 on. So a reply gives
+//! Many JSON parsers read every number as a double, which rounds integers from 2^53 on. So a reply gives
 //! such an id as a string of digits, and a request may give any id that way.
 
 use std::fmt::{self, Formatter};
 
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use trellis_types::payload::MAX_ID_BYTES;
+use trellis_types::{IdType, PointKey};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, SchemaFormat, Type};
 use utoipa::{PartialSchema, ToSchema};
 
+use crate::{Error, Result, string_key};
+
 const FIRST_QUOTED: u64 = 1 << f64::MANTISSA_DIGITS;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Id(u64);
+/// An id of either type. A collection of integer ids takes a string of digits for its number.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Id {
+    Integer(u64),
+    String(String),
+}
+
+impl Id {
+    /// The id that a message's two fields give.
+    pub fn of(id: u64, string_id: Option<String>) -> Self {
+        string_id.map_or(Self::Integer(id), Self::String)
+    }
+
+    /// A message's `id` and `string_id`.
+    pub fn into_fields(self) -> (u64, Option<String>) {
+        match self {
+            Self::Integer(id) => (id, None),
+            Self::String(text) => (0, Some(text)),
+        }
+    }
+
+    /// The id's key in a collection whose ids are of this type.
+    pub fn key(&self, id_type: IdType) -> Result<PointKey> {
+        match (self, id_type) {
+            (&Self::Integer(id), IdType::Integer) => Ok(id.into()),
+            (Self::String(text), IdType::Integer) => string_key::integer(text).map(PointKey::from).ok_or_else(|| {
+                Error::invalid("the collection's ids are integers from 0 to 2^64 - 1, in plain digits; for other ids, create one with `\"id_type\": \"string\"`")
+            }),
+            (Self::Integer(_), IdType::String) => Err(Error::invalid("the collection's ids are strings; send this one as a string")),
+            (Self::String(text), IdType::String) if (1..=MAX_ID_BYTES).contains(&text.len()) => Ok(string_key::key_of(text)),
+            (Self::String(_), IdType::String) => Err(Error::invalid(format!("give it an id of 1 to {MAX_ID_BYTES} bytes"))),
+        }
+    }
+}
+
+impl From<u64> for Id {
+    fn from(id: u64) -> Self {
+        Self::Integer(id)
+    }
+}
+
+impl From<String> for Id {
+    fn from(text: String) -> Self {
+        Self::String(text)
+    }
+}
+
+impl From<&str> for Id {
+    fn from(text: &str) -> Self {
+        Self::String(text.to_owned())
+    }
+}
+
+impl fmt::Display for Id {
+    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        match self {
+            Self::Integer(id) => id.fmt(formatter),
+            Self::String(text) => text.fmt(formatter),
+        }
+    }
+}
 
 impl Serialize for Id {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.0 {
-            id @ ..FIRST_QUOTED => serializer.serialize_u64(id),
-            id => serializer.collect_str(&id),
+        match *self {
+            Self::Integer(id @ ..FIRST_QUOTED) => serializer.serialize_u64(id),
+            _ => serializer.collect_str(self),
         }
     }
 }
@@ -36,18 +99,15 @@ impl Visitor<'_> for IdVisitor {
     type Value = Id;
 
     fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
-        formatter.write_str("an id from 0 to 2^64 - 1 in plain digits, as a number or a string")
+        formatter.write_str("an id: a string, or an integer from 0 to 2^64 - 1 in plain digits")
     }
 
     fn visit_u64<E: de::Error>(self, id: u64) -> Result<Id, E> {
-        Ok(Id(id))
+        Ok(id.into())
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Id, E> {
-        // "007" and "+7" would silently become the id of another caller's "7".
-        let is_plain = text == "0" || !text.starts_with(['0', '+']);
-        let id = text.parse().ok().filter(|_| is_plain);
-        id.map(Id).ok_or_else(|| E::invalid_value(de::Unexpected::Str(text), &self))
+        Ok(text.into())
     }
 }
 
@@ -56,12 +116,13 @@ impl PartialSchema for Id {
         // Clients that are generated from `int64` could not represent ids of 2^63 or more.
         let format = Some(SchemaFormat::Custom("uint64".into()));
         let number = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(0));
-        let digits = ObjectBuilder::new().schema_type(Type::String);
-        let about = "An integer below 2^64, as a number or a string. From 2^53 on, replies give a \
-                     string, since many parsers round such numbers.";
+        let text = ObjectBuilder::new().schema_type(Type::String).min_length(Some(1));
+        let about = "A string or an integer below 2^64, as the collection's `id_type` says. An \
+                     integer may be sent as a string of digits. From 2^53 on, replies give it as \
+                     one, since many parsers round such numbers.";
         OneOfBuilder::new()
             .item(number.format(format))
-            .item(digits.pattern(Some("^(0|[1-9][0-9]{0,19})$")))
+            .item(text.max_length(Some(MAX_ID_BYTES)))
             .description(Some(about))
             .into()
     }
@@ -69,68 +130,17 @@ impl PartialSchema for Id {
 
 impl ToSchema for Id {}
 
-/// A field that holds ids: `#[serde(with = "crate::id")]`.
-pub trait Ids {
-    type Json: Serialize + de::DeserializeOwned;
-
-    fn to_json(&self) -> Self::Json;
-    fn from_json(json: Self::Json) -> Self;
-}
-
-impl Ids for u64 {
-    type Json = Id;
-
-    fn to_json(&self) -> Id {
-        Id(*self)
-    }
-
-    fn from_json(id: Id) -> Self {
-        id.0
-    }
-}
-
-impl Ids for Option<u64> {
-    type Json = Option<Id>;
-
-    fn to_json(&self) -> Self::Json {
-        self.map(Id)
-    }
-
-    fn from_json(id: Self::Json) -> Self {
-        id.map(u64::from_json)
-    }
-}
-
-impl Ids for Vec<u64> {
-    type Json = Vec<Id>;
-
-    fn to_json(&self) -> Self::Json {
-        self.iter().map(u64::to_json).collect()
-    }
-
-    fn from_json(ids: Self::Json) -> Self {
-        ids.into_iter().map(u64::from_json).collect()
-    }
-}
-
-pub fn serialize<S: Serializer>(ids: &impl Ids, serializer: S) -> Result<S::Ok, S::Error> {
-    ids.to_json().serialize(serializer)
-}
-
-pub fn deserialize<'de, T: Ids, D: Deserializer<'de>>(deserializer: D) -> Result<T, D::Error> {
-    T::Json::deserialize(deserializer).map(T::from_json)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn an_id_that_a_double_may_round_is_written_as_a_string() {
-        let ids = [Id(0), Id((1 << 53) - 1), Id(1 << 53), Id(u64::MAX)];
+        let ids = [0, (1 << 53) - 1, 1 << 53, u64::MAX].map(Id::Integer);
         let json = r#"[0,9007199254740991,"9007199254740992","18446744073709551615"]"#;
         assert_eq!(serde_json::to_string(&ids).unwrap(), json);
-        assert_eq!(serde_json::from_str::<[Id; 4]>(json).unwrap(), ids);
+        let keys = |ids: [Id; 4]| ids.map(|id| id.key(IdType::Integer).unwrap());
+        assert_eq!(keys(serde_json::from_str(json).unwrap()), keys(ids.clone()));
         assert_eq!(serde_json::from_str::<[Id; 4]>(&json.replace('"', "")).unwrap(), ids);
     }
 
@@ -139,7 +149,7 @@ mod tests {
         for bad in ["-1", "1.5", "1.0", "9.007199254740993e15", "18446744073709551616", "07", "+7"]
         {
             assert!(serde_json::from_str::<Id>(bad).is_err(), "{bad}");
-            assert!(serde_json::from_str::<Id>(&format!("\"{bad}\"")).is_err(), "{bad}");
+            assert!(Id::from(bad).key(IdType::Integer).is_err(), "{bad}");
         }
     }
 }

@@ -8,11 +8,14 @@ mod collection;
 mod error;
 mod id;
 mod import;
+mod json;
 pub mod limits;
+pub mod payload;
 mod point;
 mod search;
 mod search_batch;
 mod slow_log;
+pub mod string_key;
 
 /// The types and the gRPC stubs that are generated from the `proto` folder.
 pub mod proto {
@@ -21,15 +24,18 @@ pub mod proto {
 
 pub use collection::{Collection, CollectionList, CollectionSettings, validate_name};
 pub use error::{Error, ErrorBody, ErrorCode, Result};
-pub use point::{IdsRequest, ListIdsRequest, UpsertRequest, WriteReply, WriteResult};
+pub use id::Id;
+pub use point::{
+    IdsRequest, ListIdsRequest, SetPayloadRequest, UpsertRequest, WriteReply, WriteResult,
+};
 pub use proto::{
     CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health, Hit, IdPage,
-    Outcome, PartitionStatus, Point, SearchParts, SearchReply, ServerStatus, SlowLog, Span, Stall,
-    StoredPoint, Trace,
+    Outcome, PartitionStatus, PayloadChange, Point, SearchParts, SearchReply, ServerStatus,
+    SlowLog, Span, Stall, StoredPoint, Trace,
 };
 pub use search::{SearchRequest, pack_vector, unpack_vector};
 pub use search_batch::{BatchSearchReply, BatchSearchRequest, SearchResult};
-pub use trellis_types::{Datatype, Metric};
+pub use trellis_types::{Datatype, FieldType, Fields, IdType, Metric};
 
 /// The header, or gRPC metadata key, by which a call names the only cluster that may take it.
 pub const CLUSTER_HEADER: &str = "trellis-cluster";

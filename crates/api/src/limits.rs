@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::de::{self, Deserialize, Deserializer, SeqAccess, Visitor};
+pub use trellis_types::payload::{MAX_ID_BYTES, MAX_JSON_BYTES as MAX_PAYLOAD_BYTES};
 use trellis_types::timing::REQUEST_TIMEOUT;
 pub use trellis_types::{MAX_DIM, MAX_K};
 
@@ -22,6 +23,10 @@ pub const MAX_BATCH: usize = 10_000;
 pub const MAX_BATCH_SEARCHES: usize = 1000;
 pub const MAX_BATCH_HITS: u32 = 100_000;
 pub const MAX_NAME_BYTES: usize = 128;
+/// How many objects and lists of a payload may enclose each other, counting the payload itself.
+pub const MAX_PAYLOAD_DEPTH: usize = 32;
+/// The most fields that a collection may declare.
+pub const MAX_FIELDS: usize = 32;
 
 pub const DIM: RangeInclusive<u32> = 1..=MAX_DIM as u32;
 pub const TARGET_RECALL: RangeInclusive<f32> = 0.5..=1.0;
@@ -166,6 +171,12 @@ pub(crate) fn batch_of_points<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<
     bounded_list(list, MAX_BATCH, |point: &mut Point| point.vector.shrink_to_fit())
 }
 
+pub(crate) fn batch_of<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    list: D,
+) -> Result<Vec<T>, D::Error> {
+    bounded_list(list, MAX_BATCH, |_| {})
+}
+
 /// Deserializes a list, and gives up as soon as it has over `most` items. `shrink` frees the spare
 /// memory of each.
 pub(crate) fn bounded_list<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
@@ -217,9 +228,10 @@ mod tests {
             beam: Some(1),
             trace: true,
             exact: true,
+            with_payload: true,
         };
         let fullest = SearchBatch { collection: "c".into(), searches: vec![search; MAX_BATCH] };
-        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 8 * MAX_BATCH);
+        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 9 * MAX_BATCH);
         let tags = b"\x08\x01".repeat(1 << 20);
         assert!(fields_of_searches(&[b"\x12\x80\x80\x80\x01", &tags[..]].concat()).is_err());
         assert!(fields(&[b"\x4b", &tags[..], b"\x4c"].concat()).is_err());
@@ -240,7 +252,7 @@ mod tests {
     #[test]
     fn the_memory_of_an_upserts_vectors_is_known_before_they_are_decoded() {
         for dim in [5, 96, 1024, 1025, 4096] {
-            let points = [0, 300, u64::MAX].map(|id| Point { id, vector: vec![1.0; dim] }).into();
+            let points = [0, 300, u64::MAX].map(|id| Point::new(id, vec![1.0; dim])).into();
             let sent = UpsertRequest { collection: String::new(), points }.encode_to_vec();
             let decoded = UpsertRequest::decode(&sent[..]).unwrap().points;
             let floats: usize = decoded.iter().map(|point| point.vector.capacity()).sum();

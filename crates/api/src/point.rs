@@ -3,8 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::id::Id;
-use crate::{Outcome, Point, proto};
+use crate::{Hit, Id, IdPage, Outcome, PayloadChange, Point, StoredPoint, proto};
 
 /// Points to insert, or to overwrite where their ids exist.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -19,37 +18,109 @@ pub struct UpsertRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct IdsRequest {
-    #[serde(with = "crate::id")]
-    #[schema(value_type = Vec<Id>, max_items = 10_000)]
-    pub ids: Vec<u64>,
+    #[schema(max_items = 10_000)]
+    #[serde(deserialize_with = "crate::limits::batch_of")]
+    pub ids: Vec<Id>,
+}
+
+/// Changes to merge into the payloads of points that exist.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetPayloadRequest {
+    #[schema(max_items = 10_000)]
+    #[serde(deserialize_with = "crate::limits::batch_of")]
+    pub points: Vec<PayloadChange>,
+}
+
+impl Point {
+    /// A point with no payload.
+    pub fn new(id: impl Into<Id>, vector: Vec<f32>) -> Self {
+        let (id, string_id) = id.into().into_fields();
+        Self { id, string_id, vector, payload: None }
+    }
+
+    /// Sets the payload to a JSON object, which may be text or a `serde_json::Value`.
+    pub fn with_payload(self, json: impl ToString) -> Self {
+        Self { payload: Some(json.to_string()), ..self }
+    }
+}
+
+impl PayloadChange {
+    /// `set` is a JSON object, which may be text or a `serde_json::Value`.
+    pub fn new(id: impl Into<Id>, set: impl ToString) -> Self {
+        let (id, string_id) = id.into().into_fields();
+        Self { id, string_id, set: set.to_string() }
+    }
+}
+
+macro_rules! with_id {
+    ($($message:ty),*) => {$(
+        impl $message {
+            /// The id, whether it is in `id` or in `string_id`.
+            pub fn id(&self) -> Id {
+                Id::of(self.id, self.string_id.clone())
+            }
+        }
+    )*};
+}
+
+with_id!(Point, PayloadChange, StoredPoint, Hit, WriteResult);
+
+impl proto::IdsRequest {
+    pub fn new(collection: &str, ids: Vec<Id>) -> Self {
+        let mut request = Self { collection: collection.to_owned(), ..Self::default() };
+        if ids.iter().all(|id| matches!(id, Id::Integer(_))) {
+            request.ids.extend(ids.into_iter().map(|id| id.into_fields().0));
+        } else {
+            // In one list they keep their order.
+            request.string_ids.extend(ids.iter().map(Id::to_string));
+        }
+        request
+    }
+
+    pub fn into_parts(self) -> (String, Vec<Id>) {
+        (self.collection, join(self.ids, self.string_ids))
+    }
+}
+
+impl IdPage {
+    /// The `from` of the next page, for either type of id.
+    pub fn next_from(&self) -> Option<Id> {
+        self.next.map(Id::Integer).or_else(|| self.cursor.clone().map(Id::String))
+    }
+
+    pub fn into_ids(self) -> Vec<Id> {
+        join(self.ids, self.string_ids)
+    }
+}
+
+fn join(ids: Vec<u64>, string_ids: Vec<String>) -> Vec<Id> {
+    ids.into_iter().map(Id::Integer).chain(string_ids.into_iter().map(Id::String)).collect()
 }
 
 /// Where a page of ids begins.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ListIdsRequest {
     /// The `next` of the page before.
-    #[serde(default)]
-    #[serde(with = "crate::id")]
-    #[schema(value_type = Id)]
-    pub from: u64,
+    pub from: Option<Id>,
     /// Without this, the call fails if the collection has lost a partition for good.
-    #[serde(default)]
-    pub allow_partial: bool,
+    pub allow_partial: Option<bool>,
 }
 
 /// How the write of one id ended.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "crate::json::WriteResult", into = "crate::json::WriteResult")]
 pub struct WriteResult {
-    #[serde(with = "crate::id")]
-    #[schema(value_type = Id)]
     pub id: u64,
+    pub string_id: Option<String>,
     pub outcome: Outcome,
     /// The partition that owns the vector, or for a refusal the partition that caused it.
     pub partition: Option<u32>,
     /// Why the write was not saved.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
+    /// Set for a refusal that would only be repeated: `not_found` or `too_large`.
+    pub code: Option<String>,
 }
 
 /// One result for each item, in the order of the request.
@@ -59,8 +130,8 @@ pub struct WriteReply {
 }
 
 impl From<WriteResult> for proto::WriteResult {
-    fn from(WriteResult { id, outcome, partition, reason }: WriteResult) -> Self {
-        Self { id, outcome: outcome.into(), partition, reason }
+    fn from(WriteResult { id, outcome, partition, reason, code, string_id }: WriteResult) -> Self {
+        Self { id, outcome: outcome.into(), partition, reason, code, string_id }
     }
 }
 
@@ -71,6 +142,8 @@ impl From<proto::WriteResult> for WriteResult {
             outcome: result.outcome(),
             partition: result.partition,
             reason: result.reason,
+            code: result.code,
+            string_id: result.string_id,
         }
     }
 }

@@ -30,6 +30,9 @@ pub struct SearchRequest {
     /// that. `beam` is then ignored.
     #[schema(value_type = Option<bool>, default = false)]
     pub exact: bool,
+    /// Whether each hit comes with its payload.
+    #[schema(value_type = Option<bool>, default = false)]
+    pub with_payload: bool,
 }
 
 impl SearchRequest {
@@ -77,6 +80,7 @@ impl From<proto::SearchRequest> for SearchRequest {
             beam: request.beam,
             trace: request.trace,
             exact: request.exact,
+            with_payload: request.with_payload,
         }
     }
 }
@@ -88,6 +92,12 @@ impl proto::TaggedAnswer {
             Err(error) => tagged_answer::Outcome::Error(error.into()),
         };
         Self { tag, outcome: Some(outcome) }
+    }
+
+    /// The size of the hits' string ids and payloads.
+    pub fn text_bytes(&self) -> usize {
+        let Some(tagged_answer::Outcome::Reply(reply)) = &self.outcome else { return 0 };
+        reply.hits.iter().map(|hit| hit.string_id().len() + hit.payload().len()).sum()
     }
 
     pub fn into_result(self) -> Result<SearchReply> {

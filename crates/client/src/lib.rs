@@ -6,7 +6,7 @@
 //! # async fn example() -> Result<(), Error> {
 //! let client = Client::connect("http://127.0.0.1:7700").await?;
 //! client.create_collection("photos", CollectionSettings::new(2)).await?;
-//! client.upsert("photos", vec![Point { id: 7, vector: vec![0.5, 1.0] }]).await?;
+//! client.upsert("photos", vec![Point::new(7, vec![0.5, 1.0])]).await?;
 //! let reply = client.search("photos", SearchRequest::new(vec![0.5, 0.9])).await?;
 //! assert_eq!(reply.hits[0].id, 7);
 //! # Ok(())
@@ -37,9 +37,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 pub use trellis_api::{
     CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings, Datatype,
-    DrainReport, Error, ErrorCode, Hit, IdPage, Metric, Outcome, PartitionStatus, Point,
-    SearchParts, SearchReply, SearchRequest, ServerStatus, SlowLog, Span, Stall, StoredPoint,
-    Trace, WriteResult,
+    DrainReport, Error, ErrorCode, FieldType, Hit, Id, IdPage, IdType, Metric, Outcome,
+    PartitionStatus, PayloadChange, Point, SearchParts, SearchReply, SearchRequest, ServerStatus,
+    SlowLog, Span, Stall, StoredPoint, Trace, WriteResult,
 };
 use trellis_api::{Result, proto};
 use trellis_routing::Hedger;
@@ -133,24 +133,43 @@ impl Client {
     /// The points with these ids. Absent ids are left out, and so are those of a partition that an
     /// operator has given up for lost. [`list_ids`](Self::list_ids) fails if there is one.
     pub async fn get(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<StoredPoint>> {
-        let request = proto::IdsRequest { collection: collection.to_owned(), ids };
+        self.get_ids(collection, ids).await
+    }
+
+    /// As [`get`](Self::get), for ids of either type.
+    pub async fn get_ids(
+        &self,
+        collection: &str,
+        ids: impl IntoIterator<Item: Into<Id>>,
+    ) -> Result<Vec<StoredPoint>> {
+        let request = proto::IdsRequest::new(collection, ids.into_iter().map(Into::into).collect());
         Ok(call!(self, get(request), Always, READ_TIMEOUT)?.points)
     }
 
-    /// A page of ids, in ascending order from `from`. Its `next` is where the following one begins.
-    pub async fn list_ids(&self, collection: &str, from: u64) -> Result<IdPage> {
-        self.list(collection, from, false).await
+    /// A page of ids, integers in ascending order. `from` is 0, or the last page's [`IdPage::next_from`].
+    pub async fn list_ids(&self, collection: &str, from: impl Into<Id>) -> Result<IdPage> {
+        self.list(collection, from.into(), false).await
     }
 
     /// As [`list_ids`](Self::list_ids), even if the collection has lost a partition for good. The page
     /// then says that it is partial.
-    pub async fn list_surviving_ids(&self, collection: &str, from: u64) -> Result<IdPage> {
-        self.list(collection, from, true).await
+    pub async fn list_surviving_ids(
+        &self,
+        collection: &str,
+        from: impl Into<Id>,
+    ) -> Result<IdPage> {
+        self.list(collection, from.into(), true).await
     }
 
-    async fn list(&self, collection: &str, from: u64, allow_partial: bool) -> Result<IdPage> {
-        let request =
-            proto::ListIdsRequest { collection: collection.to_owned(), from, allow_partial };
+    async fn list(&self, collection: &str, from: Id, allow_partial: bool) -> Result<IdPage> {
+        let (from, cursor) = from.into_fields();
+        let cursor = cursor.or((from == 0).then(String::new));
+        let request = proto::ListIdsRequest {
+            collection: collection.to_owned(),
+            from,
+            allow_partial,
+            cursor,
+        };
         Ok(call!(self, list_ids(request), Always, READ_TIMEOUT)?)
     }
 

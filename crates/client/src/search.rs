@@ -73,9 +73,10 @@ impl Client {
         // The hedge is late enough for the coordinator to have tried its own, and early enough to
         // leave another server time for a whole search.
         let hedge_at = start + (deadline * 2 / 5).min(Duration::from_secs(1));
-        let SearchRequest { vector, k, beam, trace, exact, .. } = request;
+        let SearchRequest { vector, k, beam, trace, exact, with_payload, .. } = request;
         let (collection, packed) = (collection.into(), pack_vector(&vector));
-        let query = Query { collection, vector: packed, k, beam, trace, exact, answer_by };
+        let query =
+            Query { collection, vector: packed, k, beam, trace, exact, with_payload, answer_by };
         let (tried, open, fallback) = Default::default();
         let search = ClientSearch { client: self, vector, query, tried, open, fallback };
         search.run(hedge_at, give_up_at).await

@@ -35,6 +35,7 @@ pub struct Query {
     pub beam: Option<u32>,
     pub trace: bool,
     pub exact: bool,
+    pub with_payload: bool,
     /// When the server must be done for its answer to arrive in time.
     pub answer_by: Instant,
 }
@@ -175,13 +176,23 @@ impl StreamSession {
             if !self.waiting.contains_key(&tag) {
                 continue;
             }
-            let Query { collection, vector, k, beam, trace, exact, answer_by } = query;
+            let Query { collection, vector, k, beam, trace, exact, with_payload, answer_by } =
+                query;
             if batch.searches.is_empty() {
                 batch.collection = collection.to_string();
             }
             bytes += vector.len();
             let time_left_us = u32::try_from((answer_by - now).as_micros()).unwrap_or(u32::MAX);
-            batch.searches.push(TaggedSearch { tag, vector, k, time_left_us, beam, trace, exact });
+            batch.searches.push(TaggedSearch {
+                tag,
+                vector,
+                k,
+                time_left_us,
+                beam,
+                trace,
+                exact,
+                with_payload,
+            });
         }
         batch
     }
@@ -231,8 +242,16 @@ mod tests {
 
     fn enqueue(session: &mut StreamSession, collection: &str, answer_by: Instant) -> u64 {
         let (collection, vector) = (collection.into(), Bytes::from_static(&[0; 8]));
-        let query =
-            Query { collection, vector, k: 1, beam: None, trace: false, exact: false, answer_by };
+        let query = Query {
+            collection,
+            vector,
+            k: 1,
+            beam: None,
+            trace: false,
+            exact: false,
+            with_payload: false,
+            answer_by,
+        };
         session.enqueue(query, oneshot::channel().0)
     }
 

@@ -240,8 +240,8 @@ impl Metadata {
         origin: PartitionOrigin,
     ) -> Result<CollectionId> {
         if let Some((id, existing)) = self.collection_named(&settings.name)
-            && (existing.schema, existing.target_recall)
-                == (settings.schema, settings.target_recall)
+            && (existing.schema, existing.target_recall, &existing.point_schema)
+                == (settings.schema, settings.target_recall, &settings.point_schema)
         {
             return Ok(id);
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trellis_consensus::Incarnation;
 use trellis_store::BlobId;
 use trellis_types::format::{FormatVersion, Since};
-use trellis_types::{CollectionId, LayoutVersion, PartitionId, Schema, ServerId};
+use trellis_types::{CollectionId, LayoutVersion, PartitionId, PointSchema, Schema, ServerId};
 
 use crate::balance::TargetPlacement;
 use crate::{Build, ProposalTicket};
@@ -105,6 +105,8 @@ pub struct Settings {
     pub name: String,
     pub schema: Schema,
     pub target_recall: f32,
+    #[serde(with = "Since::<7>")]
+    pub point_schema: PointSchema,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,12 +122,22 @@ pub struct CollectionMetadata {
     pub is_dropping: bool,
     /// Absent until an import has divided the collection into partitions.
     pub layout: Option<Arc<StoredLayout>>,
+    #[serde(with = "Since::<7>")]
+    pub point_schema: PointSchema,
 }
 
 impl CollectionMetadata {
     /// A collection that has no partitions yet.
-    pub fn new(Settings { name, schema, target_recall }: Settings) -> Self {
-        Self { name, schema, target_recall, importer: None, is_dropping: false, layout: None }
+    pub fn new(Settings { name, schema, target_recall, point_schema }: Settings) -> Self {
+        Self {
+            name,
+            schema,
+            target_recall,
+            point_schema,
+            importer: None,
+            is_dropping: false,
+            layout: None,
+        }
     }
 
     /// Whether the collection is in service: neither being imported nor being dropped.

@@ -40,10 +40,11 @@ fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
     let vector = || vec![1.0, 2.0];
     let ids = || vec![1, 2];
     let settings = Some(proto::CollectionSettings { dim: 2, ..Default::default() });
-    let create = proto::CreateCollectionRequest { collection: collection(), settings };
-    let points = vec![proto::Point { id: 2, vector: vector() }];
+    let create =
+        proto::CreateCollectionRequest { collection: collection(), settings: settings.clone() };
+    let points = vec![proto::Point::new(2, vector())];
     let upsert = proto::UpsertRequest { collection: collection(), points };
-    let by_id = proto::IdsRequest { collection: collection(), ids: ids() };
+    let by_id = proto::IdsRequest { string_ids: Vec::new(), collection: collection(), ids: ids() };
     let k = Some(3);
     let deadline_ms = Some(50);
     let beam = Some(9);

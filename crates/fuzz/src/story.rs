@@ -106,7 +106,12 @@ fn write(cluster: &mut Cluster, server: usize, round: u64) {
 }
 
 fn settings(name: &str) -> Settings {
-    Settings { name: name.into(), schema: SCHEMA, target_recall: 0.95 }
+    Settings {
+        name: name.into(),
+        schema: SCHEMA,
+        target_recall: 0.95,
+        point_schema: Default::default(),
+    }
 }
 
 fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {

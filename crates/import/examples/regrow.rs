@@ -81,7 +81,12 @@ fn even_out(schema: Schema, plan: &Plan, from: u32, to: u32) -> Placement {
         (registry.apply(ticket, command).unwrap(), registry.metadata().clone())
     };
     (1..from.max(to)).for_each(|id| drop(apply(MetadataCommand::Admit(server(id)))));
-    let settings = Settings { name: "c".into(), schema, target_recall: 0.95 };
+    let settings = Settings {
+        name: "c".into(),
+        schema,
+        target_recall: 0.95,
+        point_schema: Default::default(),
+    };
     let collection = apply(MetadataCommand::Reserve(settings)).0.unwrap();
     let router = Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1)).write(b"unread").unwrap();
     let owners = plan.owners.clone();

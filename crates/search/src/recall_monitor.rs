@@ -171,15 +171,17 @@ mod tests {
     use crate::Trace;
 
     fn recall_of(found: &[f32], truth: &[f32]) -> f32 {
-        let found: Vec<_> =
-            (0..).zip(found).map(|(id, &distance)| EngineHit { id: id.into(), distance }).collect();
+        let found: Vec<_> = (0..)
+            .zip(found)
+            .map(|(id, &distance)| EngineHit { id: id.into(), distance, payload: None })
+            .collect();
         recall(&found, truth)
     }
 
     fn answer(distances: &[f32]) -> Answer {
         let hits = (0..)
             .zip(distances)
-            .map(|(id, &distance)| EngineHit { id: id.into(), distance })
+            .map(|(id, &distance)| EngineHit { id: id.into(), distance, payload: None })
             .collect();
         let trace = Trace::default();
         Answer { hits, partial: false, missing_partitions: Vec::new(), trace }

@@ -74,6 +74,8 @@ pub struct Answer {
 pub struct EngineHit {
     pub id: PointKey,
     pub distance: f32,
+    /// Where to read the payload, if there is one. No baton carries the payload itself.
+    pub payload: Option<trellis_types::payload::PayloadRef>,
 }
 
 /// A live vertex near the one being linked.

@@ -156,6 +156,7 @@ pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
         *finest =
             finest.min(space.fine_score_of(record.vector, last.as_deref(), &baton.query.vector));
     }
-    let hit = EngineHit { id: record.id, distance: narrowed(precise) };
+    let hit =
+        EngineHit { id: record.id, distance: narrowed(precise), payload: record.payload_ref() };
     baton.progress.results.ranked.push(VersionedHit { hit, version: record.version, precise });
 }

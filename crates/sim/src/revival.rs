@@ -47,7 +47,15 @@ fn lose_disks_and_revive(
     let found = read_back(world, missable)?;
     search_for_all(world, &found)?;
     let (name, schema) = ("restored".into(), world.scenario.schema);
-    match world.ask(0, Request::Create(Settings { name, schema, target_recall: 0.95 }))? {
+    match world.ask(
+        0,
+        Request::Create(Settings {
+            name,
+            schema,
+            target_recall: 0.95,
+            point_schema: Default::default(),
+        }),
+    )? {
         Reply::Changed { .. } => write_and_check(world),
         other => Rule::Recovers.broken(format!("after a revival, a create ended in {other:?}")),
     }

@@ -61,7 +61,7 @@ async fn main() -> Result<()> {
 }
 
 async fn ten_points(client: &Client, standin: &Standin) -> Result<String> {
-    let point = |id| Point { id, vector: standin.row(RowStream::BASE, id).to_vec() };
+    let point = |id| Point::new(id, standin.row(RowStream::BASE, id).to_vec());
     client.create_collection("ten", CollectionSettings::new(DIM as u32)).await?;
     client.upsert("ten", (0..10).map(point).collect()).await?;
     Ok("ten".to_owned())

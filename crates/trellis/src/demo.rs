@@ -178,7 +178,7 @@ impl Demo {
     async fn write(&mut self) -> Result<()> {
         let ids = self.next_id..self.next_id + NEW_POINTS;
         self.next_id = ids.end;
-        let point = |id| Point { id, vector: self.data.standin.row(RowStream::BASE, id).to_vec() };
+        let point = |id| Point::new(id, self.data.standin.row(RowStream::BASE, id).to_vec());
         let points: Vec<Point> = ids.clone().map(point).collect();
 
         let took = save(|| self.client.upsert(COLLECTION, points.clone())).await?.as_millis();
@@ -194,7 +194,7 @@ impl Demo {
 
     async fn count_found(&self, points: &[Point]) -> Result<usize> {
         let mut found = 0;
-        for Point { id, vector } in points {
+        for Point { id, vector, .. } in points {
             let request = SearchRequest { deadline_ms: 1000, ..SearchRequest::new(vector.clone()) };
             let reply = self.client.search(COLLECTION, request).await?;
             found += usize::from(reply.hits.iter().any(|hit| hit.id == *id));

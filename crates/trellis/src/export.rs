@@ -1,4 +1,4 @@
-//! `trellis export`: writes a collection to a Parquet file, in order of id.
+//! `trellis export`: writes a collection to a Parquet file, with its payloads. Integer ids are in order.
 //!
 //! It pages through the directory and gets each id, so an id that exists throughout the export is
 //! written exactly once, however often it is overwritten or moved meanwhile. The rows go to a
@@ -14,7 +14,7 @@ use futures::{Stream, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use tempfile::NamedTempFile;
 use trellis::files::Export;
-use trellis_client::{Access, Client, Collection, Error, IdPage};
+use trellis_client::{Access, Client, Collection, Error, ErrorCode, Id, IdPage, StoredPoint};
 
 use crate::output::print;
 
@@ -101,20 +101,20 @@ async fn copy(
     collection: &Collection,
     draft: &NamedTempFile,
 ) -> Result<(u64, bool)> {
-    let mut export = Export::new(draft.reopen()?, &collection.settings())?;
-    let batch_ids = (BATCH_BYTES / (size_of::<f32>() * collection.dim as usize)).min(MAX_BATCH_IDS);
-    let get =
-        async |ids: Vec<u64>| insist(args, || client.get(&args.collection, ids.clone())).await;
     let is_partial = Cell::new(false);
-    let batches = ids(client, args, &is_partial).try_chunks(batch_ids).map_err(|failed| failed.1);
-    let mut batches = pin!(batches.map_ok(get).try_buffered(args.parallel as usize));
-    let progress = ProgressBar::new(collection.count);
-    while let Some(points) = batches.try_next().await? {
-        points.iter().try_for_each(|point| export.push(point.id, &point.vector))?;
-        progress.inc(points.len() as u64);
-    }
+    // Nothing says beforehand whether a collection has payloads. A file with no column for them is far
+    // quicker to import, so that is tried first.
+    let mut has_payloads = !collection.fields.is_empty();
+    let (mut export, rows) = loop {
+        draft.as_file().set_len(0)?;
+        let mut export = Export::new(draft.reopen()?, &collection.settings(), has_payloads)?;
+        match copy_points(client, args, collection, &mut export, &is_partial).await? {
+            Some(rows) => break (export, rows),
+            None => has_payloads = true,
+        }
+    };
     // A partition may have been given up since the last page was listed, and its ids then seemed deleted.
-    list(client, args, u64::MAX, &is_partial).await?;
+    list(client, args, Id::Integer(0), &is_partial).await?;
     // Reads identify the collection by name, so if it was dropped and recreated meanwhile, some
     // rows came from the new one.
     let id_now = insist(args, || client.collection(&args.collection)).await?.id;
@@ -122,18 +122,66 @@ async fn copy(
     if is_partial.get() {
         export.mark_partial();
     }
-    export.finish().map(|()| (progress.position(), is_partial.get()))
+    export.finish().map(|()| (rows, is_partial.get()))
+}
+
+/// Returns how many rows were written, or `None` at the first point that the file cannot hold.
+async fn copy_points(
+    client: &Client,
+    args: &Args,
+    collection: &Collection,
+    export: &mut Export,
+    is_partial: &Cell<bool>,
+) -> Result<Option<u64>> {
+    let batch_ids = (BATCH_BYTES / (size_of::<f32>() * collection.dim as usize)).min(MAX_BATCH_IDS);
+    let ids_per_get = Cell::new(batch_ids);
+    let batches = ids(client, args, is_partial).try_chunks(batch_ids).map_err(|failed| failed.1);
+    let batches = batches.map_ok(|ids| get(client, args, ids, &ids_per_get));
+    let mut batches = pin!(batches.try_buffered(args.parallel as usize));
+    let progress = ProgressBar::new(collection.count);
+    while let Some(points) = batches.try_next().await? {
+        if !points.iter().all(|point| export.can_hold(point)) {
+            return Ok(None);
+        }
+        progress.inc(points.len() as u64);
+        points.into_iter().try_for_each(|point| export.push(point))?;
+    }
+    Ok(Some(progress.position()))
+}
+
+/// Gets points, fewer at a time from now on if their payloads make a reply too large.
+async fn get(
+    client: &Client,
+    args: &Args,
+    ids: Vec<Id>,
+    ids_per_get: &Cell<usize>,
+) -> Result<Vec<StoredPoint>, Error> {
+    let (mut points, mut rest) = (Vec::new(), &ids[..]);
+    while !rest.is_empty() {
+        let (part, after) = rest.split_at(rest.len().min(ids_per_get.get()));
+        match insist(args, || client.get_ids(&args.collection, part.to_vec())).await {
+            Err(error) if error.code == ErrorCode::TooLarge && part.len() > 1 => {
+                ids_per_get.set(ids_per_get.get().min(part.len() / 2))
+            }
+            found => {
+                points.extend(found?);
+                rest = after;
+            }
+        }
+    }
+    Ok(points)
 }
 
 fn ids(
     client: &Client,
     args: &Args,
     is_partial: &Cell<bool>,
-) -> impl Stream<Item = Result<u64, Error>> {
-    let pages = stream::try_unfold(Some(0), async move |from| {
+) -> impl Stream<Item = Result<Id, Error>> {
+    let pages = stream::try_unfold(Some(Id::Integer(0)), async move |from| {
         let Some(from) = from else { return Ok::<_, Error>(None) };
         let page = list(client, args, from, is_partial).await?;
-        Ok(Some((stream::iter(page.ids.into_iter().map(Ok)), page.next)))
+        let next = page.next_from();
+        Ok(Some((stream::iter(page.into_ids().into_iter().map(Ok)), next)))
     });
     pages.try_flatten()
 }
@@ -141,12 +189,12 @@ fn ids(
 async fn list(
     client: &Client,
     args: &Args,
-    from: u64,
+    from: Id,
     is_partial: &Cell<bool>,
 ) -> Result<IdPage, Error> {
     let page = match args.allow_partial {
-        true => insist(args, || client.list_surviving_ids(&args.collection, from)).await?,
-        false => insist(args, || client.list_ids(&args.collection, from)).await?,
+        true => insist(args, || client.list_surviving_ids(&args.collection, from.clone())).await?,
+        false => insist(args, || client.list_ids(&args.collection, from.clone())).await?,
     };
     is_partial.set(is_partial.get() || page.partial());
     Ok(page)

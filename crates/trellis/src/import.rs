@@ -10,7 +10,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use trellis::files::{self, Opened};
+use trellis::files::{self, Opened, PointExport};
 use trellis_client::{
     Access, Client, CollectionSettings, Datatype, ErrorCode, ImportOptions, ImportSummary, Metric,
     Progress, RowSource, Rows, SourceError,
@@ -18,6 +18,7 @@ use trellis_client::{
 use trellis_vector::{BadVector, Space};
 
 use crate::output::print;
+use crate::restore::restore;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,15 +52,24 @@ where
 
 pub async fn run(args: Args) -> Result<()> {
     let Args { access, collection, file, metric, datatype, target_recall, reading } = args;
-    let Opened { rows: source, settings: exported } = files::open(&file, &reading)
-        .with_context(|| format!("cannot import {}", file.display()))?;
-    let client = Client::pinned(access).await?;
-    let began = Instant::now();
-    let options = ImportOptions {
+    let unreadable = || format!("cannot import {}", file.display());
+    let options = |exported: Option<&CollectionSettings>| ImportOptions {
         metric: metric.or(exported.map(|settings| settings.metric)).unwrap_or_default(),
         datatype: datatype.or(exported.map(|settings| settings.datatype)).unwrap_or_default(),
         target_recall: target_recall.or(exported.map(|settings| settings.target_recall)),
     };
+    if let Some(export) = PointExport::open(&file, &reading).with_context(unreadable)? {
+        let CollectionSettings { dim, id_type, fields, .. } = export.settings.clone();
+        let settings =
+            CollectionSettings { id_type, fields, ..options(Some(&export.settings)).settings(dim) };
+        let (client, began) = (Client::connect(access).await?, Instant::now());
+        return report(&collection, restore(&client, &collection, settings, export).await?, began);
+    }
+    let Opened { rows: source, settings: exported } =
+        files::open(&file, &reading).with_context(unreadable)?;
+    let client = Client::pinned(access).await?;
+    let began = Instant::now();
+    let options = options(exported.as_ref());
     let summary = match exported {
         Some(exported) if source.is_empty() => {
             create_empty(&client, &collection, options.settings(exported.dim)).await?
@@ -70,6 +80,10 @@ pub async fn run(args: Args) -> Result<()> {
             import(&client, &collection, options, Arc::new(NewRows { source, space })).await?
         }
     };
+    report(&collection, summary, began)
+}
+
+fn report(collection: &str, summary: ImportSummary, began: Instant) -> Result<()> {
     let (seconds, rows) = (began.elapsed().as_secs_f64(), HumanCount(summary.rows));
     let size = format!("vectors: {rows}, partitions: {}", summary.partitions);
     print(&format!("`{collection}` is searchable after {seconds:.1} s ({size})."))
@@ -113,8 +127,8 @@ impl RowSource for NewRows {
     }
 }
 
-/// Restores an export that has no rows, and so no graph to build.
-async fn create_empty(
+/// Creates the collection of an export that gives the bulk builder nothing to do.
+pub async fn create_empty(
     client: &Client,
     name: &str,
     settings: CollectionSettings,

@@ -8,6 +8,7 @@ mod export;
 mod import;
 mod init;
 mod output;
+mod restore;
 mod secrets;
 mod serve;
 mod settings;

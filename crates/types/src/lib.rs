@@ -16,5 +16,7 @@ pub use grantors::{ClockReading, Grantors, Quorum};
 pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
 pub use layout_version::{LayoutVersion, Phase};
 pub use point_key::PointKey;
-pub use schema::{Datatype, MAX_DIM, MAX_K, Metric, Schema};
+pub use schema::{
+    Datatype, FieldType, Fields, IdType, MAX_DIM, MAX_K, Metric, PointSchema, Schema,
+};
 pub use time::Moment;

@@ -1,5 +1,7 @@
 //! A collection's settings, which its owner chooses.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub const MAX_DIM: usize = 4096;
@@ -34,6 +36,34 @@ pub struct Schema {
     pub dim: usize,
     pub metric: Metric,
     pub datatype: Datatype,
+}
+
+/// What a collection's points are, apart from their vectors.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PointSchema {
+    pub id_type: IdType,
+    pub fields: Fields,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum IdType {
+    #[default]
+    Integer,
+    String,
+}
+
+/// The declared members of payloads, by their paths. `a.b` is the member `b` of the member `a`.
+pub type Fields = BTreeMap<String, FieldType>;
+
+/// What a declared field holds, singly or in a list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FieldType {
+    Keyword,
+    Integer,
+    Float,
+    Bool,
 }
 
 fn dim_in_range<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, D::Error> {

@@ -4,6 +4,7 @@ import asyncio
 import operator
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from typing import Any, TypeVar
+from uuid import UUID
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -11,6 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 from .results import Floats, Ids
 
 Item = TypeVar("Item")
+AnyIds = Iterable[int] | Iterable[str | UUID] | NDArray[Any]
 
 MAX_BATCH_POINTS = 1000
 # About 3 MB of JSON.
@@ -53,10 +55,15 @@ class SearchBatches:
         self._size = max(1, min(int(size * growth), self._most))
 
 
-def as_ids(ids: Iterable[int] | NDArray[np.integer[Any]]) -> Ids:
-    # Left to itself, NumPy makes floats of a list that has both small and 64-bit integers.
-    if not isinstance(ids, np.ndarray):
-        ids = np.array([operator.index(id) for id in ids], dtype=object)
+def as_ids(ids: AnyIds) -> Ids:
+    if isinstance(ids, str):
+        raise ValueError("ids must be a list of strings, not one string")
+    if not isinstance(ids, np.ndarray) or (ids.ndim == 1 and ids.dtype.kind in "OUT"):
+        listed: list[Any] = list(ids)
+        if listed and all(isinstance(id, str | UUID) for id in listed):
+            return np.array([str(id) for id in listed], dtype=object)
+        # Left to itself, NumPy makes floats of a list that has both small and 64-bit integers.
+        ids = np.array([operator.index(id) for id in listed], dtype=object)
     elif ids.ndim != 1 or (ids.dtype.kind not in "iu" and len(ids)):
         raise ValueError(f"ids must be a row of integers, not {ids.dtype} of shape {ids.shape}")
     if len(ids) and not 0 <= int(ids.min()) <= int(ids.max()) < 2**64:

@@ -7,12 +7,12 @@ import contextlib
 import functools
 import os
 import threading
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
 from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from .client import AsyncClient, AsyncCollection
-from .results import Datatype, Metric
+from .results import Datatype, FieldType, IdType, Metric
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
@@ -206,10 +206,18 @@ class Client:
         metric: Metric = "l2",
         datatype: Datatype = "f32",
         target_recall: float = 0.95,
+        id_type: IdType = "integer",
+        fields: Mapping[str, FieldType] | None = None,
     ) -> "Collection":
         """Creates a collection, unless it exists with these very settings."""
         created = self._inner.create(
-            name, dim, metric=metric, datatype=datatype, target_recall=target_recall
+            name,
+            dim,
+            metric=metric,
+            datatype=datatype,
+            target_recall=target_recall,
+            id_type=id_type,
+            fields=fields,
         )
         return Collection(self._thread.run(created), self._thread)
 
@@ -225,6 +233,7 @@ class Collection:
     info = blocking(AsyncCollection.info)
     drop = blocking(AsyncCollection.drop)
     upsert = blocking(AsyncCollection.upsert)
+    set_payload = blocking(AsyncCollection.set_payload)
     delete = blocking(AsyncCollection.delete)
     get = blocking(AsyncCollection.get)
     search = blocking(AsyncCollection.search)

@@ -2,19 +2,22 @@
 
 import math
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 from time import monotonic
 from typing import Any
 from urllib.parse import quote
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
+from orjson import Fragment
 
 from .batches import (
     MAX_BATCH_HITS,
     MAX_BATCH_POINTS,
     MAX_DIM,
     SEARCH_CALLS_AT_ONCE,
+    AnyIds,
     SearchBatches,
     as_floats,
     as_ids,
@@ -23,12 +26,16 @@ from .batches import (
     get_points,
 )
 from .errors import PartialResult, TrellisError
+from .payloads import AnyPayload, as_json, batch_payloads, combined
 from .results import (
     NO_ID,
     BatchHits,
     CollectionInfo,
     Datatype,
+    FieldType,
     Hits,
+    Ids,
+    IdType,
     Metric,
     Points,
     Trace,
@@ -36,8 +43,6 @@ from .results import (
 )
 from .servers import Servers
 from .writes import Progress, Rows, Write
-
-AnyIds = Iterable[int] | NDArray[np.integer[Any]]
 
 
 class AsyncClient:
@@ -100,10 +105,19 @@ class AsyncClient:
         metric: Metric = "l2",
         datatype: Datatype = "f32",
         target_recall: float = 0.95,
+        id_type: IdType = "integer",
+        fields: Mapping[str, FieldType] | None = None,
     ) -> "AsyncCollection":
         """Creates a collection, unless it exists with these very settings."""
         collection = self.collection(name)
-        body = {"dim": dim, "metric": metric, "datatype": datatype, "target_recall": target_recall}
+        body = {
+            "dim": dim,
+            "metric": metric,
+            "datatype": datatype,
+            "target_recall": target_recall,
+            "id_type": id_type,
+            "fields": dict(fields or {}),
+        }
         await self._servers.change("PUT", collection._path, self.timeout, body)
         return collection
 
@@ -121,6 +135,7 @@ class AsyncCollection:
         self.name = name
         self._client = client
         self._path = f"/v1/collections/{quote(name, safe='')}"
+        self._id_type: IdType | None = None
 
     async def info(self) -> CollectionInfo:
         reply = await self._client._servers.read(self._path, self._client.timeout, None)
@@ -135,31 +150,60 @@ class AsyncCollection:
         path = f"{self._path}?force=true" if force else self._path
         await self._client._servers.change("DELETE", path, self._client.timeout, None)
 
-    async def upsert(self, ids: AnyIds, vectors: ArrayLike, *, progress: Progress = True) -> None:
+    async def upsert(
+        self,
+        ids: AnyIds,
+        vectors: ArrayLike,
+        payloads: Iterable[AnyPayload | None] | None = None,
+        *,
+        progress: Progress = True,
+    ) -> None:
         """Inserts or overwrites any number of points. An id that repeats ends with its last vector.
 
         If this returns, all are saved and every later search sees them. Otherwise a `WriteError`
         says what became of each; any other `TrellisError` means that nothing was written.
         `progress` shows a bar once the write has taken two seconds, or is a function that is told
-        how many are saved, and of how many.
+        how many are saved, and of how many. A point keeps nothing of its former payload.
         """
         row_ids, matrix = as_ids(ids), as_floats(vectors, axes=2)
         if len(row_ids) != len(matrix):
             raise ValueError(f"there are {len(row_ids)} ids and {len(matrix)} vectors")
+        texts = [] if payloads is None else as_json(payloads, len(row_ids))
 
         def body(rows: Rows) -> Any:
-            return {"points": [{"id": row_ids[row], "vector": matrix[row]} for row in rows]}
+            points = [{"id": row_ids[row], "vector": matrix[row]} for row in rows]
+            if texts:
+                for point, row in zip(points, rows, strict=True):
+                    point["payload"] = Fragment(texts[row])
+            return {"points": points}
 
         client = self._client
         write = Write(client._servers, f"{self._path}/upsert", row_ids, body, client.timeout)
-        await write.run(batch_points(matrix.shape[1]), progress)
+        await write.run(min(batch_points(matrix.shape[1]), batch_payloads(texts)), progress)
+
+    async def set_payload(
+        self, ids: AnyIds, changes: Iterable[AnyPayload], *, progress: Progress = True
+    ) -> None:
+        """Merges a dict into each point's payload, and ends as `upsert` does.
+
+        A member replaces the one of its name, or removes it if `None`. Absent ids are refused.
+        """
+        row_ids = as_ids(ids)
+        texts = as_json(combined(row_ids, changes), len(row_ids))
+
+        def body(rows: Rows) -> Any:
+            return {"points": [{"id": row_ids[row], "set": Fragment(texts[row])} for row in rows]}
+
+        client = self._client
+        write = Write(client._servers, f"{self._path}/payload", row_ids, body, client.timeout)
+        await write.run(min(MAX_BATCH_POINTS, batch_payloads(texts)), progress)
 
     async def delete(self, ids: AnyIds, *, progress: Progress = True) -> None:
         """Deletes any number of points, and ends as `upsert` does. Absent ids are no error."""
         row_ids = as_ids(ids)
 
         def body(rows: Rows) -> Any:
-            return {"ids": row_ids[rows]}
+            return {"ids": row_ids[rows].tolist()}
 
         client = self._client
         write = Write(client._servers, f"{self._path}/delete", row_ids, body, client.timeout)
@@ -169,25 +213,47 @@ class AsyncCollection:
         """The stored vectors. Absent ids are left out."""
         wanted, client = as_ids(ids), self._client
 
-        async def fetch(batch: AnyIds) -> Points:
+        async def fetch(batch: Ids) -> Points:
             path = f"{self._path}/get"
-            reply = await client._servers.read(path, client.timeout, lambda _: {"ids": batch})
+            reply = await client._servers.read(
+                path, client.timeout, lambda _: {"ids": batch.tolist()}
+            )
             vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
-            found = as_ids(int(point["id"]) for point in reply["points"])
-            return Points(found, vectors, reply.get("partial", False))
+            found = await self._ids_of(reply["points"])
+            payloads = [point.get("payload") for point in reply["points"]]
+            return Points(found, vectors, reply.get("partial", False), payloads)
 
         # The vectors count as the longest there are, until a reply has shown their length.
         parts, rest, size = [], wanted, get_points(MAX_DIM)
+        most = MAX_BATCH_POINTS
         while len(rest):
-            part, rest = await fetch(rest[:size]), rest[size:]
+            try:
+                part, rest = await fetch(rest[:size]), rest[size:]
+            except TrellisError as error:
+                # Only a reply shows how large the payloads are.
+                if error.code != "too_large" or size == 1:
+                    raise
+                most = size = size // 2
+                continue
             parts.append(part)
             if len(part.ids):
-                size = get_points(part.vectors.shape[1])
+                size = min(most, get_points(part.vectors.shape[1]))
         partial = any(part.partial for part in parts)
         if not (parts := [part for part in parts if len(part.ids)]):
             return Points(wanted[:0], np.empty((0, (await self.info()).dim), np.float32), partial)
         vectors = np.vstack([part.vectors for part in parts])
-        return Points(np.hstack([part.ids for part in parts]), vectors, partial)
+        payloads = [payload for part in parts for payload in part.payloads]
+        return Points(np.hstack([part.ids for part in parts]), vectors, partial, payloads)
+
+    async def _ids_of(self, points: list[dict[str, Any]]) -> Ids:
+        """A large integer comes as a string of digits, so a reply may not show its ids' type."""
+        ids = [point["id"] for point in points]
+        texts = [id for id in ids if isinstance(id, str)]
+        are_strings = any(not text.isdecimal() or not 2**53 <= int(text) < 2**64 for text in texts)
+        if texts and len(texts) == len(ids) and not are_strings:
+            self._id_type = self._id_type or (await self.info()).id_type
+            are_strings = self._id_type == "string"
+        return np.array(ids, object) if are_strings else np.array(list(map(int, ids)), np.uint64)
 
     async def search(
         self,
@@ -199,6 +265,7 @@ class AsyncCollection:
         exact: bool = False,
         allow_partial: bool = False,
         trace: bool = False,
+        with_payload: bool = False,
     ) -> Hits:
         """The `k` nearest points.
 
@@ -208,17 +275,19 @@ class AsyncCollection:
         """
         query = as_floats(vector, axes=1)
         request = {"vector": query, "k": k, "beam": beam, "exact": exact, "trace": trace}
+        request["with_payload"] = with_payload
         reply = await self._client._servers.read(
             f"{self._path}/search",
             deadline,
             lambda left_s: request | {"deadline_ms": math.ceil(1000 * left_s)},
         )
         hits = Hits(
-            ids=np.array([int(hit["id"]) for hit in reply["hits"]], np.uint64),
+            ids=await self._ids_of(reply["hits"]),
             distances=np.array([hit["distance"] for hit in reply["hits"]], np.float32),
             partial=reply["partial"],
             missing_partitions=reply["missing_partitions"],
             trace=from_json(Trace, reply["trace"]) if trace else None,
+            payloads=[hit.get("payload") for hit in reply["hits"]] if with_payload else None,
         )
         if hits.partial and not allow_partial:
             missing = hits.missing_partitions
@@ -234,6 +303,7 @@ class AsyncCollection:
         deadline: float = 1.0,
         beam: int | None = None,
         exact: bool = False,
+        with_payload: bool = False,
         allow_partial: bool = False,
         at_once: int = 1024,
     ) -> BatchHits:
@@ -247,7 +317,9 @@ class AsyncCollection:
             distances=np.full((len(queries), k), np.inf, np.float32),
             partial=np.zeros(len(queries), np.bool_),
             counts=np.zeros(len(queries), np.intp),
+            payloads=[[] for _ in queries] if with_payload else None,
         )
+        ids: dict[int, Ids] = {}
 
         calls = min(SEARCH_CALLS_AT_ONCE, at_once)
         limits = (
@@ -263,6 +335,7 @@ class AsyncCollection:
                     "k": k,
                     "beam": beam,
                     "exact": exact,
+                    "with_payload": with_payload,
                     "deadline_ms": math.ceil(1000 * left_s),
                 }
                 return {"searches": [{"vector": query, **rest} for query in queries[rows]]}
@@ -276,10 +349,17 @@ class AsyncCollection:
             found.counts[rows] = [len(result["hits"]) for result in results]
             hits = [hit for result in results for hit in result["hits"]]
             is_hit = np.arange(k) < found.counts[rows, None]
-            found.ids[rows][is_hit] = np.array([int(hit["id"]) for hit in hits], np.uint64)
+            ids[rows.start] = await self._ids_of(hits)
+            if found.payloads is not None:
+                found.payloads[rows] = [[hit.get("payload") for hit in r["hits"]] for r in results]
             found.distances[rows][is_hit] = [hit["distance"] for hit in hits]
 
         await each(batches, search, calls)
+        if any(part.dtype == object for part in ids.values()):
+            found = replace(found, ids=np.full(found.ids.shape, None))
+        if ids:
+            in_order = np.hstack([ids[first] for first in sorted(ids)])
+            found.ids[np.arange(k) < found.counts[:, None]] = in_order
         if found.partial.any() and not allow_partial:
             raise PartialResult(found, f"{found.partial.sum()} of the searches stopped early")
         return found

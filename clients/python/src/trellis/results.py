@@ -1,20 +1,25 @@
 """What calls return."""
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import Any, Literal, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-Ids = NDArray[np.uint64]
+Ids = NDArray[Any]
+"""Of `np.uint64`, or of `str` objects in a collection of string ids."""
+Payload = dict[str, Any]
 Floats = NDArray[np.float32]
 Metric = Literal["l2", "cosine", "dot"]
 Datatype = Literal["f32", "f16"]
+IdType = Literal["integer", "string"]
+FieldType = Literal["keyword", "integer", "float", "bool"]
 
 NO_ID = np.uint64(2**64 - 1)
 """Fills a row of `BatchHits.ids` that has fewer than `k` hits. Its distance is infinite.
 
 A point may have this id too, since any 64 bits are an id. `BatchHits.counts` tells them apart.
+Rows of string ids are filled with `None`.
 """
 
 
@@ -32,6 +37,8 @@ class CollectionInfo:
     measured_recall: float | None
     deleting: bool
     id: int
+    id_type: IdType
+    fields: dict[str, FieldType]
 
 
 @dataclass(frozen=True)
@@ -55,6 +62,8 @@ class Hits:
     partial: bool
     missing_partitions: list[int]
     trace: Trace | None
+    payloads: list[Payload | None] | None = None
+    """With `with_payload`, each hit's payload, or `None` if it has none."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -68,6 +77,8 @@ class BatchHits:
     distances: Floats
     partial: NDArray[np.bool_]
     counts: NDArray[np.intp]
+    payloads: list[list[Payload | None]] | None = None
+    """With `with_payload`, those of each row's hits, with no padding."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -78,6 +89,7 @@ class Points:
     vectors: Floats
     partial: bool = False
     """The collection has lost a partition for good, so an absent id may have been lost."""
+    payloads: list[Payload | None] = field(default_factory=list)
 
 
 Record = TypeVar("Record", CollectionInfo, Trace)

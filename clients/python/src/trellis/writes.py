@@ -62,18 +62,19 @@ class Write:
     async def _save(self, rows: Rows, count: Callable[[int], None]) -> None:
         pause_s = FIRST_PAUSE_S
         while not self._rejection and monotonic() < self._give_up_at:
-            await self._send(rows)
+            is_final = await self._send(rows)
             outcomes = self._outcomes[rows]
             if saved := int(np.sum(outcomes == SAVED)):
                 self._give_up_at = monotonic() + self._patience_s
                 count(saved)
-            rows = rows[outcomes == REFUSED]
+            rows = rows[(outcomes == REFUSED) & ~is_final]
             if len(rows) == 0:
                 return
             await asyncio.sleep(pause_s * random.uniform(0.5, 1))
             pause_s = min(2 * pause_s, MAX_PAUSE_S)
 
-    async def _send(self, rows: Rows) -> None:
+    async def _send(self, rows: Rows) -> NDArray[np.bool_]:
+        """Returns which of the rows got a refusal that would only be repeated."""
         # A second more than the server takes at most, so that its word on each item comes first.
         timeout_s = 6 + 0.002 * len(rows)
         try:
@@ -83,10 +84,11 @@ class Write:
             self._outcomes[rows], self._reasons[outcome] = outcome, str(error)
             if error.code not in IN_DOUBT | NOT_TAKEN:
                 self._rejection = error
-            return
+            return np.zeros(len(rows), np.bool_)
         results = reply["results"]
         self._outcomes[rows] = [OUTCOMES[result["outcome"]] for result in results]
         self._reasons |= {OUTCOMES[r["outcome"]]: r["reason"] for r in results if "reason" in r}
+        return np.array(["code" in result for result in results], np.bool_)
 
     def _failure(self, rows: Rows) -> TrellisError:
         ids, outcomes = self._ids[rows], self._outcomes[rows]

@@ -77,7 +77,7 @@ pub fn check_order(hits: &[Hit], k: usize) -> Result<(), AnswerBreach> {
     if hits.len() > k {
         return Err(AnswerBreach::TooManyHits { hits: hits.len() });
     }
-    for (rank, &Hit { id, distance }) in hits.iter().enumerate() {
+    for (rank, &Hit { id, distance, .. }) in hits.iter().enumerate() {
         let earlier = &hits[..rank];
         if earlier.iter().any(|hit| hit.id == id) {
             return Err(AnswerBreach::Duplicate { id });
@@ -96,7 +96,7 @@ mod tests {
     use crate::data::{Population, WriteKind};
 
     fn hits(pairs: &[(u64, f32)]) -> Vec<Hit> {
-        pairs.iter().map(|&(id, distance)| Hit { id, distance }).collect()
+        pairs.iter().map(|&(id, distance)| Hit { id, distance, ..Hit::default() }).collect()
     }
 
     #[test]

@@ -62,7 +62,7 @@ impl RecallScorer<'_> {
     fn grade(&self, sample: &Sample, radius: f32) -> Grade {
         let query = self.query(sample);
         let mut found = 0;
-        for &hit in &sample.hits {
+        for hit in &sample.hits {
             let actual = if hit.id >= FIRST_PROBE_ID {
                 Ok(hit.distance)
             } else {
@@ -87,7 +87,7 @@ pub fn verify_distance(
     schema: Schema,
     query: &[f32],
     vector: &[f32],
-    hit: Hit,
+    hit: &Hit,
 ) -> Result<f32, AnswerBreach> {
     let precision = match schema.datatype {
         Datatype::F32 => 1e-5,
@@ -118,7 +118,9 @@ mod tests {
     const LINE: [f32; 6] = [1.0, 2.0, -2.0, 3.0, 4.0, 0.5];
 
     fn honest(ids: &[u64]) -> Vec<Hit> {
-        ids.iter().map(|&id| Hit { id, distance: LINE[id as usize].powi(2) }).collect()
+        ids.iter()
+            .map(|&id| Hit { id, distance: LINE[id as usize].powi(2), ..Hit::default() })
+            .collect()
     }
 
     fn grade(hits: Vec<Hit>, span: SearchSpan) -> Grade {

@@ -135,7 +135,7 @@ impl Writer<'_> {
         let Target { name, vectors, .. } = self.target;
         let results = match self.write {
             WriteKind::Insert => {
-                let points = ids.iter().map(|&id| Point { id, vector: vectors.of(id) }).collect();
+                let points = ids.iter().map(|&id| Point::new(id, vectors.of(id))).collect();
                 self.client.upsert(name, points).await?
             }
             WriteKind::Delete => self.client.delete(name, ids.clone()).await?,

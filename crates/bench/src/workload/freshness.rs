@@ -163,7 +163,7 @@ impl FreshnessRound<'_> {
             self.note(attempt).await;
             let server = self.next_server();
             let results = match vector.map(<[f32]>::to_vec) {
-                Some(vector) => server.upsert(name, vec![Point { id, vector }]).await,
+                Some(vector) => server.upsert(name, vec![Point::new(id, vector)]).await,
                 None => server.delete(name, vec![id]).await,
             };
             match results.ok()?.first()?.outcome {
@@ -215,7 +215,7 @@ fn judge(
     let must_be_found = stored == Some(query) && !reply.partial;
     match (reply.hits.iter().find(|hit| hit.id == id), stored) {
         (Some(_), None) => Err(AnswerBreach::Deleted { id }),
-        (Some(&hit), Some(stored)) if verify_distance(schema, query, stored, hit).is_err() => {
+        (Some(hit), Some(stored)) if verify_distance(schema, query, stored, hit).is_err() => {
             Err(AnswerBreach::Stale { id })
         }
         (None, _) if must_be_found => Err(AnswerBreach::Missed { id }),
@@ -258,7 +258,10 @@ mod tests {
         partial: bool,
     ) -> Result<(), AnswerBreach> {
         let schema = Schema { dim: 1, metric: Default::default(), datatype: Default::default() };
-        let hits = distance.map(|distance| Hit { id: ID, distance }).into_iter().collect();
+        let hits = distance
+            .map(|distance| Hit { id: ID, distance, ..Hit::default() })
+            .into_iter()
+            .collect();
         judge(schema, ID, query, stored, &SearchReply { hits, partial, ..Default::default() })
     }
 

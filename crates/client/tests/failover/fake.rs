@@ -121,7 +121,7 @@ impl Fake {
     }
 
     fn answer(&self, batch: proto::SearchBatch) -> Option<Result<proto::AnswerBatch, Status>> {
-        let hits = vec![Hit { id: self.id.into(), distance: 0.0 }];
+        let hits = vec![Hit { id: self.id.into(), distance: 0.0, ..Hit::default() }];
         let result = match self.take(batch.searches.len()) {
             Behaviour::Healthy => Ok(SearchReply { hits, ..Default::default() }),
             Behaviour::Frozen => return None,
@@ -197,7 +197,15 @@ impl Trellis for Service {
         request: Request<proto::IdsRequest>,
     ) -> Result<Response<proto::WriteReply>, Status> {
         let saved = |id| {
-            WriteResult { id, outcome: Outcome::Saved, partition: Some(1), reason: None }.into()
+            WriteResult {
+                id,
+                outcome: Outcome::Saved,
+                partition: Some(1),
+                reason: None,
+                string_id: None,
+                code: None,
+            }
+            .into()
         };
         match self.0.take(1) {
             Behaviour::Healthy | Behaviour::CutOff => {

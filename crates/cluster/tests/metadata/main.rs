@@ -165,7 +165,7 @@ fn server(number: usize, zone: char) -> ServerMetadata {
 
 fn settings(name: &str) -> Settings {
     let schema = Schema { dim: 4, metric: Default::default(), datatype: Default::default() };
-    Settings { name: name.into(), schema, target_recall: 0.95 }
+    Settings { name: name.into(), schema, target_recall: 0.95, point_schema: Default::default() }
 }
 
 fn origin() -> PartitionOrigin {

@@ -290,7 +290,7 @@ pub fn alone(endpoint: &str) -> Config {
 
 pub fn settings() -> Settings {
     let schema = Schema { dim: DIM, metric: Default::default(), datatype: Default::default() };
-    Settings { name: "c".into(), schema, target_recall: 0.95 }
+    Settings { name: "c".into(), schema, target_recall: 0.95, point_schema: Default::default() }
 }
 
 pub fn upsert(id: u64) -> Write {

@@ -7,6 +7,9 @@ use trellis_types::{PartitionId, PointKey};
 use crate::request::AcceptedRequest;
 use crate::{Error, IdPage, StoredVector, WriteOutcome, WritePathReply, Written};
 
+/// The most bytes of payloads in one reply.
+pub(super) const MAX_REPLY_PAYLOAD_BYTES: usize = 8 << 20;
+
 pub(super) struct RequestBatch {
     pub request: AcceptedRequest,
     /// The numbers of the request's items, finished or not.
@@ -62,7 +65,14 @@ impl RequestBatch {
                     true => found.remove(id),
                     false => found.get(id).cloned(),
                 };
-                WritePathReply::Found(self.ids.iter().enumerate().filter_map(take).collect())
+                let found: Vec<_> = self.ids.iter().enumerate().filter_map(take).collect();
+                // An id that comes again was read, and so counted, only once.
+                if found.iter().map(|one| one.payload.len()).sum::<usize>()
+                    > MAX_REPLY_PAYLOAD_BYTES
+                {
+                    return Err(Error::TooLarge);
+                }
+                WritePathReply::Found(found)
             }
             Results::Listed(page) => WritePathReply::Listed(page),
             Results::Failed(error) => return Err(error),

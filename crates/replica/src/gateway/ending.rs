@@ -8,14 +8,11 @@ use trellis_store::WholeRecord;
 use trellis_types::{PartitionId, ServerId};
 
 use super::Gateway;
-use super::batch::Results;
+use super::batch::{MAX_REPLY_PAYLOAD_BYTES, Results};
 use super::item::PendingItem;
 use crate::context::WriteContext;
 use crate::request::AcceptedRequest;
 use crate::{Error, Refusal, RequestId, StoredVector, WriteLayout, WriteOutcome};
-
-/// The most bytes of payloads in one reply.
-const MAX_REPLY_PAYLOAD_BYTES: usize = 8 << 20;
 
 impl Gateway {
     /// Stops waiting for servers that have just `failed`, and for directories that have no

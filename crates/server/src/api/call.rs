@@ -82,7 +82,9 @@ impl Terms {
             ("/trellis.v1.Import", "Build") if is_importing() => {
                 (CallShape::Build, MAX_BODY_BYTES, CALL_BYTES)
             }
-            (_, "upsert" | "Upsert" | "SendRows" | "Build") if side == Side::Writes => {
+            (_, "upsert" | "Upsert" | "payload" | "SetPayload" | "SendRows" | "Build")
+                if side == Side::Writes =>
+            {
                 (CallShape::Unary, MAX_BODY_BYTES, CALL_BYTES)
             }
             (_, "batch" | "BatchSearch") => {

@@ -11,8 +11,8 @@ use std::time::Duration;
 use trellis_api::{Collection, CollectionList, CollectionSettings, Error, Result, validate_name};
 use trellis_cluster::{CollectionMetadata as Stored, Rejection, Settings};
 use trellis_node::{PartitionStatus, Status};
+use trellis_types::CollectionId;
 use trellis_types::timing::LOOKUP_TIMEOUT;
-use trellis_types::{CollectionId, Schema};
 
 use super::service::{Service, about};
 use crate::handle::from_node;
@@ -26,7 +26,12 @@ impl Service {
         validate_name(name)?;
         settings.validate()?;
         let (schema, target_recall) = (settings.schema(), settings.target_recall);
-        let settings = Settings { name: name.to_owned(), schema, target_recall };
+        let settings = Settings {
+            name: name.to_owned(),
+            schema,
+            target_recall,
+            point_schema: settings.point_schema(),
+        };
         let id = self.handle.create_collection(settings.clone()).await.map_err(about(name))?;
         // The creation has succeeded, even if the collection has been dropped since or this server
         // has begun to stop.
@@ -78,6 +83,8 @@ impl Service {
             metric: stored.schema.metric,
             datatype: stored.schema.datatype,
             target_recall: stored.target_recall,
+            id_type: stored.point_schema.id_type,
+            fields: stored.point_schema.fields.clone(),
             count: own.iter().map(|partition| partition.count).sum(),
             count_is_current: is_complete && own.iter().all(|p| p.count_is_current),
             partitions: partitions as u32,
@@ -91,36 +98,23 @@ impl Service {
 
 /// Finding a collection by its name.
 impl Service {
-    /// Finds the collection `name`, and runs `check` on its schema. The local copy of the metadata
-    /// is enough to succeed, but a failure is first confirmed by a lookup.
-    pub async fn resolve(
-        &self,
-        name: &str,
-        patience: Duration,
-        check: impl Fn(Schema) -> Result<()>,
-    ) -> Result<CollectionId> {
-        let own_copy = self.handle.metadata()?;
-        if let Some((id, stored)) = own_copy.collection_named(name)
-            && check(stored.schema).is_ok()
-        {
-            return Ok(id);
-        }
-        let (id, stored) = self.look_up_in_service(name, patience).await?;
-        check(stored.schema).map(|()| id)
-    }
-
-    /// Like [`resolve`](Self::resolve), for a batch. An empty batch always needs a lookup, because
-    /// it reaches no partition that could notice a dropped collection.
-    pub async fn resolve_for(
+    /// Finds the collection `name` for a batch of `items`, and runs `check` on it. The local copy of
+    /// the metadata is enough to succeed, but a failure is first confirmed by a lookup. An empty batch
+    /// always needs a lookup, because it reaches no partition that could notice a dropped collection.
+    pub async fn resolve<T, F: Future<Output = Result<T>>>(
         &self,
         name: &str,
         items: usize,
-        check: impl Fn(Schema) -> Result<()>,
-    ) -> Result<CollectionId> {
-        match items {
-            0 => Ok(self.look_up_in_service(name, LOOKUP_TIMEOUT).await?.0),
-            _ => self.resolve(name, LOOKUP_TIMEOUT, check).await,
+        check: impl Fn(&Stored) -> F,
+    ) -> Result<(CollectionId, T)> {
+        let own_copy = self.handle.metadata()?;
+        if let Some((id, stored)) = own_copy.collection_named(name).filter(|_| items > 0)
+            && let Ok(checked) = check(stored).await
+        {
+            return Ok((id, checked));
         }
+        let (id, stored) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
+        Ok((id, check(&stored).await?))
     }
 
     /// Like [`look_up`](Self::look_up), but a collection that is being dropped is an error.

@@ -7,7 +7,7 @@ use tonic::codegen::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 use trellis_api::proto::trellis_server::{Trellis, TrellisServer};
 use trellis_api::proto::*;
-use trellis_api::{Error, Result, limits};
+use trellis_api::{Error, Id, Result, limits};
 
 use super::call::Call;
 use super::pieces::{self, MAX_WHOLE_FLOATS};
@@ -79,13 +79,18 @@ impl Trellis for Grpc {
         reply(self.0.upsert(&call, &compact(collection), points).await)
     }
 
+    async fn set_payload(&self, request: Request<SetPayloadRequest>) -> GrpcResult<WriteReply> {
+        let (call, SetPayloadRequest { collection, points }) = open(request);
+        reply(self.0.set_payload(&call, &compact(collection), points).await)
+    }
+
     async fn delete(&self, request: Request<IdsRequest>) -> GrpcResult<WriteReply> {
-        let (call, IdsRequest { collection, ids }) = open(request);
+        let (call, (collection, ids)) = open(request.map(IdsRequest::into_parts));
         reply(self.0.delete(&call, &compact(collection), ids).await)
     }
 
     async fn get(&self, request: Request<IdsRequest>) -> GrpcResult<GetReply> {
-        let (call, IdsRequest { collection, ids }) = open(request);
+        let (call, (collection, ids)) = open(request.map(IdsRequest::into_parts));
         let found = self.0.get(&call, &compact(collection), ids).await?;
         if pieces::floats(&found) <= MAX_WHOLE_FLOATS {
             return Ok(Response::new(found));
@@ -96,8 +101,9 @@ impl Trellis for Grpc {
     }
 
     async fn list_ids(&self, request: Request<ListIdsRequest>) -> GrpcResult<IdPage> {
-        let ListIdsRequest { collection, from, allow_partial } = request.into_inner();
-        reply(self.0.list_ids(&collection, from, allow_partial).await)
+        let (call, ListIdsRequest { collection, from, allow_partial, cursor }) = open(request);
+        let from = (cursor.as_deref() != Some("")).then(|| Id::of(from, cursor));
+        reply(self.0.list_ids(&call, &collection, from, allow_partial).await)
     }
 
     async fn search(&self, request: Request<SearchRequest>) -> GrpcResult<SearchReply> {

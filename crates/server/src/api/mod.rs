@@ -6,15 +6,18 @@ mod browsers;
 mod call;
 mod collections;
 mod grpc;
+mod hits;
 mod http;
 mod latencies;
 mod metrics;
 mod pieces;
+mod reads;
 mod reports;
 mod search;
 mod service;
 mod stream;
 mod usage;
+mod writes;
 
 use std::future::poll_fn;
 use std::pin::pin;

@@ -27,8 +27,16 @@ const OPENING: &str = r#"{"points":["#;
 /// The most that a float takes in JSON, with its comma.
 const FLOAT_BYTES: usize = 16;
 
+/// The size of a reply, in floats. Text counts for as many as take its memory.
 pub fn floats(reply: &GetReply) -> usize {
-    reply.points.iter().map(|point| point.vector.len()).sum()
+    reply
+        .points
+        .iter()
+        .map(|point| {
+            point.vector.len()
+                + (point.string_id().len() + point.payload().len()) / size_of::<f32>()
+        })
+        .sum()
 }
 
 /// The JSON of a reply that has points.

@@ -151,7 +151,10 @@ impl Service {
 
         // Stale metadata is good enough here. Routes are only hints, so those of a dropped
         // collection do no harm.
-        let id = self.resolve(&request.collection, ROUTES_TIMEOUT / 2, |_| Ok(())).await?;
+        let id = match self.handle.metadata()?.collection_named(&request.collection) {
+            Some((id, _)) => id,
+            None => self.look_up_in_service(&request.collection, ROUTES_TIMEOUT).await?.0,
+        };
         let loading = || Error::unavailable("this server is still catching up; try another");
         let view = self.handle.view();
         let collection = view.collections.get(&id).ok_or_else(loading)?;
@@ -171,7 +174,12 @@ impl Service {
         if request.map_version != Some(version) && is_readable {
             let trellis_types::Schema { dim, metric, datatype } = layout.space.schema();
             let target_recall = collection.target_recall;
-            let settings = CollectionSettings { dim: dim as u32, metric, datatype, target_recall };
+            let settings = CollectionSettings {
+                metric,
+                datatype,
+                target_recall,
+                ..CollectionSettings::new(dim as u32)
+            };
             // Reserve three times the router's size: it is encoded into a buffer that grows by
             // doubling, and then copied into the reply.
             let router_bytes = layout.starting_router().cell_count() * dim * size_of::<f32>();

@@ -10,11 +10,12 @@ use trellis_api::{
     BatchSearchReply, BatchSearchRequest, Error, ErrorCode, Hit, Result, SearchReply,
     SearchRequest, Trace, limits,
 };
-use trellis_search::{Answer, EngineRequest, SearchError};
-use trellis_types::CollectionId;
+use trellis_search::{Answer, EngineHit, EngineRequest, SearchError};
+use trellis_types::{CollectionId, IdType};
 use trellis_vector::Space;
 
 use super::call::Call;
+use super::hits::ReplyShape;
 use super::service::Service;
 use crate::handle::from_node;
 
@@ -29,6 +30,7 @@ const HIT_BYTES: usize = 96;
 pub struct SearchTarget {
     id: CollectionId,
     space: Arc<Space>,
+    pub id_type: IdType,
 }
 
 impl SearchTarget {
@@ -74,24 +76,42 @@ impl<'a> CallSearches<'a> {
         search.validate()?;
         let budget = limits::search_time(Duration::from_millis(search.deadline_ms.into()));
         let time_left = || budget.saturating_sub(began.elapsed());
-        let request = match self.known.as_ref().map(|known| known.admit(&mut search, time_left())) {
-            Some(Ok(request)) => request,
+        let mut admit = |target: &SearchTarget| {
+            target.admit(&mut search, time_left()).map(|request| (request, target.id_type))
+        };
+        let (request, id_type) = match self.known.as_ref().map(&mut admit) {
+            Some(Ok(admitted)) => admitted,
             _ => {
                 let target =
                     self.looked_up.get_or_init(|| service.look_up_target(name, time_left()));
-                target.await.as_ref().map_err(Error::clone)?.admit(&mut search, time_left())?
+                admit(target.await.as_ref().map_err(Error::clone)?)?
             }
         };
+        let shape = ReplyShape { id_type, with_payload: search.with_payload, trace: search.trace };
+        if shape.is_plain() {
+            return service.conclude(submit(call, request)?.await, shape.trace, began);
+        }
         let mut charge = call.new_charge();
-        charge.resize(memory_bytes(&request))?;
-        // A search runs to its end even if its client leaves, so the callback keeps the memory
-        // charged until then.
-        let (reply, answer) = oneshot::channel();
-        let held = (call.clone(), charge);
-        call.searcher().submit(request, move |answer| drop(reply.send((answer, held))));
-        let answer = answer.await.map_or(Err(SearchError::Overloaded), |(answer, _)| answer);
-        service.conclude(answer, search.trace, began)
+        let reply =
+            Box::pin(service.search_and_read(call, request, shape, began, &mut charge)).await;
+        call.keep(charge);
+        reply
     }
+}
+
+/// Gives a search to the engine, if there is the memory for it.
+pub fn submit(
+    call: &Call,
+    request: EngineRequest,
+) -> Result<impl Future<Output = Result<Answer, SearchError>>> {
+    let mut charge = call.new_charge();
+    charge.resize(memory_bytes(&request))?;
+    // A search runs to its end even if its client leaves, so the callback keeps the memory
+    // charged until then.
+    let (reply, answer) = oneshot::channel();
+    let held = (call.clone(), charge);
+    call.searcher().submit(request, move |answer| drop(reply.send((answer, held))));
+    Ok(async { answer.await.map_or(Err(SearchError::Overloaded), |(answer, _)| answer) })
 }
 
 impl Service {
@@ -128,9 +148,10 @@ impl Service {
     /// The collection `name` in this server's own copy of the metadata. The copy may be stale, so
     /// it may be used to accept a search, but never to reject one.
     pub fn known_target(&self, name: &str) -> Option<SearchTarget> {
-        let (id, _) = self.handle.metadata().ok()?.collection_named(name)?;
+        let metadata = self.handle.metadata().ok()?;
+        let (id, collection) = metadata.collection_named(name)?;
         let space = self.handle.view().collections.get(&id)?.layout.space.clone();
-        Some(SearchTarget { id, space })
+        Some(SearchTarget { id, space, id_type: collection.point_schema.id_type })
     }
 
     /// Finds the collection `name` by a linearizable lookup.
@@ -144,10 +165,14 @@ impl Service {
                            or raise `deadline_ms`";
             Error::timed_out(message)
         })??;
-        Ok(SearchTarget { id, space: Arc::new(Space::new(collection.schema)) })
+        Ok(SearchTarget {
+            id,
+            space: Arc::new(Space::new(collection.schema)),
+            id_type: collection.point_schema.id_type,
+        })
     }
 
-    /// Turns the engine's answer into the client's reply.
+    /// Turns the engine's answer into the client's reply, if that [is plain](ReplyShape::is_plain).
     pub fn conclude(
         &self,
         answer: Result<Answer, SearchError>,
@@ -155,27 +180,35 @@ impl Service {
         began: Instant,
     ) -> Result<SearchReply> {
         self.metrics.count_search(answer.as_ref().ok(), began.elapsed());
-        let Answer { hits, partial, missing_partitions, trace: path } = answer.map_err(refusal)?;
-        Ok(SearchReply {
-            hits: hits
-                .iter()
-                .map(|hit| Hit { id: hit.id.to_integer(), distance: hit.distance })
-                .collect(),
-            partial,
-            missing_partitions: missing_partitions.iter().map(|partition| partition.0).collect(),
-            trace: trace.then(|| Trace {
-                handoffs: path.handoffs() as u32,
-                steps: path.steps,
-                scanned: path.scanned,
-                reads: path.reads,
-                cache_hits: path.cache_hits,
-                servers: path.servers.iter().map(|server| server.0).collect(),
-            }),
-        })
+        let answer = answer.map_err(refusal)?;
+        let hit = |hit: &EngineHit| Hit {
+            id: hit.id.to_integer(),
+            distance: hit.distance,
+            string_id: None,
+            payload: None,
+        };
+        Ok(reply(&answer, answer.hits.iter().map(hit).collect(), trace))
     }
 }
 
-fn refusal(error: SearchError) -> Error {
+pub fn reply(answer: &Answer, hits: Vec<Hit>, trace: bool) -> SearchReply {
+    let &Answer { partial, ref missing_partitions, trace: ref path, .. } = answer;
+    SearchReply {
+        hits,
+        partial,
+        missing_partitions: missing_partitions.iter().map(|partition| partition.0).collect(),
+        trace: trace.then(|| Trace {
+            handoffs: path.handoffs() as u32,
+            steps: path.steps,
+            scanned: path.scanned,
+            reads: path.reads,
+            cache_hits: path.cache_hits,
+            servers: path.servers.iter().map(|server| server.0).collect(),
+        }),
+    }
+}
+
+pub fn refusal(error: SearchError) -> Error {
     let code = match error {
         // Not a 404, because only a linearizable lookup can establish that a collection does not
         // exist.

@@ -21,16 +21,18 @@ use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedAnswer, TaggedSearch};
 use trellis_api::{Error, Result, SearchRequest, limits, unpack_vector};
 
 use super::call::Call;
+use super::hits::ReplyShape;
 use super::search::{self, SearchTarget};
 use super::service::Service;
 use crate::connections::{Charge, WorkGuard};
-use crate::searcher::Searcher;
 
 /// With this many searches unanswered the stream is not read, and HTTP/2's flow control holds the
 /// client back.
 const MAX_UNANSWERED: usize = 8192;
-/// Keeps a message under gRPC's usual limit of 4 MB even if every `k` is 1,000.
+/// These keep a message under gRPC's usual limit of 4 MB even if every `k` is 1,000, unless one answer
+/// alone has that much of payloads.
 const MAX_BATCH_ANSWERS: usize = 192;
+const MAX_BATCH_TEXT_BYTES: usize = 512 << 10;
 /// The memory charged for every search in a batch, even a refused one, besides its vector.
 const REFUSAL_BYTES: usize = 512;
 /// The memory charged for a batch while its collection is looked up: for a future, and for the request.
@@ -50,6 +52,8 @@ pub struct Answers {
     call: Call,
     answers: mpsc::UnboundedSender<Queued>,
     ready: mpsc::UnboundedReceiver<Queued>,
+    /// The answers that did not fit in the last message.
+    left_over: Vec<Queued>,
     /// How many searches have been received whose answers are not yet sent. This also bounds the
     /// length of `ready`.
     unanswered: usize,
@@ -79,7 +83,7 @@ enum Basis {
 /// Starts the searches of one batch, and ensures that each puts exactly one answer in the queue.
 struct Starter {
     service: Arc<Service>,
-    searcher: Searcher,
+    call: Call,
     answers: mpsc::UnboundedSender<Queued>,
     began: Instant,
     charge: Charge,
@@ -90,7 +94,17 @@ impl Answers {
     pub fn new(service: Arc<Service>, call: Call, searches: Streaming<SearchBatch>) -> Self {
         let (answers, ready) = mpsc::unbounded_channel();
         let (searches, batch, lookups) = (Some(searches), None, FuturesUnordered::new());
-        Self { searches, batch, lookups, service, call, answers, ready, unanswered: 0 }
+        Self {
+            searches,
+            batch,
+            lookups,
+            service,
+            call,
+            answers,
+            ready,
+            left_over: Vec::new(),
+            unanswered: 0,
+        }
     }
 
     fn starter_for(&self, batch: &SearchBatch) -> Result<Arc<Starter>> {
@@ -99,7 +113,7 @@ impl Answers {
         charge.resize_or_close(bytes)?;
         Ok(Arc::new(Starter {
             service: self.service.clone(),
-            searcher: self.call.searcher().clone(),
+            call: self.call.clone(),
             answers: self.answers.clone(),
             began: Instant::now(),
             charge,
@@ -146,8 +160,18 @@ impl Stream for Answers {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         // Take the answers first, since starting searches may use up the task's turn.
-        let mut answers = Vec::new();
-        _ = self.ready.poll_recv_many(context, &mut answers, MAX_BATCH_ANSWERS);
+        let mut answers = std::mem::take(&mut self.left_over);
+        if answers.is_empty() {
+            _ = self.ready.poll_recv_many(context, &mut answers, MAX_BATCH_ANSWERS);
+        }
+        let mut text_bytes = 0;
+        let overflows = |(answer, ..): &Queued| {
+            text_bytes += answer.text_bytes();
+            text_bytes > MAX_BATCH_TEXT_BYTES
+        };
+        if let Some(fitting) = answers.iter().position(overflows) {
+            self.left_over = answers.split_off(fitting.max(1));
+        }
         self.unanswered -= answers.len();
         let answers = Vec::from_iter(answers.into_iter().map(|(answer, ..)| answer));
         _ = self.start_searches(context)?;
@@ -214,7 +238,8 @@ impl Starter {
     /// Starts one search, or queues its refusal. On an error nothing has been queued, and the
     /// caller must retry or refuse the search.
     fn start(self: &Arc<Self>, target: &SearchTarget, search: &TaggedSearch) -> Result<()> {
-        let (&TaggedSearch { tag, k, beam, trace, exact, .. }, began) = (search, self.began);
+        let (&TaggedSearch { tag, k, beam, trace, exact, with_payload, .. }, began) =
+            (search, self.began);
         let mut request =
             SearchRequest { k, beam, exact, ..SearchRequest::new(unpack_vector(&search.vector)?) };
         let request =
@@ -225,7 +250,21 @@ impl Starter {
             return Ok(());
         }
         let starter = self.clone();
-        self.searcher.submit(request, move |answer| {
+        let shape = ReplyShape { id_type: target.id_type, with_payload, trace };
+        if !shape.is_plain() {
+            tokio::spawn(self.call.scope(async move {
+                let reply = starter
+                    .service
+                    .search_and_read(&starter.call, request, shape, began, &mut charge)
+                    .await;
+                starter
+                    .answers
+                    .send((TaggedAnswer::new(tag, reply), Some(charge), starter.clone()))
+                    .ok();
+            }));
+            return Ok(());
+        }
+        self.call.searcher().submit(request, move |answer| {
             let answer = TaggedAnswer::new(tag, starter.service.conclude(answer, trace, began));
             starter.answers.send((answer, Some(charge), starter.clone())).ok();
         });

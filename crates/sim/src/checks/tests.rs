@@ -57,7 +57,7 @@ fn get(sent_s: f32, value: Option<f32>) -> Operation {
 fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {
     let hits = found
         .iter()
-        .map(|value| EngineHit { id: 7.into(), distance: (value - query).powi(2) })
+        .map(|value| EngineHit { id: 7.into(), distance: (value - query).powi(2), payload: None })
         .collect();
     let answer = Answer { hits, partial, missing_partitions: vec![], trace: Trace::default() };
     operation(sent_s, ClientCall::Search { vector: vec![query], k: 10 }, Response::Hits(answer))

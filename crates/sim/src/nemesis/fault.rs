@@ -172,7 +172,15 @@ impl Nemesis {
             }
             Fault::OtherCollection => {
                 let (name, schema) = (OTHER_COLLECTION.into(), world.scenario.schema);
-                world.tell(server, Request::Create(Settings { name, schema, target_recall: 0.95 }));
+                world.tell(
+                    server,
+                    Request::Create(Settings {
+                        name,
+                        schema,
+                        target_recall: 0.95,
+                        point_schema: Default::default(),
+                    }),
+                );
             }
             Fault::EmptyDisk => {
                 world.crash(server);

@@ -108,7 +108,7 @@ impl World {
 
     fn settings(&self, name: &str) -> Settings {
         let (schema, target_recall) = (self.scenario.schema, self.scenario.target_recall);
-        Settings { name: name.into(), schema, target_recall }
+        Settings { name: name.into(), schema, target_recall, point_schema: Default::default() }
     }
 }
 

@@ -4,53 +4,75 @@
 use std::fs::File;
 
 use anyhow::{Context, Result, ensure};
-use parquet::data_type::{FloatType, Int64Type};
+use parquet::data_type::{ByteArray, ByteArrayType, FloatType, Int64Type};
 use parquet::file::metadata::{FileMetaData, KeyValue};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use trellis_client::{CollectionSettings, Rows};
+use trellis_client::{CollectionSettings, IdType, StoredPoint};
 
+use super::ReadOptions;
 use super::checksum::{self, ChecksumWriter};
 
-/// The file's schema. Vectors are always written as `f32`, which holds every `f16` exactly and
-/// which every Parquet reader supports.
-const SCHEMA: &str = "message trellis {
-    required int64 id (UINT_64);
-    required group vector (LIST) { repeated group list { required float element; } }
-}";
+/// The file's columns. Vectors are always written as `f32`, which holds every `f16` exactly and
+/// which every Parquet reader supports. Payloads are JSON text.
+const INTEGER_IDS: &str = "required int64 id (UINT_64);";
+const STRING_IDS: &str = "required binary id (STRING);";
+const VECTORS: &str =
+    "required group vector (LIST) { repeated group list { required float element; } }";
+const PAYLOADS: &str = "optional binary payload (STRING);";
 const SCHEMA_NAME: &str = "trellis";
 const SETTINGS_KEY: &str = "trellis.settings";
 const CHECKSUM_KEY: &str = "trellis.checksum";
 /// Comes before the settings if the collection had lost a partition, so that the file is not a whole
 /// backup. An older build would overlook a key of its own, but refuses settings that it cannot read.
 const PARTIAL_MARK: &str = "partial:";
-/// A row group waits in RAM until it has this many components.
-const GROUP_FLOATS: usize = 8 << 20;
+/// A row group waits in RAM until it has this many bytes.
+const GROUP_BYTES: usize = 32 << 20;
 
 pub struct Export {
     writer: SerializedFileWriter<ChecksumWriter>,
     dim: usize,
     settings: String,
-    group: Rows,
+    id_type: IdType,
+    has_payloads: bool,
+    group: Vec<StoredPoint>,
+    group_bytes: usize,
 }
 
 impl Export {
-    pub fn new(file: File, settings: &CollectionSettings) -> Result<Self> {
+    /// The file has a column of payloads if `has_payloads` is set, or its ids are strings.
+    pub fn new(file: File, settings: &CollectionSettings, has_payloads: bool) -> Result<Self> {
+        let id_type = settings.id_type;
+        let has_payloads = has_payloads || id_type == IdType::String;
+        let ids = if id_type == IdType::String { STRING_IDS } else { INTEGER_IDS };
+        let payloads = if has_payloads { PAYLOADS } else { "" };
+        let schema = format!("message {SCHEMA_NAME} {{ {ids} {VECTORS} {payloads} }}");
         let properties = WriterProperties::builder().set_dictionary_enabled(false);
-        let (schema, properties) = (parse_message_type(SCHEMA)?.into(), properties.build().into());
+        let (schema, properties) = (parse_message_type(&schema)?.into(), properties.build().into());
         let writer = SerializedFileWriter::new(ChecksumWriter::new(file), schema, properties)?;
         let (dim, settings) = (settings.dim as usize, serde_json::to_string(settings)?);
-        Ok(Self { writer, dim, settings, group: Rows::default() })
+        Ok(Self { writer, dim, settings, id_type, has_payloads, group: Vec::new(), group_bytes: 0 })
     }
 
-    pub fn push(&mut self, id: u64, vector: &[f32]) -> Result<()> {
-        ensure!(vector.len() == self.dim, "the collection was replaced by another");
-        if self.group.vectors.len() >= GROUP_FLOATS {
+    /// Whether the file has the columns that a point needs.
+    pub fn can_hold(&self, point: &StoredPoint) -> bool {
+        self.has_payloads || point.payload.is_none()
+    }
+
+    pub fn push(&mut self, point: StoredPoint) -> Result<()> {
+        assert!(self.can_hold(&point));
+        let fits = point.vector.len() == self.dim
+            && point.string_id.is_some() == (self.id_type == IdType::String);
+        ensure!(fits, "the collection was replaced by another");
+        if self.group_bytes >= GROUP_BYTES {
             self.write_group()?;
         }
-        self.group.ids.push(id);
-        self.group.vectors.extend(vector);
+        self.group_bytes += size_of_val(&point)
+            + size_of_val(&point.vector[..])
+            + point.string_id().len()
+            + point.payload().len();
+        self.group.push(point);
         Ok(())
     }
 
@@ -70,24 +92,59 @@ impl Export {
     }
 
     fn write_group(&mut self) -> Result<()> {
-        let Rows { ids, vectors } = std::mem::take(&mut self.group);
+        let mut points = std::mem::take(&mut self.group);
+        self.group_bytes = 0;
+        let bytes = |text: String| ByteArray::from(text.into_bytes());
         let mut group = self.writer.next_row_group()?;
 
-        let ids: Vec<i64> = ids.into_iter().map(u64::cast_signed).collect();
         let mut column = group.next_column()?.expect("the schema has ids");
-        column.typed::<Int64Type>().write_batch(&ids, None, None)?;
+        if self.id_type == IdType::String {
+            let ids = Vec::from_iter(
+                points.iter_mut().filter_map(|point| point.string_id.take()).map(bytes),
+            );
+            column.typed::<ByteArrayType>().write_batch(&ids, None, None)?;
+        } else {
+            let ids = Vec::from_iter(points.iter().map(|point| point.id.cast_signed()));
+            column.typed::<Int64Type>().write_batch(&ids, None, None)?;
+        }
         column.close()?;
 
         let defined = vec![1; self.dim];
         let repeated: Vec<i16> = (0..self.dim).map(|index| (index > 0).into()).collect();
         let mut column = group.next_column()?.expect("the schema has vectors");
-        for vector in vectors.chunks(self.dim) {
+        for StoredPoint { vector, .. } in &points {
             column.typed::<FloatType>().write_batch(vector, Some(&defined), Some(&repeated))?;
         }
         column.close()?;
+
+        if let Some(mut column) = group.next_column()? {
+            let defined =
+                Vec::from_iter(points.iter().map(|point| i16::from(point.payload.is_some())));
+            let payloads =
+                Vec::from_iter(points.into_iter().filter_map(|point| point.payload).map(bytes));
+            column.typed::<ByteArrayType>().write_batch(&payloads, Some(&defined), None)?;
+            column.close()?;
+        }
         group.close()?;
         Ok(())
     }
+}
+
+/// Fails if the file is an export that `options` do not accept. Returns its settings if it is one.
+pub fn admit(
+    file: &File,
+    footer: &FileMetaData,
+    options: &ReadOptions,
+) -> Result<Option<CollectionSettings>> {
+    if !options.skip_checksum {
+        verify(file, footer)?;
+    }
+    ensure!(
+        options.allow_partial || !is_partial(footer),
+        "it is not a whole backup, because its collection had lost a partition; give \
+         --allow-partial to import the vectors that survived"
+    );
+    settings(footer)
 }
 
 /// Fails if the file is an export, and is not exactly as it was written.
@@ -95,7 +152,7 @@ impl Export {
 /// A file counts as an export if it has any of three marks: the checksum key, the settings key or
 /// the schema's name. So damage to one mark cannot make an export pass for another tool's file,
 /// which would not be verified.
-pub fn verify(file: &File, footer: &FileMetaData) -> Result<()> {
+fn verify(file: &File, footer: &FileMetaData) -> Result<()> {
     let stored = value_of(footer, CHECKSUM_KEY);
     let is_export = stored.is_some()
         || value_of(footer, SETTINGS_KEY).is_some()
@@ -110,7 +167,7 @@ pub fn verify(file: &File, footer: &FileMetaData) -> Result<()> {
 }
 
 /// Whether a file is an export of a collection that had lost a partition.
-pub fn is_partial(footer: &FileMetaData) -> bool {
+fn is_partial(footer: &FileMetaData) -> bool {
     value_of(footer, SETTINGS_KEY).is_some_and(|settings| settings.starts_with(PARTIAL_MARK))
 }
 
@@ -131,14 +188,21 @@ mod tests {
 
     use parquet::file::reader::{FileReader, SerializedFileReader};
     use tempfile::NamedTempFile;
+    use trellis_client::Rows;
 
     use super::*;
-    use crate::files::{ReadOptions, open};
+    use crate::files::open;
 
     fn export(rows: u64) -> NamedTempFile {
         let file = NamedTempFile::new().unwrap();
-        let mut export = Export::new(file.reopen().unwrap(), &CollectionSettings::new(3)).unwrap();
-        (0..rows).for_each(|id| export.push(7 * id, &[id as f32, 0.5, -1.0]).unwrap());
+        let mut export =
+            Export::new(file.reopen().unwrap(), &CollectionSettings::new(3), false).unwrap();
+        let point = |id| StoredPoint {
+            id: 7 * id,
+            vector: vec![id as f32, 0.5, -1.0],
+            ..Default::default()
+        };
+        (0..rows).for_each(|id| export.push(point(id)).unwrap());
         export.finish().unwrap();
         file
     }
@@ -146,7 +210,8 @@ mod tests {
     #[test]
     fn a_build_that_knows_of_no_partial_exports_cannot_read_the_settings_of_one() {
         let file = NamedTempFile::new().unwrap();
-        let mut export = Export::new(file.reopen().unwrap(), &CollectionSettings::new(3)).unwrap();
+        let mut export =
+            Export::new(file.reopen().unwrap(), &CollectionSettings::new(3), false).unwrap();
         export.mark_partial();
         export.finish().unwrap();
         let reader = SerializedFileReader::new(file.reopen().unwrap()).unwrap();

@@ -7,6 +7,7 @@ mod columns;
 mod export;
 mod matrix;
 mod parquet;
+mod point_export;
 
 use std::fs::File;
 use std::io::Read;
@@ -21,6 +22,7 @@ use self::columns::ColumnChoice;
 pub use self::export::Export;
 use self::matrix::Matrix;
 use self::parquet::Parquet;
+pub use self::point_export::PointExport;
 
 /// How to read a Parquet file.
 #[derive(clap::Args, Default)]
@@ -56,7 +58,7 @@ pub fn open(path: &Path, options: &ReadOptions) -> Result<Opened> {
         Opened { rows: Arc::new(Matrix::fbin(file)?), settings: None }
     } else if start.starts_with(b"PAR1") || extension == "parquet" {
         let parquet = Parquet::open(file, options)?;
-        Opened { settings: parquet.settings, rows: Arc::new(parquet) }
+        Opened { settings: parquet.settings.clone(), rows: Arc::new(parquet) }
     } else {
         bail!("its format is unknown; give a .fbin, .npy or Parquet file");
     };

@@ -58,15 +58,7 @@ impl Parquet {
         let file = SerializedFileReader::new(raw.try_clone()?)
             .context("it is truncated or damaged, or is not Parquet")?;
         let footer = file.metadata().file_metadata();
-        if !options.skip_checksum {
-            export::verify(&raw, footer)?;
-        }
-        ensure!(
-            options.allow_partial || !export::is_partial(footer),
-            "it is not a whole backup, because its collection had lost a partition; give \
-             --allow-partial to import the vectors that survived"
-        );
-        let settings = export::settings(footer)?;
+        let settings = export::admit(&raw, footer, options)?;
         let (vector_column, id_column) = options.columns.choose(footer.schema_descr())?;
         let mut groups: Vec<Range<u64>> = Vec::new();
         for group in file.metadata().row_groups() {
@@ -77,7 +69,7 @@ impl Parquet {
         let mut parquet =
             Self { settings, file, groups, vector_column, id_column, dim: 0, reading };
         parquet.dim = if parquet.is_empty() {
-            settings.context("it has no rows")?.dim as usize
+            parquet.settings.as_ref().context("it has no rows")?.dim as usize
         } else {
             read_floats(&mut parquet.cursor_before(0)?.vectors, 1)?.values.len()
         };

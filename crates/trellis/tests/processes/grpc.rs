@@ -18,7 +18,7 @@ fn patient(vector: &[f32]) -> SearchRequest {
 async fn two_points(cluster: &Cluster) -> Client {
     let client = Client::connect(cluster.url(0)).await.unwrap();
     client.create_collection("c", CollectionSettings::new(2)).await.unwrap();
-    let points = [(1, [1.0, 0.0]), (2, [0.0, 2.0])].map(|(id, v)| Point { id, vector: v.into() });
+    let points = [(1, [1.0, 0.0]), (2, [0.0, 2.0])].map(|(id, v)| Point::new(id, v.into()));
     let results = client.upsert("c", points.into()).await.unwrap();
     assert!(results.iter().all(|result| result.outcome == Outcome::Saved));
     client
@@ -55,7 +55,13 @@ async fn a_unary_search_answers_as_http_does_and_fails_with_the_usual_codes() {
     };
 
     let hits = stub.search(search("c", &[0.0, 0.0])).await.unwrap().into_inner().hits;
-    assert_eq!(hits, [proto::Hit { id: 1, distance: 1.0 }, proto::Hit { id: 2, distance: 4.0 }]);
+    assert_eq!(
+        hits,
+        [
+            proto::Hit { id: 1, distance: 1.0, ..Default::default() },
+            proto::Hit { id: 2, distance: 4.0, ..Default::default() }
+        ]
+    );
     for (request, code) in [
         (search("c", &[0.0]), Code::InvalidArgument),
         (search("c", &[0.0, f32::NAN]), Code::InvalidArgument),

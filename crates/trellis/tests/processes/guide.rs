@@ -7,7 +7,7 @@ async fn example(url: &str) -> Result<(), trellis_client::Error> {
 
     let client = Client::connect(url).await?;
     client.create_collection("photos", CollectionSettings::new(2)).await?;
-    let written = client.upsert("photos", vec![Point { id: 7, vector: vec![0.5, 1.0] }]).await?;
+    let written = client.upsert("photos", vec![Point::new(7, vec![0.5, 1.0])]).await?;
     assert_eq!(written[0].outcome, Outcome::Saved);
 
     let search = SearchRequest { deadline_ms: 10_000, ..SearchRequest::new(vec![0.5, 0.9]) };

@@ -94,7 +94,7 @@ async fn no_call_or_command_reaches_another_cluster_at_a_dead_servers_address() 
         Lone::start(&theirs.servers()[0].data_dir, ours.servers()[2].address(), &["--alone"]);
     eventually("the stranger is ready", || ours.http(2).get("/readyz").status == 200);
 
-    let point = || vec![Point { id: 1, vector: vec![1.0] }];
+    let point = || vec![Point::new(1, vec![1.0])];
     let written = pinned.upsert("c", point()).await;
     assert!(!written.is_ok_and(|results| results[0].outcome == Outcome::Saved));
     let refusal = pinned.get("c", vec![1]).await.unwrap_err();

@@ -82,8 +82,12 @@ fn a_backup_is_restored_though_it_holds_vectors_that_are_too_short_to_be_new() {
 
     let file = cluster.path("backup.parquet");
     let settings = CollectionSettings::new(DIM as u32);
-    let mut export = Export::new(File::create_new(&file).unwrap(), &settings).unwrap();
-    vectors.rows().for_each(|(id, row)| export.push(id, row).unwrap());
+    let mut export = Export::new(File::create_new(&file).unwrap(), &settings, false).unwrap();
+    vectors.rows().for_each(|(id, row)| {
+        export
+            .push(trellis_client::StoredPoint { id, vector: (row).to_vec(), ..Default::default() })
+            .unwrap()
+    });
     export.finish().unwrap();
     succeed(cluster.command("import", "tiny").arg(file));
     for (id, row) in vectors.rows().step_by(25) {

@@ -20,6 +20,7 @@ mod life_cycle;
 mod long_vectors;
 mod magnitudes;
 mod operate;
+mod payloads;
 mod recovery;
 mod resize;
 mod restart;

@@ -13,7 +13,7 @@ const CLIENTS: u64 = 4;
 
 /// Overwrites an id with its own vector, and finds it.
 async fn write_and_search(client: &Client, id: u64, vector: &[f32]) {
-    let results = client.upsert("c", vec![Point { id, vector: vector.to_vec() }]).await.unwrap();
+    let results = client.upsert("c", vec![Point::new(id, vector.to_vec())]).await.unwrap();
     assert_eq!(results[0].outcome, Outcome::Saved, "{results:?}");
     let search = SearchRequest { deadline_ms: PATIENT_MS, ..SearchRequest::new(vector.to_vec()) };
     let reply = client.search("c", search).await.unwrap();

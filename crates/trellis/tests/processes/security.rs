@@ -86,7 +86,7 @@ async fn a_secured_cluster_imports_writes_searches_and_rebuilds() {
     cluster.start().unwrap();
 
     let client = Client::pinned(access(&cluster, Some(own_key(&cluster)))).await.unwrap();
-    let point = Point { id: 12_000, vector: vectors.row(0).iter().map(|x| -x).collect() };
+    let point = Point::new(12_000, vectors.row(0).iter().map(|x| -x).collect());
     assert_eq!(client.upsert("c", vec![point]).await.unwrap()[0].outcome, Outcome::Saved);
     let mut left_the_coordinator = false;
     for id in (0..12_000).step_by(60) {

@@ -49,9 +49,7 @@ impl Writer {
         let results = match is_delete {
             true => client.delete("c", ids).await,
             false => {
-                client
-                    .upsert("c", ids.iter().map(|&id| Point { id, vector: vector(id) }).collect())
-                    .await
+                client.upsert("c", ids.iter().map(|&id| Point::new(id, vector(id))).collect()).await
             }
         };
         let mut saved = 0;

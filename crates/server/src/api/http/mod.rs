@@ -16,8 +16,8 @@ use bytes::Bytes;
 use trellis_api::{
     BatchSearchReply, BatchSearchRequest, CheckReport, ClusterSettings, ClusterStatus, Collection,
     CollectionList, CollectionSettings, DrainReport, Error, ErrorBody, ErrorCode, GetReply, Health,
-    IdPage, IdsRequest, ListIdsRequest, SearchReply, SearchRequest, SlowLog, UpsertRequest,
-    WriteReply,
+    Id, IdPage, IdsRequest, ListIdsRequest, SearchReply, SearchRequest, SetPayloadRequest, SlowLog,
+    UpsertRequest, WriteReply,
 };
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
@@ -56,6 +56,7 @@ pub fn routes(service: Arc<Service>) -> Router {
         .routes(routes!(list_collections))
         .routes(routes!(create_collection, get_collection, delete_collection))
         .routes(routes!(upsert))
+        .routes(routes!(set_payload))
         .routes(routes!(delete))
         .routes(routes!(get_points))
         .routes(routes!(list_ids))
@@ -138,6 +139,22 @@ async fn upsert(
     Ok(Json(service.upsert(&call, &name.collection, request.points).await?))
 }
 
+/// Change the payloads of points
+///
+/// Each member of `set` replaces the payload's member of that name, or removes it if it is null. The
+/// change to an id that is absent is refused, with the `code` `not_found`.
+#[utoipa::path(post, path = "/v1/collections/{collection}/payload", tag = "points", params(Name),
+    request_body = SetPayloadRequest,
+    responses((status = OK, description = "Each change's outcome", body = WriteReply), Failures))]
+async fn set_payload(
+    State(service): ServiceState,
+    Extension(call): Extension<Call>,
+    name: Name,
+    JsonBody(request): JsonBody<SetPayloadRequest>,
+) -> HttpResult<WriteReply> {
+    Ok(Json(service.set_payload(&call, &name.collection, request.points).await?))
+}
+
 /// Delete points
 ///
 /// Deleting an id that is absent is saved, like any other delete.
@@ -178,13 +195,19 @@ async fn get_points(
 /// throughout.
 #[utoipa::path(post, path = "/v1/collections/{collection}/ids", tag = "points", params(Name),
     request_body = ListIdsRequest,
-    responses((status = OK, description = "Ids in ascending order", body = IdPage), Failures))]
+    responses((status = OK, description = "Ids; integers are in ascending order", body = IdPage), Failures))]
 async fn list_ids(
     State(service): ServiceState,
+    Extension(call): Extension<Call>,
     name: Name,
     JsonBody(request): JsonBody<ListIdsRequest>,
 ) -> HttpResult<IdPage> {
-    Ok(Json(service.list_ids(&name.collection, request.from, request.allow_partial).await?))
+    let from = request.from.filter(|from| *from != Id::Integer(0));
+    Ok(Json(
+        service
+            .list_ids(&call, &name.collection, from, request.allow_partial.unwrap_or(false))
+            .await?,
+    ))
 }
 
 /// Find the nearest points

@@ -162,7 +162,11 @@ async fn the_largest_get_holds_its_vectors_only_once() {
     let target = Target::start(&["--memory=128MiB"]);
     target.large_get();
     let get = async |ids: &[u64]| {
-        let request = proto::IdsRequest { collection: "wide".into(), ids: ids.to_vec() };
+        let request = proto::IdsRequest {
+            string_ids: Vec::new(),
+            collection: "wide".into(),
+            ids: ids.to_vec(),
+        };
         grpc_client(&target).await.get(request).await.map(tonic::Response::into_inner)
     };
     let ids = [&[7], &[1; 2047][..]].concat();
@@ -178,14 +182,15 @@ async fn the_largest_requests_are_refused_by_a_server_that_has_no_room_for_them(
     target.large_get();
     let target = target.crowded();
     let smaller_get = post("wide/get", &json!({"ids": vec![1; 400]}).to_string());
-    let ids = proto::IdsRequest { collection: "wide".into(), ids: vec![1; 2048] };
+    let ids =
+        proto::IdsRequest { string_ids: Vec::new(), collection: "wide".into(), ids: vec![1; 2048] };
     let zeros = format!(r#"{{"points": [{{"id": 1, "vector": [{}]}}]}}"#, zeros());
     for request in
         [post("wide/get", &json!({"ids": ids.ids}).to_string()), post("c/upsert", &zeros)]
     {
         assert_eq!(target.answer_to(&request), 429);
     }
-    let points = Vec::from_iter((0..2000).map(|id| proto::Point { id, vector: vec![1.0; 4096] }));
+    let points = Vec::from_iter((0..2000).map(|id| proto::Point::new(id, vec![1.0; 4096])));
     let points = proto::UpsertRequest { collection: "wide".into(), points };
     let get = async || grpc_client(&target).await.get(ids.clone()).await.map(drop);
     let upsert = async || grpc_client(&target).await.upsert(points.clone()).await.map(drop);

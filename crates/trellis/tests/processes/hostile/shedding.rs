@@ -19,7 +19,7 @@ async fn searches_with_no_time_left_do_not_have_an_idle_server_refuse_writes() {
     let vector = vec![0; 8].into();
     let search = proto::TaggedSearch { vector, k: 1, time_left_us: 1, ..Default::default() };
     let batch = proto::SearchBatch { collection: "c".into(), searches: vec![search; 20] };
-    let points = vec![Point { id: 2, vector: vec![0.0, 5.0] }];
+    let points = vec![Point::new(2, vec![0.0, 5.0])];
     let upsert = proto::UpsertRequest { collection: "c".into(), points };
 
     // On a busy host the server can really be overloaded, so its load is followed until well after
@@ -67,7 +67,7 @@ async fn searches_with_no_time_left_do_not_have_a_busy_server_refuse_writes() {
         });
     }
 
-    let points = vec![Point { id: 2, vector: vec![0.0, 5.0] }];
+    let points = vec![Point::new(2, vec![0.0, 5.0])];
     let upsert = proto::UpsertRequest { collection: "c".into(), points };
     let (mut stub, began) = (connect().await.unwrap(), Instant::now());
     while began.elapsed() < Duration::from_secs(5) {

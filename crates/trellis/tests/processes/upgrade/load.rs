@@ -49,7 +49,7 @@ impl Writer {
             vector[1] += id as f32 * 1e-5;
             vector
         };
-        let points = Vec::from_iter(upserted.iter().map(|&id| Point { id, vector: vector_of(id) }));
+        let points = Vec::from_iter(upserted.iter().map(|&id| Point::new(id, vector_of(id))));
         for &id in &ids {
             let old = self.expected.remove(&id).unwrap();
             self.in_doubt.insert(id, [old, upserted.contains(&id).then(|| vector_of(id))]);

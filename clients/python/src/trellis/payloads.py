@@ -1,0 +1,54 @@
+"""Payloads on their way to a server."""
+
+import json
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+
+from .results import Ids
+
+AnyPayload = Mapping[str, Any]
+
+MAX_PAYLOAD_BYTES = 64 << 10
+MAX_BATCH_BYTES = 1 << 20
+
+
+def as_json(payloads: Iterable[AnyPayload | None], count: int) -> list[bytes]:
+    """Not by orjson, which writes a NaN as the `null` that removes a member."""
+    encoder = json.JSONEncoder(
+        ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=as_plain
+    )
+    texts = [encoder.encode(payload).encode() for payload in checked(payloads, count)]
+    if max(map(len, texts), default=0) > MAX_PAYLOAD_BYTES:
+        raise ValueError("a payload is larger than 64 KiB as JSON")
+    return texts
+
+
+def checked(payloads: Iterable[AnyPayload | None], count: int) -> list[AnyPayload | None]:
+    listed = list(payloads)
+    if not all(payload is None or isinstance(payload, Mapping) for payload in listed):
+        raise ValueError("expected a dict for each id")
+    if len(listed) != count:
+        raise ValueError(f"there are {count} ids and {len(listed)} payloads")
+    return listed
+
+
+def as_plain(value: object) -> Any:
+    if isinstance(value, np.generic | np.ndarray):
+        return value.tolist()
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"a payload cannot hold a {type(value).__name__}")
+
+
+def combined(ids: Ids, changes: Iterable[AnyPayload]) -> list[AnyPayload]:
+    """Gives each row all the changes of its id, since only an id's last row is sent."""
+    by_id: dict[Any, dict[str, Any]] = {}
+    for id, change in zip(ids, checked(changes, len(ids)), strict=True):
+        by_id.setdefault(id, {}).update(change or {})
+    return [by_id[id] for id in ids]
+
+
+def batch_payloads(texts: list[bytes]) -> int:
+    return MAX_BATCH_BYTES // max(map(len, texts), default=1)

@@ -1,0 +1,173 @@
+//! The JSON shapes of the messages that have ids or payloads. Protobuf has two fields for an id, and
+//! a payload as text. JSON has one field, and an object.
+
+use std::borrow::Cow;
+
+use serde::ser::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+use utoipa::openapi::{RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
+
+use crate::{Id, Outcome};
+
+/// A JSON object of at most 64 KiB. Its numbers are kept as they were written.
+#[derive(ToSchema)]
+#[schema(value_type = Object)]
+pub struct Payload(String);
+
+impl Serialize for Payload {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::from_str::<&RawValue>(&self.0).map_err(S::Error::custom)?.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Payload {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Box::<RawValue>::deserialize(deserializer).map(|raw| Self(Box::<str>::from(raw).into()))
+    }
+}
+
+/// A vector, its id and its payload.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Point {
+    id: Id,
+    #[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]
+    vector: Vec<f32>,
+    /// It replaces the whole of any payload that the id had, even if it is left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    payload: Option<Payload>,
+}
+
+/// A point as it is stored: rounded to the collection's datatype, but otherwise as it was given.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct StoredPoint {
+    id: Id,
+    vector: Vec<f32>,
+    partition: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    payload: Option<Payload>,
+}
+
+/// One of the nearest points.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Hit {
+    id: Id,
+    /// Exact, under the collection's metric. Smaller is nearer.
+    distance: f32,
+    /// Present if `with_payload` was set and the point has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    payload: Option<Payload>,
+}
+
+/// The members of `set` replace those of the same name, or remove them if they are null.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PayloadChange {
+    id: Id,
+    set: Payload,
+}
+
+/// How the write of one id ended.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct WriteResult {
+    id: Id,
+    outcome: Outcome,
+    /// The partition that owns the vector, or for a refusal the partition that caused it.
+    partition: Option<u32>,
+    /// Why the write was not saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+    /// Set for a refusal that would only be repeated: `not_found` or `too_large`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    code: Option<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct IdPage {
+    /// May be empty, even if this is not the last page.
+    ids: Vec<Id>,
+    /// The `from` of the next page, or null if this is the last. Among string ids it is not itself an id.
+    next: Option<Id>,
+    /// Set if the collection has lost a partition for good, whose vectors' ids are missing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    partial: Option<bool>,
+}
+
+/// Converts between a shape and its message. They have an id, the listed fields, and perhaps a payload.
+macro_rules! convert {
+    ($name:ident: $($field:ident),* $(; $payload:ident)?) => {
+        impl From<crate::$name> for $name {
+            fn from(message: crate::$name) -> Self {
+                let crate::$name { id, string_id, $($field,)* $($payload)? } = message;
+                Self { id: Id::of(id, string_id), $($field,)* $($payload: $payload.map(Payload))? }
+            }
+        }
+
+        impl From<$name> for crate::$name {
+            fn from($name { id, $($field,)* $($payload)? }: $name) -> Self {
+                let (id, string_id) = id.into_fields();
+                Self { id, string_id, $($field,)* $($payload: $payload.map(|json| json.0))? }
+            }
+        }
+    };
+}
+
+convert!(Point: vector; payload);
+convert!(StoredPoint: vector, partition; payload);
+convert!(Hit: distance; payload);
+convert!(WriteResult: outcome, partition, reason, code);
+
+impl From<crate::PayloadChange> for PayloadChange {
+    fn from(crate::PayloadChange { id, string_id, set }: crate::PayloadChange) -> Self {
+        Self { id: Id::of(id, string_id), set: Payload(set) }
+    }
+}
+
+impl From<PayloadChange> for crate::PayloadChange {
+    fn from(PayloadChange { id, set }: PayloadChange) -> Self {
+        Self::new(id, set.0)
+    }
+}
+
+impl From<crate::IdPage> for IdPage {
+    fn from(page: crate::IdPage) -> Self {
+        Self { next: page.next_from(), partial: page.partial, ids: page.into_ids() }
+    }
+}
+
+impl From<IdPage> for crate::IdPage {
+    fn from(IdPage { ids, next, partial }: IdPage) -> Self {
+        let crate::proto::IdsRequest { ids, string_ids, .. } =
+            crate::proto::IdsRequest::new("", ids);
+        let (next, cursor) = match next {
+            Some(Id::Integer(next)) => (Some(next), None),
+            cursor => (None, cursor.map(|cursor| cursor.to_string())),
+        };
+        Self { ids, string_ids, next, cursor, partial }
+    }
+}
+
+/// Gives messages the OpenAPI schemas of their shapes.
+macro_rules! document {
+    ($($name:ident),*) => {$(
+        impl PartialSchema for crate::$name {
+            fn schema() -> RefOr<Schema> {
+                $name::schema()
+            }
+        }
+
+        impl ToSchema for crate::$name {
+            fn name() -> Cow<'static, str> {
+                $name::name()
+            }
+
+            fn schemas(schemas: &mut Vec<(String, RefOr<Schema>)>) {
+                $name::schemas(schemas)
+            }
+        }
+    )*};
+}
+
+document!(Point, StoredPoint, Hit, PayloadChange, WriteResult, IdPage);

@@ -1,0 +1,136 @@
+//! What a payload may be: a JSON object within the limits, whose declared fields have their types.
+
+use serde_json::Value;
+use trellis_types::{FieldType, Fields};
+
+use crate::limits::{MAX_FIELDS, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_DEPTH};
+use crate::{Error, Result};
+
+pub(crate) fn validate_fields(fields: &Fields) -> Result<()> {
+    if fields.len() > MAX_FIELDS {
+        return Err(Error::invalid(format!("declare at most {MAX_FIELDS} `fields`")));
+    }
+    let is_bad = |path: &&String| path.len() > MAX_NAME_BYTES || path.split('.').any(str::is_empty);
+    fields.keys().find(is_bad).map_or(Ok(()), |path| {
+        Err(Error::invalid(format!("the field `{path:.40}` needs a name of 1 to {MAX_NAME_BYTES} bytes, such as `a` or `a.b`")))
+    })
+}
+
+/// Checks a payload, or a change to one. A change replaces whole members, so a valid change to a valid
+/// payload gives a valid one, unless that is too long.
+pub fn validate(json: &str, fields: &Fields) -> Result<()> {
+    check_length(json)?;
+    let malformed = |error| Error::invalid(format!("its payload is not valid JSON: {error}"));
+    let payload: Value = serde_json::from_str(json).map_err(malformed)?;
+    if !payload.is_object() {
+        return Err(Error::invalid("its payload must be a JSON object"));
+    }
+    if depth(&payload) > MAX_PAYLOAD_DEPTH {
+        return Err(Error::invalid(format!("nest its payload at most {MAX_PAYLOAD_DEPTH} deep")));
+    }
+    for (path, &kind) in fields {
+        if let Some(misfit) = misfit(&payload, Some(path), kind) {
+            let (found, wanted) = (misfit.to_string(), describe(kind));
+            return Err(Error::invalid(format!(
+                "its field `{path}` has {found:.40}; give {wanted}, a list of them, or null"
+            )));
+        }
+    }
+    Ok(())
+}
+
+pub fn check_length(json: &str) -> Result<()> {
+    if json.len() <= MAX_PAYLOAD_BYTES {
+        return Ok(());
+    }
+    let (bytes, most_kib) = (json.len(), MAX_PAYLOAD_BYTES >> 10);
+    Err(Error::invalid(format!(
+        "its payload has {bytes} bytes of JSON; send at most {most_kib} KiB"
+    )))
+}
+
+fn depth(value: &Value) -> usize {
+    match value {
+        Value::Array(items) => 1 + items.iter().map(depth).max().unwrap_or(0),
+        Value::Object(members) => 1 + members.values().map(depth).max().unwrap_or(0),
+        _ => 0,
+    }
+}
+
+/// A value at `path` that is not of this kind. A path leads through every item of a list.
+fn misfit<'a>(value: &'a Value, path: Option<&str>, kind: FieldType) -> Option<&'a Value> {
+    match (value, path) {
+        (Value::Array(items), None) => items.iter().find(|item| !fits(item, kind)),
+        (_, None) => Some(value).filter(|value| !fits(value, kind)),
+        (Value::Array(items), _) => items.iter().find_map(|item| misfit(item, path, kind)),
+        (_, Some(path)) => {
+            let (name, rest) =
+                path.split_once('.').map_or((path, None), |(name, rest)| (name, Some(rest)));
+            misfit(value.get(name)?, rest, kind)
+        }
+    }
+}
+
+fn fits(value: &Value, kind: FieldType) -> bool {
+    value.is_null()
+        || match kind {
+            FieldType::Keyword => value.is_string(),
+            FieldType::Integer => value.is_i64(),
+            FieldType::Float => value.is_number(),
+            FieldType::Bool => value.is_boolean(),
+        }
+}
+
+fn describe(kind: FieldType) -> &'static str {
+    match kind {
+        FieldType::Keyword => "a string",
+        FieldType::Integer => "a signed 64-bit integer with no decimal point",
+        FieldType::Float => "a number",
+        FieldType::Bool => "true or false",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_declared_field_may_be_absent_null_or_a_list_but_of_no_other_type() {
+        let fields = [
+            ("price", FieldType::Float),
+            ("a.n", FieldType::Integer),
+            ("tag", FieldType::Keyword),
+            ("on", FieldType::Bool),
+        ];
+        let fields = fields.map(|(path, kind)| (path.to_owned(), kind)).into();
+        for good in [
+            "{}",
+            r#"{"price": 3, "tag": ["x", null], "on": null, "other": [[1]]}"#,
+            r#"{"a": [{"n": -1}, {"n": [2]}, 5]}"#,
+        ] {
+            assert_eq!(validate(good, &fields), Ok(()), "{good}");
+        }
+        for bad in [
+            "[]",
+            "null",
+            "{",
+            r#"{"price": "3"}"#,
+            r#"{"tag": [["x"]]}"#,
+            r#"{"on": 1}"#,
+            r#"{"a": [{"n": 1.5}]}"#,
+            r#"{"a": {"n": 9223372036854775808}}"#,
+            r#"{"x": 1e999}"#,
+        ] {
+            assert!(validate(bad, &fields).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn a_payload_may_reach_its_limits_but_not_pass_them() {
+        let nested = |depth| r#"{"a":"#.repeat(depth) + "1" + &"}".repeat(depth);
+        let long = |bytes: usize| format!(r#"{{"a":"{}"}}"#, "x".repeat(bytes - 8));
+        let is_valid = |json: String| validate(&json, &Fields::new()).is_ok();
+        assert!(is_valid(nested(MAX_PAYLOAD_DEPTH)) && !is_valid(nested(MAX_PAYLOAD_DEPTH + 1)));
+        assert!(is_valid(long(MAX_PAYLOAD_BYTES)) && !is_valid(long(MAX_PAYLOAD_BYTES + 1)));
+    }
+}

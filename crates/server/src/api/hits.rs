@@ -1,0 +1,126 @@
+//! Searches whose hits need more than the engine gives: their payloads, or their string ids.
+//!
+//! A hit names its record, which is read once the search has ended. So only the `k` payloads that are
+//! returned are ever read. If a hit's vector has gone by then, the search is repeated, since any other
+//! payload of that id would be another vector's.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tokio::time::timeout_at;
+use trellis_api::{Error, Hit, Result, SearchReply, string_key};
+use trellis_node::{Operation, WritePathReply};
+use trellis_search::{Answer, EngineHit, EngineRequest};
+use trellis_types::payload::PayloadRef;
+use trellis_types::{CollectionId, IdType, PointKey};
+
+use super::call::Call;
+use super::reads::{PAYLOAD_COPIES, unpack};
+use super::search::{refusal, reply, submit};
+use super::service::Service;
+use crate::connections::Charge;
+
+const MAX_ATTEMPTS: usize = 8;
+/// This share of a search's time is kept for reading its hits' records.
+const READING_SHARE: f64 = 0.2;
+
+/// What a search's reply is to have.
+#[derive(Clone, Copy)]
+pub struct ReplyShape {
+    pub id_type: IdType,
+    pub with_payload: bool,
+    pub trace: bool,
+}
+
+impl ReplyShape {
+    /// Whether the engine's answer has all that the reply needs.
+    pub fn is_plain(self) -> bool {
+        self.id_type == IdType::Integer && !self.with_payload
+    }
+
+    fn to_read(self, hit: &EngineHit) -> Option<(PointKey, PayloadRef)> {
+        Some((hit.id, hit.payload?)).filter(|_| self.with_payload || string_key::is_hashed(hit.id))
+    }
+}
+
+type Payloads = BTreeMap<PointKey, Bytes>;
+
+impl Service {
+    /// Runs a search and completes its hits. `charge` grows by the memory of their payloads.
+    pub async fn search_and_read(
+        &self,
+        call: &Call,
+        request: EngineRequest,
+        shape: ReplyShape,
+        began: Instant,
+        charge: &mut Charge,
+    ) -> Result<SearchReply> {
+        let found = self.find_with_payloads(call, request, shape).await;
+        self.metrics.count_search(found.as_ref().ok().map(|(answer, _)| answer), began.elapsed());
+        let (answer, payloads) = found?;
+        charge.resize(
+            charge.bytes() + PAYLOAD_COPIES * payloads.values().map(Bytes::len).sum::<usize>(),
+        )?;
+        let hit = |&EngineHit { id, distance, .. }| {
+            let (id, payload) =
+                unpack(id, shape.id_type, payloads.get(&id).map_or(&[], |stored| stored))?;
+            let (id, string_id) = id.into_fields();
+            Ok(Hit { id, string_id, distance, payload: payload.filter(|_| shape.with_payload) })
+        };
+        let hits = answer.hits.iter().map(hit).collect::<Result<_>>()?;
+        Ok(reply(&answer, hits, shape.trace))
+    }
+
+    async fn find_with_payloads(
+        &self,
+        call: &Call,
+        request: EngineRequest,
+        shape: ReplyShape,
+    ) -> Result<(Answer, Payloads)> {
+        let (ends_at, mut attempts) = (Instant::now() + request.deadline, 1..=MAX_ATTEMPTS);
+        loop {
+            let began = Instant::now();
+            let deadline = (ends_at - began).mul_f64(1.0 - READING_SHARE);
+            let mut answer = submit(call, EngineRequest { deadline, ..request.clone() })?
+                .await
+                .map_err(refusal)?;
+            let wanted = Vec::from_iter(answer.hits.iter().filter_map(|hit| shape.to_read(hit)));
+            let wanted_count = wanted.len();
+            let payloads = self.read_payloads(request.collection, wanted, ends_at).await?;
+            if payloads.len() == wanted_count {
+                return Ok((answer, payloads));
+            }
+            let has_time = Instant::now() + 2 * began.elapsed() < ends_at;
+            if !has_time || attempts.next() == Some(MAX_ATTEMPTS) {
+                answer
+                    .hits
+                    .retain(|hit| shape.to_read(hit).is_none() || payloads.contains_key(&hit.id));
+                answer.partial = true;
+                return Ok((answer, payloads));
+            }
+        }
+    }
+
+    async fn read_payloads(
+        &self,
+        collection: CollectionId,
+        wanted: Vec<(PointKey, PayloadRef)>,
+        ends_at: Instant,
+    ) -> Result<Payloads> {
+        if wanted.is_empty() {
+            return Ok(Payloads::new());
+        }
+        let read = timeout_at(
+            ends_at.into(),
+            self.handle.operate(collection, Operation::Payloads(wanted)),
+        );
+        let late = |_| {
+            Error::timed_out(
+                "the hits' payloads or ids were not read within the deadline; raise `deadline_ms`",
+            )
+        };
+        let WritePathReply::Found(found) = read.await.map_err(late)?? else { unreachable!() };
+        Ok(found.into_iter().map(|found| (found.id, found.payload)).collect())
+    }
+}

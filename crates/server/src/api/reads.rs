@@ -1,0 +1,181 @@
+//! Getting points by their ids, and listing the ids.
+
+use std::future::ready;
+use std::time::{Duration, Instant};
+
+use trellis_api::{
+    Error, ErrorCode, GetReply, Id, IdPage, Result, StoredPoint, limits, string_key,
+};
+use trellis_cluster::CollectionMetadata;
+use trellis_node::{Operation, WritePathReply};
+use trellis_replica::StoredVector;
+use trellis_types::payload::Payload;
+use trellis_types::{CollectionId, IdType, PointKey, Schema};
+
+use super::call::Call;
+use super::service::{Service, about};
+
+/// The memory that a get or a write holds for each id, on the control thread and in its reply.
+pub const BYTES_PER_ID: usize = 512;
+/// A payload that is returned is held as it was stored, in the reply, and once that is encoded.
+pub const PAYLOAD_COPIES: usize = 3;
+/// A float that a get returns takes four bytes, and up to sixteen more as JSON.
+const BYTES_PER_FLOAT: usize = 20;
+/// A hashed id's text is read from its record. This many fit in one reply, whatever their payloads.
+const HASHED_IDS_PER_READ: usize = 120;
+/// A page of ids ends once it has spent this long on such reads.
+const PAGE_READING_TIME: Duration = Duration::from_millis(250);
+/// Keeps a page of the longest string ids under gRPC's usual limit of 4 MB.
+const MAX_PAGE_STRINGS: usize = 7000;
+const LOST_A_PARTITION: &str = "has lost a partition for good, so it cannot be listed whole; for \
+                                the rest, export with --allow-partial, or set `allow_partial`";
+
+impl Service {
+    pub async fn get(&self, call: &Call, name: &str, ids: Vec<Id>) -> Result<GetReply> {
+        limits::batch("ids", ids.len())?;
+        let reply_fits = |schema: Schema| {
+            let most = limits::MAX_BODY_BYTES / (size_of::<f32>() * schema.dim);
+            if ids.len() > most {
+                let message =
+                    format!("the reply could be too large; get at most {most} ids in one call");
+                return Err(Error::new(ErrorCode::TooLarge, message));
+            }
+            Ok(())
+        };
+        let (id, (id_type, schema, keys)) = self.resolve_ids(name, &ids, reply_fits).await?;
+        let (id_bytes, floats) = (ids.len() * BYTES_PER_ID, ids.len() * schema.dim);
+        call.reserve(id_bytes + floats * BYTES_PER_FLOAT).await?;
+        // A reply that is large enough for this to matter is sent in pieces.
+        call.claim(id_bytes + floats * size_of::<f32>()).await?;
+        let found = self.read(call, id, keys).await.map_err(about(name))?;
+        let payload_bytes: usize = found.iter().map(|found| found.payload.len()).sum();
+        if payload_bytes > 0 {
+            call.reserve(id_bytes + floats * BYTES_PER_FLOAT + PAYLOAD_COPIES * payload_bytes)
+                .await?;
+        }
+        let point = |StoredVector { id, vector, payload, partition }| {
+            let (id, payload) = unpack(id, id_type, &payload)?;
+            let (id, string_id) = id.into_fields();
+            Ok(StoredPoint { id, string_id, vector, payload, partition: partition.0 })
+        };
+        let metadata = self.handle.metadata()?;
+        let partial = metadata.partitions_of(id).any(|id| metadata.losses(id) > 0).then_some(true);
+        Ok(GetReply { points: found.into_iter().map(point).collect::<Result<_>>()?, partial })
+    }
+
+    pub async fn list_ids(
+        &self,
+        call: &Call,
+        name: &str,
+        from: Option<Id>,
+        allow_partial: bool,
+    ) -> Result<IdPage> {
+        let check = |stored: &CollectionMetadata| {
+            let id_type = stored.point_schema.id_type;
+            ready(first_key(from.as_ref(), id_type).map(|first| (id_type, first)))
+        };
+        let (id, (id_type, first)) = self.resolve(name, 1, check).await?;
+        let listed = self.handle.operate(id, Operation::List(first)).await;
+        let WritePathReply::Listed(mut page) = listed.map_err(about(name))? else { unreachable!() };
+        if page.is_partial && !allow_partial {
+            return Err(Error::invalid(format!("`{name}` {LOST_A_PARTITION}")));
+        }
+        let empty = IdPage { partial: page.is_partial.then_some(true), ..IdPage::default() };
+        if id_type == IdType::Integer {
+            let ids = page.ids.into_iter().map(PointKey::to_integer).collect();
+            return Ok(IdPage { ids, next: page.next.map(PointKey::to_integer), ..empty });
+        }
+        if let Some(&next) = page.ids.iter().nth(MAX_PAGE_STRINGS) {
+            page.ids.split_off(page.next.insert(next));
+        }
+        let (began, mut rest, mut string_ids) = (Instant::now(), page.ids.into_iter(), Vec::new());
+        while rest.len() > 0 && (string_ids.is_empty() || began.elapsed() < PAGE_READING_TIME) {
+            let mut hashed = Vec::new();
+            while hashed.len() < HASHED_IDS_PER_READ
+                && let Some(key) = rest.next()
+            {
+                match string_key::text_of(key) {
+                    Some(text) => string_ids.push(text),
+                    None => hashed.push(key),
+                }
+            }
+            let mut text_bytes = 0;
+            for found in self.read(call, id, hashed).await.map_err(about(name))? {
+                let text = unpack(found.id, id_type, &found.payload)?.0.to_string();
+                text_bytes += text.len();
+                string_ids.push(text);
+            }
+            call.reserve_now(2 * text_bytes)?;
+        }
+        page.next = rest.next().or(page.next);
+        Ok(IdPage {
+            string_ids,
+            cursor: page.next.map(|next| format!("{:032x}", next.bits())),
+            ..empty
+        })
+    }
+
+    /// Finds the collection `name`, which must pass `check`, and the keys that `ids` have in it.
+    pub(super) async fn resolve_ids(
+        &self,
+        name: &str,
+        ids: &[Id],
+        check: impl Fn(Schema) -> Result<()>,
+    ) -> Result<(CollectionId, (IdType, Schema, Vec<PointKey>))> {
+        let keys = |stored: &CollectionMetadata| {
+            let (schema, id_type) = (stored.schema, stored.point_schema.id_type);
+            let key = |(index, id): (usize, &Id)| {
+                id.key(id_type).map_err(|error| at_item("ids", index, id, error))
+            };
+            let keys = check(schema).and_then(|()| ids.iter().enumerate().map(key).collect());
+            ready(keys.map(|keys| (id_type, schema, keys)))
+        };
+        self.resolve(name, ids.len(), keys).await
+    }
+
+    async fn read(
+        &self,
+        call: &Call,
+        id: CollectionId,
+        keys: Vec<PointKey>,
+    ) -> Result<Vec<StoredVector>> {
+        let handle = self.handle.clone();
+        let found =
+            call.detach(async move { handle.operate(id, Operation::Get(keys)).await }).await??;
+        let WritePathReply::Found(found) = found else { unreachable!() };
+        Ok(found)
+    }
+}
+
+/// The key at which a page begins.
+fn first_key(from: Option<&Id>, id_type: IdType) -> Result<PointKey> {
+    let first = match (from, id_type) {
+        (None, _) => Some(PointKey::FIRST),
+        (Some(id), IdType::Integer) => id.key(id_type).ok(),
+        (Some(Id::String(cursor)), IdType::String) if cursor.len() == 32 => {
+            u128::from_str_radix(cursor, 16).ok().map(PointKey::from_bits)
+        }
+        _ => None,
+    };
+    let advice = "give the last page's `next` as `from`, or its `cursor` over gRPC; for the first \
+                  page leave `from` out, or give an empty `cursor`";
+    first.filter(|&first| first <= PointKey::LAST).ok_or_else(|| Error::invalid(advice))
+}
+
+/// A point's id as its writer gave it, and the JSON of its payload.
+pub fn unpack(key: PointKey, id_type: IdType, stored: &[u8]) -> Result<(Id, Option<String>)> {
+    let Payload { id_text, json } =
+        Payload::decode(stored).ok_or_else(|| Error::internal("a stored payload is malformed"))?;
+    let id = match id_type {
+        IdType::Integer => Id::Integer(key.to_integer()),
+        IdType::String => {
+            Id::String(string_key::text_of(key).unwrap_or_else(|| id_text.to_owned()))
+        }
+    };
+    Ok((id, (!json.is_empty()).then(|| json.to_owned())))
+}
+
+/// Says in an error which item of a list is at fault.
+pub fn at_item(list: &str, index: usize, id: &Id, error: Error) -> Error {
+    Error::new(error.code, format!("`{list}[{index}]` (id {id:.60}): {}", error.message))
+}

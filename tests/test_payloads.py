@@ -1,0 +1,87 @@
+"""Payloads and string ids through the Python client, and in an export that Arrow reads."""
+
+import json
+import subprocess
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+import trellis
+from harness import PATIENCE_S, TRELLIS, random_vectors
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.client() as client:
+        yield client
+
+
+def test_string_ids_and_payloads_come_back_as_they_were_sent(client):
+    shop = client.create("shop", dim=1, id_type="string", fields={"price": "float"})
+    ids = [str(2**60), "007", str(uuid.uuid4()), "größe/" + "x" * 100]
+    shop.upsert(ids, [[1], [2], [3], [4]], [{"price": np.float32(1.5)}, None, {}, {"a": [1]}])
+    shop.set_payload([ids[3], ids[3]], [{"a": None, "b": 1}, {"c": 2}])
+    payloads = [{"price": 1.5}, None, {}, {"b": 1, "c": 2}]
+
+    stored, hits = shop.get(ids), shop.search([0], with_payload=True, deadline=PATIENCE_S)
+    assert (
+        (stored.ids.tolist(), stored.payloads)
+        == (hits.ids.tolist(), hits.payloads)
+        == (ids, payloads)
+    )
+    assert shop.search([0], k=1, deadline=PATIENCE_S).ids.tolist() == ids[:1]
+    rows = shop.search_many([[0], [9]], k=5, with_payload=True, deadline=PATIENCE_S)
+    assert rows.ids.tolist() == [[*ids, None], [*ids[::-1], None]]
+    assert rows.payloads == [payloads, payloads[::-1]]
+
+    shop.delete(hits.ids[1:])
+    with pytest.raises(trellis.WriteRefused, match="no point with this id") as refusal:
+        shop.set_payload(ids[:2], [{"price": 2}] * 2)
+    assert (refusal.value.saved.tolist(), refusal.value.refused.tolist()) == (ids[:1], ids[1:2])
+    with pytest.raises(ValueError, match="not JSON compliant"):
+        shop.set_payload(ids[:1], [{"price": float("nan")}])
+
+
+def test_concurrent_changes_of_one_payload_are_all_kept(client):
+    points = client.create("hot", dim=1)
+    points.upsert([1], [[1]])
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(lambda n: points.set_payload([1], [{str(n): n}]), range(500)))
+    assert points.get([1]).payloads == [{str(n): n for n in range(500)}]
+
+
+def test_a_hits_payload_is_its_own_vectors_while_the_id_is_overwritten(client):
+    points = client.create("overwritten", dim=1)
+
+    def overwrite(values):
+        for value in values:
+            points.upsert(range(4), [[value]] * 4, [{"value": value}] * 4)
+
+    overwrite([1])
+    seen = set()
+    with ThreadPoolExecutor(1) as pool:
+        writing = pool.submit(overwrite, range(2, 150))
+        while not writing.done():
+            hits = points.search([0], with_payload=True, allow_partial=True, deadline=PATIENCE_S)
+            assert [payload["value"] ** 2 for payload in hits.payloads] == hits.distances.tolist()
+            assert hits.partial or len(hits.ids) == 4
+            seen.update(hits.distances)
+        writing.result()
+    assert len(seen) > 10
+
+
+def test_an_export_keeps_payloads_that_come_late_and_are_large(cluster, client, tmp_path):
+    def run(command, collection):
+        target = ["--url", cluster.urls[0], "--collection", collection]
+        subprocess.run([TRELLIS, command, *target, tmp_path / "late.parquet"], check=True)
+
+    payloads = [None] * 2800 + [{"row": row, "text": "x" * 60_000} for row in range(200)]
+    client.create("late", dim=8).upsert(range(3000), random_vectors(3000), payloads)
+    run("export", "late")
+    texts = pq.read_table(tmp_path / "late.parquet")["payload"].to_pylist()
+    assert [text and json.loads(text) for text in texts] == payloads
+    run("import", "restored")
+    assert client.collection("restored").get(range(3000)).payloads == payloads

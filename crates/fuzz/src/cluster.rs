@@ -169,6 +169,7 @@ impl FuzzedServer {
                     let to = peer.and_then(|peer| peer.endpoint.parse().ok());
                     network.extend(to.map(|to| (Plane::Search, to, bytes)));
                 }
+                Output::Wake { .. } | Output::Confirming(_) => {}
                 Output::Read { id, record } => match record.read() {
                     Ok(read) => {
                         engine.handle_record(view, id, Read::Fetched(read.as_record()), now)

@@ -15,6 +15,7 @@ use trellis_vector::Scoring;
 
 use crate::effort::Effort;
 use crate::forwarded_hit::ForwardedHits;
+use crate::lease_checks::CheckHandle;
 use crate::message::{SearchTicket, ThreadId};
 use crate::provisional::{PendingHit, Resolution};
 use crate::read_positions::{ReadPositions, ReplicaRead};
@@ -93,8 +94,9 @@ pub(crate) struct Progress {
 pub(crate) struct Visit {
     /// The grantors of the replicas that the present holder has just read.
     pub leases_used: Vec<Arc<Grantors>>,
-    /// The number of the [check](crate::lease_checks) for which the present visit must wait.
-    pub lease_check: Option<u64>,
+    /// The first round of [probes](crate::probes) since the search reached this server.
+    pub first_round: Option<u64>,
+    pub lease_check: Option<CheckHandle>,
     /// The least [fine score](trellis_vector::Space::fine_score_of) of the records that the present
     /// holder has measured. It is kept only where scores may be tied by a large coordinate.
     pub finest: Option<f32>,

@@ -1,5 +1,5 @@
-//! The coordinator's state: for each search that this thread has admitted, its deadline, the last
-//! copy of its baton, and where that baton went. A search is removed only once, so it is answered
+//! The coordinator's state: for each search that this thread has admitted, its deadline, its baton
+//! as it began, and where that went. A search is removed only once, so it is answered
 //! only once.
 //!
 //! A baton that is lost is replaced. One that is overdue is hedged with a second, if the [`Hedger`]
@@ -14,10 +14,10 @@ use trellis_routing::{Diagnosis, FailureDetector, Hedger, OWN_PAUSE};
 use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
+use crate::findings::Findings;
 use crate::message::SearchTicket;
-use crate::request::{Reason, SearchError};
+use crate::request::SearchError;
 use crate::result_set::ResultSet;
-use crate::route::Detours;
 use crate::timers::{Timer, Timers};
 use crate::view::View;
 
@@ -48,11 +48,13 @@ pub(crate) struct Coordinator {
 }
 
 struct CoordinatedSearch {
-    /// The baton as it last left this thread, or as it began. A restart carries on from here.
-    baton: Baton,
-    /// The hits that another holder has reported, if they took more work than any before.
-    found: Option<Box<ResultSet>>,
+    /// The baton as it began. A restart begins from here again, since a later one may rest on a lease
+    /// that turns out to have lapsed.
+    baton: Box<Baton>,
+    findings: Findings,
     holder: ServerId,
+    /// Whether `holder` has lost the baton or given it up, and no other has been started since.
+    is_abandoned: bool,
     /// When the newest baton was started.
     started: Moment,
     restarts: u32,
@@ -67,10 +69,13 @@ struct CoordinatedSearch {
 pub(crate) enum Overdue {
     /// Send this baton as a hedge or a replacement. Whichever baton finishes first gives the
     /// answer.
-    Restart(Baton),
-    /// The deadline has passed. These are the search's best known results, if it has begun.
-    Expired(Baton, Option<Box<ResultSet>>),
+    Restart(Box<Baton>),
+    /// The deadline has passed. The outcome has the best known results.
+    Expired(Ended),
 }
+
+/// A search's baton as it began, and its outcome.
+pub(crate) type Ended = (Box<Baton>, Result<ResultSet, SearchError>);
 
 impl Coordinator {
     pub fn new(me: ServerId) -> Self {
@@ -102,9 +107,10 @@ impl Coordinator {
         let alarm = deadline.min(now + self.hedge_delay(baton));
         timers.set(Timer::Search(baton.query.ticket), alarm);
         let search = CoordinatedSearch {
-            baton: baton.clone(),
-            found: None,
+            baton: Box::new(baton.clone()),
+            findings: Findings::default(),
             holder: self.me,
+            is_abandoned: false,
             started: now,
             restarts: 0,
             batons_out: 1,
@@ -114,33 +120,10 @@ impl Coordinator {
         self.searches.insert(baton.query.ticket, search);
     }
 
-    /// Records that a baton of one of this thread's own searches is leaving for `to`. If the baton
-    /// has searched more partitions than the saved copy, or is sifting, it replaces that copy.
-    pub fn record_departure(&mut self, baton: &Baton, to: ServerId) {
-        if let Some(search) = self.searches.get_mut(&baton.query.ticket) {
-            search.holder = to;
-            if baton.progress.walk.searched.len() > search.baton.progress.walk.searched.len()
-                || baton.progress.walk.sifting.is_some()
-            {
-                let Detours { avoid, ruled_out, .. } =
-                    std::mem::replace(&mut search.baton, baton.clone()).progress.detours;
-                let detours = &mut search.baton.progress.detours;
-                (detours.avoid, detours.ruled_out) = (avoid, ruled_out);
-            }
-        }
-    }
-
-    /// Records a hand-off that another holder has reported.
+    /// Records where a baton has gone, unless one is known to be lost and has yet to be replaced.
     pub fn record_hand_off(&mut self, ticket: SearchTicket, to: ServerId) {
-        if let Some(search) = self.searches.get_mut(&ticket) {
+        if let Some(search) = self.searches.get_mut(&ticket).filter(|search| !search.is_abandoned) {
             search.holder = to;
-        }
-    }
-
-    pub fn record_found(&mut self, ticket: SearchTicket, found: Box<ResultSet>) {
-        let Some(search) = self.searches.get_mut(&ticket) else { return };
-        if search.found.as_ref().is_none_or(|old| old.trace.steps <= found.trace.steps) {
-            search.found = Some(found);
         }
     }
 
@@ -155,7 +138,7 @@ impl Coordinator {
     ) {
         let Some(search) = self.searches.get(&ticket) else { return };
         // A baton that is known to be lost is replaced at once, whatever another is doing.
-        if search.baton.progress.detours.ruled_out.contains(&search.holder) {
+        if search.is_abandoned {
             return;
         }
         let alarm = search.deadline.min(now + self.hedge_delay(&search.baton));
@@ -172,24 +155,43 @@ impl Coordinator {
         self.searches.contains_key(&ticket)
     }
 
-    /// Ends a search, and returns its saved baton. Returns `None` if the search has ended already,
-    /// or if this outcome is an error and another of its batons may still succeed.
-    pub fn finish(
+    /// Ends a search with an error, unless another of its batons may still succeed.
+    pub fn record_error(
         &mut self,
         ticket: SearchTicket,
-        outcome: &Result<ResultSet, SearchError>,
+        error: SearchError,
+        timers: &mut Timers,
+    ) -> Option<Ended> {
+        let search = self.searches.get_mut(&ticket)?;
+        search.batons_out -= 1;
+        if search.batons_out > 0 {
+            return None;
+        }
+        timers.stop(Timer::Search(ticket));
+        Some((self.searches.remove(&ticket)?.baton, Err(error)))
+    }
+
+    /// Adds to a search's findings, and ends it if they are then complete.
+    pub fn record(
+        &mut self,
+        ticket: SearchTicket,
+        add: impl FnOnce(&mut Findings),
         timers: &mut Timers,
         now: Moment,
-    ) -> Option<Baton> {
+    ) -> Option<Ended> {
         let search = self.searches.get_mut(&ticket)?;
-        // A server that rejected one baton does not decide the search: another baton may succeed.
-        search.batons_out = search.batons_out.saturating_sub(1);
-        if outcome.is_err() && search.batons_out > 0 {
+        add(&mut search.findings);
+        if !search.findings.is_complete() {
+            // If the search becomes overdue now, that is not for its last holder's sake.
+            if let Some(check) = search.findings.awaited().filter(|_| search.restarts == 0) {
+                self.record_hand_off(ticket, check.holder.server);
+            }
             return None;
         }
         let search = self.searches.remove(&ticket)?;
         timers.stop(Timer::Search(ticket));
-        if let (Ok(result_set), true) = (outcome, search.baton.is_for_client()) {
+        let result_set = search.findings.into_best()?;
+        if search.baton.is_for_client() {
             const WEIGHT: f32 = 1.0 / 64.0;
             let error = (now - search.started).as_secs_f32() - self.mean_s;
             self.mean_s += WEIGHT * error;
@@ -198,7 +200,7 @@ impl Coordinator {
                 result_set.trace.servers.iter().for_each(|&s| self.detector.record_on_time(s));
             }
         }
-        Some(search.baton)
+        Some((search.baton, Ok(result_set)))
     }
 
     /// Makes a search overdue at once, and keeps its next baton away from `server`.
@@ -212,7 +214,7 @@ impl Coordinator {
         let Some(search) = self.searches.get_mut(&ticket) else { return };
         if !search.baton.progress.detours.ruled_out.contains(&server) {
             search.baton.progress.detours.ruled_out.push(server);
-            search.holder = server;
+            (search.holder, search.is_abandoned) = (server, true);
             timers.set(Timer::Search(ticket), now);
         }
     }
@@ -239,11 +241,8 @@ impl Coordinator {
     ) -> Option<Overdue> {
         let mut search = self.searches.remove(&ticket).expect("a timer has a search");
         if now >= search.deadline {
-            let own = std::mem::take(&mut search.baton.progress.results);
-            let own = search.baton.has_begun().then(|| Box::new(own));
-            let mut best = own.into_iter().chain(search.found).max_by_key(|set| set.trace.steps);
-            best.iter_mut().for_each(|best| best.mark_partial(Reason::Deadline));
-            return Some(Overdue::Expired(search.baton, best));
+            let outcome = search.findings.into_best().ok_or(SearchError::DeadlineExceeded);
+            return Some(Overdue::Expired((search.baton, outcome)));
         }
         let restart = self.restart_if_worthwhile(&mut search, view, is_behind, now);
         // From the third baton on the wait doubles, so that a long search is not hedged many times.
@@ -260,10 +259,10 @@ impl Coordinator {
         view: &View,
         is_behind: bool,
         now: Moment,
-    ) -> Option<Baton> {
+    ) -> Option<Box<Baton>> {
         // A baton that reports no hand-offs may have been on any server that has gone down since it
         // left.
-        let is_lost = search.baton.progress.detours.ruled_out.contains(&search.holder)
+        let is_lost = search.is_abandoned
             || !view.loads.contains_key(&search.holder)
             || !search.baton.progress.report_hand_offs && view.loads.len() < search.servers_up;
         let diagnosis = if is_lost {
@@ -288,11 +287,8 @@ impl Coordinator {
         search.servers_up = view.loads.len();
         search.baton.progress.detours.avoid_server(search.holder);
         search.baton.progress.report_hand_offs = true;
-        // Restart any resolution. Its reserve of time was set earlier, and if no more than that is
-        // left now it would give up at once.
-        search.baton.progress.resolution = None;
         search.baton.progress.time_left = search.deadline - now;
-        search.holder = self.me;
+        (search.holder, search.is_abandoned) = (self.me, false);
         search.started = now;
         search.restarts += 1;
         Some(search.baton.clone())

@@ -19,15 +19,14 @@ use std::time::Duration;
 use trellis_types::{Moment, ServerId};
 
 use self::load::Load;
-use crate::baton::{Baton, Purpose};
-use crate::coordinator::Coordinator;
+use crate::baton::{Baton, Purpose, Visit};
+use crate::coordinator::{Coordinator, Ended};
 use crate::io::{Output, Read, RecordReadId};
-use crate::lease_checks::{Checked, LeaseChecks};
+use crate::lease_checks::{LeaseChecks, Waiter};
 use crate::message::{MessageBody, News, SearchTicket, ThreadId};
 use crate::provisional::{self, BatonStep};
 use crate::request::{EngineRequest, LinkingRequest, Reason, SearchError};
 use crate::rerank::Reranking;
-use crate::result_set::ResultSet;
 use crate::route::next_stop;
 use crate::scheduler::{Scheduler, State, Waiting};
 use crate::shares::KeyTag;
@@ -53,7 +52,8 @@ impl Engine {
     pub fn search(&mut self, request: EngineRequest, now: Moment) -> SearchTicket {
         let ticket = self.issue_ticket(request.key);
         if self.scheduler.has_room_for_request(Some(self.key_of(ticket))) {
-            self.scheduler.add(State::Requested(ticket, request), now);
+            let first_round = self.lease_checks.probes.next_round();
+            self.scheduler.add(State::Requested(ticket, request, first_round), now);
         } else {
             self.outputs.push_back(Output::Answer { ticket, result: Err(SearchError::Overloaded) });
         }
@@ -81,7 +81,9 @@ impl Engine {
         let (ticket, waited) = (state.ticket(), now - since);
         match state {
             _ if state.baton().is_some_and(|baton| !self.is_wanted(baton)) => {}
-            State::Requested(_, request) => self.begin_search(view, ticket, request, waited, now),
+            State::Requested(_, request, first_round) => {
+                self.begin_search(view, ticket, request, (waited, first_round), now)
+            }
             State::RequestedLinking(_, request) => self.begin_linking(view, ticket, request, now),
             State::Arrived(baton, _) => self.receive(view, baton, waited, now),
             State::Walking(walk) => {
@@ -95,6 +97,10 @@ impl Engine {
                 baton.spend(waited);
                 self.pass_or_queue(view, baton, now);
             }
+            State::Confirming(mut baton, next) => {
+                baton.spend(waited);
+                self.depart(view, baton, next, now);
+            }
         }
         ticket
     }
@@ -106,7 +112,7 @@ impl Engine {
         view: &View,
         ticket: SearchTicket,
         mut request: EngineRequest,
-        waited: Duration,
+        (waited, first_round): (Duration, u64),
         now: Moment,
     ) {
         let is_admitted = self.admit_search(self.key_of(ticket), &mut request, waited, now);
@@ -115,11 +121,9 @@ impl Engine {
             None => SearchError::UnknownCollection,
             Some(_) if !is_admitted => SearchError::Overloaded,
             Some(collection) => {
-                return self.start(
-                    view,
-                    Baton::for_hits(ticket, self.me, request, collection),
-                    now,
-                );
+                let mut baton = Baton::for_hits(ticket, self.me, request, collection);
+                baton.visit.first_round = Some(first_round);
+                return self.start(view, baton, now);
             }
         };
         self.outputs.push_back(Output::Answer { ticket, result: Err(error) });
@@ -171,7 +175,7 @@ impl Engine {
         };
         if let Some(server) = self.diversion(view, collection, &baton, now) {
             baton.progress.detours.diverted_by.push(self.me.server);
-            return self.hand_off(view, baton, server, now);
+            return self.depart(view, baton, Some(server), now);
         }
         // This server cannot walk cells of a generation that it has yet to load.
         if baton.progress.walk.generation > collection.layout.version.generation {
@@ -209,16 +213,15 @@ impl Engine {
         match sliced {
             Sliced::Done(mut reranking) => {
                 let baton = reranking.baton_mut();
-                self.lease_checks.add(baton, now + baton.progress.time_left, now);
+                self.lease_checks.add(baton, view, &mut self.scheduler.timers, now);
                 if baton.is_sifting() {
                     self.note_sifting(view, baton, now);
                 }
                 self.rerank(view, number, reranking, now);
             }
             Sliced::Suspended(mut walk) => {
-                let deadline = walk.deadline();
                 if let Some(saved) = &mut walk.saved {
-                    self.lease_checks.add(&mut saved.baton, deadline, now);
+                    self.lease_checks.add(&mut saved.baton, view, &mut self.scheduler.timers, now);
                     self.report_progress(view, &saved.baton, now);
                 }
                 self.scheduler.put(number, State::Walking(walk), now);
@@ -240,10 +243,10 @@ impl Engine {
         self.note_reranked(&reranking, now);
         let has_failed_read = reranking.has_failed_read;
         let baton = reranking.end(now);
-        if has_failed_read {
+        if has_failed_read || baton.are_leases_confirmed() == Some(false) {
             self.abandon(view, &baton, now);
-        } else if let Some(checked) = self.lease_checks.end_visit(baton, now) {
-            self.leave(view, checked, now);
+        } else {
+            self.pass_or_queue(view, baton, now);
         }
     }
 
@@ -266,14 +269,6 @@ impl Engine {
         }
     }
 
-    /// Ends a visit. This is the only way by which its hits leave this server.
-    fn leave(&mut self, view: &View, checked: Checked, now: Moment) {
-        match checked {
-            Checked::Confirmed(baton) => self.pass_or_queue(view, baton, now),
-            Checked::Unconfirmed(baton) => self.abandon(view, &baton, now),
-        }
-    }
-
     /// As [`Self::pass`], but another visit to this server waits for its turn. So thousands of
     /// searches that restart together do not keep the thread from its other work.
     fn pass_or_queue(&mut self, view: &View, baton: Box<Baton>, now: Moment) {
@@ -292,15 +287,15 @@ impl Engine {
         };
         let turn = self.load.pace.turn(now);
         match self.next_step(view, collection, &mut baton, now) {
-            None => self.finish(view, baton, now),
+            None => self.leave(view, baton, None, now),
             Some(BatonStep::Go(_))
                 if baton.progress.time_left <= baton.reserve_before_visit(turn) =>
             {
                 baton.mark_partial(Reason::Deadline);
-                self.finish(view, baton, now);
+                self.leave(view, baton, None, now);
             }
             Some(BatonStep::Go(server)) if server == self.me.server => return Some(baton),
-            Some(BatonStep::Go(server)) => self.hand_off(view, baton, server, now),
+            Some(BatonStep::Go(server)) => self.leave(view, baton, Some(server), now),
             Some(BatonStep::Stay) => self.visit(view, baton, now),
             Some(BatonStep::Pause) => self.scheduler.add(State::Paused(baton), now),
         }
@@ -342,21 +337,40 @@ impl Engine {
         None
     }
 
-    /// Sends the baton to another server, which queues it for a visit.
-    fn hand_off(&mut self, view: &View, mut baton: Box<Baton>, server: ServerId, now: Moment) {
+    /// Ends a baton's stay on this server. It waits for the check of its leases, unless it is going on
+    /// to a `next` server from its coordinator's thread, which learns of the check at no cost.
+    fn leave(&mut self, view: &View, baton: Box<Baton>, next: Option<ServerId>, now: Moment) {
+        if baton.are_leases_confirmed().is_some()
+            || next.is_some() && baton.query.coordinator == self.me
+        {
+            return self.depart(view, baton, next, now);
+        }
+        let number = self.scheduler.new_number();
+        self.lease_checks.await_check(&baton, Waiter::Baton(number));
+        self.outputs.push_back(Output::Confirming(baton.query.ticket));
+        self.scheduler.put(number, State::Confirming(baton, next), now);
+    }
+
+    /// Hands the baton off to the `next` server, or else sends its results to the coordinator. This is
+    /// the only way by which either leaves.
+    fn depart(&mut self, view: &View, mut baton: Box<Baton>, next: Option<ServerId>, now: Moment) {
+        if baton.are_leases_confirmed() == Some(false) {
+            return self.abandon(view, &baton, now);
+        }
+        let check = self.lease_checks.await_check(&baton, Waiter::Coordinator);
+        baton.progress.results.unconfirmed.extend(check);
+        baton.visit = Visit::default();
+        let Some(server) = next else {
+            let results = take(&mut baton.progress.results);
+            return self.tell_coordinator(view, &baton, News::Finished(Ok(results)), now);
+        };
         baton.progress.read.leave_server();
         self.report_hand_off(view, &baton, server, now);
         self.send(view, ThreadId { server, thread: self.me.thread }, MessageBody::Baton(baton));
     }
 
-    /// Sends the results to the coordinator.
-    fn finish(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
-        let results = take(&mut baton.progress.results);
-        self.tell_coordinator(view, &baton, News::Finished(Ok(results)), now);
-    }
-
     /// Replies, on the coordinator's thread.
-    fn answer(&mut self, baton: &Baton, outcome: Result<ResultSet, SearchError>, now: Moment) {
+    fn answer(&mut self, (baton, outcome): Ended, now: Moment) {
         let (query, ticket) = (&baton.query, baton.query.ticket);
         if baton.is_for_client() {
             let was_shed = matches!(outcome, Err(SearchError::Overloaded));

@@ -12,6 +12,13 @@ pub enum Output {
         to: ThreadId,
         message: SearchMessage,
     },
+    /// Have this other thread of the same server call
+    /// [`Engine::handle_timeout`](crate::Engine::handle_timeout).
+    Wake {
+        thread: u16,
+    },
+    /// This search's visit is over, but waits for other servers. That matters only to a host that times it.
+    Confirming(SearchTicket),
     /// Answer with [`Engine::handle_record`](crate::Engine::handle_record), exactly once.
     Read {
         id: RecordReadId,

@@ -1,367 +1,205 @@
-//! Makes sure of the leases that a visit has used, before its hits leave this server.
+//! Makes sure of the leases that a visit has used, before its hits reach a client.
 //!
 //! A lease that looks good may have run out while the machine was paused with its clock. So the
-//! holder *probes* a few of its [grantors](Grantors), which answer with readings of their clocks.
-//! The records are read meanwhile. One round of probes serves all visits that began before it. No
-//! reading serves a later holder, for the reason that [`crate::read_positions`] gives.
+//! holder [probes](crate::probes) a few of its [grantors](trellis_types::Grantors), which answer with
+//! readings of their clocks. No reading serves a later holder, for the reason that
+//! [`crate::read_positions`] gives.
+//!
+//! Nothing waits for that but the reply. The visit reads its records meanwhile, and its baton may go
+//! on to other servers. The results then name the check, and the coordinator uses them only once the
+//! holder has told it that the check has passed.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
-use trellis_routing::OWN_PAUSE;
-use trellis_types::timing::{LEASE, TICK};
-use trellis_types::{ClockReading, Grantors, Moment, Quorum, ServerId};
+use serde::{Deserialize, Serialize};
+use trellis_types::timing::TICK;
+use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
+use crate::message::{SearchTicket, ThreadId};
+use crate::probes::{Claim, GAP, PATIENCE, Probes, Rounds, Standing};
+use crate::timers::{Timer, Timers};
 use crate::view::View;
 
-/// How long a probe may take before all other grantors are asked too.
-const PATIENCE: Duration = OWN_PAUSE;
-/// For how long a server that owes an answer is asked only if no other will do.
-const SHUNNED_FOR: Duration = Duration::from_secs(1);
-/// A thread that has walks waiting leaves this long between two rounds, so that more share each.
-const BUSY_GAP: Duration = Duration::from_millis(1);
-
-/// One thread's checks.
-pub(crate) struct LeaseChecks {
-    me: ServerId,
-    /// By number. A check is kept until its visit ends, or else until well after its deadline.
-    checks: BTreeMap<u64, LeaseCheck>,
-    /// The checks that are undecided, by when they next ask.
-    alarms: BTreeSet<(Moment, u64)>,
-    /// The batons whose visits are over but for their checks, each with when it began to wait.
-    waiting: BTreeMap<u64, (Moment, Box<Baton>)>,
-    decided: Vec<Checked>,
-    next_check: u64,
-    next_round: u64,
-    last_round_at: Moment,
-    /// When each server that owes an answer counts as late.
-    late: BTreeMap<ServerId, Range<Moment>>,
+/// Names a check throughout the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CheckId {
+    pub holder: ThreadId,
+    number: u64,
 }
 
-struct LeaseCheck {
-    /// The first round that was sent after the baton arrived. Earlier ones prove nothing.
-    first_round: u64,
-    unconfirmed: Vec<Arc<Grantors>>,
-    readings: Vec<ClockReading>,
-    asked: Vec<ServerId>,
-    /// How often it has asked since it last had an answer or a new lease to check.
+/// What a baton has of its check, while it is on the check's thread.
+#[derive(Clone, Debug)]
+pub(crate) struct CheckHandle {
+    number: u64,
+    has_passed: Arc<OnceLock<bool>>,
+}
+
+/// Who waits for a check.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Waiter {
+    /// Its baton, in the scheduler under this number.
+    Baton(u64),
+    /// Its coordinator, which has or will get results that name it.
+    Coordinator,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Waiters {
+    pub baton: Option<u64>,
+    pub coordinator: Option<ThreadId>,
+}
+
+pub(crate) struct Decided {
+    pub id: CheckId,
+    pub search: SearchTicket,
+    pub waiters: Waiters,
+    pub has_passed: bool,
+}
+
+/// One thread's undecided checks.
+pub(crate) struct LeaseChecks {
+    me: ThreadId,
+    pub probes: Arc<Probes>,
+    checks: BTreeMap<u64, Check>,
+    last_number: u64,
+    /// How many answers the server had had when the checks were last reviewed.
+    answers_seen: u64,
+}
+
+struct Check {
+    search: SearchTicket,
+    unconfirmed: Vec<Claim>,
+    has_passed: Arc<OnceLock<bool>>,
+    waiters: Waiters,
+    /// How often its answers have been overdue, and when they next are.
     tries: u32,
-    has_failed: bool,
-    alarm: Moment,
+    overdue_at: Moment,
     deadline: Moment,
 }
 
-/// A baton whose visit is over.
-pub(crate) enum Checked {
-    Confirmed(Box<Baton>),
-    /// Its hits may be stale, and must not be used.
-    Unconfirmed(Box<Baton>),
+impl Baton {
+    /// Whether all the leases that it has used on this server were good, if that is known yet.
+    pub fn are_leases_confirmed(&self) -> Option<bool> {
+        self.visit.lease_check.as_ref().map_or(Some(true), |check| check.has_passed.get().copied())
+    }
 }
 
 impl LeaseChecks {
-    /// `seed` should be random, so that an answer from before a restart matches no round.
-    pub fn new(me: ServerId, seed: u64) -> Self {
-        let (checks, alarms, waiting, decided, late) = Default::default();
-        let (next_check, next_round, last_round_at) = (0, seed / 2, Moment::ZERO);
-        Self { me, checks, alarms, waiting, decided, next_check, next_round, last_round_at, late }
+    /// `seed` should be random, so that news of a check from before a restart matches none.
+    pub fn new(me: ThreadId, seed: u64) -> Self {
+        let probes = Arc::new(Probes::new(seed));
+        Self { me, probes, checks: BTreeMap::new(), last_number: seed / 2, answers_seen: 0 }
     }
 
     /// Takes on the leases that a visit has used since the last call.
-    pub fn add(&mut self, baton: &mut Baton, deadline: Moment, now: Moment) {
-        let mut leases = std::mem::take(&mut baton.visit.leases_used);
-        if leases.is_empty() {
+    pub fn add(&mut self, baton: &mut Baton, view: &View, timers: &mut Timers, now: Moment) {
+        if baton.visit.leases_used.is_empty() || baton.are_leases_confirmed() == Some(false) {
             return;
         }
-        let number = *baton.visit.lease_check.get_or_insert_with(|| {
-            self.next_check += 1;
-            let check = LeaseCheck {
-                first_round: self.next_round,
-                unconfirmed: Vec::new(),
-                readings: Vec::new(),
-                asked: Vec::new(),
-                tries: 0,
-                has_failed: false,
-                alarm: Moment::NEVER,
-                deadline,
-            };
-            self.checks.insert(self.next_check, check);
-            self.next_check
-        });
-        let Some(check) = self.checks.get_mut(&number) else { return };
-        leases.retain(|grantors| {
-            !grantors.are_confirmed_by(&check.readings) && !check.unconfirmed.contains(grantors)
-        });
-        if !leases.is_empty() {
-            check.unconfirmed.extend(leases);
-            self.review(number, now);
-        }
-    }
-
-    /// Ends a visit. If its check is undecided, the baton comes from [`Self::poll_decided`] later.
-    pub fn end_visit(&mut self, mut baton: Box<Baton>, now: Moment) -> Option<Checked> {
-        let Some(number) = baton.visit.lease_check.take() else {
-            return Some(Checked::Confirmed(baton));
-        };
-        if self.checks.get(&number).is_some_and(|check| check.alarm != Moment::NEVER) {
-            self.waiting.insert(number, (now, baton));
-            return None;
-        }
-        Some(self.conclude(number, baton))
-    }
-
-    pub fn handle_reading(&mut self, round: u64, reading: ClockReading, now: Moment) {
-        if round >= self.next_round {
-            return;
-        }
-        self.late.remove(&reading.server);
-        for number in self.undecided() {
-            let check = self.checks.get_mut(&number).expect("an alarm has a check");
-            if check.first_round <= round && !check.has_answer_of(reading.server) {
-                check.readings.push(reading);
-                self.review(number, now);
+        let first_round = *baton.visit.first_round.get_or_insert_with(|| self.probes.next_round());
+        let (mut rounds, search) = (self.probes.lock(), baton.query.ticket);
+        for grantors in baton.visit.leases_used.drain(..) {
+            let claim = Claim { grantors, first_round, is_overdue: false };
+            match rounds.standing(&claim, view) {
+                Standing::Confirmed => continue,
+                Standing::Asked => {}
+                Standing::Unasked => rounds.want(&claim, search),
+                Standing::Lapsed => timers.hasten(Timer::Leases, now),
             }
+            baton.visit.lease_check.take_if(|check| check.has_passed.get() == Some(&true));
+            let handle = baton.visit.lease_check.get_or_insert_with(|| {
+                self.last_number += 1;
+                CheckHandle { number: self.last_number, has_passed: Arc::default() }
+            });
+            let check = self.checks.entry(handle.number).or_insert_with(|| Check {
+                search,
+                unconfirmed: Vec::new(),
+                has_passed: handle.has_passed.clone(),
+                waiters: Waiters::default(),
+                tries: 0,
+                overdue_at: rounds.next_due().clamp(now, now + GAP) + PATIENCE,
+                deadline: now + baton.progress.time_left,
+            });
+            check.unconfirmed.push(claim);
+            rounds.wake_when_answered(self.me.thread);
+            timers.hasten(Timer::Leases, check.overdue_at.min(rounds.next_due().max(now)));
         }
+    }
+
+    /// Has `waiter` wait for a baton's check, and returns the check, if it is undecided.
+    pub fn await_check(&mut self, baton: &Baton, waiter: Waiter) -> Option<CheckId> {
+        let number = baton.visit.lease_check.as_ref()?.number;
+        let waiters = &mut self.checks.get_mut(&number)?.waiters;
+        match waiter {
+            Waiter::Baton(visit) => waiters.baton = Some(visit),
+            Waiter::Coordinator => waiters.coordinator = Some(baton.query.coordinator),
+        }
+        Some(CheckId { holder: self.me, number })
     }
 
     /// The connection to `server` has broken, so others are asked in its place at once.
-    pub fn handle_peer_lost(&mut self, server: ServerId, now: Moment) {
-        if self.late.get(&server).is_some_and(|late| late.contains(&now)) {
-            return;
-        }
-        self.late.insert(server, now..now + SHUNNED_FOR);
-        for number in self.undecided() {
-            if self.checks[&number].asked.contains(&server) {
-                self.set_alarm(number, now);
-            }
+    pub fn handle_peer_lost(&mut self, server: ServerId, timers: &mut Timers, now: Moment) {
+        if self.probes.lock().shun(server, now) {
+            self.checks.values_mut().for_each(|check| check.overdue_at = now);
+            timers.hasten(Timer::Leases, now);
         }
     }
 
-    pub fn next_alarm(&self) -> Moment {
-        self.alarms.first().map_or(Moment::NEVER, |&(alarm, _)| alarm)
+    /// Whether any of the server's threads has had an answer that the checks have not seen.
+    pub fn has_news(&self) -> bool {
+        !self.checks.is_empty() && self.probes.answers() != self.answers_seen
     }
 
-    /// Returns the number of a new round, and the servers to probe in it. There may be none.
-    pub fn poll_round(&mut self, view: &View, is_busy: bool, now: Moment) -> (u64, Vec<ServerId>) {
-        let (round, mut probed) = (self.next_round, Vec::new());
-        if is_busy && now < self.last_round_at + BUSY_GAP {
-            return (round, probed);
+    /// Decides the checks that can be, and has the next round ask for what the others lack.
+    pub fn review(&mut self, view: &View, now: Moment) -> Vec<Decided> {
+        let (mut rounds, mut decided) = (self.probes.lock(), Vec::new());
+        self.answers_seen = self.probes.answers();
+        self.checks.retain(|&number, check| {
+            let Some(has_passed) = check.review(&mut rounds, view, now) else { return true };
+            check.has_passed.set(has_passed).expect("a check is decided once");
+            let (id, search) = (CheckId { holder: self.me, number }, check.search);
+            decided.push(Decided { id, search, waiters: check.waiters, has_passed });
+            false
+        });
+        if !self.checks.is_empty() {
+            rounds.wake_when_answered(self.me.thread);
         }
-        while let Some(&(_, number)) = self.alarms.first().filter(|&&(alarm, _)| alarm <= now) {
-            let check = self.checks.get_mut(&number).expect("an alarm has a check");
-            let is_up = |server| view.loads.contains_key(&server);
-            if now >= check.deadline || check.tries > 0 && !check.can_be_confirmed_by(is_up) {
-                check.has_failed = true;
-                self.review(number, now);
-                continue;
-            }
-            // The second try only asks others. A probe is seldom lost, unless its connection breaks.
-            if check.tries > 1 {
-                check.asked.clear();
-            }
-            let is_prompt = |server| {
-                is_up(server) && self.late.get(&server).is_none_or(|late| !late.contains(&now))
-            };
-            while let Some(server) = check.next_to_ask(is_prompt, &probed, self.me) {
-                check.asked.push(server);
-                probed.extend((!probed.contains(&server)).then_some(server));
-            }
-            let wait = (PATIENCE * (1 << check.tries.min(8))).min(TICK);
-            check.tries += 1;
-            let alarm = check.deadline.min(now + wait);
-            self.set_alarm(number, alarm);
-        }
-        self.late.retain(|_, late| now < late.end);
-        for &server in &probed {
-            self.late.entry(server).or_insert(now + PATIENCE..now + SHUNNED_FOR);
-        }
-        // A baton may be dropped in the middle of its visit.
-        while let Some(first) = self.checks.first_entry().filter(|c| c.get().deadline + LEASE < now)
-        {
-            first.remove();
-        }
-        if !probed.is_empty() {
-            (self.next_round, self.last_round_at) = (round + 1, now);
-        }
-        (round, probed)
+        decided
     }
 
-    pub fn poll_decided(&mut self) -> Option<Checked> {
-        self.decided.pop()
-    }
-
-    pub fn waiting(&self) -> impl ExactSizeIterator<Item = &Baton> {
-        self.waiting.values().map(|(_, baton)| &**baton)
-    }
-
-    fn undecided(&self) -> Vec<u64> {
-        self.alarms.iter().map(|&(_, number)| number).collect()
-    }
-
-    /// Decides a check if that can be done, and has it ask again if the answers that it awaits
-    /// cannot be enough.
-    fn review(&mut self, number: u64, now: Moment) {
-        let check = self.checks.get_mut(&number).expect("the check is under way");
-        check.unconfirmed.retain(|grantors| !grantors.are_confirmed_by(&check.readings));
-        check.has_failed |= !check.can_be_confirmed_by(|_| true);
-        if check.has_failed || check.unconfirmed.is_empty() {
-            self.set_alarm(number, Moment::NEVER);
-            if let Some((since, mut baton)) = self.waiting.remove(&number) {
-                baton.progress.time_left = baton.progress.time_left.saturating_sub(now - since);
-                let checked = self.conclude(number, baton);
-                self.decided.push(checked);
-            }
-        } else if check.alarm == Moment::NEVER
-            || !check.can_be_confirmed_by(|server| check.asked.contains(&server))
-        {
-            check.tries = 0;
-            self.set_alarm(number, now);
+    /// Sets the timer for the next review or round.
+    pub fn set_timer(&self, timers: &mut Timers, now: Moment) {
+        match self.checks.values().map(|check| check.overdue_at).min() {
+            Some(at) => timers.set(Timer::Leases, at.min(self.probes.lock().next_due().max(now))),
+            None => timers.stop(Timer::Leases),
         }
-    }
-
-    fn conclude(&mut self, number: u64, baton: Box<Baton>) -> Checked {
-        match self.checks.remove(&number).filter(|check| !check.has_failed) {
-            Some(_) => Checked::Confirmed(baton),
-            None => Checked::Unconfirmed(baton),
-        }
-    }
-
-    fn set_alarm(&mut self, number: u64, alarm: Moment) {
-        let check = self.checks.get_mut(&number).expect("the check is under way");
-        self.alarms.remove(&(std::mem::replace(&mut check.alarm, alarm), number));
-        self.alarms.extend((alarm != Moment::NEVER).then_some((alarm, number)));
     }
 }
 
-impl LeaseCheck {
-    fn has_answer_of(&self, server: ServerId) -> bool {
-        self.readings.iter().any(|reading| reading.server == server)
-    }
-
-    fn quorums(&self) -> impl Iterator<Item = &Quorum> {
-        self.unconfirmed.iter().flat_map(|grantors| &grantors.0)
-    }
-
-    /// The grantors whose answers may yet help a quorum.
-    fn candidates(&self, quorum: &Quorum) -> impl Iterator<Item = ServerId> {
-        quorum.unconfirmed(&self.readings).filter(|&server| !self.has_answer_of(server))
-    }
-
-    fn can_fill(&self, quorum: &Quorum, will_answer: impl Fn(ServerId) -> bool) -> bool {
-        self.candidates(quorum).filter(|&server| will_answer(server)).count()
-            >= quorum.shortfall(&self.readings)
-    }
-
-    fn can_be_confirmed_by(&self, will_answer: impl Fn(ServerId) -> bool) -> bool {
-        self.quorums().all(|quorum| self.can_fill(quorum, &will_answer))
-    }
-
-    /// The first try asks few servers: prompt ones, if possible those that are `probed` anyway, and
-    /// else those that help the most quorums. A later try asks all that can help.
-    fn next_to_ask(
-        &self,
-        is_prompt: impl Fn(ServerId) -> bool,
-        probed: &[ServerId],
-        me: ServerId,
-    ) -> Option<ServerId> {
-        let will_answer =
-            |server| self.tries == 0 && self.asked.contains(&server) && is_prompt(server);
-        let candidates = || {
-            let open = self.quorums().filter(|quorum| !self.can_fill(quorum, will_answer));
-            open.flat_map(|quorum| self.candidates(quorum))
-        };
-        let unasked = Vec::from_iter(candidates().filter(|server| !self.asked.contains(server)));
-        unasked.iter().copied().max_by_key(|&server| {
-            let helped = unasked.iter().filter(|&&other| other == server).count();
-            // Each server breaks ties in its own way, which spreads the probes.
-            (is_prompt(server), probed.contains(&server), helped, server.0.wrapping_sub(me.0))
-        })
+impl Check {
+    /// Returns whether it has passed, if that is known.
+    fn review(&mut self, rounds: &mut Rounds, view: &View, now: Moment) -> Option<bool> {
+        let (is_overdue, mut has_failed) = (now >= self.overdue_at, now >= self.deadline);
+        self.unconfirmed.retain_mut(|claim| {
+            claim.is_overdue |= is_overdue;
+            match rounds.standing(claim, view) {
+                Standing::Confirmed => return false,
+                Standing::Lapsed => has_failed = true,
+                Standing::Asked if !is_overdue => {}
+                Standing::Asked | Standing::Unasked => rounds.want(claim, self.search),
+            }
+            true
+        });
+        if is_overdue {
+            self.tries += 1;
+            self.overdue_at =
+                self.deadline.min(now + (PATIENCE * (1 << self.tries.min(8))).min(TICK));
+        }
+        (self.unconfirmed.is_empty() || has_failed).then_some(self.unconfirmed.is_empty())
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use trellis_store::LogPosition;
-    use trellis_types::PartitionId;
-
-    use super::*;
-    use crate::read_positions::ReplicaRead;
-
-    const START: Moment = Moment::from_nanos(1 << 40);
-
-    fn reading(server: u32, ms: u64) -> ClockReading {
-        ClockReading { server: ServerId(server), boot: 7, at: Moment::from_nanos(ms * 1_000_000) }
-    }
-
-    /// Ends a visit that has used a replica for each pair of grantors, whose grants end at 1,000 ms.
-    fn visit(checks: &mut LeaseChecks, mut baton: Baton, pairs: &[[u32; 2]]) -> Option<Checked> {
-        for (partition, pair) in (0..).map(PartitionId).zip(pairs) {
-            let ends = pair.map(|server| reading(server, 1000)).into();
-            let grantors = Arc::new(Grantors(vec![Quorum { needed: 1, ends }]));
-            baton.rely_on(ReplicaRead { grantors, position: LogPosition { partition, index: 1 } });
-        }
-        checks.add(&mut baton, START + TICK, START);
-        checks.end_visit(Box::new(baton), START)
-    }
-
-    fn waiting_for(pairs: &[[u32; 2]]) -> LeaseChecks {
-        let mut checks = LeaseChecks::new(ServerId(0), 0);
-        assert!(visit(&mut checks, Baton::default(), pairs).is_none());
-        checks
-    }
-
-    fn probe(checks: &mut LeaseChecks, now: Moment) -> (u64, Vec<u32>) {
-        let view =
-            View { loads: (0..5).map(|id| (ServerId(id), 0.0)).collect(), ..View::default() };
-        let (round, servers) = checks.poll_round(&view, false, now);
-        (round, servers.iter().map(|server| server.0).collect())
-    }
-
-    #[test]
-    fn an_answer_to_a_probe_from_before_the_visit_proves_nothing() {
-        let mut checks = waiting_for(&[[1, 2]]);
-        let (early, _) = probe(&mut checks, START);
-        assert!(visit(&mut checks, Baton::default(), &[[1, 2]]).is_none());
-        let (late, _) = probe(&mut checks, START);
-        for useless in [late + 1, early] {
-            checks.handle_reading(useless, reading(2, 1), START);
-        }
-        assert!(matches!(checks.poll_decided(), Some(Checked::Confirmed(_))));
-        assert!(checks.poll_decided().is_none());
-
-        checks.handle_reading(late, reading(2, 5000), START);
-        let (last, servers) = probe(&mut checks, START);
-        assert_eq!(servers, [1]);
-        checks.handle_reading(last, reading(1, 5000), START);
-        assert!(matches!(checks.poll_decided(), Some(Checked::Unconfirmed(_))));
-    }
-
-    #[test]
-    fn few_servers_are_probed_and_a_holder_confirms_each_replica_only_once() {
-        let pairs = [[1, 2], [1, 3], [1, 4]];
-        let mut checks = waiting_for(&pairs);
-        assert!(visit(&mut checks, Baton::default(), &pairs[..1]).is_none());
-        let (round, servers) = probe(&mut checks, START);
-        assert_eq!(servers, [1]);
-        checks.handle_reading(round, reading(1, 1), START);
-        assert!(matches!(checks.poll_decided(), Some(Checked::Confirmed(_))));
-        let Some(Checked::Confirmed(baton)) = checks.poll_decided() else { panic!() };
-        assert!(matches!(visit(&mut checks, *baton, &pairs), Some(Checked::Confirmed(_))));
-        assert_eq!(checks.next_alarm(), Moment::NEVER);
-    }
-
-    #[test]
-    fn a_silent_grantor_is_replaced_and_then_shunned() {
-        let mut checks = waiting_for(&[[1, 2]]);
-        assert_eq!(probe(&mut checks, START).1, [2]);
-        assert_eq!(probe(&mut checks, START + PATIENCE).1, [1]);
-        assert!(visit(&mut checks, Baton::default(), &[[1, 2]]).is_none());
-        assert_eq!(probe(&mut checks, START + PATIENCE).1, [1]);
-
-        probe(&mut checks, START + TICK);
-        assert!(matches!(checks.poll_decided(), Some(Checked::Unconfirmed(_))));
-        assert!(checks.checks.is_empty() && checks.waiting.is_empty());
-    }
-}
+mod tests;

@@ -17,7 +17,7 @@
 //! | The walk stops when its expected misses fit its allowance. | `stopping`, `effort` |
 //! | A costly search gives up its margin, and ends in time to reply. | `budget` |
 //! | The holder reads its best vertices' records. | `rerank`, `shortlist`, `result_set` |
-//! | It makes sure of the leases that it has used. | `lease_checks` |
+//! | It makes sure of the leases that it has used. | `lease_checks`, `probes`, `findings` |
 //! | The baton is handed off, or the results go to the coordinator. | `gain`, `route` |
 //! | Seldom, codes cannot rank the results, and records are read instead. | `sifting` |
 //! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `forwarded_hit`, `read_positions` |
@@ -32,6 +32,7 @@ mod copies;
 mod effort;
 mod engine;
 mod fair_queue;
+mod findings;
 mod forwarded_hit;
 mod gain;
 mod io;
@@ -40,6 +41,7 @@ mod local_graph;
 mod message;
 mod neighbours;
 mod numbering;
+mod probes;
 mod provisional;
 mod read_positions;
 mod recall_monitor;
@@ -61,6 +63,7 @@ mod walk;
 pub use engine::Engine;
 pub use io::{Output, Read, RecordReadId, WorkCounts};
 pub use message::{SearchMessage, SearchTicket, ThreadId};
+pub use probes::Probes;
 pub use recall_monitor::{RecallMonitor, ShadowPace, recall};
 pub use request::{
     Answer, EngineHit, EngineRequest, LinkCandidate, LinkingRequest, Reason, SearchError, Trace,

@@ -8,6 +8,7 @@ use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{ClockReading, ServerId};
 
 use crate::baton::Baton;
+use crate::lease_checks::CheckId;
 use crate::request::{SearchError, Trace};
 use crate::result_set::ResultSet;
 use crate::shares::NUMBER_MASK;
@@ -52,6 +53,7 @@ impl Format for SearchMessage {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost each result an allocation")]
 pub(crate) enum MessageBody {
     Baton(Box<Baton>),
     News {
@@ -81,7 +83,9 @@ pub(crate) enum News {
     Finished(Result<ResultSet, SearchError>),
     /// A costly or late search is going on to another holder with these hits. They are the reply if it
     /// does not come back in time.
-    FoundSoFar(Box<ResultSet>),
+    FoundSoFar(ResultSet),
+    /// A check has passed, whose baton had gone on.
+    Confirmed(CheckId),
 }
 
 impl SearchMessage {
@@ -101,7 +105,10 @@ impl SearchMessage {
     pub fn ends_visit(&self) -> Option<SearchTicket> {
         match &self.body {
             MessageBody::Baton(baton) => Some(baton.query.ticket),
-            MessageBody::News { news: News::HandedOff(_) | News::FoundSoFar(_), .. } => None,
+            MessageBody::News {
+                news: News::HandedOff(_) | News::FoundSoFar(_) | News::Confirmed(_),
+                ..
+            } => None,
             MessageBody::News { ticket, .. } => Some(*ticket),
             MessageBody::Probe { .. } | MessageBody::Reading { .. } => None,
         }

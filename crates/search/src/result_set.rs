@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
 use trellis_types::{CellId, PartitionId, PointKey};
 
+use crate::lease_checks::CheckId;
 use crate::neighbours::PackedNeighbours;
 use crate::request::{Answer, EngineHit, LinkCandidate, Reason, Trace};
 use crate::view::View;
@@ -27,6 +28,8 @@ pub(crate) struct ResultSet {
     pub neighbours: PackedNeighbours,
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,
+    /// The checks of leases that were undecided when the baton left their holders.
+    pub unconfirmed: Vec<CheckId>,
 }
 
 /// A hit, and which write of its id it comes from.

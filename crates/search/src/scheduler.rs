@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use trellis_types::Moment;
+use trellis_types::{Moment, ServerId};
 
 use crate::baton::{Baton, Purpose};
 use crate::fair_queue::{Class, FairQueue, Flow, Piece};
@@ -33,10 +33,13 @@ const SHORTLIST_ROOM: usize = 8 * MAX_LISTED;
 const OLDEST_RERANKINGS: usize = 256;
 /// How long a baton waits before it asks again about an overwrite that it could not resolve.
 const PAUSE: Duration = Duration::from_millis(1);
+/// How long a baton waits for its check before it goes on without, which costs a message.
+const LINGER: Duration = Duration::from_millis(1);
 
 pub(crate) enum State {
-    /// A search that this thread is to coordinate waits for the thread.
-    Requested(SearchTicket, EngineRequest),
+    /// A search that this thread is to coordinate waits for the thread. It has the number of the
+    /// first round of [probes](crate::probes) since it arrived.
+    Requested(SearchTicket, EngineRequest, u64),
     RequestedLinking(SearchTicket, LinkingRequest),
     /// A baton waits for the thread to begin its visit. It took so many bytes to send.
     Arrived(Box<Baton>, usize),
@@ -48,12 +51,14 @@ pub(crate) enum State {
     Resting(Reranking),
     /// It waits a moment, to ask again about an overwrite.
     Paused(Box<Baton>),
+    /// The visit is over, but for the check of its leases. This server is next, if any is.
+    Confirming(Box<Baton>, Option<ServerId>),
 }
 
 impl State {
     pub fn ticket(&self) -> SearchTicket {
         match self {
-            Self::Requested(ticket, _) | Self::RequestedLinking(ticket, _) => *ticket,
+            Self::Requested(ticket, ..) | Self::RequestedLinking(ticket, _) => *ticket,
             _ => self.baton().expect("only a request has no baton").query.ticket,
         }
     }
@@ -61,7 +66,9 @@ impl State {
     pub fn baton(&self) -> Option<&Baton> {
         match self {
             Self::Requested(..) | Self::RequestedLinking(..) => None,
-            Self::Arrived(baton, _) | Self::Paused(baton) => Some(baton),
+            Self::Arrived(baton, _) | Self::Paused(baton) | Self::Confirming(baton, _) => {
+                Some(baton)
+            }
             Self::Walking(walk) => Some(walk.baton()),
             Self::Reading(reranking) | Self::Resting(reranking) => Some(reranking.baton()),
         }
@@ -70,7 +77,9 @@ impl State {
     fn baton_mut(&mut self) -> Option<&mut Baton> {
         match self {
             Self::Requested(..) | Self::RequestedLinking(..) => None,
-            Self::Arrived(baton, _) | Self::Paused(baton) => Some(baton),
+            Self::Arrived(baton, _) | Self::Paused(baton) | Self::Confirming(baton, _) => {
+                Some(baton)
+            }
             Self::Walking(walk) => {
                 Some(walk.saved.as_mut().map_or(&mut walk.original, |saved| &mut saved.baton))
             }
@@ -80,7 +89,7 @@ impl State {
 
     fn class(&self) -> Class {
         match (self, self.baton()) {
-            (Self::Requested(_, request), _) if request.is_shadow => Class::Shadow,
+            (Self::Requested(_, request, _), _) if request.is_shadow => Class::Shadow,
             (Self::RequestedLinking(..), _) => Class::Linking,
             (_, Some(baton)) if baton.query.is_shadow => Class::Shadow,
             (_, Some(baton)) if baton.query.purpose == Purpose::Linking => Class::Linking,
@@ -94,7 +103,7 @@ impl State {
     /// By when it should have the thread, or `None` if it waits for something else.
     fn due(&self, now: Moment) -> Option<Moment> {
         match self {
-            Self::Requested(_, request) => Some(now + affordable_wait(request.deadline)),
+            Self::Requested(_, request, _) => Some(now + affordable_wait(request.deadline)),
             Self::RequestedLinking(..) => Some(now),
             // A linking search that has begun goes ahead of those that have not.
             Self::Arrived(..) | Self::Walking(_) if self.class() == Class::Linking => {
@@ -107,7 +116,7 @@ impl State {
             }
             Self::Walking(walk) => Some(walk.deadline()),
             Self::Resting(reranking) => Some(reranking.ends_at()),
-            Self::Reading(_) | Self::Paused(_) => None,
+            Self::Reading(_) | Self::Paused(_) | Self::Confirming(..) => None,
         }
     }
 
@@ -119,6 +128,7 @@ impl State {
                 Some(it.ends_at()).filter(|&end| end > it.arrived)
             }
             Self::Paused(_) => Some(now + PAUSE),
+            Self::Confirming(_, Some(_)) => Some(now + LINGER),
             _ => None,
         }
     }

@@ -14,6 +14,8 @@ pub(crate) enum Timer {
     Visit(u64),
     /// A search that this thread coordinates is overdue, or has reached its deadline.
     Search(SearchTicket),
+    /// A round of probes is due, or the answers to one are.
+    Leases,
 }
 
 #[derive(Default)]
@@ -29,6 +31,13 @@ impl Timers {
             self.by_time.remove(&(old, timer));
         }
         self.by_time.insert((at, timer));
+    }
+
+    /// Makes a timer run out no later than `at`.
+    pub fn hasten(&mut self, timer: Timer, at: Moment) {
+        if self.get(timer).is_none_or(|old| at < old) {
+            self.set(timer, at);
+        }
     }
 
     pub fn stop(&mut self, timer: Timer) {

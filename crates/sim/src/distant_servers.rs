@@ -63,11 +63,10 @@ fn waits(seed: u64) -> Vec<(usize, Duration)> {
 }
 
 #[test]
-#[should_panic(expected = "known issue A14")]
-fn known_issue_a14_a_search_waits_for_one_round_trip_of_probes_however_many_servers_it_visits() {
+fn a_search_waits_for_one_round_trip_of_probes_however_many_servers_it_visits() {
     let searches = (0..4).into_par_iter().flat_map(waits);
     let waits: Vec<_> = searches.filter(|search| search.0 >= 2).map(|search| search.1).collect();
     assert!(waits.len() > 100, "only {} searches made three visits", waits.len());
     let longest = waits.into_iter().max().unwrap();
-    assert!(longest < 4 * ONE_WAY, "known issue A14: a search waited for {longest:?}");
+    assert!(longest < 4 * ONE_WAY, "a search waited for {longest:?}");
 }

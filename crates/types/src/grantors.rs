@@ -19,6 +19,11 @@ pub struct ClockReading {
 }
 
 impl ClockReading {
+    /// Whether this was read from the same clock as `end`, before that got so far.
+    pub fn is_before(&self, end: &Self) -> bool {
+        self.is_of_same_clock(end) && self.at < end.at
+    }
+
     pub fn is_of_same_clock(&self, other: &Self) -> bool {
         (self.server, self.boot) == (other.server, other.boot)
     }
@@ -48,9 +53,7 @@ impl Grantors {
 impl Quorum {
     /// The grantors whose grants these readings do not confirm.
     pub fn unconfirmed(&self, readings: &[ClockReading]) -> impl Iterator<Item = ServerId> {
-        let stood = |end: &ClockReading| {
-            readings.iter().any(|reading| reading.is_of_same_clock(end) && reading.at < end.at)
-        };
+        let stood = |end: &ClockReading| readings.iter().any(|reading| reading.is_before(end));
         self.ends.iter().filter(move |end| !stood(end)).map(|end| end.server)
     }
 

@@ -13,9 +13,9 @@ use crate::baton::Baton;
 use crate::coordinator::{Coordinator, Overdue};
 use crate::fair_queue::Class;
 use crate::io::{Output, WorkCounts};
-use crate::lease_checks::LeaseChecks;
+use crate::lease_checks::{Decided, LeaseChecks};
 use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
-use crate::request::SearchError;
+use crate::probes::Probes;
 use crate::scheduler::{Scheduler, State};
 use crate::shares::{KeyTag, KeyTags};
 use crate::slices::Walker;
@@ -32,7 +32,7 @@ impl Engine {
             scheduler: Scheduler::default(),
             coordinator: Coordinator::new(me.server),
             walker: Walker::new(me.server),
-            lease_checks: LeaseChecks::new(me.server, first_ticket),
+            lease_checks: LeaseChecks::new(me, first_ticket),
             load: Load::default(),
             outputs: VecDeque::new(),
         }
@@ -41,6 +41,12 @@ impl Engine {
     /// Lets a search that sifts measure records where they lie in the host's cache.
     pub fn with_cache(mut self, cache: Arc<BlockCache>) -> Self {
         self.walker.cache = Some(cache);
+        self
+    }
+
+    /// Shares rounds of probes with the server's other threads.
+    pub fn with_probes(mut self, probes: Arc<Probes>) -> Self {
+        self.lease_checks.probes = probes;
         self
     }
 
@@ -83,10 +89,11 @@ impl Engine {
             self.coordinator.detector.hear(message.sender, message.backlog, now);
         }
         match message.body {
-            MessageBody::Baton(baton) => {
+            MessageBody::Baton(mut baton) => {
                 if !self.scheduler.has_room_for_baton(self.client_of(&baton)) {
                     return false;
                 }
+                baton.visit.first_round = Some(self.lease_checks.probes.next_round());
                 self.scheduler.add(State::Arrived(baton, message.bytes), now);
             }
             MessageBody::News { ticket, news: News::HandedOff(to) } if to == message.sender => {
@@ -98,8 +105,10 @@ impl Engine {
                 self.send(view, from, MessageBody::Reading { round, reading });
             }
             MessageBody::Reading { round, reading } => {
-                self.lease_checks.handle_reading(round, reading, now);
-                self.leave_if_decided(view, now);
+                let sleepers =
+                    self.lease_checks.probes.handle_reading(self.me, round, reading, now);
+                self.outputs.extend(sleepers.into_iter().map(|thread| Output::Wake { thread }));
+                self.scheduler.timers.hasten(Timer::Leases, now);
             }
         }
         true
@@ -108,45 +117,53 @@ impl Engine {
     /// The connection to `server` has broken, so batons that it held are unlikely to come back.
     pub fn handle_peer_lost(&mut self, view: &View, server: ServerId, now: Moment) {
         self.coordinator.record_lost(server, &mut self.scheduler.timers, now);
-        self.lease_checks.handle_peer_lost(server, now);
+        self.lease_checks.handle_peer_lost(server, &mut self.scheduler.timers, now);
         self.handle_timeout(view, now);
     }
 
     pub fn handle_timeout(&mut self, view: &View, now: Moment) {
-        // Probes wait until now, so that all the walks of the host's turn share them.
-        let (round, servers) = self.lease_checks.poll_round(view, self.waiting_keys() > 0, now);
-        for server in servers {
-            let to = ThreadId { server, thread: self.me.thread };
-            self.send(view, to, MessageBody::Probe { from: self.me, round });
+        if self.lease_checks.has_news() {
+            self.review_leases(view, now);
         }
-        self.leave_if_decided(view, now);
         self.note_lateness(now - self.scheduler.timers.next(), now);
         while let Some(timer) = self.scheduler.timers.pop_due(now) {
             match timer {
                 Timer::Visit(number) => _ = self.advance(view, number, now),
+                Timer::Leases => self.review_leases(view, now),
                 Timer::Search(ticket) => self.handle_overdue(view, ticket, now),
             }
         }
     }
 
-    fn leave_if_decided(&mut self, view: &View, now: Moment) {
-        while let Some(checked) = self.lease_checks.poll_decided() {
-            self.leave(view, checked, now);
+    /// Releases what has waited for checks that are now decided, and sends a round if one is due.
+    fn review_leases(&mut self, view: &View, now: Moment) {
+        for Decided { id, search, waiters, has_passed } in self.lease_checks.review(view, now) {
+            if let Some(coordinator) = waiters.coordinator {
+                let news =
+                    if has_passed { News::Confirmed(id) } else { News::Abandoned(self.me.server) };
+                self.tell(view, coordinator, search, news, now);
+            }
+            if let Some(visit) = waiters.baton.filter(|&n| self.scheduler.get_mut(n).is_some()) {
+                self.advance(view, visit, now);
+            }
         }
+        if let Some((round, servers)) =
+            self.lease_checks.probes.poll_round(self.me.server, view, now)
+        {
+            for server in servers {
+                let to = ThreadId { server, thread: self.me.thread };
+                self.send(view, to, MessageBody::Probe { from: self.me, round });
+            }
+        }
+        self.lease_checks.set_timer(&mut self.scheduler.timers, now);
     }
 
     fn handle_overdue(&mut self, view: &View, ticket: SearchTicket, now: Moment) {
         let is_behind = self.is_behind(self.scheduler.queue_wait(now), now);
         match self.coordinator.overdue(ticket, view, is_behind, &mut self.scheduler.timers, now) {
             None => {}
-            Some(Overdue::Restart(baton)) => self.pass_or_queue(view, Box::new(baton), now),
-            Some(Overdue::Expired(baton, found)) => {
-                self.answer(
-                    &baton,
-                    found.map(|found| *found).ok_or(SearchError::DeadlineExceeded),
-                    now,
-                );
-            }
+            Some(Overdue::Restart(baton)) => self.pass_or_queue(view, baton, now),
+            Some(Overdue::Expired(ended)) => self.answer(ended, now),
         }
     }
 
@@ -169,7 +186,7 @@ impl Engine {
 
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Moment {
-        self.scheduler.timers.next().min(self.lease_checks.next_alarm())
+        self.scheduler.timers.next()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

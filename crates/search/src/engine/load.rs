@@ -131,7 +131,6 @@ impl Engine {
     pub(super) fn admit_baton(&mut self, baton: &Baton, waited: Duration, now: Moment) -> bool {
         let key = self.key_of(baton.query.ticket);
         if !self.scheduler.has_room_to_begin(self.client_of(baton))
-            || self.lease_checks.waiting().len() >= MAX_SEARCHES
             || baton.progress.is_spare && self.is_behind(waited, now)
         {
             return false;

@@ -4,7 +4,9 @@ use trellis_types::{Moment, ServerId};
 
 use super::Engine;
 use crate::baton::Baton;
+use crate::findings::{Finding, Findings};
 use crate::io::Output;
+use crate::lease_checks::Waiter;
 use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
 use crate::request::SearchError;
 use crate::view::View;
@@ -24,7 +26,13 @@ impl Engine {
         now: Moment,
     ) {
         if baton.query.coordinator == self.me {
-            return self.coordinator.record_departure(baton, server);
+            if baton.has_begun() && baton.are_leases_confirmed() != Some(false) {
+                // A baton that stays here may have a check that its results do not name yet.
+                let mut found = baton.progress.results.clone();
+                found.unconfirmed.extend(self.lease_checks.await_check(baton, Waiter::Coordinator));
+                self.handle_news(baton.query.ticket, News::FoundSoFar(found), now);
+            }
+            return self.coordinator.record_hand_off(baton.query.ticket, server);
         }
         if server == self.me.server {
             return;
@@ -34,7 +42,7 @@ impl Engine {
         }
         // A baton's waits in sockets can only be guessed, so a later holder may end too late.
         if baton.has_hits_at_risk() {
-            let found = Box::new(baton.progress.results.clone());
+            let found = baton.progress.results.clone();
             self.tell_coordinator(view, baton, News::FoundSoFar(found), now);
         }
     }
@@ -65,7 +73,17 @@ impl Engine {
     }
 
     pub(super) fn tell_coordinator(&mut self, view: &View, baton: &Baton, news: News, now: Moment) {
-        let (ticket, coordinator) = (baton.query.ticket, baton.query.coordinator);
+        self.tell(view, baton.query.coordinator, baton.query.ticket, news, now);
+    }
+
+    pub(super) fn tell(
+        &mut self,
+        view: &View,
+        coordinator: ThreadId,
+        ticket: SearchTicket,
+        news: News,
+        now: Moment,
+    ) {
         if coordinator == self.me {
             self.handle_news(ticket, news, now);
         } else {
@@ -76,15 +94,26 @@ impl Engine {
     /// Handles a holder's report about a search that this thread coordinates.
     pub(super) fn handle_news(&mut self, ticket: SearchTicket, news: News, now: Moment) {
         let (coordinator, timers) = (&mut self.coordinator, &mut self.scheduler.timers);
-        match news {
-            News::HandedOff(server) => coordinator.record_hand_off(ticket, server),
-            News::FoundSoFar(found) => coordinator.record_found(ticket, found),
-            News::Abandoned(server) => coordinator.record_abandoned(ticket, server, timers, now),
-            News::Finished(outcome) => {
-                if let Some(baton) = coordinator.finish(ticket, &outcome, timers, now) {
-                    self.answer(&baton, outcome, now);
-                }
+        let found =
+            |results, is_final| move |all: &mut Findings| all.add(Finding { results, is_final });
+        let ended = match news {
+            News::HandedOff(server) => return coordinator.record_hand_off(ticket, server),
+            News::Abandoned(server) => {
+                return coordinator.record_abandoned(ticket, server, timers, now);
             }
+            News::FoundSoFar(results) => {
+                coordinator.record(ticket, found(results, false), timers, now)
+            }
+            News::Finished(Ok(results)) => {
+                coordinator.record(ticket, found(results, true), timers, now)
+            }
+            News::Confirmed(check) => {
+                coordinator.record(ticket, |all| all.confirm(check), timers, now)
+            }
+            News::Finished(Err(error)) => coordinator.record_error(ticket, error, timers),
+        };
+        if let Some(ended) = ended {
+            self.answer(ended, now);
         }
     }
 

@@ -361,6 +361,7 @@ impl Rig {
                     let earlier = self.answers.insert((server, ticket), result);
                     assert!(earlier.is_none(), "a search was answered twice");
                 }
+                Output::Wake { .. } | Output::Confirming(_) => {}
                 Output::Neighbours { neighbours, .. } => self.neighbours = neighbours,
             }
         }

@@ -25,7 +25,7 @@ use super::disk_shares::DiskShares;
 use super::links::{self, Links};
 use super::spans::{Part, Spans};
 use super::stalls::StallWatch;
-use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared};
+use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared, random_seed};
 use crate::clock::{self, now};
 use crate::connections::Turnstiles;
 
@@ -214,11 +214,11 @@ impl Driver {
         if self.joined.is_none()
             && let Some((cluster, server)) = self.shared.handle.identity()
         {
-            let first_ticket = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
             let handle = &self.shared.handle;
             let queue_bytes =
                 (handle.server.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize / handle.threads();
-            let engine = Engine::new(ThreadId { server, thread: self.thread }, first_ticket)
+            let engine = Engine::new(ThreadId { server, thread: self.thread }, random_seed())
+                .with_probes(self.shared.probes.clone())
                 .with_queue_bytes(queue_bytes.max(LEAST_QUEUE_BYTES))
                 .with_keys(self.shared.keys.clone())
                 .with_cache(self.shared.handle.memory.cache.clone());
@@ -263,6 +263,8 @@ impl Driver {
             (SearcherEvent::Search(_, reply), None) => reply(Err(SearchError::UnknownCollection)),
             (SearcherEvent::Link(_, reply), None) => reply(None),
             (SearcherEvent::Message(..) | SearcherEvent::PeerLost(_), None) => {}
+            // Every turn looks for the answers.
+            (SearcherEvent::Probed, _) => {}
             (SearcherEvent::ApiConnection(client), _) => {
                 let (searcher, turnstiles) = (self.searcher.clone(), self.turnstiles.clone());
                 tokio::spawn(
@@ -354,6 +356,10 @@ impl Driver {
                     }
                     links.send(to, &message);
                 }
+                Output::Wake { thread } => self.shared.handle.searchers().threads
+                    [usize::from(thread)]
+                .send(SearcherEvent::Probed),
+                Output::Confirming(ticket) => spans.switch(ticket, Part::HandOff, mark),
                 Output::Read { id, record } => {
                     self.shared.handle.memory.cache.prefetch(&record);
                     self.wanted.push((id, record));

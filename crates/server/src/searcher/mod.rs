@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_api::SearchParts;
 use trellis_search::{
-    Answer, EngineRequest, KeyTag, KeyTags, LinkCandidate, LinkingRequest, SearchError,
+    Answer, EngineRequest, KeyTag, KeyTags, LinkCandidate, LinkingRequest, Probes, SearchError,
     SearchMessage, Shedder, ThreadId, WorkCounts, WriteQuota,
 };
 use trellis_store::Reader;
@@ -49,6 +49,7 @@ struct Shared {
     gate: Arc<WalkGate>,
     date: DateWatch,
     keys: KeyTags,
+    probes: Arc<Probes>,
 }
 
 enum SearcherEvent {
@@ -56,6 +57,8 @@ enum SearcherEvent {
     Link(LinkingRequest, Callback<Option<Vec<LinkCandidate>>>),
     Message(SearchMessage),
     PeerLost(ServerId),
+    /// Another thread has had the answers to a round of probes.
+    Probed,
     ApiConnection(ApiClient),
     /// A baton connection whose greeting has yet to be read. It keeps its permit until then.
     Ungreeted(Stream, ConnectionPermit),
@@ -143,7 +146,8 @@ impl Searchers {
         read_depth: usize,
     ) -> io::Result<Self> {
         let (keys, date) = (api.key_tags.clone(), DateWatch::default());
-        let shared = Arc::new(Shared { handle, api: Arc::new(api), gate, date, keys });
+        let probes = Arc::new(Probes::new(random_seed()));
+        let shared = Arc::new(Shared { handle, api: Arc::new(api), gate, date, keys, probes });
         let mut searchers = Self::default();
         for number in 0..shared.handle.threads() as u16 {
             let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -244,4 +248,8 @@ impl Searchers {
     fn next(&self, round_robin: &AtomicUsize) -> &Searcher {
         &self.threads[round_robin.fetch_add(1, Ordering::Relaxed) % self.threads.len()]
     }
+}
+
+fn random_seed() -> u64 {
+    std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0)
 }

@@ -159,6 +159,7 @@ impl World {
                     |error: trellis_search::SearchError| Response::Failed(error.to_string());
                 self.respond(operation, result.map_or_else(failed, Response::Hits));
             }
+            Output::Wake { .. } | Output::Confirming(_) => {}
             Output::Neighbours { ticket, neighbours } => {
                 let ticket = self.searcher(server).linkings.remove(&ticket).expect("one answer");
                 self.give(server, Input::Linked(ticket, neighbours));

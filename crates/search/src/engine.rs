@@ -97,10 +97,7 @@ impl Engine {
                 baton.spend(waited);
                 self.pass_or_queue(view, baton, now);
             }
-            State::Confirming(mut baton, next) => {
-                baton.spend(waited);
-                self.depart(view, baton, next, now);
-            }
+            State::Confirming(baton) => self.finish(view, baton, now),
         }
         ticket
     }
@@ -175,7 +172,7 @@ impl Engine {
         };
         if let Some(server) = self.diversion(view, collection, &baton, now) {
             baton.progress.detours.diverted_by.push(self.me.server);
-            return self.depart(view, baton, Some(server), now);
+            return self.hand_off(view, baton, server, now);
         }
         // This server cannot walk cells of a generation that it has yet to load.
         if baton.progress.walk.generation > collection.layout.version.generation {
@@ -287,15 +284,15 @@ impl Engine {
         };
         let turn = self.load.pace.turn(now);
         match self.next_step(view, collection, &mut baton, now) {
-            None => self.leave(view, baton, None, now),
+            None => self.finish(view, baton, now),
             Some(BatonStep::Go(_))
                 if baton.progress.time_left <= baton.reserve_before_visit(turn) =>
             {
                 baton.mark_partial(Reason::Deadline);
-                self.leave(view, baton, None, now);
+                self.finish(view, baton, now);
             }
             Some(BatonStep::Go(server)) if server == self.me.server => return Some(baton),
-            Some(BatonStep::Go(server)) => self.leave(view, baton, Some(server), now),
+            Some(BatonStep::Go(server)) => self.hand_off(view, baton, server, now),
             Some(BatonStep::Stay) => self.visit(view, baton, now),
             Some(BatonStep::Pause) => self.scheduler.add(State::Paused(baton), now),
         }
@@ -337,36 +334,35 @@ impl Engine {
         None
     }
 
-    /// Ends a baton's stay on this server. It waits for the check of its leases, unless it is going on
-    /// to a `next` server from its coordinator's thread, which learns of the check at no cost.
-    fn leave(&mut self, view: &View, baton: Box<Baton>, next: Option<ServerId>, now: Moment) {
-        if baton.are_leases_confirmed().is_some()
-            || next.is_some() && baton.query.coordinator == self.me
-        {
-            return self.depart(view, baton, next, now);
-        }
-        let number = self.scheduler.new_number();
-        self.lease_checks.await_check(&baton, Waiter::Baton(number));
-        self.outputs.push_back(Output::Confirming(baton.query.ticket));
-        self.scheduler.put(number, State::Confirming(baton, next), now);
-    }
-
-    /// Hands the baton off to the `next` server, or else sends its results to the coordinator. This is
-    /// the only way by which either leaves.
-    fn depart(&mut self, view: &View, mut baton: Box<Baton>, next: Option<ServerId>, now: Moment) {
+    /// Sends the baton to another server, which queues it for a visit. If the check of its leases here
+    /// is undecided, the coordinator will wait for that.
+    fn hand_off(&mut self, view: &View, mut baton: Box<Baton>, server: ServerId, now: Moment) {
         if baton.are_leases_confirmed() == Some(false) {
             return self.abandon(view, &baton, now);
         }
         let check = self.lease_checks.await_check(&baton, Waiter::Coordinator);
         baton.progress.results.unconfirmed.extend(check);
-        baton.visit = Visit::default();
-        let Some(server) = next else {
-            let results = take(&mut baton.progress.results);
-            return self.tell_coordinator(view, &baton, News::Finished(Ok(results)), now);
-        };
         baton.progress.read.leave_server();
+        baton.visit = Visit::default();
         self.report_hand_off(view, &baton, server, now);
         self.send(view, ThreadId { server, thread: self.me.thread }, MessageBody::Baton(baton));
+    }
+
+    /// Sends the results to the coordinator, once this server's leases are confirmed.
+    fn finish(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
+        match baton.are_leases_confirmed() {
+            Some(true) => {
+                let results = take(&mut baton.progress.results);
+                self.tell_coordinator(view, &baton, News::Finished(Ok(results)), now);
+            }
+            Some(false) => self.abandon(view, &baton, now),
+            None => {
+                let number = self.scheduler.new_number();
+                self.lease_checks.await_check(&baton, Waiter::Baton(number));
+                self.outputs.push_back(Output::Confirming(baton.query.ticket));
+                self.scheduler.put(number, State::Confirming(baton), now);
+            }
+        }
     }
 
     /// Replies, on the coordinator's thread.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use trellis_types::{Moment, ServerId};
+use trellis_types::Moment;
 
 use crate::baton::{Baton, Purpose};
 use crate::fair_queue::{Class, FairQueue, Flow, Piece};
@@ -33,8 +33,6 @@ const SHORTLIST_ROOM: usize = 8 * MAX_LISTED;
 const OLDEST_RERANKINGS: usize = 256;
 /// How long a baton waits before it asks again about an overwrite that it could not resolve.
 const PAUSE: Duration = Duration::from_millis(1);
-/// How long a baton waits for its check before it goes on without, which costs a message.
-const LINGER: Duration = Duration::from_millis(1);
 
 pub(crate) enum State {
     /// A search that this thread is to coordinate waits for the thread. It has the number of the
@@ -51,8 +49,8 @@ pub(crate) enum State {
     Resting(Reranking),
     /// It waits a moment, to ask again about an overwrite.
     Paused(Box<Baton>),
-    /// The visit is over, but for the check of its leases. This server is next, if any is.
-    Confirming(Box<Baton>, Option<ServerId>),
+    /// The search is over, but for the check of its last leases.
+    Confirming(Box<Baton>),
 }
 
 impl State {
@@ -66,9 +64,7 @@ impl State {
     pub fn baton(&self) -> Option<&Baton> {
         match self {
             Self::Requested(..) | Self::RequestedLinking(..) => None,
-            Self::Arrived(baton, _) | Self::Paused(baton) | Self::Confirming(baton, _) => {
-                Some(baton)
-            }
+            Self::Arrived(baton, _) | Self::Paused(baton) | Self::Confirming(baton) => Some(baton),
             Self::Walking(walk) => Some(walk.baton()),
             Self::Reading(reranking) | Self::Resting(reranking) => Some(reranking.baton()),
         }
@@ -77,9 +73,7 @@ impl State {
     fn baton_mut(&mut self) -> Option<&mut Baton> {
         match self {
             Self::Requested(..) | Self::RequestedLinking(..) => None,
-            Self::Arrived(baton, _) | Self::Paused(baton) | Self::Confirming(baton, _) => {
-                Some(baton)
-            }
+            Self::Arrived(baton, _) | Self::Paused(baton) | Self::Confirming(baton) => Some(baton),
             Self::Walking(walk) => {
                 Some(walk.saved.as_mut().map_or(&mut walk.original, |saved| &mut saved.baton))
             }
@@ -128,7 +122,6 @@ impl State {
                 Some(it.ends_at()).filter(|&end| end > it.arrived)
             }
             Self::Paused(_) => Some(now + PAUSE),
-            Self::Confirming(_, Some(_)) => Some(now + LINGER),
             _ => None,
         }
     }
@@ -139,6 +132,7 @@ impl State {
             Self::Requested(..) | Self::RequestedLinking(..) => Usage { new: 1, ..none },
             &Self::Arrived(_, bytes) => Usage { new: 1, bytes, ..none },
             Self::Reading(it) | Self::Resting(it) => Usage { begun: 1, listed: it.room, ..none },
+            Self::Confirming(_) => Usage { confirming: 1, ..none },
             _ => Usage { begun: 1, ..none },
         }
     }
@@ -149,6 +143,7 @@ impl State {
 struct Usage {
     new: usize,
     begun: usize,
+    confirming: usize,
     bytes: usize,
     listed: usize,
 }
@@ -158,6 +153,7 @@ impl Usage {
         *self = Self {
             new: op(self.new, other.new),
             begun: op(self.begun, other.begun),
+            confirming: op(self.confirming, other.confirming),
             bytes: op(self.bytes, other.bytes),
             listed: op(self.listed, other.listed),
         };
@@ -290,7 +286,7 @@ impl Scheduler {
     }
 
     pub fn has_room_to_begin(&self, key: Option<KeyTag>) -> bool {
-        self.has_room(key, MAX_BEGUN, |usage| usage.begun)
+        self.has_room(key, MAX_BEGUN, |usage| usage.begun + usage.confirming)
     }
 
     fn has_room(&self, key: Option<KeyTag>, limit: usize, used: fn(&Usage) -> usize) -> bool {

@@ -30,9 +30,9 @@ const TOLERATED_SHARE: f32 = 0.1;
 const IMAGINED_SEARCHES: f32 = 100.0;
 
 /// The longest that a search should wait in its first queue. It is only a part of the time left,
-/// because the search will wait in several queues.
+/// because the search will wait in several queues, though in the later ones it goes first.
 pub fn affordable_wait(time_left: Duration) -> Duration {
-    time_left / 5
+    time_left / 2
 }
 
 #[derive(Clone, Copy, Default)]

@@ -150,8 +150,10 @@ fn a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial()
         }
         let (searches, paused) = (first..world.history.operations.len(), seed as usize % 7);
         let coordinator = world.api_view(paused).unwrap().server;
-        // The coordinator is still reading the records of its own visit.
-        world.run_for(Duration::from_micros(50));
+        // The coordinator has had its leases confirmed, and is still reading its visit's records.
+        let disk_delay = std::mem::replace(&mut world.machines[paused].disk_delay, PAUSE / 25);
+        world.run_for(Duration::from_millis(4));
+        world.machines[paused].disk_delay = disk_delay;
         world.set_stall(paused, Some(Stall::Everything));
         world.run_for(2 * PAUSE);
         wake(&mut world, &[paused]);

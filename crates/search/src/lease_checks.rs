@@ -105,7 +105,10 @@ impl LeaseChecks {
             match rounds.standing(&claim, view) {
                 Standing::Confirmed => continue,
                 Standing::Asked => {}
-                Standing::Unasked => rounds.want(&claim, search),
+                Standing::Unasked => {
+                    rounds.enrol(search);
+                    rounds.want(&claim);
+                }
                 Standing::Lapsed => timers.hasten(Timer::Leases, now),
             }
             baton.visit.lease_check.take_if(|check| check.has_passed.get() == Some(&true));
@@ -188,7 +191,7 @@ impl Check {
                 Standing::Confirmed => return false,
                 Standing::Lapsed => has_failed = true,
                 Standing::Asked if !is_overdue => {}
-                Standing::Asked | Standing::Unasked => rounds.want(claim, self.search),
+                Standing::Asked | Standing::Unasked => rounds.want(claim),
             }
             true
         });

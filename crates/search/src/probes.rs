@@ -185,9 +185,13 @@ impl Rounds {
         }
     }
 
-    /// Has the next round ask for a search's claim.
-    pub fn want(&mut self, claim: &Claim, search: SearchTicket) {
+    /// Counts a search that has begun to wait for the next round.
+    pub fn enrol(&mut self, search: SearchTicket) {
         self.askers += usize::from(std::mem::replace(&mut self.last_asker, search) != search);
+    }
+
+    /// Has the next round ask for a claim.
+    pub fn want(&mut self, claim: &Claim) {
         match self.wanted.iter_mut().find(|known| Arc::ptr_eq(&known.grantors, &claim.grantors)) {
             Some(known) => {
                 known.first_round = known.first_round.min(claim.first_round);

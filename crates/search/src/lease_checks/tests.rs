@@ -143,7 +143,7 @@ fn searches_that_come_one_at_a_time_never_wait_and_those_that_overlap_share_roun
         rounds
     };
     assert_eq!(rounds_for_1000_searches(false), 1000);
-    assert!(rounds_for_1000_searches(true) <= 110, "a round in each gap, after the first few");
+    assert!(rounds_for_1000_searches(true) <= 100);
 }
 
 #[test]

@@ -53,7 +53,7 @@ fn the_key_whose_searches_another_server_sheds_is_the_only_one_to_be_refused() {
     assert_eq!(Vec::from_iter(overloading), [FLOOD]);
     let [flood, modest] = [FLOOD, MODEST]
         .map(|key| rig.engines.get_mut(&via).unwrap().search(search(key, 40), rig.now));
-    rig.now += wait;
+    (rig.wait_for_thread, rig.now) = (Duration::ZERO, rig.now + wait);
     assert_eq!(rig.finish(via, flood), Err(SearchError::Overloaded));
     assert!(!rig.finish(via, modest).unwrap().partial);
 }

@@ -10,7 +10,7 @@ use trellis_cluster::MetadataCommand;
 use trellis_node::{Growth, Reply, Request};
 
 use crate::checks;
-use crate::history::{ClientCall, Response};
+use crate::history::{ClientCall, Operation, Response};
 use crate::rng::SeededRng;
 use crate::run::wait_until_whole;
 use crate::scenario::Scenario;
@@ -143,13 +143,23 @@ fn a_machine_that_wakes_cut_off_does_not_describe_a_dropped_collection() {
 fn a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial() {
     let handed_off = (0..SEEDS).into_par_iter().map(|seed| {
         let mut world = busy_world(seed, 7);
-        let first = world.history.operations.len();
-        for _ in 0..100 {
-            let vector = vec![1.0; world.scenario.schema.dim];
-            world.call_about(world.workload.collection, ClientCall::Search { vector, k: 100 });
-        }
-        let (searches, paused) = (first..world.history.operations.len(), seed as usize % 7);
-        let coordinator = world.api_view(paused).unwrap().server;
+        let search = |world: &mut World| {
+            let first = world.history.operations.len();
+            for _ in 0..100 {
+                let vector = vec![1.0; world.scenario.schema.dim];
+                world.call_about(world.workload.collection, ClientCall::Search { vector, k: 100 });
+            }
+            first..world.history.operations.len()
+        };
+        // The paused machine is one that is the first holder of the searches that it coordinates.
+        let trials = search(&mut world);
+        world.run_for(Duration::from_millis(200));
+        let begins_at_home = |trial: &&Operation| {
+            let first = world.api_view(trial.server).unwrap().server;
+            matches!(trial.response(), Some((_, Response::Hits(hits))) if hits.trace.servers.starts_with(&[first]))
+        };
+        let paused = world.history.operations[trials].iter().find(begins_at_home).unwrap().server;
+        let (searches, coordinator) = (search(&mut world), world.api_view(paused).unwrap().server);
         // The coordinator has had its leases confirmed, and is still reading its visit's records.
         let disk_delay = std::mem::replace(&mut world.machines[paused].disk_delay, PAUSE / 25);
         world.run_for(Duration::from_millis(4));

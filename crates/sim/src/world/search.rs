@@ -91,10 +91,11 @@ impl World {
         let searcher = self.searcher(server);
         if searcher.engine.has_work() && !searcher.is_resume_scheduled {
             searcher.is_resume_scheduled = true;
-            // Slices this small take microseconds. Some gaps between them are far longer, so that
+            // Pieces of work take microseconds. Some gaps between small slices are far longer, so that
             // writes are applied in the middle of a walk. Long gaps are rare enough that the thread
             // keeps up with its load.
-            let gap_us = if self.rng.chance(0.125) { 1000 } else { 10 };
+            let is_long = self.scenario.slice_edges.is_some() && self.rng.chance(0.125);
+            let gap_us = if is_long { 1000 } else { 10 };
             let delay = self.rng.delay(Duration::from_micros(gap_us));
             self.schedule(server, delay, ServerEvent::Search(SearchEvent::Resume));
         }

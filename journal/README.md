@@ -26,6 +26,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
 - [second-baton.md](second-baton.md): when to hedge a search with a second baton, and which searches to refuse in an overload.
 - [scheduler.md](scheduler.md): one table and one fair queue for all that waits on a search thread.
+- [lease-rounds.md](lease-rounds.md): confirming leases by rounds that a whole server shares, while the baton goes on.
 - [overload-and-slow-servers.md](overload-and-slow-servers.md): merging duplicate mechanisms for hedging, failure detection and load shedding.
 - [client-protocol.md](client-protocol.md): streaming searches over gRPC, and failing over without making an overload worse.
 
@@ -190,4 +191,4 @@ page names no format changed none. The README's
 - [bug-A11-overtaken-batches.md](bug-A11-overtaken-batches.md): a batch that overtook another was dropped, and writes waited for a time-out.
 - [bug-A12-hits-lost-by-waiting.md](bug-A12-hits-lost-by-waiting.md): a search that had hits gave an error after waiting for a slow disk.
 - [bug-A13-voter-goes-back.md](bug-A13-voter-goes-back.md): an election against a slow leader failed, and left its group with none.
-- [bug-A14-probes-while-cells-change.md](bug-A14-probes-while-cells-change.md): a search probed at every visit while cells were changing, though no vector could move (open once vectors can move).
+- [bug-A14-probes-while-cells-change.md](bug-A14-probes-while-cells-change.md): a search probed at every visit while cells were changing, though no vector could move.

@@ -1,4 +1,6 @@
-# A14: a search probed at every visit while cells were changing, though no vector could move (open once vectors can move)
+# A14: a search probed at every visit while cells were changing, though no vector could move
+
+*What this page leaves open was closed by [letting the baton go on](lease-rounds.md).*
 
 **How it showed.** Seed 11005126 broke `Available` at e00af80. With no fault under way and 8 ms of network delay, a search made five visits, reached its
 deadline of about 200 ms, and was partial. Two hand-offs were slow on the network, 76 and 54 ms. Each visit also waited for one round trip of probes

@@ -66,6 +66,7 @@ struct CoordinatedSearch {
 }
 
 /// What to do about a search whose baton has not come back.
+#[allow(clippy::large_enum_variant, reason = "it is only returned, and seldom")]
 pub(crate) enum Overdue {
     /// Send this baton as a hedge or a replacement. Whichever baton finishes first gives the
     /// answer.

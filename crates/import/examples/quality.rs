@@ -3,8 +3,8 @@
 //!
 //!     cargo run --release -p trellis-import --example quality -- DIR --servers 10
 //!
-//! `DIR` holds `base.fbin`, `queries.fbin` and `truth.ibin`. The walk here starts from the best of
-//! the query's home cell, uses exact distances, and widens its beam until recall is 0.95, then 0.98.
+//! `DIR` holds `base.fbin` and `queries.fbin`. The walk here starts from a few slots of the query's
+//! nearest cells, uses exact distances, and widens its beam until recall is 0.95, then 0.98.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
@@ -14,20 +14,30 @@ use std::time::Instant;
 use clap::Parser;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
+use serde::Deserialize;
+use serde::de::value::StrDeserializer;
 use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
-use trellis_standin::{Fbin, read_truth};
+use trellis_standin::{Fbin, exact_neighbours};
 use trellis_store::SegmentWriter;
 use trellis_types::{Address, CellId, Datatype, Metric, Schema, ServerId};
-use trellis_vector::{Space, squared_distance};
+use trellis_vector::{Space, dot};
 
 const K: usize = 10;
-const WALKS: usize = 4000;
+const ENTRY_CELLS: usize = 4;
+const ENTRIES_PER_CELL: usize = 16;
+const WIDEST_BEAM: usize = 2000;
 
 #[derive(Parser)]
 struct Args {
     dir: PathBuf,
     #[arg(long, default_value_t = 10)]
     servers: u32,
+    #[arg(long, default_value = "l2", value_parser = metric)]
+    metric: Metric,
+}
+
+fn metric(name: &str) -> Result<Metric, serde::de::value::Error> {
+    Metric::deserialize(StrDeserializer::new(name))
 }
 
 struct Subject {
@@ -42,19 +52,30 @@ struct Subject {
 fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
     let base = Fbin::open(args.dir.join("base.fbin"))?;
-    let schema = Schema { dim: base.dim, metric: Metric::L2, datatype: Datatype::F32 };
-    let (ids, base): (Vec<u64>, _) = ((0..base.rows).collect(), base.read_all()?);
+    let schema = Schema { dim: base.dim, metric: args.metric, datatype: Datatype::F32 };
+    let (ids, mut base): (Vec<u64>, _) = ((0..base.rows).collect(), base.read_all()?);
+    if args.metric == Metric::Cosine {
+        for row in base.chunks_exact_mut(schema.dim) {
+            let length = dot(row, row).sqrt();
+            row.iter_mut().for_each(|x| *x /= length);
+        }
+    }
     let started = Instant::now();
     let built = build_in_process(&BuildOptions::new(schema, args.servers), &ids, &base)?;
     println!("built in {:.1?} on {} threads", started.elapsed(), rayon::current_num_threads());
 
     let subject = Subject::new(built, schema, base);
     let queries = Fbin::open(args.dir.join("queries.fbin"))?.read_all()?;
-    let truth: Vec<Vec<Address>> = (read_truth(args.dir.join("truth.ibin"))?.iter())
+    let exact = exact_neighbours(args.metric, schema.dim, &subject.base, &queries, K);
+    let truth: Vec<Vec<Address>> = (exact.iter())
         .map(|near| near[..K].iter().map(|hit| subject.addresses[hit.id as usize]).collect())
         .collect();
     subject.report_layout(&truth);
-    subject.report_walk(&queries, &truth);
+    let mut searches = Vec::from_iter(queries.chunks_exact(schema.dim).zip(&truth).zip(&exact));
+    searches.sort_by(|a, b| b.1[K - 1].distance.total_cmp(&a.1[K - 1].distance));
+    let searches = Vec::from_iter(searches.into_iter().map(|(search, _)| search));
+    subject.report_walk("all queries", &searches);
+    subject.report_walk("sparsest tenth", &searches[..searches.len() / 10]);
     Ok(())
 }
 
@@ -67,7 +88,7 @@ impl Subject {
         listed.par_sort_unstable_by_key(|&(_, address)| address);
         let mut rows = vec![Vec::new(); built.plan.owners.len()];
         listed.iter().for_each(|&(id, address)| rows[address.cell.0 as usize].push(id as usize));
-        Self { built, space: Space::new(schema), base, addresses, rows }
+        Self { space: built.plan.router.space(schema), built, base, addresses, rows }
     }
 
     /// Where the true neighbours lie: in how many blocks, and on how many servers.
@@ -121,18 +142,18 @@ impl Subject {
         );
     }
 
-    fn report_walk(&self, queries: &[f32], truth: &[Vec<Address>]) {
+    fn report_walk(&self, name: &str, searches: &[(&[f32], &Vec<Address>)]) {
         let (mut beam, mut last) = (K, [0.0; 3]);
         let mut recalls = [0.95, 0.98].into_iter().peekable();
-        while recalls.peek().is_some() {
-            let searches = queries.par_chunks_exact(self.space.schema().dim).zip(truth).take(WALKS);
-            let totals = searches.map(|(query, truth)| self.walk(query, beam, truth));
+        while recalls.peek().is_some() && beam <= WIDEST_BEAM {
+ let totals = searches.par_iter().map(|(query, truth)| self.walk(query, beam, truth));
             let totals = totals.reduce(|| [0; 3], |a, b| std::array::from_fn(|at| a[at] + b[at]));
-            let now = totals.map(|total| total as f64 / truth.len().min(WALKS) as f64);
+            let now = totals.map(|total| total as f64 / searches.len() as f64);
             while let Some(recall) = recalls.next_if(|recall| now[0] >= recall * K as f64) {
                 let part = (recall * K as f64 - last[0]) / (now[0] - last[0]);
                 let between = |at: usize| last[at] + part * (now[at] - last[at]);
-                println!("recall {recall}: {:.1} expanded, {:.0} scored", between(1), between(2));
+                let (steps, codes) = (between(1), between(2));
+println!("{name}, recall {recall}: {steps:.1} steps, {codes:.0} codes");
             }
             (beam, last) = (beam + beam / 4, now);
         }
@@ -141,18 +162,19 @@ impl Subject {
     /// Returns how many true neighbours the walk found, and how many vertices it expanded and
     /// scored.
     fn walk(&self, query: &[f32], width: usize, truth: &[Address]) -> [usize; 3] {
+        let scoring = self.space.scoring();
         let score = |address: Address| {
             let row = self.rows[address.cell.0 as usize][address.slot as usize];
-            (
-                squared_distance(query, &self.base[row * query.len()..][..query.len()]),
-                address,
-                false,
-            )
+            (scoring.score(query, &self.base[row * query.len()..][..query.len()]), address, false)
         };
-        let cell = self.built.plan.router.home(&self.space.point(query));
-        let slots = 0..self.rows[cell.0 as usize].len() as u32;
-        let mut beam: Vec<_> = slots.map(|slot| score(Address { cell, slot })).collect();
-        let (mut seen, mut expanded) = (FxHashSet::default(), 0);
+        let entries = |(cell, _): (CellId, f32)| {
+            let slots = self.rows[cell.0 as usize].len();
+            let step = slots.div_ceil(ENTRIES_PER_CELL).max(1);
+            (0..slots as u32).step_by(step).map(move |slot| Address { cell, slot })
+        };
+        let near = self.built.plan.router.nearest(scoring, &self.space.point(query), ENTRY_CELLS);
+        let mut seen = FxHashSet::from_iter(near.into_iter().flat_map(entries));
+        let (mut beam, mut expanded) = (Vec::from_iter(seen.iter().copied().map(score)), 0);
         loop {
             beam.sort_by(|a, b| a.0.total_cmp(&b.0));
             beam.truncate(width);
@@ -163,7 +185,7 @@ impl Subject {
             expanded += 1;
             let neighbours = self.graph(address.cell).neighbours(*address);
             beam.extend(
-                neighbours.filter(|&next| next.cell != cell && seen.insert(next)).map(score),
+                neighbours.filter(|&next| seen.insert(next)).map(score),
             );
         }
         [

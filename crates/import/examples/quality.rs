@@ -146,14 +146,14 @@ impl Subject {
         let (mut beam, mut last) = (K, [0.0; 3]);
         let mut recalls = [0.95, 0.98].into_iter().peekable();
         while recalls.peek().is_some() && beam <= WIDEST_BEAM {
- let totals = searches.par_iter().map(|(query, truth)| self.walk(query, beam, truth));
+            let totals = searches.par_iter().map(|(query, truth)| self.walk(query, beam, truth));
             let totals = totals.reduce(|| [0; 3], |a, b| std::array::from_fn(|at| a[at] + b[at]));
             let now = totals.map(|total| total as f64 / searches.len() as f64);
             while let Some(recall) = recalls.next_if(|recall| now[0] >= recall * K as f64) {
                 let part = (recall * K as f64 - last[0]) / (now[0] - last[0]);
                 let between = |at: usize| last[at] + part * (now[at] - last[at]);
                 let (steps, codes) = (between(1), between(2));
-println!("{name}, recall {recall}: {steps:.1} steps, {codes:.0} codes");
+                println!("{name}, recall {recall}: {steps:.1} steps, {codes:.0} codes");
             }
             (beam, last) = (beam + beam / 4, now);
         }
@@ -184,9 +184,7 @@ println!("{name}, recall {recall}: {steps:.1} steps, {codes:.0} codes");
             *done = true;
             expanded += 1;
             let neighbours = self.graph(address.cell).neighbours(*address);
-            beam.extend(
-                neighbours.filter(|&next| seen.insert(next)).map(score),
-            );
+            beam.extend(neighbours.filter(|&next| seen.insert(next)).map(score));
         }
         [
             beam.iter().filter(|(_, address, _)| truth.contains(address)).count(),

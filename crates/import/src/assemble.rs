@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SLAB_SLOTS, Slab, SlabId, build_slab};
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Radius, SLAB_SLOTS, Slab, SlabId, build_slab};
 use trellis_store::{Blobs, SegmentEntry, SegmentWriter};
 use trellis_types::Address;
 
@@ -19,7 +19,7 @@ use crate::spool::Spool;
 
 /// How many of its own edges a vertex keeps, however many back-edges it is offered.
 const EDGES_KEPT: usize = 11;
-/// Each duplicate has edges to this many of the duplicates that follow it in its group.
+/// Each member of a group of duplicates has edges to this many of those that follow it.
 const DUPLICATE_EDGES: usize = 4;
 /// Cells are assembled several at once only if each can have this much memory.
 const MIN_BYTES_PER_CELL: usize = 4 << 20;
@@ -37,8 +37,8 @@ pub struct Assembled {
 struct LinkedCell<'a> {
     cell: CellBuild<'a>,
     slots: Vec<SealedSlot>,
-    /// The final edges of the distinct vertices, before any duplicates are chained to them.
-    neighbours: Vec<Vec<Address>>,
+    /// The final edges of the distinct vertices, without those to duplicates, and their radii.
+    neighbours: Vec<(Vec<Address>, Radius)>,
     rows: Pieces,
 }
 
@@ -184,7 +184,7 @@ impl Builder {
             Vec::from_iter(rows.map(|row| self.space.point_of_stored(split_row(row).1)))
         };
         let failure = OnceCell::new();
-        let slab = if let Pieces::One(rows) = &linked.rows {
+        let mut slab = if let Pieces::One(rows) = &linked.rows {
             let points = points_of(rows);
             build_slab(id, dim, DEFAULT_MAX_DEGREE, &vertices, || points.iter())
         } else {
@@ -195,12 +195,15 @@ impl Builder {
             build_slab(id, dim, DEFAULT_MAX_DEGREE, &vertices, points)
         };
         failure.into_inner().map_or(Ok(()), Err)?;
+        for (index, slot) in linked.slots[slots].iter().enumerate() {
+            slab.set_radius(index, linked.neighbours[slot.original.get() as usize].1);
+        }
         self.advance(slab.slots())?;
         Ok(Arc::new(slab))
     }
 
-    /// The final edges of each of a cell's distinct vertices.
-    fn neighbours(&self, linked: CellBuild) -> Result<Vec<Vec<Address>>> {
+    /// The final edges and the radius of each of a cell's distinct vertices.
+    fn neighbours(&self, linked: CellBuild) -> Result<Vec<(Vec<Address>, Radius)>> {
         let CellBuild { build, cell, position, .. } = linked;
         let numbering = self.numbering.get().ok_or(Error::Malformed("linking has not begun"))?;
         let edges: Vec<Edges> = build.edges.read(position)?;
@@ -215,27 +218,25 @@ impl Builder {
             let offered;
             (offered, offers) = offers.split_at(offers.partition_point(|offer| offer.slot == slot));
             let addresses = merge(own, offered).into_iter().map(|number| numbering.address(number));
-            neighbours.push(addresses.collect::<Vec<_>>());
+            neighbours.push((addresses.collect(), own.radius.get()));
         }
         Ok(neighbours)
     }
 }
 
 impl LinkedCell<'_> {
-    /// Duplicates form a chain that starts at their original. Each also gets the original's edges,
-    /// which lead out of the group.
+    /// An original and its duplicates form a ring, so any of them leads to all. Each also gets the
+    /// original's edges, which lead out of the group.
     fn edges(&self, slot: usize) -> Vec<Address> {
-        let (original, distinct) = (self.slots[slot].original, self.neighbours.len());
-        let is_earlier = |other: &SealedSlot| other.original.get() < original.get();
-        let next = match slot < distinct {
-            true => distinct + self.slots[distinct..].partition_point(is_earlier),
-            false => slot + 1,
-        };
-        let chain = (next..self.slots.len()).take(DUPLICATE_EDGES);
-        let chain = chain.take_while(|&slot| self.slots[slot].original == original);
-        let chain = chain.map(|slot| Address { cell: self.cell.cell, slot: slot as u32 });
-        let outside = self.neighbours[original.get() as usize].iter().copied();
-        chain.chain(outside).take(DEFAULT_MAX_DEGREE).collect()
+        let (original, distinct) = (self.slots[slot].original.get(), self.neighbours.len());
+        let [start, end] = [original, original + 1].map(|bound| {
+            distinct + self.slots[distinct..].partition_point(|other| other.original.get() < bound)
+        });
+        let ring = (start.max(slot + 1)..end).chain([original as usize]).chain(start..end);
+        let ring = ring.take_while(|&other| other != slot).take(DUPLICATE_EDGES);
+        let ring = ring.map(|slot| Address { cell: self.cell.cell, slot: slot as u32 });
+        let outside = self.neighbours[original as usize].0.iter().copied();
+        ring.chain(outside).take(DEFAULT_MAX_DEGREE).collect()
     }
 }
 
@@ -243,7 +244,7 @@ impl LinkedCell<'_> {
 /// and then the rest of its own. The back-edges keep a vertex reachable when it is not a near
 /// neighbour of any other.
 fn merge(own: &Edges, offers: &[BackEdgeOffer]) -> Vec<u32> {
-    let own = own.iter().take_while(|&&edge| edge != NO_EDGE).map(|edge| edge.get());
+    let own = own.targets.iter().take_while(|&&edge| edge != NO_EDGE).map(|edge| edge.get());
     let back = offers.iter().map(|offer| offer.from.get());
     let mut merged = Vec::with_capacity(DEFAULT_MAX_DEGREE);
     for number in own.clone().take(EDGES_KEPT).chain(back).chain(own) {

@@ -8,7 +8,6 @@
 mod candidates;
 mod halo;
 mod numbering;
-mod prune;
 mod visit_plan;
 
 use std::array::from_fn;
@@ -18,15 +17,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use trellis_graph::DEFAULT_MAX_DEGREE;
+use trellis_graph::{DEFAULT_MAX_DEGREE, Radius, prune};
 use trellis_types::{Address, CellId, ServerId};
-use trellis_vector::Columns;
-use zerocopy::{IntoBytes, LE, U32};
+use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unalign, Unaligned};
 
 use self::candidates::{Candidates, Visited};
 use self::halo::{Halo, Members};
 pub use self::numbering::VertexNumbering;
-use self::prune::prune;
 use self::visit_plan::{VisitPlan, cells_visited};
 use crate::builder::{
     BackEdgeOffer, Builder, BuilderPeers, MESSAGE_BYTES, PartitionBuild, Payload, Wanted,
@@ -47,8 +44,15 @@ const EDGES_BEFORE_BRIDGES: usize = 8;
 /// How many cells are pruned before their offers of back-edges are sent.
 const CELLS_PER_SEND: usize = 64;
 
-/// A vertex's edges, as vertex numbers, most useful first. Unused entries are [`NO_EDGE`].
-pub(crate) type Edges = [U32<LE>; DEFAULT_MAX_DEGREE];
+/// The edges that a vertex chose, and the radius that they give it.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+pub(crate) struct Edges {
+    /// Vertex numbers, most useful first. Unused entries are [`NO_EDGE`].
+    pub targets: [U32<LE>; DEFAULT_MAX_DEGREE],
+    pub radius: Unalign<Radius>,
+}
+
 pub(crate) const NO_EDGE: U32<LE> = U32::MAX_VALUE;
 
 impl Builder {
@@ -195,23 +199,25 @@ impl Linker<'_> {
     ) -> Result<Vec<(CellId, BackEdgeOffer)>> {
         let mut all_edges = Vec::<Edges>::new();
         let mut offers = Vec::new();
-        let mut columns = Columns::new(self.builder.plan.router.dim());
         let scoring = self.builder.space.scoring();
         let (mut point, mut points) = (Vec::new(), Vec::new());
         for (slot, own) in slots.clone().zip(self.numbering.of(source.cell).skip(slots.start)) {
             halo.decode(&[own], &mut point);
-            let mut choose = |numbers: Vec<u32>, most: usize| -> Vec<u32> {
-                halo.decode(&numbers, &mut points);
-                let chosen = prune(&point, &points, most, scoring, &mut columns);
-                chosen.iter().map(|&at| numbers[at]).collect()
+            let mut choose = |numbers: Vec<u32>, most: usize| -> Vec<(u32, f32)> {
+                let radii = halo.decode(&numbers, &mut points);
+                let chosen =
+                    prune(&point, points.chunks_exact(point.len()).zip(radii), most, scoring);
+                chosen.iter().map(|edge| (numbers[edge.position], edge.distance)).collect()
             };
             let near = source.candidates.near(slot).filter(|&number| number != own);
             let mut chosen = choose(near.collect(), DEFAULT_MAX_DEGREE);
+            let radius = Unalign::new(Radius::of(chosen.iter().map(|&(_, distance)| distance)));
             let at = chosen.len().min(EDGES_BEFORE_BRIDGES);
             chosen.splice(at..at, choose(source.candidates.far(slot).collect(), BRIDGES));
 
-            all_edges.push(from_fn(|rank| chosen.get(rank).map_or(NO_EDGE, |&to| to.into())));
-            for (rank, &to) in (0..EDGES_OFFERED).zip(&chosen) {
+            let targets = from_fn(|rank| chosen.get(rank).map_or(NO_EDGE, |&(to, _)| to.into()));
+            all_edges.push(Edges { targets, radius });
+            for (rank, &(to, _)) in (0..EDGES_OFFERED).zip(&chosen) {
                 let Address { cell, slot } = self.numbering.address(to);
                 offers.push((cell, BackEdgeOffer { slot: slot.into(), from: own.into(), rank }));
             }

@@ -242,7 +242,7 @@ impl LinkedCell<'_> {
 
 /// A vertex's final edges: its own best, then back-edges to the vertices that ranked it highest,
 /// and then the rest of its own. The back-edges keep a vertex reachable when it is not a near
-/// neighbour of any other.
+/// neighbour of any other. Since they go by rank and not by length, they also demote hubs.
 fn merge(own: &Edges, offers: &[BackEdgeOffer]) -> Vec<u32> {
     let own = own.targets.iter().take_while(|&&edge| edge != NO_EDGE).map(|edge| edge.get());
     let back = offers.iter().map(|offer| offer.from.get());

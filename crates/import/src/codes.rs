@@ -1,26 +1,18 @@
-//! The 8-bit codes in which builders exchange points: a [`Header`], then a signed byte for each
+//! The 8-bit codes in which builders exchange points: a scale, then a signed byte for each
 //! component of the offset from the cell's centroid. Encoding the offset, and not the point, makes
 //! the precision follow the size of the cell.
 
-use zerocopy::{F32, FromBytes, Immutable, IntoBytes, KnownLayout, LE, Unaligned};
-
-#[derive(Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-pub struct Header {
-    scale: F32<LE>,
-    /// The vertex's radius within its own cell, by which hubs are demoted. Sealing sets it.
-    pub radius: F32<LE>,
-}
+const SCALE_BYTES: usize = 4;
 
 pub fn code_bytes(dim: usize) -> usize {
-    size_of::<Header>() + dim
+    SCALE_BYTES + dim
 }
 
 /// Appends the code of `point` to `codes`.
 pub fn encode(point: &[f32], centroid: &[f32], codes: &mut Vec<u8>) {
     let offsets = || point.iter().zip(centroid).map(|(x, c)| x - c);
     let scale = scale_for(offsets(), 127.0);
-    codes.extend(Header { scale: scale.into(), ..Header::default() }.as_bytes());
+    codes.extend(scale.to_le_bytes());
     codes.extend(offsets().map(|offset| round(offset / scale)));
 }
 
@@ -33,18 +25,9 @@ pub fn decode(code: &[u8], centroid: &[f32], point: &mut [f32]) {
 }
 
 /// A code's scale and levels.
-#[inline(always)]
 pub fn split(code: &[u8]) -> (f32, &[u8]) {
-    (header(code).scale.get(), &code[size_of::<Header>()..])
-}
-
-#[inline(always)]
-pub fn header(code: &[u8]) -> &Header {
-    Header::ref_from_prefix(code).expect("a code begins with its header").0
-}
-
-pub fn header_mut(code: &mut [u8]) -> &mut Header {
-    Header::mut_from_prefix(code).expect("a code begins with its header").0
+    let (scale, levels) = code.split_first_chunk().expect("a code begins with its scale");
+    (f32::from_le_bytes(*scale), levels)
 }
 
 /// The quantisation step that maps the largest magnitude in `values` to `max_level`.

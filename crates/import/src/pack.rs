@@ -12,23 +12,17 @@ use crate::dense::{Lists, Points, Targets};
 /// How many of the cell's vertices each stand-in query reads.
 const READ_TOGETHER: usize = 12;
 
-/// For each of a cell's vertices, those that it reads: itself and its nearest.
-pub fn reads(codes: &[u8], centroid: &[f32]) -> Lists {
-    let rows = Vec::from_iter(0..(codes.len() / code_bytes(centroid.len())) as u32);
-    let mut reads = Lists::new(rows.len(), READ_TOGETHER);
-    Points { codes, centroid }
-        .compare(&rows, &mut [(&Targets::new(codes, centroid, 0), &mut reads)]);
-    reads
-}
-
-/// Returns the order in which to write the vertices. The first will be row `first_row` of the
-/// segment.
-pub fn pack(reads: &Lists, first_row: usize, block_rows: usize) -> Vec<u32> {
-    let count = reads.rows();
+/// Returns the order in which to write the rows of `codes`. The first will be row `first_row` of
+/// the segment.
+pub fn pack(codes: &[u8], centroid: &[f32], first_row: usize, block_rows: usize) -> Vec<u32> {
+    let count = codes.len() / code_bytes(centroid.len());
     let mut seeds: Vec<u32> = (0..count as u32).collect();
     if block_rows == 1 {
         return seeds;
     }
+    let mut reads = Lists::new(count, READ_TOGETHER);
+    Points { codes, centroid }
+        .compare(&seeds, &mut [(&Targets::new(codes, centroid, 0), &mut reads)]);
     let mut readers = vec![Vec::new(); count];
     for query in 0..count {
         reads.of(query).for_each(|vertex| readers[vertex as usize].push(query));
@@ -84,7 +78,7 @@ mod tests {
             let point = [(clump / 3) as f32, (clump % 3) as f32, 0.01 * member as f32];
             encode(&point, &[0.0; 3], &mut codes);
         }
-        let order = pack(&reads(&codes, &[0.0; 3]), 0, READ_TOGETHER);
+        let order = pack(&codes, &[0.0; 3], 0, READ_TOGETHER);
         for block in order.chunks(READ_TOGETHER) {
             assert!(block.iter().all(|row| row % CLUMPS == block[0] % CLUMPS), "{block:?}");
         }

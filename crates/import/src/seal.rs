@@ -3,7 +3,6 @@
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use trellis_graph::Radius;
 use trellis_store::SegmentWriter;
 use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{Address, CellId};
@@ -12,10 +11,10 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unaligned};
 use crate::builder::{
     Builder, BuilderPeers, CellBuild, DirectoryRow, PartitionBuild, Payload, split_row,
 };
-use crate::codes::{code_bytes, header_mut};
+use crate::codes::code_bytes;
 use crate::duplicates::{self, CellRows};
 use crate::error::{Error, Result};
-use crate::pack::{pack, reads};
+use crate::pack::pack;
 use crate::spool::records;
 
 /// How many cells are sealed before their ids are sent to the directories.
@@ -137,15 +136,8 @@ impl Builder {
         let codes_of =
             |arrivals: &[u32]| arrivals.iter().map(|&a| rows.code(a)).collect::<Vec<_>>().concat();
         let block_rows = SegmentWriter::rows_per_block(&self.space.schema());
-        let nearest = reads(&codes_of(&arrivals), centroid);
-        let order = pack(&nearest, first_row, block_rows);
+        let order = pack(&codes_of(&arrivals), centroid, first_row, block_rows);
         let originals: Vec<u32> = order.iter().map(|&at| arrivals[at as usize]).collect();
-        let mut codes = codes_of(&originals);
-        for (code, &at) in codes.chunks_exact_mut(code_bytes(centroid.len())).zip(&order) {
-            let others = nearest.with_distances(at as usize).filter(|&(other, _)| other != at);
-            let radius = Radius::of(others.map(|(_, distance)| distance));
-            header_mut(code).radius = radius.get().unwrap_or(0.0).into();
-        }
 
         let slot = |arrival: u32, original: u32| SealedSlot {
             arrival: arrival.into(),
@@ -163,6 +155,6 @@ impl Builder {
             cell: cell.0.into(),
             slot: slot.into(),
         };
-        Ok((codes, (0..).zip(&slots).map(entry).collect()))
+        Ok((codes_of(&originals), (0..).zip(&slots).map(entry).collect()))
     }
 }

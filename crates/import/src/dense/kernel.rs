@@ -279,7 +279,7 @@ mod tests {
 
     #[test]
     fn the_widest_registers_make_the_same_query_as_the_narrowest() {
-        let code = vec![0x3c; codes::code_bytes(6)];
+        let code = vec![0x3c; size_of::<f32>() + 6];
         let (mut widest, mut narrowest, shift) =
             (PackedQueries::new(6), PackedQueries::new(6), [0.5; 6]);
         assert_eq!(widest.set(1, &code, &shift), narrowest.set_portable(1, &code, &shift));

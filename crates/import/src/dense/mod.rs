@@ -118,10 +118,6 @@ impl Lists {
         Self { capacity, entries: vec![VACANT; rows * capacity] }
     }
 
-    pub fn rows(&self) -> usize {
-        self.entries.len() / self.capacity
-    }
-
     /// A row's targets, nearest first.
     pub fn of(&self, row: usize) -> impl Iterator<Item = u32> {
         self.with_distances(row).map(|(target, _)| target)

@@ -6,7 +6,7 @@ use trellis_vector::prefetch;
 
 use super::Linker;
 use crate::builder::Wanted;
-use crate::codes::{code_bytes, decode, header};
+use crate::codes::{code_bytes, decode};
 use crate::error::Result;
 
 /// A set of vertex numbers.
@@ -78,8 +78,8 @@ impl<'a> Halo<'a> {
         Ok(Self { linker, words: members.words.into_iter().map(count).collect(), homes, cells })
     }
 
-    /// Decodes members into `points`, row after row. Returns their radii.
-    pub fn decode(&self, numbers: &[u32], points: &mut Vec<f32>) -> Vec<f32> {
+    /// Decodes members into `points`, row after row.
+    pub fn decode(&self, numbers: &[u32], points: &mut Vec<f32>) {
         let router = &self.linker.builder.plan.router;
         let (dim, size) = (router.dim(), code_bytes(router.dim()));
         // Finding all of the codes first lets their cache misses overlap.
@@ -93,9 +93,8 @@ impl<'a> Halo<'a> {
         };
         let located: Vec<_> = numbers.iter().map(locate).collect();
         points.resize(numbers.len() * dim, 0.0);
-        for ((code, centroid), point) in located.iter().zip(points.chunks_exact_mut(dim)) {
+        for ((code, centroid), point) in located.into_iter().zip(points.chunks_exact_mut(dim)) {
             decode(code, centroid, point);
         }
-        located.iter().map(|(code, _)| header(code).radius.get()).collect()
     }
 }

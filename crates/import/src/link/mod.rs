@@ -204,9 +204,10 @@ impl Linker<'_> {
         for (slot, own) in slots.clone().zip(self.numbering.of(source.cell).skip(slots.start)) {
             halo.decode(&[own], &mut point);
             let mut choose = |numbers: Vec<u32>, most: usize| -> Vec<(u32, f32)> {
-                let radii = halo.decode(&numbers, &mut points);
-                let chosen =
-                    prune(&point, points.chunks_exact(point.len()).zip(radii), most, scoring);
+                halo.decode(&numbers, &mut points);
+                // Hubs are not demoted here. Assembling does that, by how it merges back-edges.
+                let candidates = points.chunks_exact(point.len()).map(|candidate| (candidate, 0.0));
+                let chosen = prune(&point, candidates, most, scoring);
                 chosen.iter().map(|edge| (numbers[edge.position], edge.distance)).collect()
             };
             let near = source.candidates.near(slot).filter(|&number| number != own);

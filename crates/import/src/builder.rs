@@ -358,10 +358,12 @@ mod tests {
             [1, 2].map(|seed| Vec::from_iter(trellis_golden::floats(seed).take(9)));
         let mut code = Vec::new();
         crate::codes::encode(&point, &centroid, &mut code);
-        let samples = [entry.as_bytes(), offer.as_bytes(), &code].map(<[u8]>::to_vec);
+        crate::codes::set_block(&mut code, 7);
+        let (code, block) = code.split_at(code.len() - 2);
+        let samples = [entry.as_bytes(), offer.as_bytes(), code, block].map(<[u8]>::to_vec);
         trellis_golden::pin(
             "import-records",
-            ["directory", "edge", "code"].into_iter().zip(samples),
+            ["directory", "edge", "code", "block"].into_iter().zip(samples),
         );
     }
 }

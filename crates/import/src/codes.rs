@@ -1,11 +1,13 @@
 //! The 8-bit codes in which builders exchange points: a scale, then a signed byte for each
 //! component of the offset from the cell's centroid. Encoding the offset, and not the point, makes
-//! the precision follow the size of the cell.
+//! the precision follow the size of the cell. Last comes the number of the cell's block in which the
+//! point is compared, which is zero until sealing sets it.
 
 const SCALE_BYTES: usize = 4;
+const BLOCK_BYTES: usize = 2;
 
 pub fn code_bytes(dim: usize) -> usize {
-    SCALE_BYTES + dim
+    SCALE_BYTES + dim + BLOCK_BYTES
 }
 
 /// Appends the code of `point` to `codes`.
@@ -14,6 +16,7 @@ pub fn encode(point: &[f32], centroid: &[f32], codes: &mut Vec<u8>) {
     let scale = scale_for(offsets(), 127.0);
     codes.extend(scale.to_le_bytes());
     codes.extend(offsets().map(|offset| round(offset / scale)));
+    codes.extend([0; BLOCK_BYTES]);
 }
 
 #[inline(always)]
@@ -25,9 +28,18 @@ pub fn decode(code: &[u8], centroid: &[f32], point: &mut [f32]) {
 }
 
 /// A code's scale and levels.
+#[inline(always)]
 pub fn split(code: &[u8]) -> (f32, &[u8]) {
     let (scale, levels) = code.split_first_chunk().expect("a code begins with its scale");
-    (f32::from_le_bytes(*scale), levels)
+    (f32::from_le_bytes(*scale), &levels[..levels.len() - BLOCK_BYTES])
+}
+
+pub fn block(code: &[u8]) -> u16 {
+    u16::from_le_bytes(*code.last_chunk().expect("a code ends with its block"))
+}
+
+pub fn set_block(code: &mut [u8], block: u16) {
+    *code.last_chunk_mut().expect("a code ends with its block") = block.to_le_bytes();
 }
 
 /// The quantisation step that maps the largest magnitude in `values` to `max_level`.

@@ -65,6 +65,10 @@ impl CellRows {
         &self.kind(row).code
     }
 
+    pub fn point(&self, row: u32) -> &[f32] {
+        &self.kind(row).point
+    }
+
     fn kind(&self, row: u32) -> &Kind {
         &self.kinds[self.kind_of_row[row as usize] as usize]
     }
@@ -74,7 +78,7 @@ impl CellRows {
 /// the result is the same in whatever order the rows arrived.
 pub fn group(cell: &CellRows, centroid: &[f32]) -> Vec<DuplicateGroup> {
     let code = |row: u32| cell.code(row);
-    let point = |group: &DuplicateGroup| &cell.kind(group.original).point[..];
+    let point = |group: &DuplicateGroup| cell.point(group.original);
 
     let mut order: Vec<u32> = (0..cell.ids.len() as u32).collect();
     order.sort_unstable_by_key(|&row| cell.ids[row as usize]);

@@ -6,12 +6,14 @@ use serde::{Deserialize, Serialize};
 use trellis_store::SegmentWriter;
 use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{Address, CellId};
+use trellis_vector::compact_runs;
 use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unaligned};
 
 use crate::builder::{
     Builder, BuilderPeers, CellBuild, DirectoryRow, PartitionBuild, Payload, split_row,
 };
-use crate::codes::code_bytes;
+use crate::codes::{code_bytes, set_block};
+use crate::dense::BLOCK;
 use crate::duplicates::{self, CellRows};
 use crate::error::{Error, Result};
 use crate::pack::pack;
@@ -138,6 +140,14 @@ impl Builder {
         let block_rows = SegmentWriter::rows_per_block(&self.space.schema());
         let order = pack(&codes_of(&arrivals), centroid, first_row, block_rows);
         let originals: Vec<u32> = order.iter().map(|&at| arrivals[at as usize]).collect();
+        let (mut codes, size) = (codes_of(&originals), code_bytes(centroid.len()));
+        let points = Vec::from_iter(originals.iter().map(|&row| rows.point(row)));
+        for (block, slots) in compact_runs(&points, BLOCK).chunks(BLOCK).enumerate() {
+            for &slot in slots {
+                let code = &mut codes[slot as usize * size..][..size];
+                set_block(code, block.try_into().unwrap_or(u16::MAX));
+            }
+        }
 
         let slot = |arrival: u32, original: u32| SealedSlot {
             arrival: arrival.into(),
@@ -155,6 +165,6 @@ impl Builder {
             cell: cell.0.into(),
             slot: slot.into(),
         };
-        Ok((codes_of(&originals), (0..).zip(&slots).map(entry).collect()))
+        Ok((codes, (0..).zip(&slots).map(entry).collect()))
     }
 }

@@ -9,6 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::columns::ColumnTable;
 use crate::distance::{Scoring, dot};
+use crate::select::Ranked;
+use crate::simd::widest;
 
 /// A large cluster is split, and a small one dissolved, if their sizes differ by more than this
 /// factor.
@@ -70,8 +72,11 @@ impl Clustering {
             if members.len() <= UNEVEN_RATIO * self.members[small].len() {
                 break;
             }
-            for (cluster, half) in [small, large].into_iter().zip(halve(points, members)) {
-                recentre(&mut self.centroids[cluster * dim..][..dim], points, &half);
+            let (mut members, middle) = (members.clone(), members.len() / 2);
+            for (cluster, half) in
+                [small, large].into_iter().zip(halve(points, &mut members, middle))
+            {
+                recentre(&mut self.centroids[cluster * dim..][..dim], points, half);
             }
             other_halves[large] = Some(small as u32);
         }
@@ -83,10 +88,16 @@ impl Clustering {
 pub fn mean(dim: usize, points: impl IntoIterator<Item = impl AsRef<[f32]>>) -> Vec<f32> {
     let (mut totals, mut count) = (vec![0.0; dim], 0);
     for point in points {
-        totals.iter_mut().zip(point.as_ref()).for_each(|(total, &x)| *total += f64::from(x));
+        add(point.as_ref(), &mut totals);
         count += 1;
     }
     totals.iter().map(|total| (total / f64::from(count.max(1))) as f32).collect()
+}
+
+widest! {
+    fn add(point: &[f32], totals: &mut [f64]) {
+        totals.iter_mut().zip(point).for_each(|(total, &x)| *total += f64::from(x));
+    }
 }
 
 fn recentre(centroid: &mut [f32], points: &[&[f32]], members: &[u32]) {
@@ -96,23 +107,34 @@ fn recentre(centroid: &mut [f32], points: &[&[f32]], members: &[u32]) {
     }
 }
 
-/// Splits a cluster at its median along one direction. A few rounds of refinement turn that
-/// direction towards the cluster's longest axis.
-fn halve(points: &[&[f32]], members: &[u32]) -> [Vec<u32>; 2] {
+/// An order of the points in which each `run` of them, counting from the first, lies close together.
+pub fn compact_runs(points: &[&[f32]], run: usize) -> Vec<u32> {
+    let mut order = Vec::from_iter(0..points.len() as u32);
+    let mut parts = vec![&mut order[..]];
+    while let Some(part) = parts.pop() {
+        if part.len() > run {
+            let middle = part.len().div_ceil(run) / 2 * run;
+            parts.extend(halve(points, part, middle));
+        }
+    }
+    order
+}
+
+/// Splits a cluster across one direction, with `middle` members on the first side. A few rounds of
+/// refinement turn that direction towards the cluster's longest axis.
+fn halve<'a>(points: &[&[f32]], members: &'a mut [u32], middle: usize) -> [&'a mut [u32]; 2] {
     let dim = points[0].len();
     let centre = |part: &[u32]| mean(dim, part.iter().map(|&i| points[i as usize]));
-    let mut order = members.to_vec();
-    let middle = order.len() / 2;
     for _ in 0..4 {
-        let (left, right) = (centre(&order[..middle]), centre(&order[middle..]));
+        let (left, right) = (centre(&members[..middle]), centre(&members[middle..]));
         let direction: Vec<f32> = left.iter().zip(&right).map(|(l, r)| r - l).collect();
-        let mut along: Vec<_> =
-            order.iter().map(|&i| (dot(points[i as usize], &direction), i)).collect();
-        along.sort_by(|a, b| a.0.total_cmp(&b.0));
-        order = along.into_iter().map(|(_, i)| i).collect();
+        let rank =
+            |(at, &i): (u32, &u32)| (Ranked::new(dot(points[i as usize], &direction), at), i);
+        let mut along = Vec::from_iter((0..).zip(&*members).map(rank));
+        along.sort_unstable_by_key(|&(ranked, _)| ranked);
+        members.iter_mut().zip(along).for_each(|(member, (_, i))| *member = i);
     }
-    let right = order.split_off(middle);
-    [order, right]
+    members.split_at_mut(middle).into()
 }
 
 fn nearest(point: &[f32], centroids: &ColumnTable) -> u32 {

@@ -28,7 +28,7 @@ pub use code::{code_bytes, code_signs, decode, encode, squared_offset};
 pub use columns::{COLUMNS, ColumnTable, Columns};
 pub use distance::{Scoring, dot, squared_distance};
 pub use frame::Frame;
-pub use kmeans::{Clustering, kmeans, mean};
+pub use kmeans::{Clustering, compact_runs, kmeans, mean};
 pub use one_to_many::squared_distances;
 pub use scorer::{CodeTable, ROW_PREFIX_BYTES, Scorer, ScorerSet, blur_sigma};
 pub use select::{Ranked, likely_cut, lowest, positions_below};

@@ -5,6 +5,7 @@
 
 /// Compiles a function for AVX-512, AVX2 and the baseline, and calls the widest that the CPU has.
 /// Rust never reorders or fuses floating-point operations, so the three agree to the bit.
+#[macro_export]
 macro_rules! widest {
     ($(#[$doc:meta])* $vis:vis fn $name:ident($($arg:ident: $type:ty),*) $(-> $out:ty)? $body:block) => {
         $(#[$doc])*

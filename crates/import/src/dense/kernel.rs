@@ -1,150 +1,114 @@
-//! The inner loop of the build: integer dot products of a few queries with many targets.
+//! The inner loops of the build: integer dot products of some queries with a block of targets, and
+//! insertion into a sorted list.
 //!
 //! Every version computes the same integers, and turns them into distances by the same steps, so
 //! the graph does not depend on the CPU that built it.
 #![allow(unsafe_code)]
 
-use trellis_vector::dot;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::codes;
+use super::queries::Queries;
 
 /// How many targets are scored at once.
-pub const LANES: usize = 16;
-/// How many queries share each load of the targets.
-pub const QUERIES: usize = 8;
-/// A query's components are stored with this added, because the instructions want one side unsigned.
-pub const QUERY_OFFSET: i32 = 64;
-/// The largest level of a query's component. It is small enough that two products with a target's
-/// components fit the 16 bits in which AVX2 sums them.
-const QUERY_MAX: f32 = 63.0;
+pub const BLOCK: usize = 32;
 
-/// Four consecutive components of each of [`LANES`] targets.
+/// Four consecutive components of each of a block's targets.
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
-pub struct Quads(pub [[i8; 4]; LANES]);
+pub struct Quads(pub [[i8; 4]; BLOCK]);
 
-/// The per-target terms that turn the dot products of [`LANES`] targets into distances.
+/// The terms that turn the dot products of a block's targets into distances.
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
 pub struct Factors {
-    /// Cancels [`QUERY_OFFSET`].
-    pub bias: [i32; LANES],
-    pub scale: [f32; LANES],
+    /// Cancels the offset that a query's levels have.
+    pub bias: [i32; BLOCK],
+    pub scale: [f32; BLOCK],
     /// The squared length, or infinity for a lane with no target.
-    pub norm: [f32; LANES],
+    pub norm: [f32; BLOCK],
 }
 
-/// Targets in the form that the kernels take, in groups of [`LANES`].
-pub struct PackedTargets {
-    /// Each group's components, group after group.
-    pub quads: Vec<Quads>,
-    pub factors: Vec<Factors>,
+/// One block of targets, and the queries to score against it.
+#[derive(Clone, Copy)]
+pub struct Scan<'a> {
+    pub quads: &'a [Quads],
+    pub factors: &'a Factors,
+    pub queries: &'a Queries,
+    /// Positions among the queries.
+    pub visitors: &'a [u16],
+    /// For each query, the score that a hit is below. A score is a squared distance less the
+    /// query's own norm.
+    pub limits: &'a [f32],
 }
 
-impl PackedTargets {
-    /// Each group's `depth` quads and its factors.
-    fn groups(&self, depth: usize) -> impl Iterator<Item = (&[Quads], &Factors)> {
-        self.quads.chunks_exact(depth).zip(&self.factors)
-    }
-}
+/// Takes a query that has hits, a bit for each of those, and the scores of the whole block.
+pub trait OnHits: FnMut(u16, u32, &[f32; BLOCK]) {}
 
-/// Takes a query, a target and their score. Returns the query's new limit, which must be no higher
-/// than the old.
-pub trait OnHit: FnMut(usize, usize, f32) -> f32 {}
+impl<F: FnMut(u16, u32, &[f32; BLOCK])> OnHits for F {}
 
-impl<F: FnMut(usize, usize, f32) -> f32> OnHit for F {}
-
-/// Queries in the form that the kernels take.
-pub struct PackedQueries {
-    /// The queries' levels, interleaved: each element holds the same four components of every
-    /// query.
-    quads: Vec<[[u8; 4]; QUERIES]>,
-    /// Each query's scale, times minus two.
-    weight: [f32; QUERIES],
-    /// Only scores below this are reported. A score is a squared distance less the query's own norm.
-    pub limit: [f32; QUERIES],
-    /// Scratch space for one query's components, padded to a multiple of four.
-    offset: Vec<f32>,
-    levels: Vec<[u8; 4]>,
-}
-
-impl PackedQueries {
-    pub fn new(dim: usize) -> Self {
-        let depth = dim.div_ceil(4);
-        Self {
-            quads: vec![[[0; 4]; QUERIES]; depth],
-            weight: [0.0; QUERIES],
-            limit: [0.0; QUERIES],
-            offset: vec![0.0; 4 * depth],
-            levels: vec![[0; 4]; depth],
-        }
-    }
-
-    /// Sets query number `query` to the offset that `code` stands for, plus `shift`. Returns the
-    /// query's squared length.
-    pub fn set(&mut self, query: usize, code: &[u8], shift: &[f32]) -> f32 {
+impl Scan<'_> {
+    pub fn run(self, on_hits: impl OnHits) {
         #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") {
-            // SAFETY: the CPU has the feature.
-            return unsafe { self.set_avx2(query, code, shift) };
+        if x86::has_vnni() {
+            // SAFETY: the CPU has the features that the function was compiled for.
+            return unsafe { x86::scan_vnni(self, on_hits) };
+        } else if is_x86_feature_detected!("avx2") {
+            // SAFETY: as above.
+            return unsafe { x86::scan_avx2(self, on_hits) };
         }
-        self.set_portable(query, code, shift)
+        self.run_portable(on_hits);
     }
 
-    #[cfg(target_arch = "x86_64")]
-    #[target_feature(enable = "avx2")]
-    fn set_avx2(&mut self, query: usize, code: &[u8], shift: &[f32]) -> f32 {
-        self.set_portable(query, code, shift)
+    fn run_portable(self, mut on_hits: impl OnHits) {
+        let Self { quads, factors, queries, visitors, limits } = self;
+        for &query in visitors {
+            let mut dots = factors.bias;
+            for (targets, own) in quads.iter().zip(self.levels(query)) {
+                for (dot, target) in dots.iter_mut().zip(&targets.0) {
+                    let products = target.iter().zip(own);
+                    *dot += products.map(|(&t, &q)| i32::from(t) * i32::from(q)).sum::<i32>();
+                }
+            }
+            let (weight, limit) = (queries.weights[query as usize], limits[query as usize]);
+            let (mut scores, mut hits) = ([0.0; BLOCK], 0);
+            for (lane, dot) in dots.into_iter().enumerate() {
+                scores[lane] = dot as f32 * factors.scale[lane] * weight + factors.norm[lane];
+                hits |= u32::from(scores[lane] < limit) << lane;
+            }
+            if hits != 0 {
+                on_hits(query, hits, &scores);
+            }
+        }
     }
 
     #[inline(always)]
-    fn set_portable(&mut self, query: usize, code: &[u8], shift: &[f32]) -> f32 {
-        codes::decode(code, shift, &mut self.offset);
-        let scale = codes::scale_for(self.offset.iter().copied(), QUERY_MAX);
-        let inverse = scale.recip();
-        for (level, offset) in self.levels.as_flattened_mut().iter_mut().zip(&self.offset) {
-            *level = codes::round(offset * inverse + QUERY_OFFSET as f32);
-        }
-        for (quads, &levels) in self.quads.iter_mut().zip(&self.levels) {
-            quads[query] = levels;
-        }
-        self.weight[query] = -2.0 * scale;
-        dot(&self.offset, &self.offset)
+    fn levels(&self, query: u16) -> &[[u8; 4]] {
+        &self.queries.levels[query as usize * self.quads.len()..][..self.quads.len()]
     }
 }
 
-/// Calls `hit` for each score below its query's limit.
-pub fn scan(queries: &mut PackedQueries, packed: &PackedTargets, hit: impl OnHit) {
-    assert_eq!(packed.quads.len(), queries.quads.len() * packed.factors.len());
+/// A cache line of a sorted list.
+#[derive(Clone, Copy, Debug, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(C, align(64))]
+pub struct Line(pub [u64; 8]);
+
+/// Puts `entry` in its place in an ascending list, whose greatest entry drops out.
+#[inline]
+pub fn insert(list: &mut [Line], entry: u64) {
     #[cfg(target_arch = "x86_64")]
-    if x86::has_vnni() {
-        // SAFETY: the CPU has the features that the function was compiled for.
-        return unsafe { x86::scan_vnni(queries, packed, hit) };
-    } else if is_x86_feature_detected!("avx2") {
-        // SAFETY: as above.
-        return unsafe { x86::scan_avx2(queries, packed, hit) };
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the CPU has the feature.
+        return unsafe { x86::insert_avx512(list, entry) };
     }
-    scan_portable(queries, packed, hit);
+    insert_portable(list, entry);
 }
 
-fn scan_portable(queries: &mut PackedQueries, packed: &PackedTargets, mut hit: impl OnHit) {
-    for (group, (quads, factors)) in packed.groups(queries.quads.len()).enumerate() {
-        for query in 0..QUERIES {
-            let mut dots = factors.bias;
-            for (targets, own) in quads.iter().zip(&queries.quads) {
-                for (dot, target) in dots.iter_mut().zip(&targets.0) {
-                    let products = target.iter().zip(own[query]);
-                    *dot += products.map(|(&t, q)| i32::from(t) * i32::from(q)).sum::<i32>();
-                }
-            }
-            for (lane, dot) in dots.into_iter().enumerate() {
-                let score =
-                    dot as f32 * factors.scale[lane] * queries.weight[query] + factors.norm[lane];
-                if score < queries.limit[query] {
-                    queries.limit[query] = hit(query, group * LANES + lane, score);
-                }
-            }
-        }
+fn insert_portable(list: &mut [Line], entry: u64) {
+    let entries: &mut [u64] = zerocopy::transmute_mut!(list);
+    let at = entries.partition_point(|&other| other < entry);
+    if at < entries.len() {
+        entries.copy_within(at..entries.len() - 1, at + 1);
+        entries[at] = entry;
     }
 }
 
@@ -154,89 +118,114 @@ mod x86 {
 
     use zerocopy::transmute;
 
-    use super::{LANES, OnHit, PackedQueries, PackedTargets, QUERIES};
+    use super::{Line, OnHits, Scan};
 
     pub fn has_vnni() -> bool {
         is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vnni")
     }
 
-    #[target_feature(enable = "avx512f,avx512vnni")]
-    pub fn scan_vnni(queries: &mut PackedQueries, packed: &PackedTargets, mut hit: impl OnHit) {
-        for (group, (quads, factors)) in packed.groups(queries.quads.len()).enumerate() {
-            let mut dots: [__m512i; QUERIES] = [transmute!(factors.bias); QUERIES];
-            for (targets, own) in quads.iter().zip(&queries.quads) {
-                let targets: __m512i = transmute!(targets.0);
-                for query in 0..QUERIES {
-                    let own = _mm512_set1_epi32(i32::from_le_bytes(own[query]));
-                    dots[query] = _mm512_dpbusd_epi32(dots[query], own, targets);
-                }
-            }
-            let mut scores = [_mm512_setzero_ps(); QUERIES];
-            let mut below = 0u128;
-            for query in 0..QUERIES {
-                let dot = _mm512_mul_ps(_mm512_cvtepi32_ps(dots[query]), transmute!(factors.scale));
-                let dot = _mm512_mul_ps(dot, _mm512_set1_ps(queries.weight[query]));
-                scores[query] = _mm512_add_ps(dot, transmute!(factors.norm));
-                let limit = _mm512_set1_ps(queries.limit[query]);
-                let lanes = _mm512_cmp_ps_mask::<_CMP_LT_OQ>(scores[query], limit);
-                below |= u128::from(lanes) << (query * LANES);
-            }
-            if below != 0 {
-                report(below, &transmute!(scores), group, &mut queries.limit, &mut hit);
-            }
+    /// A *tile* is the `N` queries that share each load of the targets. This pads one that is short
+    /// with its last query, and returns the queries and their levels.
+    #[inline(always)]
+    fn pad<'a, const N: usize>(scan: &'a Scan, tile: &[u16]) -> ([usize; N], [&'a [[u8; 4]]; N]) {
+        let (mut queries, mut levels) = ([0; N], [&[][..]; N]);
+        for at in 0..N {
+            let query = tile[at.min(tile.len() - 1)];
+            (queries[at], levels[at]) = (query as usize, scan.levels(query));
         }
+        (queries, levels)
     }
 
-    #[target_feature(enable = "avx2")]
-    pub fn scan_avx2(queries: &mut PackedQueries, packed: &PackedTargets, mut hit: impl OnHit) {
-        for (group, (quads, factors)) in packed.groups(queries.quads.len()).enumerate() {
-            let bias: [__m256i; 2] = transmute!(factors.bias);
-            let scale: [__m256; 2] = transmute!(factors.scale);
-            let norm: [__m256; 2] = transmute!(factors.norm);
-            let mut scores = [[_mm256_setzero_ps(); 2]; QUERIES];
-            let mut below = 0u128;
-            for half in 0..2 {
-                let mut dots = [bias[half]; QUERIES];
-                for (targets, own) in quads.iter().zip(&queries.quads) {
-                    let targets: [__m256i; 2] = transmute!(targets.0);
-                    for query in 0..QUERIES {
-                        let own = _mm256_set1_epi32(i32::from_le_bytes(own[query]));
-                        let pairs = _mm256_maddubs_epi16(own, targets[half]);
-                        let sums = _mm256_madd_epi16(pairs, _mm256_set1_epi16(1));
-                        dots[query] = _mm256_add_epi32(dots[query], sums);
-                    }
-                }
-                for query in 0..QUERIES {
-                    let dot = _mm256_mul_ps(_mm256_cvtepi32_ps(dots[query]), scale[half]);
-                    let dot = _mm256_mul_ps(dot, _mm256_set1_ps(queries.weight[query]));
-                    scores[query][half] = _mm256_add_ps(dot, norm[half]);
-                    let limit = _mm256_set1_ps(queries.limit[query]);
-                    let lanes = _mm256_cmp_ps::<_CMP_LT_OQ>(scores[query][half], limit);
-                    below |= (_mm256_movemask_ps(lanes) as u128) << (query * LANES + half * 8);
-                }
-            }
-            if below != 0 {
-                report(below, &transmute!(scores), group, &mut queries.limit, &mut hit);
-            }
+    #[target_feature(enable = "avx512f,avx512vnni")]
+    pub fn scan_vnni(scan: Scan, mut on_hits: impl OnHits) {
+        let (tiles, rest) = scan.visitors.as_chunks::<8>();
+        for tile in tiles {
+            tile_vnni::<8>(&scan, tile, &mut on_hits);
+        }
+        for tile in rest.chunks(4) {
+            tile_vnni::<4>(&scan, tile, &mut on_hits);
         }
     }
 
     #[inline]
-    fn report(
-        mut below: u128,
-        scores: &[f32; QUERIES * LANES],
-        group: usize,
-        limits: &mut [f32; QUERIES],
-        hit: &mut impl OnHit,
-    ) {
-        while below != 0 {
-            let at = below.trailing_zeros() as usize;
-            below &= below - 1;
-            let query = at / LANES;
-            // An earlier lane may have lowered the limit since the comparison.
-            if scores[at] < limits[query] {
-                limits[query] = hit(query, group * LANES + at % LANES, scores[at]);
+    #[target_feature(enable = "avx512f,avx512vnni")]
+    fn tile_vnni<const N: usize>(scan: &Scan, tile: &[u16], on_hits: &mut impl OnHits) {
+        let (queries, levels) = pad::<N>(scan, tile);
+        let mut dots: [[__m512i; 2]; N] = [transmute!(scan.factors.bias); N];
+        for (depth, targets) in scan.quads.iter().enumerate() {
+            let targets: [__m512i; 2] = transmute!(targets.0);
+            for at in 0..N {
+                let own = _mm512_set1_epi32(i32::from_le_bytes(levels[at][depth]));
+                dots[at][0] = _mm512_dpbusd_epi32(dots[at][0], own, targets[0]);
+                dots[at][1] = _mm512_dpbusd_epi32(dots[at][1], own, targets[1]);
             }
+        }
+        let scale: [__m512; 2] = transmute!(scan.factors.scale);
+        let norm: [__m512; 2] = transmute!(scan.factors.norm);
+        let (mut scores, mut hits, mut hitting) = ([norm; N], [0; N], 0u32);
+        for at in 0..N {
+            let weight = _mm512_set1_ps(scan.queries.weights[queries[at]]);
+            let limit = _mm512_set1_ps(scan.limits[queries[at]]);
+            for half in 0..2 {
+                let dot = _mm512_mul_ps(_mm512_cvtepi32_ps(dots[at][half]), scale[half]);
+                scores[at][half] = _mm512_add_ps(_mm512_mul_ps(dot, weight), norm[half]);
+                let below = _mm512_cmp_ps_mask::<_CMP_LT_OQ>(scores[at][half], limit);
+                hits[at] |= u32::from(below) << (16 * half);
+            }
+            hitting |= u32::from(hits[at] != 0) << at;
+        }
+        // One branch for the tile is mispredicted less often than one for each query.
+        for at in crate::dense::ones(hitting & ((1 << tile.len()) - 1)) {
+            on_hits(tile[at], hits[at], zerocopy::transmute_ref!(&scores[at]));
+        }
+    }
+
+    #[target_feature(enable = "avx2")]
+    pub fn scan_avx2(scan: Scan, mut on_hits: impl OnHits) {
+        const N: usize = 2;
+        let scale: [__m256; 4] = transmute!(scan.factors.scale);
+        let norm: [__m256; 4] = transmute!(scan.factors.norm);
+        for tile in scan.visitors.chunks(N) {
+            let (queries, levels) = pad::<N>(&scan, tile);
+            let mut dots: [[__m256i; 4]; N] = [transmute!(scan.factors.bias); N];
+            for (depth, targets) in scan.quads.iter().enumerate() {
+                let targets: [__m256i; 4] = transmute!(targets.0);
+                for at in 0..N {
+                    let own = _mm256_set1_epi32(i32::from_le_bytes(levels[at][depth]));
+                    for part in 0..4 {
+                        let pairs = _mm256_maddubs_epi16(own, targets[part]);
+                        let sums = _mm256_madd_epi16(pairs, _mm256_set1_epi16(1));
+                        dots[at][part] = _mm256_add_epi32(dots[at][part], sums);
+                    }
+                }
+            }
+            for at in 0..N {
+                let weight = _mm256_set1_ps(scan.queries.weights[queries[at]]);
+                let limit = _mm256_set1_ps(scan.limits[queries[at]]);
+                let (mut scores, mut hits) = (norm, 0);
+                for part in 0..4 {
+                    let dot = _mm256_mul_ps(_mm256_cvtepi32_ps(dots[at][part]), scale[part]);
+                    scores[part] = _mm256_add_ps(_mm256_mul_ps(dot, weight), norm[part]);
+                    let below = _mm256_cmp_ps::<_CMP_LT_OQ>(scores[part], limit);
+                    hits |= (_mm256_movemask_ps(below) as u32) << (8 * part);
+                }
+                if hits != 0 && at < tile.len() {
+                    on_hits(tile[at], hits, &transmute!(scores));
+                }
+            }
+        }
+    }
+
+    /// Each place takes the median of its own entry, the one before it and the new one, which needs
+    /// neither a search nor a branch.
+    #[target_feature(enable = "avx512f")]
+    pub fn insert_avx512(list: &mut [Line], entry: u64) {
+        let (entry, mut previous) = (_mm512_set1_epi64(entry as i64), _mm512_setzero_si512());
+        for line in list {
+            let own: __m512i = transmute!(line.0);
+            let before = _mm512_alignr_epi64::<7>(own, previous);
+            line.0 = transmute!(_mm512_min_epu64(own, _mm512_max_epu64(before, entry)));
+            previous = own;
         }
     }
 }
@@ -250,51 +239,52 @@ mod tests {
 
     use super::*;
 
-    type Hit<'a> = &'a mut dyn FnMut(usize, usize, f32) -> f32;
-
-    fn hits(kernel: impl Fn(&mut PackedQueries, &PackedTargets, Hit)) -> Vec<(usize, usize, u32)> {
+    fn hits(kernel: impl Fn(Scan, &mut dyn OnHits)) -> Vec<(u16, u32, [u32; BLOCK])> {
         let mut rng = SmallRng::seed_from_u64(1);
         // The extremes, at which a narrow sum would overflow, come up often.
         let mut draw =
             |low: i32, high: i32| rng.random_range(2 * low - 60..2 * high).clamp(low, high);
-        let quads: Vec<_> =
-            (0..5 * 7).map(|_| Quads(from_fn(|_| from_fn(|_| draw(-127, 127) as i8)))).collect();
-        let own = (0..7).map(|_| from_fn(|_| from_fn(|_| draw(1, 127) as u8))).collect();
-        let factors: Vec<_> = (0..5)
-            .map(|_| Factors {
-                bias: from_fn(|_| draw(-999, 999)),
-                scale: from_fn(|_| draw(1, 99) as f32 / 7.0),
-                norm: from_fn(|_| draw(1, 9999) as f32 / 3.0),
-            })
-            .collect();
-        let mut queries =
-            PackedQueries { quads: own, weight: [-0.3; QUERIES], ..PackedQueries::new(28) };
+        let quads: [_; 7] = from_fn(|_| Quads(from_fn(|_| from_fn(|_| draw(-127, 127) as i8))));
+        let factors = Factors {
+            bias: from_fn(|_| draw(-999, 999)),
+            scale: from_fn(|_| draw(1, 99) as f32 / 7.0),
+            norm: from_fn(|_| draw(1, 9999) as f32 / 3.0),
+        };
+        let mut queries = Queries::new(28, 16);
+        queries.levels.fill_with(|| from_fn(|_| draw(1, 127) as u8));
+        queries.weights.fill_with(|| draw(1, 99) as f32 / -90.0);
+        let limits: [f32; 16] = from_fn(|query| -(query.pow(5) as f32));
+        let visitors = &[0, 1, 2, 4, 5, 7, 8, 9, 10, 12, 13, 15, 3];
         let mut hits = Vec::new();
-        kernel(&mut queries, &PackedTargets { quads, factors }, &mut |query, target, score| {
-            hits.push((query, target, score.to_bits()));
-            -500.0 * hits.len() as f32
+        let scan =
+            Scan { quads: &quads, factors: &factors, queries: &queries, visitors, limits: &limits };
+        kernel(scan, &mut |query, lanes, scores: &[f32; BLOCK]| {
+            hits.push((query, lanes, scores.map(f32::to_bits)));
         });
         hits
     }
 
     #[test]
-    fn the_widest_registers_make_the_same_query_as_the_narrowest() {
-        let code = vec![0x3c; size_of::<f32>() + 6];
-        let (mut widest, mut narrowest, shift) =
-            (PackedQueries::new(6), PackedQueries::new(6), [0.5; 6]);
-        assert_eq!(widest.set(1, &code, &shift), narrowest.set_portable(1, &code, &shift));
-        assert_eq!(widest.quads, narrowest.quads);
+    fn every_kernel_that_the_cpu_can_run_reports_the_same_hits() {
+        let expected = hits(|scan, on_hits| scan.run_portable(on_hits));
+        assert!((5..13).contains(&expected.len()));
+        assert_eq!(hits(|scan, on_hits| scan.run(on_hits)), expected);
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the CPU has AVX2.
+            assert_eq!(hits(|scan, on_hits| unsafe { x86::scan_avx2(scan, on_hits) }), expected);
+        }
     }
 
     #[test]
-    fn every_kernel_that_the_cpu_can_run_reports_the_same_hits() {
-        let expected = hits(|queries, packed, hit| scan_portable(queries, packed, hit));
-        assert!(expected.len() > 4 * QUERIES);
-        assert_eq!(hits(|queries, packed, hit| scan(queries, packed, hit)), expected);
-        if is_x86_feature_detected!("avx2") {
-            // SAFETY: the CPU has AVX2.
-            let avx2 = hits(|q, packed, hit| unsafe { x86::scan_avx2(q, packed, hit) });
-            assert_eq!(avx2, expected);
+    fn every_kernel_of_insertion_keeps_the_least_entries_in_order() {
+        let mut entries = Vec::from_iter((0..60u64).map(|at| (at * 37 % 53) << 58));
+        let [mut widest, mut portable] = [[Line([u64::MAX; 8]); 3]; 2];
+        for &entry in &entries {
+            insert(&mut widest, entry);
+            insert_portable(&mut portable, entry);
         }
+        entries.sort_unstable();
+        assert_eq!(widest.as_bytes(), entries[..24].as_bytes());
+        assert_eq!(portable, widest);
     }
 }

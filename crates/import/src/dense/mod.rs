@@ -1,64 +1,28 @@
-//! Scores many points against the whole of a cell, and keeps the nearest targets of each point.
+//! Scores many points against a cell, and keeps the nearest targets of each point.
 //!
-//! Brute force at under a nanosecond a pair beats a graph search that misses the cache at every
-//! step, and needs no graph to exist yet, on this server or any other.
+//! Brute force at under half a nanosecond a pair beats a graph search that misses the cache at
+//! every step, and needs no graph to exist yet, on this server or any other.
 
 mod kernel;
+mod lists;
+mod queries;
+mod targets;
 
 use std::array::from_fn;
 
 use trellis_vector::prefetch;
 
-use self::kernel::{Factors, LANES, PackedQueries, PackedTargets, QUERIES, QUERY_OFFSET, Quads};
-use crate::codes::{self, code_bytes};
+pub use self::kernel::BLOCK;
+use self::kernel::Scan;
+pub use self::lists::Lists;
+use self::queries::Queries;
+pub use self::targets::Targets;
+use crate::codes::code_bytes;
 
-/// A cell's codes, arranged for the kernel.
-pub struct Targets<'a> {
-    centroid: &'a [f32],
-    /// The vertex number of the first target, as [`Lists`] records it, and the step from each
-    /// target's number to the next.
-    first: u32,
-    step: u32,
-    packed: PackedTargets,
-}
-
-impl<'a> Targets<'a> {
-    pub fn new(codes: &[u8], centroid: &'a [f32], first: u32) -> Self {
-        Self::one_in(1, codes, centroid, first)
-    }
-
-    /// Takes every `step`th code as a target. Each keeps the number that it has among all of the
-    /// codes.
-    pub fn one_in(step: u32, codes: &[u8], centroid: &'a [f32], first: u32) -> Self {
-        let depth = centroid.len().div_ceil(4);
-        let codes = codes.chunks_exact(code_bytes(centroid.len())).step_by(step as usize);
-        let groups = codes.len().div_ceil(LANES);
-        let mut quads = vec![Quads([[0; 4]; LANES]); groups * depth];
-        let absent =
-            Factors { bias: [0; LANES], scale: [0.0; LANES], norm: [f32::INFINITY; LANES] };
-        let mut factors = vec![absent; groups];
-        for (target, code) in codes.enumerate() {
-            let (group, lane) = (target / LANES, target % LANES);
-            let (scale, levels) = codes::split(code);
-            let quads = &mut quads[group * depth..][..depth];
-            let (whole, rest) = levels.as_chunks::<4>();
-            for (quads, levels) in quads.iter_mut().zip(whole) {
-                quads.0[lane] = zerocopy::transmute!(*levels);
-            }
-            for (at, &level) in rest.iter().enumerate() {
-                quads[depth - 1].0[lane][at] = level as i8;
-            }
-            let levels = || levels.iter().map(|&level| i16::from(level as i8));
-            let squares = levels().map(|level| i32::from(level.wrapping_mul(level)));
-            let squares = squares.fold(0, i32::wrapping_add);
-            let sum = levels().map(i32::from).fold(0, i32::wrapping_add);
-            factors[group].bias[lane] = -QUERY_OFFSET * sum;
-            factors[group].scale[lane] = scale;
-            factors[group].norm[lane] = squares as f32 * scale * scale;
-        }
-        Self { centroid, first, step, packed: PackedTargets { quads, factors } }
-    }
-}
+/// How many points are scored against a block while that is in the fastest cache.
+const PARTY_SIZE: usize = 256;
+/// How many hits wait to join their lists, so that the lists' cache misses overlap.
+const WAITING_HITS: usize = 48;
 
 /// A cell's codes, as the points to be compared with targets.
 #[derive(Clone, Copy)]
@@ -72,83 +36,134 @@ impl Points<'_> {
     /// lists. `rows` indexes both the points and the lists. All of the sets must come from one
     /// cell.
     pub fn compare(self, rows: &[u32], sets: &mut [(&Targets, &mut Lists)]) {
-        let (dim, size) = (self.centroid.len(), code_bytes(self.centroid.len()));
-        let code = |row: u32| &self.codes[row as usize * size..][..size];
-        let shift: Vec<f32> =
-            self.centroid.iter().zip(sets[0].0.centroid).map(|(own, other)| own - other).collect();
-        let mut queries = PackedQueries::new(dim);
-        let mut ahead = rows.chunks(QUERIES).skip(1);
-        for rows in rows.chunks(QUERIES) {
-            for &row in ahead.next().unwrap_or_default() {
-                prefetch(code(row));
-                sets.iter().for_each(|(_, lists)| prefetch(lists.last(row as usize)));
-            }
-            let mut norms = [0.0; QUERIES];
+        let origin = sets[0].0.centroid;
+        let compare = |party: &mut Party| {
+            sets.iter_mut().for_each(|(targets, lists)| party.compare(targets, lists));
+        };
+        Party::for_each(self.codes, rows, |_| self.centroid, origin, compare);
+    }
+}
+
+/// Some points that are ready to be scored against one cell's targets.
+pub struct Party<'a> {
+    rows: &'a [u32],
+    queries: Queries,
+    limits: Vec<f32>,
+    /// The query, the target's position and the score of each hit that has yet to join its list.
+    waiting: Vec<(u16, u32, f32)>,
+}
+
+impl<'a> Party<'a> {
+    /// Calls `visit` with each party of `rows`, for the cell whose centroid is `origin`.
+    pub fn for_each<'c>(
+        codes: &[u8],
+        rows: &'a [u32],
+        centroid_of: impl Fn(u32) -> &'c [f32],
+        origin: &[f32],
+        mut visit: impl FnMut(&mut Party),
+    ) {
+        let size = code_bytes(origin.len());
+        let code = |row: u32| &codes[row as usize * size..][..size];
+        let queries = Queries::new(origin.len(), rows.len().min(PARTY_SIZE));
+        let mut party = Self { rows, queries, limits: Vec::new(), waiting: Vec::new() };
+        let (mut centroid, mut shift) = (origin, vec![0.0; origin.len()]);
+        let mut ahead = rows.iter().map(|&row| prefetch(code(row)));
+        ahead.by_ref().take(12).for_each(drop);
+        for rows in rows.chunks(PARTY_SIZE) {
             for (query, &row) in rows.iter().enumerate() {
-                norms[query] = queries.set(query, code(row), &shift);
+                ahead.next();
+                if !std::ptr::eq(centroid, centroid_of(row)) {
+                    centroid = centroid_of(row);
+                    shift.clear();
+                    shift.extend(centroid.iter().zip(origin).map(|(own, other)| own - other));
+                }
+                party.queries.set(query, code(row), &shift);
             }
-            for (targets, lists) in &mut *sets {
-                let limit =
-                    |lists: &Lists, query: usize| lists.limit(rows[query] as usize) - norms[query];
-                queries.limit = from_fn(|query| {
-                    if query < rows.len() { limit(lists, query) } else { f32::NEG_INFINITY }
-                });
-                kernel::scan(&mut queries, &targets.packed, |query, at, score| {
-                    let number = targets.first + targets.step * at as u32;
-                    lists.offer(rows[query] as usize, number, score + norms[query]);
-                    limit(lists, query)
-                });
+            party.rows = rows;
+            visit(&mut party);
+        }
+    }
+
+    /// Offers every target to the list of each point's row.
+    pub fn compare(&mut self, targets: &Targets, lists: &mut Lists) {
+        let everyone = &everyone()[..self.rows.len()];
+        self.limits = self.scores_at(|row| lists.limit(row));
+        (0..targets.blocks()).for_each(|block| self.scan(targets, block, everyone, lists));
+        self.admit(targets, lists);
+    }
+
+    /// As [`Self::compare`], but a row skips each block whose [guide](Targets::guides) is not
+    /// within the row's reach.
+    pub fn compare_within(
+        &mut self,
+        reaches: &[f32],
+        guides: &Targets,
+        targets: &Targets,
+        lists: &mut Lists,
+    ) {
+        let (visitors, limits) =
+            (&everyone()[..self.rows.len()], &self.scores_at(|row| reaches[row]));
+        self.limits = self.scores_at(|row| lists.limit(row));
+        let mut chosen = [[0; PARTY_SIZE]; BLOCK];
+        for run in 0..guides.blocks() {
+            let ((quads, factors), mut counts) = (guides.block(run), [0; BLOCK]);
+            let scan = Scan { quads, factors, queries: &self.queries, visitors, limits };
+            scan.run(|query, hits, _: &_| {
+                for lane in ones(hits) {
+                    chosen[lane][counts[lane]] = query;
+                    counts[lane] += 1;
+                }
+            });
+            for lane in (0..BLOCK).filter(|&lane| counts[lane] > 0) {
+                self.scan(targets, run * BLOCK + lane, &chosen[lane][..counts[lane]], lists);
             }
+        }
+        self.admit(targets, lists);
+    }
+
+    /// For each point, the score of a target at its row's squared `distance`.
+    fn scores_at(&self, distance: impl Fn(usize) -> f32) -> Vec<f32> {
+        let points = self.rows.iter().zip(&self.queries.norms);
+        points.map(|(&row, norm)| distance(row as usize) - norm).collect()
+    }
+
+    fn scan(&mut self, targets: &Targets, block: usize, visitors: &[u16], lists: &mut Lists) {
+        targets.prefetch(block + 1);
+        let (quads, factors) = targets.block(block);
+        let scan = Scan { quads, factors, queries: &self.queries, visitors, limits: &self.limits };
+        scan.run(|query, hits, scores: &[f32; BLOCK]| {
+            lists.prefetch(self.rows[query as usize] as usize);
+            for lane in ones(hits) {
+                self.waiting.push((query, (block * BLOCK + lane) as u32, scores[lane]));
+            }
+        });
+        if self.waiting.len() >= WAITING_HITS {
+            self.admit(targets, lists);
+        }
+    }
+
+    fn admit(&mut self, targets: &Targets, lists: &mut Lists) {
+        let Self { rows, queries, limits, waiting } = self;
+        for &(query, target, score) in &*waiting {
+            let distance = score + queries.norms[query as usize];
+            lists.offer(rows[query as usize] as usize, targets.numbers[target as usize], distance);
+        }
+        for query in waiting.drain(..).map(|(query, ..)| query as usize) {
+            limits[query] = lists.lower_limit(rows[query] as usize) - queries.norms[query];
         }
     }
 }
 
-/// For each of some rows, the nearest targets offered so far.
-pub struct Lists {
-    capacity: usize,
-    /// Each row's entries, in ascending order. An entry has the distance's bits in its high half
-    /// and the target's number in its low half, so entries sort by distance as integers.
-    entries: Vec<u64>,
+fn everyone() -> [u16; PARTY_SIZE] {
+    from_fn(|query| query as u16)
 }
 
-const VACANT: u64 = (f32::INFINITY.to_bits() as u64) << 32;
-
-impl Lists {
-    pub fn new(rows: usize, capacity: usize) -> Self {
-        Self { capacity, entries: vec![VACANT; rows * capacity] }
-    }
-
-    /// A row's targets, nearest first.
-    pub fn of(&self, row: usize) -> impl Iterator<Item = u32> {
-        self.with_distances(row).map(|(target, _)| target)
-    }
-
-    pub fn with_distances(&self, row: usize) -> impl Iterator<Item = (u32, f32)> {
-        let entries = &self.entries[row * self.capacity..][..self.capacity];
-        let taken = entries.iter().take_while(|&&entry| entry < VACANT);
-        taken.map(|&entry| (entry as u32, f32::from_bits((entry >> 32) as u32)))
-    }
-
-    /// The squared distance that a target must beat to join a row's list.
-    #[inline]
-    pub fn limit(&self, row: usize) -> f32 {
-        f32::from_bits((self.last(row) >> 32) as u32)
-    }
-
-    #[inline]
-    fn last(&self, row: usize) -> &u64 {
-        &self.entries[(row + 1) * self.capacity - 1]
-    }
-
-    #[inline]
-    fn offer(&mut self, row: usize, target: u32, distance: f32) {
-        let entries = &mut self.entries[row * self.capacity..][..self.capacity];
-        // Rounding can take the distance to a very near target below zero.
-        let entry = u64::from(distance.abs().to_bits()) << 32 | u64::from(target);
-        let at = entries.partition_point(|&other| other < entry);
-        if at < self.capacity {
-            entries.copy_within(at..self.capacity - 1, at + 1);
-            entries[at] = entry;
-        }
-    }
+/// The positions of the bits that are set.
+#[inline(always)]
+fn ones(mut bits: u32) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lowest = (bits != 0).then(|| bits.trailing_zeros() as usize);
+        bits &= bits.wrapping_sub(1);
+        lowest
+    })
 }

@@ -5,11 +5,9 @@
 //! which are a sparse sample of the vertices and so reach much farther. A jump in the landmarks'
 //! distances marks the clump's boundary, and edges to landmarks beyond it are called *bridges*.
 
-use trellis_vector::COLUMNS;
+use crate::dense::{Lists, Party, Targets};
 
-use crate::dense::{Lists, Points, Targets};
-
-const NEAREST: usize = COLUMNS;
+const NEAREST: usize = 64;
 const LANDMARK_STEP: u32 = 64;
 /// How many landmarks a vertex keeps. They span about one cell, which is enough because the router
 /// itself separates larger clumps.
@@ -17,16 +15,22 @@ const LANDMARKS: usize = 32;
 /// The rise in squared distance from one landmark to the next that counts as a jump.
 const JUMP: f32 = 1.25;
 
-/// A cell that vertices are compared with: all of its codes, and its landmarks.
+/// A cell that vertices are compared with: all of its codes, their blocks' guides, and its landmarks.
 pub struct Visited<'a> {
     all: Targets<'a>,
+    guides: Targets<'a>,
     landmarks: Targets<'a>,
 }
 
 impl<'a> Visited<'a> {
     pub fn new(codes: &[u8], centroid: &'a [f32], first: u32) -> Self {
         let landmarks = Targets::one_in(LANDMARK_STEP, codes, centroid, first);
-        Self { all: Targets::new(codes, centroid, first), landmarks }
+        let all = Targets::new(codes, centroid, first);
+        Self { guides: all.guides(codes, first), all, landmarks }
+    }
+
+    pub fn centroid(&self) -> &[f32] {
+        self.all.centroid
     }
 }
 
@@ -36,16 +40,16 @@ pub struct Candidates {
 }
 
 impl Candidates {
-    pub const BYTES_PER_VERTEX: usize = 8 * (NEAREST + LANDMARKS);
+    pub const BYTES_PER_VERTEX: usize = Lists::row_bytes(NEAREST) + Lists::row_bytes(LANDMARKS);
 
     pub fn new(slots: usize) -> Self {
         Self { nearest: Lists::new(slots, NEAREST), landmarks: Lists::new(slots, LANDMARKS) }
     }
 
-    /// Compares the vertices in `slots` with a cell.
-    pub fn visit(&mut self, cell: &Visited, points: Points, slots: &[u32]) {
-        let mut sets = [(&cell.all, &mut self.nearest), (&cell.landmarks, &mut self.landmarks)];
-        points.compare(slots, &mut sets);
+    /// Compares some vertices with a cell's landmarks, and with the blocks that they can reach.
+    pub fn visit(&mut self, cell: &Visited, party: &mut Party, reaches: &[f32]) {
+        party.compare_within(reaches, &cell.guides, &cell.all, &mut self.nearest);
+        party.compare(&cell.landmarks, &mut self.landmarks);
     }
 
     /// The vertex's nearest candidates, nearest first. The list usually begins with the vertex

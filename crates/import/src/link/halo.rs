@@ -2,7 +2,7 @@
 //! the group's have as candidates. Those vertices are the halo's *members*.
 
 use trellis_types::CellId;
-use trellis_vector::prefetch;
+use trellis_vector::{prefetch, widest};
 
 use super::Linker;
 use crate::builder::Wanted;
@@ -37,6 +37,12 @@ impl Members {
                 std::iter::successors(Some(word), |&rest| Some(rest & rest.wrapping_sub(1)));
             remaining.take_while(|&rest| rest != 0).map(move |rest| at * 64 + rest.trailing_zeros())
         })
+    }
+}
+
+widest! {
+    fn decode_widely(code: &[u8], centroid: &[f32], point: &mut [f32]) {
+        decode(code, centroid, point);
     }
 }
 
@@ -82,19 +88,25 @@ impl<'a> Halo<'a> {
     pub fn decode(&self, numbers: &[u32], points: &mut Vec<f32>) {
         let router = &self.linker.builder.plan.router;
         let (dim, size) = (router.dim(), code_bytes(router.dim()));
-        // Finding all of the codes first lets their cache misses overlap.
-        let locate = |&number: &u32| {
+        // Each step is taken for all of the members before the next, so that its misses overlap.
+        numbers.iter().for_each(|&number| prefetch(&self.words[number as usize / 64]));
+        let position = |&number: &u32| {
             let (word, before) = self.words[number as usize / 64];
             let member = before + (word & ((1 << (number % 64)) - 1)).count_ones();
+            prefetch(&self.homes[member as usize]);
+            member
+        };
+        let members = Vec::from_iter(numbers.iter().map(position));
+        let locate = |member: u32| {
             let (cell, first, codes) = &self.cells[self.homes[member as usize] as usize];
             let code = &codes[(member - first) as usize * size..][..size];
             prefetch(code);
             (code, router.centroid(*cell))
         };
-        let located: Vec<_> = numbers.iter().map(locate).collect();
+        let located: Vec<_> = members.into_iter().map(locate).collect();
         points.resize(numbers.len() * dim, 0.0);
         for ((code, centroid), point) in located.into_iter().zip(points.chunks_exact_mut(dim)) {
-            decode(code, centroid, point);
+            decode_widely(code, centroid, point);
         }
     }
 }

@@ -8,6 +8,7 @@
 mod candidates;
 mod halo;
 mod numbering;
+mod sources;
 mod visit_plan;
 
 use std::array::from_fn;
@@ -24,17 +25,17 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unalign, Unaligned};
 use self::candidates::{Candidates, Visited};
 use self::halo::{Halo, Members};
 pub use self::numbering::VertexNumbering;
-use self::visit_plan::{VisitPlan, cells_visited};
+use self::sources::Sources;
+use self::visit_plan::cells_visited;
 use crate::builder::{
     BackEdgeOffer, Builder, BuilderPeers, MESSAGE_BYTES, PartitionBuild, Payload, Wanted,
 };
 use crate::codes::code_bytes;
-use crate::dense::Points;
 use crate::error::{Result, expect};
 
-/// The size of a wave. It is small enough to stay in the processor's cache while every cell of the
-/// batch is compared with it.
-const WAVE_BYTES: usize = 16 << 20;
+/// The size of a wave. Each ends with a wait for its slowest task, so they should not be many.
+const WAVE_BYTES: usize = 32 << 20;
+const TASKS_PER_THREAD: usize = 3;
 /// How many of a vertex's best edges have a back-edge offered to their targets.
 const EDGES_OFFERED: u8 = 16;
 /// How many bridges, or edges out of its clump, a vertex in a clump gets. They are ranked high
@@ -89,24 +90,26 @@ struct Linker<'a> {
     peers: &'a dyn BuilderPeers,
 }
 
-/// A cell whose vertices are being linked.
-struct SourceCell {
+/// Consecutive vertices of a cell: their rows in `candidates`, and the number of the first.
+struct Run<'a> {
     cell: CellId,
-    codes: Vec<u8>,
-    /// The visits that have yet to be made.
-    visit_plan: VisitPlan,
-    candidates: Candidates,
+    candidates: &'a Candidates,
+    rows: Range<usize>,
+    first: u32,
 }
 
 impl Linker<'_> {
-    fn find_candidates(&self, cells: &[CellId]) -> Result<Vec<SourceCell>> {
-        let mut sources: Vec<SourceCell> =
-            cells.par_iter().map(|&cell| self.start(cell)).collect::<Result<_>>()?;
+    fn find_candidates(&self, cells: &[CellId]) -> Result<Vec<Sources<'_>>> {
+        let tasks = TASKS_PER_THREAD * rayon::current_num_threads();
+        let tasks = cells.par_chunks(cells.len().div_ceil(tasks).min(Sources::MOST_CELLS));
+        let mut sources: Vec<Sources> = tasks
+            .with_max_len(1)
+            .map(|cells| Sources::start(self, cells))
+            .collect::<Result<_>>()?;
         // The target cells are taken in hash order. That mixes cells with many visitors and cells
         // with few, from all builders, so every wave has a similar amount of scoring and of
         // fetching.
-        let targets: FxHashSet<CellId> =
-            sources.iter().flat_map(|source| source.visit_plan.keys().copied()).collect();
+        let targets: FxHashSet<CellId> = sources.iter().flat_map(Sources::targets).collect();
         let targets: Vec<CellId> = targets.into_iter().collect();
         let bytes = |&cell: &CellId| self.numbering.of(cell).len() * self.code_bytes();
         let wave_bytes = WAVE_BYTES.min(self.builder.memory_bytes / 16);
@@ -128,58 +131,41 @@ impl Linker<'_> {
         Ok(sources)
     }
 
-    /// Compares a cell's vertices with each other, and finds which other cells each must visit.
-    fn start(&self, cell: CellId) -> Result<SourceCell> {
-        self.builder.carry_on()?;
-        let codes = self.builder.code_spool()?.read(cell.0 as usize)?;
-        let slots: Vec<u32> = (0..self.numbering.of(cell).len() as u32).collect();
-        expect(codes.len() == slots.len() * self.code_bytes(), "a cell's size")?;
-        let points = Points { codes: &codes, centroid: self.centroid(cell) };
-        let mut candidates = Candidates::new(slots.len());
-        candidates.visit(&self.visited(cell, &codes), points, &slots);
-        let visit_plan = self.plan_visits(cell, points, &slots);
-        Ok(SourceCell { cell, codes, visit_plan, candidates })
-    }
-
-    fn visit(&self, sources: &mut [SourceCell], wave: &[(CellId, Visited)]) {
-        sources.par_iter_mut().with_max_len(1).for_each(|source| {
-            let points = Points { codes: &source.codes, centroid: self.centroid(source.cell) };
-            for (cell, visited) in wave {
-                if let Some(slots) = source.visit_plan.remove(cell) {
-                    source.candidates.visit(visited, points, &slots);
-                }
-            }
+    fn visit(&self, sources: &mut [Sources], wave: &[(CellId, Visited)]) {
+        sources.par_iter_mut().with_max_len(1).for_each(|sources| {
+            wave.iter().for_each(|(cell, visited)| sources.visit(*cell, visited));
         });
     }
 
     /// Prunes the cells' candidates into edges, in groups of vertices whose candidates' codes fit in
     /// memory. A group may end within a cell, since one cell's candidates can be most of the collection.
-    fn choose_edges(&self, build: &PartitionBuild, sources: &[SourceCell]) -> Result<()> {
+    fn choose_edges(&self, build: &PartitionBuild, sources: &[Sources]) -> Result<()> {
         let room = self.builder.memory_bytes / 5 / self.code_bytes();
-        let vertices = sources.iter().flat_map(|source| {
-            self.numbering.of(source.cell).enumerate().map(move |(slot, own)| (source, slot, own))
+        let cells = sources.iter().flat_map(|sources| {
+            sources.cells.iter().map(|(cell, rows)| (*cell, &sources.candidates, rows.clone()))
+        });
+        let vertices = cells.flat_map(|(cell, candidates, rows)| {
+            rows.zip(self.numbering.of(cell)).map(move |(row, own)| (cell, candidates, row, own))
         });
         let mut vertices = vertices.peekable();
         while vertices.peek().is_some() {
             let mut members = Members::new(self.numbering.total());
-            let mut group = Vec::<(&SourceCell, Range<usize>)>::new();
+            let mut group = Vec::<Run>::new();
             while members.count() <= room
-                && let Some((source, slot, own)) = vertices.next()
+                && let Some((cell, candidates, row, own)) = vertices.next()
             {
                 members.insert(own);
-                source.candidates.near(slot).for_each(|number| members.insert(number));
-                source.candidates.far(slot).for_each(|number| members.insert(number));
+                candidates.near(row).for_each(|number| members.insert(number));
+                candidates.far(row).for_each(|number| members.insert(number));
                 match group.last_mut() {
-                    Some((last, slots)) if last.cell == source.cell => slots.end += 1,
-                    _ => group.push((source, slot..slot + 1)),
+                    Some(last) if last.cell == cell => last.rows.end += 1,
+                    _ => group.push(Run { cell, candidates, rows: row..row + 1, first: own }),
                 }
             }
             let halo = Halo::fetch(self, members)?;
-            for sources in group.chunks(CELLS_PER_SEND) {
-                let prune = |(source, slots): &(&SourceCell, _)| {
-                    self.prune_cell(build, source, slots, &halo)
-                };
-                let offers = sources.par_iter().with_max_len(1).map(prune);
+            for runs in group.chunks(CELLS_PER_SEND) {
+                let offers =
+                    runs.par_iter().with_max_len(1).map(|run| self.prune(build, run, &halo));
                 let mut offers = offers.collect::<Result<Vec<_>>>()?.concat();
                 offers.par_sort_unstable_by_key(|&(cell, _)| cell);
                 let offers = offers.iter().map(|(cell, offer)| (cell.0, offer.as_bytes()));
@@ -189,19 +175,18 @@ impl Linker<'_> {
         Ok(())
     }
 
-    /// Chooses and spools the edges of a cell's next `slots`, and returns the offers of back-edges.
-    fn prune_cell(
+    /// Chooses and spools the edges of a cell's next vertices, and returns the offers of back-edges.
+    fn prune(
         &self,
         build: &PartitionBuild,
-        source: &SourceCell,
-        slots: &Range<usize>,
+        run: &Run,
         halo: &Halo,
     ) -> Result<Vec<(CellId, BackEdgeOffer)>> {
         let mut all_edges = Vec::<Edges>::new();
         let mut offers = Vec::new();
         let scoring = self.builder.space.scoring();
         let (mut point, mut points) = (Vec::new(), Vec::new());
-        for (slot, own) in slots.clone().zip(self.numbering.of(source.cell).skip(slots.start)) {
+        for (row, own) in run.rows.clone().zip(run.first..) {
             halo.decode(&[own], &mut point);
             let mut choose = |numbers: Vec<u32>, most: usize| -> Vec<(u32, f32)> {
                 halo.decode(&numbers, &mut points);
@@ -210,11 +195,11 @@ impl Linker<'_> {
                 let chosen = prune(&point, candidates, most, scoring);
                 chosen.iter().map(|edge| (numbers[edge.position], edge.distance)).collect()
             };
-            let near = source.candidates.near(slot).filter(|&number| number != own);
+            let near = run.candidates.near(row).filter(|&number| number != own);
             let mut chosen = choose(near.collect(), DEFAULT_MAX_DEGREE);
             let radius = Unalign::new(Radius::of(chosen.iter().map(|&(_, distance)| distance)));
             let at = chosen.len().min(EDGES_BEFORE_BRIDGES);
-            chosen.splice(at..at, choose(source.candidates.far(slot).collect(), BRIDGES));
+            chosen.splice(at..at, choose(run.candidates.far(row).collect(), BRIDGES));
 
             let targets = from_fn(|rank| chosen.get(rank).map_or(NO_EDGE, |&(to, _)| to.into()));
             all_edges.push(Edges { targets, radius });
@@ -223,7 +208,7 @@ impl Linker<'_> {
                 offers.push((cell, BackEdgeOffer { slot: slot.into(), from: own.into(), rank }));
             }
         }
-        let position = self.builder.positions[source.cell.0 as usize] as usize;
+        let position = self.builder.positions[run.cell.0 as usize] as usize;
         build.edges.append(position, all_edges.as_bytes(), 0)?;
         self.builder.carry_on()?;
         Ok(offers)

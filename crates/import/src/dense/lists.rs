@@ -1,0 +1,78 @@
+//! For each of some rows, the nearest targets that it has been offered.
+
+use trellis_vector::prefetch;
+
+use super::kernel::{self, Line};
+
+/// An entry has the distance's bits in its high half and the target's number in its low half, so
+/// entries sort by distance as integers.
+const VACANT: u64 = (f32::INFINITY.to_bits() as u64) << 32;
+const PER_LINE: usize = size_of::<Line>() / size_of::<u64>();
+
+pub struct Lists {
+    capacity: usize,
+    /// Each row's entries, in ascending order, in whole lines.
+    lines: Vec<Line>,
+    /// Each row's last distance again, so that a row with no hit leaves its list out of the cache.
+    limits: Vec<f32>,
+}
+
+impl Lists {
+    pub const fn row_bytes(capacity: usize) -> usize {
+        capacity.div_ceil(PER_LINE) * size_of::<Line>() + size_of::<f32>()
+    }
+
+    pub fn new(rows: usize, capacity: usize) -> Self {
+        let lines = vec![Line([VACANT; PER_LINE]); rows * capacity.div_ceil(PER_LINE)];
+        Self { capacity, lines, limits: vec![f32::INFINITY; rows] }
+    }
+
+    /// A row's targets, nearest first.
+    pub fn of(&self, row: usize) -> impl Iterator<Item = u32> {
+        self.with_distances(row).map(|(target, _)| target)
+    }
+
+    pub fn with_distances(&self, row: usize) -> impl Iterator<Item = (u32, f32)> {
+        let entries: &[u64] = zerocopy::transmute_ref!(self.list(row));
+        let taken = entries[..self.capacity].iter().take_while(|&&entry| entry < VACANT);
+        taken.map(|&entry| (entry as u32, distance_of(entry)))
+    }
+
+    /// The squared distance that a target must beat to join a row's list.
+    #[inline]
+    pub fn limit(&self, row: usize) -> f32 {
+        self.limits[row]
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self, row: usize) {
+        self.list(row).iter().for_each(prefetch);
+    }
+
+    /// Call [`Self::lower_limit`] afterwards.
+    #[inline]
+    pub(super) fn offer(&mut self, row: usize, target: u32, distance: f32) {
+        let lines = self.capacity.div_ceil(PER_LINE);
+        let list = &mut self.lines[row * lines..][..lines];
+        // Rounding can take the distance to a very near target below zero.
+        kernel::insert(list, u64::from(distance.abs().to_bits()) << 32 | u64::from(target));
+    }
+
+    /// Brings a row's limit up to date, and returns it. Just after an offer, this waits for its store.
+    #[inline]
+    pub(super) fn lower_limit(&mut self, row: usize) -> f32 {
+        let last = self.capacity - 1;
+        self.limits[row] = distance_of(self.list(row)[last / PER_LINE].0[last % PER_LINE]);
+        self.limits[row]
+    }
+
+    #[inline]
+    fn list(&self, row: usize) -> &[Line] {
+        let lines = self.capacity.div_ceil(PER_LINE);
+        &self.lines[row * lines..][..lines]
+    }
+}
+
+fn distance_of(entry: u64) -> f32 {
+    f32::from_bits((entry >> 32) as u32)
+}

@@ -21,8 +21,9 @@ use crate::plan::{Plan, ROWS_PER_CELL};
 use crate::spool::Spool;
 
 /// The size at which messages between builders are split. A message is much larger only if a single
-/// cell is.
-pub(crate) const MESSAGE_BYTES: usize = 1 << 20;
+/// cell is. The allocator maps each buffer of 1 MiB afresh, and its page faults would cost more than
+/// sending it.
+pub(crate) const MESSAGE_BYTES: usize = 256 << 10;
 pub(crate) const ID_BYTES: usize = 8;
 
 /// How a builder sends requests to the other builders, and to itself. Calls block, and come from

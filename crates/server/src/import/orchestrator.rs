@@ -99,8 +99,9 @@ impl Orchestrator {
             let plan = Plan::new(schema, shape, ids, vectors, &servers)?;
             Ok((plan.shares(schema, vectors), plan))
         };
+        // Only this server is at work, so it takes all of its host's cores.
         let (shares, Plan { router, owners, placement }) =
-            worker::on_pool(&worker::pool(2 * self.handle.threads())?, plan).await?;
+            worker::on_pool(&worker::pool(usize::MAX)?, plan).await?;
         drop(loan);
         let partitions = placement.len() as u32;
         reservation.lay_out(&router, owners.clone(), placement.clone()).await?;

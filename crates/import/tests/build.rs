@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use trellis_graph::{Radius, SlabId};
 use trellis_import::{BuildOptions, BuiltCollection, Error, Plan, Shape, build_in_process};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_store::{Located, VectorIndex, directory_share};
@@ -220,6 +221,30 @@ fn thousands_of_duplicates_are_all_found_and_hide_nothing_else() {
 
     let all_equal = Subject::new(&BuildOptions::new(l2(3), 3), &[1.5; 3 * 2000]);
     assert_eq!(all_equal.search(&[1.5; 3], 100), [0.0; 100]);
+}
+
+#[test]
+fn every_vertex_has_its_radius_and_copies_lead_to_each_other() {
+    let mut vectors = standin(2000);
+    vectors.extend(vectors[..DIM].repeat(12));
+    let subject = Subject::new(&BuildOptions::new(l2(DIM), 1), &vectors);
+    let copies =
+        BTreeSet::from_iter([0].into_iter().chain(2000..2012).map(|row| subject.addresses[row]));
+    for copy in &copies {
+        let leading = copies.iter().filter(|&&other| subject.neighbours(other).contains(copy));
+        assert_eq!(leading.count(), 4);
+    }
+    // A radius is that of the edges that the vertex chose, some of which give way to back-edges.
+    let mut close = 0;
+    for (&address, vector) in subject.addresses.iter().zip(vectors.chunks(DIM)) {
+        let length = |to| subject.space.distance(vector, &subject.stored[&to]);
+        let exact = Radius::of(subject.neighbours(address).into_iter().map(length)).get().unwrap();
+        let (slab, index) = SlabId::of(address);
+        let stored = subject.index(address).graph.slab(slab).unwrap().radius(index).get().unwrap();
+        assert!((0.5..2.0).contains(&(stored / exact)), "{stored} for {exact}");
+        close += usize::from((0.9..1.1).contains(&(stored / exact)));
+    }
+    assert!(close >= 1800, "{close} radii are within a tenth");
 }
 
 #[test]

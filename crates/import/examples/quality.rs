@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
 use serde::de::value::StrDeserializer;
-use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
+use trellis_import::{BuildOptions, BuiltCollection, Shape, build_in_process};
 use trellis_standin::{Fbin, exact_neighbours};
 use trellis_store::SegmentWriter;
 use trellis_types::{Address, CellId, Datatype, Metric, Schema, ServerId};
@@ -34,6 +34,11 @@ struct Args {
     servers: u32,
     #[arg(long, default_value = "l2", value_parser = metric)]
     metric: Metric,
+    /// More cells than the rows call for, to time what grows with their number.
+    #[arg(long)]
+    cells: Option<usize>,
+    #[arg(long, default_value_t = 512)]
+    memory_mib: usize,
 }
 
 fn metric(name: &str) -> Result<Metric, serde::de::value::Error> {
@@ -61,7 +66,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
     }
     let started = Instant::now();
-    let built = build_in_process(&BuildOptions::new(schema, args.servers), &ids, &base)?;
+    let usual = Shape::new(ids.len() as u64, args.servers as usize);
+    let options = BuildOptions {
+        shape: args.cells.map(|cells| Shape { cells, ..usual }),
+        memory_bytes: args.memory_mib << 20,
+        ..BuildOptions::new(schema, args.servers)
+    };
+    let built = build_in_process(&options, &ids, &base)?;
     println!("built in {:.1?} on {} threads", started.elapsed(), rayon::current_num_threads());
 
     let subject = Subject::new(built, schema, base);

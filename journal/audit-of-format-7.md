@@ -1,6 +1,6 @@
 # Checking format 7 from outside
 
-The checks here were written and run by a model that wrote none of the code under test. All ran on real processes, on a host whose load
+The checks here were written and run by a model that wrote none of the code under test. All but the scripted tests ran on real processes, on a host whose load
 average was 25 to 230 on 32 cores. So they judge safety, and not time.
 
 ## Why the audit had to change
@@ -30,15 +30,17 @@ None broke. A "rollback" replaces every file but `identity`, so that nothing sho
 |---|---|---|
 | The floor | Two of three old servers save writes. All are killed, and one of the two is rolled back. It and the laggard start on the new build. This aims at the deleted vote guard. From d7f54cc, and from e9ff9b4. | No get was answered in 40 s. With the third, all 200 ids had their last value. |
 | The floor | After the migration, two save writes, and one is rolled back to its snapshot from before the upgrade. It starts beside the laggard, on the old build and then on the new. From both builds. | The same, for 35 s each |
-| The floor | A rolling upgrade by mistake, under writes through every server | All 674 and 101 saved writes were there, and no get was stale |
+| The floor | A rolling upgrade by mistake, under writes through every server | All 674 and 101 saved writes were there, and no get of a sample was stale |
 | The floor | The audit's `upgrade` from d7f54cc, then a kill of all, a rollback and an empty disk | No breach |
 | L7 | A directory of format 3 without `--trust-old-log`, and with `--revive` or `--moved` | Refused each time with no byte changed. The old build then served from it. |
 | L17, H18 | None of their own: they need a server that runs in format 3 or 5, and the attempts above found no way to have one | |
 | `--alone` | A cluster grows to three, and its founder is rolled back to when it was alone. It restarts with no flag, twice; with its join list; and each way while an empty server asks to join. Disks of d7f54cc and of this build. | Gets and listings gave 503, no write was saved, searches were partial and empty, and nobody was admitted. With the others back nothing was lost. `--alone` on the grown disk exits. |
-| W9, W18 | `-census` under pauses, cuts and kills | No full reply lacked an id. A process cannot be paused with its clock, so that case rests on the simulator. |
+| W9, W18 | `-census` under pauses, cuts and kills | All 2,366 full replies had all 300 ids. A process cannot be paused with its clock, so that case rests on the simulator. |
+| W9, W18 | A scripted test moves one vector up to four times, to and fro, between a search's messages, while pointers expire | In 3,000 runs no full reply lacked it |
 | W15 | `-long-vectors` on seven servers, under the same faults | All 1,771 full replies had the vector |
 | W15 | Under `dot`, two of a partition's servers die, and all others restart | No full reply from a collection that had lost a partition |
-| W6 | Thirty far groups are saved on seven servers. After 7 s all are killed, and four return without any replica of one partition. | All 825 faint queries were partial |
+| W6 | Thirty far groups are saved on seven servers. After 7 s all are killed, and four return without any replica of one partition. | All 825 faint queries were partial. But so they were at d7f54cc, also with twelve servers and other data, so this shows little. |
+| W6 | A scripted test has four further power cuts, and damages another server's saved lists in each | Every server still knew of the group |
 | Large ids | From Node: 36,000 adjacent ids around 2^53, 2^63 and 2^64. Search, get the hit, delete that, and page through `/ids`. | Exactly the seven ids sought were gone. Seven ill-formed ids were refused. |
 | The split's wedge | `rollback-after-split`: the smaller side saves what it can, one of the two dies, and the other is rolled back, before or after it is taken back | Nothing lost in three |
 | The hung disk's wedge | `rollback-beside-hung`: the restarted server saves writes and is rolled back to its absence, its witness dies, and the hung disk resumes | Nothing lost in two |

@@ -128,3 +128,27 @@ fn a_server_opens_with_an_older_formats_lists_and_with_damaged_hints() {
     assert_eq!(informed(&cluster, collection), ALL.len());
     assert!(!cluster.kill("d").files().contains_key("lost-lists"));
 }
+
+#[test]
+fn far_groups_outlast_further_power_cuts_in_which_the_servers_lose_their_hints_in_turn() {
+    let all = ["a", "b", "c", "d", "e", "f", "g"];
+    let mut cluster = Cluster::of(&all);
+    let collection = cluster.create();
+    save_ordinary_vectors(&mut cluster, collection);
+    assert_eq!(cluster.write("a", collection, upsert(1000, 6.0)), WriteOutcome::Saved);
+    cluster.run_for(6);
+
+    let holds =
+        |address: &&str| !cluster.hosts[*address].view.collections[&collection].local.is_empty();
+    let (holders, others): (Vec<_>, Vec<_>) = all.into_iter().partition(holds);
+    holders.iter().for_each(|address| drop(cluster.kill(address)));
+    for damaged in 0..others.len() {
+        let disks = Vec::from_iter(others.iter().map(|address| cluster.kill(address)));
+        disks[damaged].flip_bit("hints", 9);
+        for (address, disk) in others.iter().zip(disks) {
+            cluster.start(address, config(address), disk);
+        }
+        cluster.run_for(8);
+        assert_eq!(informed(&cluster, collection), others.len(), "after cut {damaged}");
+    }
+}

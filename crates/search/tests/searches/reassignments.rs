@@ -1,5 +1,6 @@
 //! Searches past which vectors are reassigned.
 
+use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -153,4 +154,38 @@ fn following_a_pointer_on_the_last_holder_takes_no_second_round_of_probes() {
         rig.messages_sent
     };
     assert_eq!(messages(&[1, 3]), messages(&[3]));
+}
+
+/// The vector may go to and fro, and each partition's pointers may go, between any two of the search's messages.
+#[test]
+fn a_full_reply_has_a_vector_however_often_it_moves_during_the_search() {
+    let mut full = 0;
+    for seed in 0..3000 {
+        let mut hasher = DefaultHasher::new();
+        let mut below = |limit: u32| {
+            hasher.write_usize(seed);
+            hasher.finish() as u32 % limit
+        };
+        let layouts: [[&[u32]; 3]; 3] =
+            [[&[1], &[2], &[3]], [&[1], &[2], &[1]], [&[1, 2], &[2, 3], &[3, 4]]];
+        let mut rig = rig_on(layouts[seed % 3]);
+        let mut at = Address { cell: CellId(below(3)), slot: 0 };
+        let (id, via) = (20 * at.cell.0, ServerId(1 + below(2)));
+        let ticket = rig.begin(via, EngineRequest { is_exact: below(2) == 0, ..patient(1000) });
+        for version in 2..3 + u64::from(below(4)) {
+            (0..below(3)).for_each(|_| _ = rig.deliver_next());
+            let to = below(3);
+            let copies =
+                replicas(&rig, PartitionId(to + 1)).map(|at| put(&rig, at, to, id, version));
+            let new = copies.last().unwrap();
+            supersede(&rig, std::mem::replace(&mut at, new), new);
+            if below(3) == 0 {
+                wait(&mut rig, PartitionId(1 + below(3)), 2 * SECOND);
+            }
+        }
+        let answer = rig.finish(via, ticket).unwrap();
+        assert!(answer.partial || answer.hits.len() == 60, "seed {seed}: {:?}", answer.trace);
+        full += usize::from(!answer.partial);
+    }
+    assert!(full > 1500, "{full}");
 }

@@ -58,8 +58,6 @@ pub struct AccessScratch(Buffers<'static>);
 struct Buffers<'a> {
     table: SlabTable<'a>,
     scorers: Scorers,
-    /// By slab number.
-    is_scored: Vec<bool>,
     pending: Vec<Pending<'a>>,
     slabs: Vec<Option<&'a Slab>>,
     edges: Vec<Edge>,
@@ -73,7 +71,6 @@ impl Buffers<'_> {
         Buffers {
             table: old.table.recycled(),
             scorers: old.scorers,
-            is_scored: recycled(old.is_scored),
             pending: recycled(old.pending),
             slabs: recycled(old.slabs),
             edges: old.edges,
@@ -124,12 +121,6 @@ impl<'a> Accessor<'a> {
     /// A cell's slabs, or none if it is elsewhere.
     pub fn slabs(&self, cell: CellId) -> &'a [Arc<Slab>] {
         (self.graph_of)(cell).map_or(&[], |graph| graph.slabs(cell))
-    }
-
-    /// Whether [`Self::score`] has been given an address on any slab of a cell.
-    pub fn has_scored(&self, cell: CellId) -> bool {
-        let Buffers { table, is_scored, .. } = &self.buffers;
-        table.numbers(cell).any(|number| is_scored.get(number) == Some(&true))
     }
 
     /// Appends a few vertices from which to start a walk in a cell. They are spread over its slots.

@@ -10,7 +10,7 @@ use trellis_vector::{ScorerSet, prefetch, prefetch_beyond};
 
 use super::table::SlabTable;
 use super::{Accessor, Buffers, Hit, Presence, Scored};
-use crate::slab::{Row, SlabId, SlotState};
+use crate::slab::{Row, Slab, SlabId, SlotState};
 
 const RUN: usize = ScorerSet::RUN;
 /// How far ahead a scan prefetches. The hardware's own prefetcher stops at each page boundary.
@@ -93,37 +93,28 @@ impl Accessor<'_> {
 
     #[inline(never)]
     fn meet(&mut self, addresses: &[Address]) {
-        let Buffers { table, scorers, is_scored, .. } = &mut self.buffers;
+        let Buffers { table, scorers, .. } = &mut self.buffers;
         table.meet(addresses, self.graph_of);
         scorers.of_slabs.resize(table.len(), 0);
-        is_scored.resize(table.len(), false);
     }
 
     /// Prefetches the rows, and while they come prepares the scorers of the slabs that have none.
     /// An address that is on no slab here gets a blank row.
     #[inline(never)]
     fn fetch_rows(&mut self, addresses: &[Address]) {
-        let Buffers { table, scorers, is_scored, pending, slabs, .. } = &mut self.buffers;
+        let Buffers { table, scorers, pending, slabs, .. } = &mut self.buffers;
         slabs.resize(slabs.len().max(addresses.len()), None);
-        let (of_slabs, is_scored) = (&mut scorers.of_slabs[..], &mut is_scored[..]);
-        let (unprepared, mut count, prepared) = (&mut slabs[..], 0, scorers.set.next_number());
         let blank = Row::blank(self.point.len());
-        pending.clear();
-        pending.extend(addresses.iter().map(|&address| {
-            let (number, index) = table.number(address);
-            let slab = table.slab(number);
-            let row =
-                slab.filter(|slab| index < slab.slots()).map_or(blank, |slab| slab.row(index));
-            let is_new = (of_slabs[number] == 0) & slab.is_some();
-            let scorer = select_unpredictable(is_new, prepared + count, of_slabs[number]);
-            (of_slabs[number], is_scored[number], unprepared[count as usize]) =
-                (scorer, true, slab);
-            count += u32::from(is_new);
-            Pending { row, number: number as u32, scorer }
-        }));
-        let anchors = unprepared[..count as usize].iter().flatten().map(|slab| slab.main_anchor());
+        pending.resize(addresses.len(), Pending { row: blank, number: 0, scorer: 0 });
+        let first = scorers.set.next_number();
+        let count =
+            find_rows(table, addresses, (blank, first), &mut scorers.of_slabs, slabs, pending);
+        let anchors = slabs[..count].iter().flatten().map(|slab| slab.main_anchor());
         anchors.clone().for_each(prefetch);
-        pending.iter().for_each(|pending| pending.row.prefetch());
+        match blank.0.len() {
+            32 | 64 => pending.iter().for_each(|pending| prefetch_beyond(pending.row.0, 0)),
+            _ => pending.iter().for_each(|pending| pending.row.prefetch()),
+        }
         anchors.for_each(|anchor| _ = scorers.set.add(self.point, anchor));
     }
 
@@ -178,4 +169,29 @@ impl Accessor<'_> {
             }
         }
     }
+}
+
+/// Fills `pending`, and lists in `unprepared` the slabs that it gives the scorers from `first` on.
+/// Returns how many those are. As arguments, the slices are known not to overlap.
+#[inline(never)]
+fn find_rows<'a>(
+    table: &SlabTable<'a>,
+    addresses: &[Address],
+    (blank, first): (Row<'a>, u32),
+    scorers: &mut [u32],
+    unprepared: &mut [Option<&'a Slab>],
+    pending: &mut [Pending<'a>],
+) -> usize {
+    let mut count = 0;
+    for (pending, &address) in pending.iter_mut().zip(addresses) {
+        let (number, index) = table.number(address);
+        let slab = table.slab(number);
+        if (scorers[number] == 0) & slab.is_some() {
+            (scorers[number], unprepared[count]) = (first + count as u32, slab);
+            count += 1;
+        }
+        let row = slab.filter(|slab| index < slab.slots()).map_or(blank, |slab| slab.row(index));
+        *pending = Pending { row, number: number as u32, scorer: scorers[number] };
+    }
+    count
 }

@@ -3,8 +3,6 @@
 //! A walk follows some 2,000 edges into a tenth as many cells. So a cell's partition, lock and
 //! slabs are looked up once, and an edge costs two loads and no branch.
 
-use std::hint::select_unpredictable;
-
 use trellis_types::{Address, CellId};
 
 use super::GraphOf;
@@ -13,13 +11,12 @@ use crate::slab::{Slab, SlabId};
 // The numbers that stand for no slab.
 const UNMET: u32 = 0;
 const ELSEWHERE: u32 = 1;
-const ABSENT: u32 = 2;
-const FIRST_SLAB: usize = 3;
+const FIRST_SLAB: usize = 2;
 
 /// The table grows beyond this only for a cell that is here, so that a bad address costs no memory.
 const LIKELY_CELLS: usize = 1 << 21;
 
-/// The numbers of a cell's slabs, which are consecutive.
+/// The numbers of a cell's slabs, which are consecutive. The next stands for any that it lacks.
 #[derive(Clone, Copy, Default)]
 struct Span {
     first: u32,
@@ -53,8 +50,8 @@ impl<'a> SlabTable<'a> {
 
     /// Numbers the slabs of the cells that these addresses are in, and prefetches their headers.
     pub fn meet(&mut self, addresses: &[Address], graph_of: GraphOf<'a>) {
-        let highest = addresses.iter().map(|address| address.cell.0).max().unwrap_or(0);
-        if highest as usize >= self.spans.len() - 1 {
+        let cells = self.spans.len() as u32 - 1;
+        if addresses.iter().fold(false, |any, address| any | (address.cell.0 >= cells)) {
             self.grow(addresses, graph_of);
         }
         // Which cells are new is too random for the branch predictor.
@@ -76,6 +73,7 @@ impl<'a> SlabTable<'a> {
                 slab.prefetch_header();
                 self.slabs.push(Some(slab));
             }
+            self.slabs.push(None);
         }
     }
 
@@ -96,14 +94,7 @@ impl<'a> SlabTable<'a> {
     #[inline]
     pub fn number(&self, address: Address) -> (usize, usize) {
         let ((id, index), span) = (SlabId::of(address), self.span(address.cell));
-        let (own, none) = (span.first.wrapping_add(id.number), span.first.min(ABSENT));
-        (select_unpredictable(id.number < span.slabs, own, none) as usize, index)
-    }
-
-    /// The numbers of a cell's slabs, if it has been met.
-    pub fn numbers(&self, cell: CellId) -> impl Iterator<Item = usize> {
-        let Span { first, slabs } = self.span(cell);
-        first as usize..(first + slabs) as usize
+        ((span.first + id.number.min(span.slabs)) as usize, index)
     }
 
     #[inline]

@@ -73,7 +73,6 @@ fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]
 fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
     let mut scored = Scored::default();
     for_each_case(|graph, all, scoring, query, accessor| {
-        assert!(!accessor.has_scored(CellId(0)));
         for batch in [&all[..0], &all[..1], &all[1..18], &all[18..]] {
             accessor.score(batch, &mut scored);
             let Scored { scores, sigmas, presence } = &scored;
@@ -93,7 +92,6 @@ fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
                 }
             }
         }
-        assert!(accessor.has_scored(CellId(0)) && !accessor.has_scored(CellId(CELLS)));
     });
 }
 

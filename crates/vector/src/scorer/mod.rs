@@ -4,6 +4,7 @@
 //! `|q - a|² + |r|² - 2 <q - a, r>` and the negated dot product is `-<q, a> - <q, r>`. Only the last
 //! term of each is estimated, from the code's levels and the query rounded to 8-bit weights.
 
+mod at_once;
 mod set;
 mod sigma;
 mod table;
@@ -23,6 +24,10 @@ use crate::simd::{prefetch_beyond, widest};
 /// How far ahead a scan prefetches its rows. The hardware's own prefetcher stops at each page
 /// boundary.
 const SCAN_AHEAD_BYTES: usize = 2048;
+
+/// Adding this constant (1.5 × 2²³) to a small float leaves the float, rounded to an
+/// integer, in the low bits of the sum.
+const ROUNDER: f32 = 12_582_912.0;
 
 /// A query, prepared for scoring the codes of one anchor. [`Scorer::prepare`] reuses the buffer for
 /// another query or anchor.
@@ -200,9 +205,6 @@ widest! {
     /// Rounds `query - share * anchor` to 8-bit weights. Returns the value of one unit of weight,
     /// and the sum of the weights.
     fn round_to_weights(query: &[f32], anchor: &[f32], share: f32, weights: &mut [i8]) -> (f32, i32) {
-        /// Adding this constant (1.5 × 2²³) to a small float leaves the float, rounded to an
-        /// integer, in the low bits of the sum.
-        const ROUNDER: f32 = 12_582_912.0;
         const LANES: usize = 32;
         // The vectors are split into whole registers and a tail by hand. Otherwise the compiler
         // leaves much of a short vector to its scalar tail loop.

@@ -5,6 +5,7 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
+use super::at_once::prepare_l2;
 use super::{AnchorTerms, Scorer};
 use crate::code::{SCALAR_BYTES, Scalars};
 use crate::distance::Scoring;
@@ -47,6 +48,7 @@ impl ScorerSet {
     }
 
     /// Prepares a scorer for the same query, and returns its number.
+    #[inline]
     pub fn add(&mut self, query: &[f32], anchor: &[f32]) -> u32 {
         let (any, start) = (&self.any, self.count as usize * self.block_lines);
         if self.blocks.len() < start + self.block_lines {
@@ -55,13 +57,14 @@ impl ScorerSet {
         let (head, rest) = self.blocks[start..].as_mut_bytes().split_at_mut(HEAD_BYTES);
         let weights = <[i8]>::mut_from_bytes(&mut rest[..any.weights.len()]).expect("any bytes");
         let terms = match any.scoring {
-            Scoring::L2 => any.round(query, anchor, weights),
+            Scoring::L2 => prepare_l2(query, anchor, weights)
+                .unwrap_or_else(|| any.measure(any.round(query, anchor, weights), query, anchor)),
             Scoring::Dot => {
                 weights.copy_from_slice(&any.weights);
-                any.terms
+                any.measure(any.terms, query, anchor)
             }
         };
-        head.copy_from_slice(any.measure(terms, query, anchor).as_bytes());
+        head.copy_from_slice(terms.as_bytes());
         self.count += 1;
         self.count - 1
     }

@@ -26,6 +26,8 @@ const (
 
 // The longest come first, in case not all are made at once.
 var parts = []part{
+	{name: "million", args: ordinary + "-for 10m -servers 6 -threads 2 -memory 1GiB -calm 6s -rows 100000 -rate 100 -grow 40 -chase 5 -bench-rows 1200k -bench-rate 8000 " +
+		jolts + ",kill,kill-majority,kill-all,empty-disk,rollback"},
 	{name: "long-outage", args: drill + "-memory 128MiB -serve --reassign-rate=0 -faults long-majority-loss"},
 	{name: "overlaps", args: ordinary + "-own-network -own-disks -metric cosine -datatype f16 -chase 3 -exports 2 -memory 256MiB " +
 		"-faults overlap,overlap,overlap,storm,hung-and-lossy,dead-and-hung,lossy-link,split,power-cut-all,full-disk,failed-disk"},
@@ -36,8 +38,8 @@ var parts = []part{
 	{name: "wedge-5", args: drill + "-own-network -metric cosine -faults split-then-death,rollback-after-split,rollback-after-split,split-then-death,rollback-after-split"},
 	{name: "wedge-3", args: drill + "-servers 3 -own-network -own-disks -faults restart-beside-hung,rollback-beside-hung,rollback-beside-hung,flurries"},
 	{name: "standing-4", args: ordinary + "-servers 4 -own-network -own-disks -metric dot -faults standing"},
-	{name: "long-vectors", args: ordinary + "-servers 7 -rate 30 -metric dot -grow 40 -long-vectors " + jolts},
-	{name: "census", args: ordinary + "-servers 6 -rate 30 -chase 5 -census " + jolts},
+	{name: "long-vectors", args: ordinary + "-servers 7 -rate 30 -metric dot -threads 2 -grow 40 -long-vectors " + jolts},
+	{name: "census", args: ordinary + "-servers 6 -rate 30 -threads 3 -chase 5 -census " + jolts},
 	{name: "payloads", args: ordinary + "-rate 20 -payloads 6 -memory 256MiB " + jolts + ",kill-all,empty-disk,old-witness,kill-compacting,drain"},
 	{name: "names", args: ordinary + "-for 3m -rate 40 -names 3 -list 3 -damage-exports 30 -exports 2 -faults split,isolate,kill-majority,freeze-majority,kill-all,mute,deafen,cut-link,slow,stutter"},
 	{name: "numbers", args: ordinary + "-for 150s -rate 20 -servers 4 -memory 1GiB -calm 8s -data numbers,limits -faults kill,freeze"},
@@ -90,7 +92,7 @@ const notChecked = "-"
 var promiseList = []promise{
 	{1, "Saved means saved", "disks overlaps rollback-3 rollback-5 dead-witness forgotten-flags locked-files stale-blocks forged-batch empty-founder strangers", nil, "a copy from before its partitions moved; damage to an import in flight; a lone server"},
 	{2, "A saved insert can be found", "numbers dated", nil, ""},
-	{3, "A saved delete is never returned; each id is linearizable", "disks overlaps rollback-3 stale-blocks census", nil, "a machine paused with its clock"},
+	{3, "A saved delete is never returned; each id is linearizable", "disks overlaps rollback-3 stale-blocks census million", nil, "a machine paused with its clock"},
 	{4, "One reply within the deadline", "large bad-network one-down", nil, "the client libraries' own deadline"},
 	{5, "Distinct ids, in order, at exact distances", "numbers overlaps changes", nil, ""},
 	{6, "Full replies keep the target recall", "numbers dot dated long-vectors", nil, "overload; tight groups that come while a collection grows"},

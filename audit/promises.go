@@ -22,7 +22,7 @@ import (
 )
 
 // partLimit is far more than any part needs, even if its cluster is stuck.
-const partLimit = 15 * time.Minute
+const partLimit = 20 * time.Minute
 
 // outcome is what one run leaves for the summary.
 type outcome struct {

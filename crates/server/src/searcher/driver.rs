@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use trellis_node::Input;
 use trellis_search::{
     Answer, Engine, LinkCandidate, Output, Read, RecordReadId, SearchError, SearchTicket, ThreadId,
@@ -38,6 +38,8 @@ const QUEUE_MEMORY_DIVISOR: u64 = 16;
 const LEAST_QUEUE_BYTES: usize = 4 << 20;
 /// A baton is charged no more than this for its time in a socket. After a pause, that is only a guess.
 const MOST_UNREAD: Duration = Duration::from_millis(3);
+/// A timer that would fire this much too early is set again.
+const STALE_TIMER: Duration = Duration::from_millis(20);
 const MAX_SLEEP: Duration = Duration::from_secs(60);
 
 /// A read's id, and whether it was the first to request its block from the disk. Later reads of the
@@ -101,10 +103,15 @@ impl Driver {
     pub async fn run(mut self, mut inbox: UnboundedReceiver<(SearcherEvent, Moment)>) {
         let reads = register_reader(&self.reader).expect("a reader can be polled");
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
-        let mut events = Vec::new();
+        let (mut events, mut due) = (Vec::new(), Moment::NEVER);
         loop {
-            let due = timer_at;
             let is_idle = !self.joined.as_ref().is_some_and(|(engine, ..)| engine.has_work());
+            // Only an idle thread needs its timer. One that fires a little early is left alone, since
+            // another event usually comes first. One that nothing waits for would wake it in vain.
+            if is_idle && (due < timer_at || due - timer_at > STALE_TIMER || timer.is_elapsed()) {
+                timer_at = due;
+                timer.set(sleep((due - now()).min(MAX_SLEEP)));
+            }
             let alarm = async {
                 tokio::select! {
                     biased;
@@ -114,13 +121,7 @@ impl Driver {
             };
             take_events(&mut inbox, &mut events, is_idle.then_some(alarm)).await;
             self.outwait_date_jump().await;
-            let wake = self.turn(events.drain(..), due);
-            // Reset the timer only if it has fired or must fire sooner. Waking too early is
-            // harmless.
-            if wake < timer_at || timer.is_elapsed() {
-                timer_at = wake;
-                timer.as_mut().reset(Instant::now() + (wake - now()).min(MAX_SLEEP));
-            }
+            due = self.turn(events.drain(..), due);
         }
     }
 
@@ -156,6 +157,8 @@ impl Driver {
             self.handle(&view, event, arrived);
         }
         self.complete_reads(&view);
+        // Answers to probes leave before the walks, since a whole round of visits waits for each.
+        self.joined.iter().for_each(|(_, links, _)| links.flush());
         let time = self.work(&view);
         self.end_turn(&view, due, time)
     }
@@ -202,7 +205,8 @@ impl Driver {
         self.carry_out(view, time);
         self.reader.submit();
         self.turn_ended = time;
-        let Some((engine, _, spans)) = &mut self.joined else { return Moment::NEVER };
+        let Some((engine, links, spans)) = &mut self.joined else { return Moment::NEVER };
+        links.flush();
         self.searcher.backlog.store(engine.backlog(), Relaxed);
         let (work, wait) = (engine.work(), engine.wait(time));
         let shedders = engine.overloading_keys(time).collect();

@@ -8,17 +8,19 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use futures::StreamExt;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Decoder, FramedRead, LengthDelimitedCodec};
@@ -69,6 +71,8 @@ pub(super) struct Links {
     searcher: Searcher,
     /// For each peer thread, the link to write to.
     current: Rc<RefCell<BTreeMap<ThreadId, Rc<BatonLink>>>>,
+    /// The links that have been sent something since the last flush.
+    unflushed: Rc<RefCell<Vec<Rc<BatonLink>>>>,
 }
 
 /// What is to be written to one connection.
@@ -78,15 +82,18 @@ struct BatonLink {
     /// Whether another link to the same peer has replaced this one, which then closes once `unsent`
     /// is written.
     is_replaced: Cell<bool>,
-    changed: Notify,
+    /// The connection while it is open, and the task that writes whatever it cannot take at once.
+    writer: RefCell<Option<(WriteHalf<Stream>, Waker)>>,
+    /// Why a flush failed.
+    error: Cell<Option<io::Error>>,
 }
 
 impl Links {
     pub fn new(cluster: u64, me: ThreadId, handle: Arc<Handle>, searcher: Searcher) -> Self {
-        Self { cluster, me, handle, searcher, current: Rc::default() }
+        Self { cluster, me, handle, searcher, current: Rc::default(), unflushed: Rc::default() }
     }
 
-    /// Queues a message. All that one turn queues for a peer leaves in one write.
+    /// Queues a message until the next [`Self::flush`].
     pub fn send(&self, to: ThreadId, message: &SearchMessage) {
         let mut current = self.current.borrow_mut();
         if !current.contains_key(&to)
@@ -101,7 +108,20 @@ impl Links {
             });
         }
         if let Some(link) = current.get(&to) {
+            if link.unsent.borrow().is_empty() {
+                self.unflushed.borrow_mut().push(link.clone());
+            }
             link.push(message);
+        }
+    }
+
+    /// Writes all that is queued, in one write for each peer, without a turn of the runtime.
+    pub fn flush(&self) {
+        for link in self.unflushed.borrow_mut().drain(..) {
+            if let Poll::Ready(Err(error)) = link.poll_write() {
+                link.error.set(Some(error));
+                link.wake();
+            }
         }
     }
 
@@ -117,7 +137,7 @@ impl Links {
             && let Some(replaced) = current.insert(from, link.clone())
         {
             replaced.is_replaced.set(true);
-            replaced.changed.notify_one();
+            replaced.wake();
         }
         spawn_local(self.clone().run(from, link, adopt(stream)));
     }
@@ -146,6 +166,7 @@ impl Links {
             }
         };
         let error = converse.await.err();
+        link.writer.take();
         let is_current = || self.current.borrow().get(&peer).is_some_and(|l| Rc::ptr_eq(l, &link));
         if is_current() {
             tracing::debug!(server = %peer.server, ?error, "lost a baton connection");
@@ -174,25 +195,36 @@ impl BatonLink {
             unsent.extend(checksum);
             let length = (unsent.len() - start - 4) as u32;
             unsent[start..][..4].copy_from_slice(&length.to_be_bytes());
-            self.changed.notify_one();
         }
     }
 
-    async fn transmit(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
-        let mut batch = Vec::new();
-        loop {
-            while self.unsent.borrow().is_empty() {
-                if self.is_replaced.get() {
-                    return Ok(());
-                }
-                self.changed.notified().await;
+    fn poll_write(&self) -> Poll<io::Result<()>> {
+        let Some((writer, task)) = &mut *self.writer.borrow_mut() else { return Poll::Pending };
+        let (cx, mut unsent) = (&mut Context::from_waker(task), self.unsent.borrow_mut());
+        while !unsent.is_empty() {
+            match ready!(Pin::new(&mut *writer).poll_write(cx, &unsent))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => drop(unsent.drain(..written)),
             }
-            std::mem::swap(&mut batch, &mut self.unsent.borrow_mut());
-            writer.write_all(&batch).await?;
-            writer.flush().await?;
-            batch.clear();
-            batch.shrink_to(KEPT_BUFFER_BYTES);
         }
+        unsent.shrink_to(KEPT_BUFFER_BYTES);
+        Pin::new(writer).poll_flush(cx)
+    }
+
+    fn wake(&self) {
+        self.writer.borrow().iter().for_each(|(_, task)| task.wake_by_ref());
+    }
+
+    /// Writes what flushes leave over, until the link fails or is replaced.
+    async fn transmit(&self, writer: WriteHalf<Stream>) -> io::Result<()> {
+        let task = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
+        self.writer.replace(Some((writer, task)));
+        poll_fn(|_| {
+            self.error.take().map_or(Ok(()), Err)?;
+            ready!(self.poll_write())?;
+            if self.is_replaced.get() { Poll::Ready(Ok(())) } else { Poll::Pending }
+        })
+        .await
     }
 }
 

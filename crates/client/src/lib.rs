@@ -15,7 +15,8 @@
 //!
 //! From one address the client learns the whole cluster (`routes`). It sends each search straight
 //! to a server that holds the query's neighbourhood, and to another if that server fails
-//! (`search`). Searches to one server share a few streams (`stream`). A write is sent again only if
+//! (`search`). Searches to one server share a few streams (`stream`), on which a busy client
+//! gathers batches (`queues`). A write is sent again only if
 //! it certainly had no effect (`write`). Any other change that may have been made, as when its
 //! connection breaks, fails with `DeadlineExceeded` or `Internal`.
 
@@ -24,6 +25,7 @@ mod call;
 mod health;
 mod import;
 mod layouts;
+mod queues;
 mod routes;
 mod search;
 mod server;

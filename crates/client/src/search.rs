@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
+use trellis_api::proto::TaggedSearch;
 use trellis_api::{
     Error, ErrorCode, Result, SearchReply, SearchRequest, limits, pack_vector, validate_name,
 };
@@ -22,9 +23,10 @@ use trellis_types::{Moment, ServerId};
 use crate::Client;
 use crate::call::MAX_TRIES;
 use crate::health;
+use crate::queues::SearchEnding::{Answered, Lost};
+use crate::queues::{Query, SearchEnding};
 use crate::server::Server;
-use crate::stream::SearchEnding::{Answered, Lost};
-use crate::stream::{Asked, Query, SearchEnding};
+use crate::stream::Asked;
 
 /// How many of a batch's searches are in flight at once.
 const BATCH_WINDOW: usize = 256;
@@ -74,9 +76,16 @@ impl Client {
         // leave another server time for a whole search.
         let hedge_at = start + (deadline * 2 / 5).min(Duration::from_secs(1));
         let SearchRequest { vector, k, beam, trace, exact, with_payload, .. } = request;
-        let (collection, packed) = (collection.into(), pack_vector(&vector));
-        let query =
-            Query { collection, vector: packed, k, beam, trace, exact, with_payload, answer_by };
+        let search = TaggedSearch {
+            vector: pack_vector(&vector),
+            k,
+            beam,
+            trace,
+            exact,
+            with_payload,
+            ..Default::default()
+        };
+        let query = Query { collection: collection.into(), search, answer_by };
         let (tried, open, fallback) = Default::default();
         let search = ClientSearch { client: self, vector, query, tried, open, fallback };
         search.run(hedge_at, give_up_at).await
@@ -187,14 +196,14 @@ impl ClientSearch<'_> {
     }
 
     fn ask_another(&mut self) {
-        let again = !self.tried.is_empty();
-        if again && (self.tried.len() == MAX_TRIES || Instant::now() >= self.query.answer_by) {
+        let (again, now) = (!self.tried.is_empty(), Instant::now());
+        if again && (self.tried.len() == MAX_TRIES || now >= self.query.answer_by) {
             return;
         }
         let routes = &self.client.routes;
         let collection = &self.query.collection;
         if let Some(server) = routes.first_server(collection, &self.vector, &self.tried) {
-            let asked = server.next_stream().ask(self.query.clone());
+            let asked = server.streams.ask(self.query.clone(), now);
             self.tried.push(server.id);
             self.open.push((server, asked));
         }

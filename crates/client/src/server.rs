@@ -16,7 +16,7 @@ use trellis_types::{Moment, ServerId};
 use crate::access::{Dialer, GrpcChannel};
 use crate::call::Failure;
 use crate::health::{ServerHealth, SharedDetector, now};
-use crate::stream::SearchStream;
+use crate::stream::SearchStreams;
 
 pub type Stub = TrellisClient<GrpcChannel>;
 
@@ -29,9 +29,7 @@ pub struct Server {
     pub id: ServerId,
     pub url: String,
     pub health: Arc<ServerHealth>,
-    /// One stream for each of the server's search threads, to which the server assigns connections
-    /// round robin. A stream connects when first used, and again after it breaks.
-    streams: Vec<SearchStream>,
+    pub streams: SearchStreams,
     turn: AtomicUsize,
 }
 
@@ -45,27 +43,15 @@ impl Server {
     ) -> Result<Arc<Self>> {
         let id = ServerId(id);
         let health = Arc::new(ServerHealth::new(id, detector.clone()));
-        let connect = |_| {
-            // Replies get no size limit. The request already bounds them, and a large collection's
-            // router is tens of MB.
-            let stub = Stub::new(dialer.channel(url, PING_TIMEOUT)?);
-            Ok(SearchStream::new(stub.max_decoding_message_size(usize::MAX), health.clone()))
-        };
-        let streams = (0..(threads as usize).clamp(1, MAX_CONNECTIONS)).map(connect);
-        let streams = streams.collect::<Result<_>>()?;
+        let stubs = (0..(threads as usize).clamp(1, MAX_CONNECTIONS)).map(|_| dial(dialer, url));
+        let streams = SearchStreams::new(stubs.collect::<Result<_>>()?, health.clone());
         Ok(Arc::new(Self { id, url: url.to_owned(), health, streams, turn: 0.into() }))
     }
 
-    /// Picks the less busy of the next two streams, so that a stalled server thread is sent few new
-    /// searches.
-    pub fn next_stream(&self) -> &SearchStream {
-        let turn = self.turn.fetch_add(1, Relaxed);
-        let [first, second] = [turn, turn + 1].map(|turn| &self.streams[turn % self.streams.len()]);
-        if second.unanswered() < first.unanswered() { second } else { first }
-    }
-
+    /// One of the connections, round robin.
     pub fn stub(&self) -> Stub {
-        self.next_stream().stub.clone()
+        let stubs = &self.streams.stubs;
+        stubs[self.turn.fetch_add(1, Relaxed) % stubs.len()].clone()
     }
 
     pub async fn routes(
@@ -78,7 +64,8 @@ impl Server {
 
     /// Opens every connection. The server is ejected if it does not answer.
     pub async fn connect(self: &Arc<Self>) {
-        let calls = self.streams.iter().map(|_| self.routes(CONNECT_TIMEOUT, Default::default()));
+        let calls =
+            self.streams.stubs.iter().map(|_| self.routes(CONNECT_TIMEOUT, Default::default()));
         futures::future::join_all(calls).await;
     }
 
@@ -116,6 +103,13 @@ impl Server {
         }
         diagnosis
     }
+}
+
+/// A new connection, which is made when it is first used.
+pub fn dial(dialer: &Dialer, url: &str) -> Result<Stub> {
+    // Replies get no size limit. The request already bounds them, and a large collection's router is
+    // tens of MB.
+    Ok(Stub::new(dialer.channel(url, PING_TIMEOUT)?).max_decoding_message_size(usize::MAX))
 }
 
 async fn probe(server: Weak<Server>) {

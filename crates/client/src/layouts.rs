@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use tokio::task::spawn_blocking;
 use trellis_api::{CollectionSettings, Error, Result, proto};
 use trellis_graph::Router;
 use trellis_routing::{RoutingLayout, ServingReplicas};
@@ -18,7 +19,11 @@ const MAX_FOLLOWED: usize = 256;
 /// The cached layouts, by collection name. `None` marks a layout that is needed but not yet
 /// fetched.
 #[derive(Default)]
-pub struct Layouts(ArcSwap<BTreeMap<String, Option<Versioned>>>);
+pub struct Layouts {
+    cached: ArcSwap<BTreeMap<String, Option<Versioned>>>,
+    /// Held while a map is downloaded in the background, so that it is downloaded only once.
+    pub downloading: Arc<tokio::sync::Mutex<()>>,
+}
 
 #[derive(Clone)]
 struct Versioned {
@@ -42,7 +47,7 @@ impl Layouts {
         vector: &[f32],
         load_score: impl Fn(ServerId) -> Option<f32>,
     ) -> Advice {
-        let followed = self.0.load();
+        let followed = self.cached.load();
         match followed.get(collection) {
             // A vector that fails this check is still sent, for a server to judge, because the
             // cached layout may be stale.
@@ -58,22 +63,24 @@ impl Layouts {
     }
 
     pub fn followed(&self) -> Vec<String> {
-        self.0.load().keys().cloned().collect()
+        self.cached.load().keys().cloned().collect()
     }
 
     /// A request for a collection's routes. It names the cached version of the cell map, so that
-    /// the server sends the map only if it has changed.
-    pub fn request(&self, collection: &str) -> proto::RoutesRequest {
+    /// the server sends the map only if it has changed, and never with `omit_map`.
+    pub fn request(&self, collection: &str, omit_map: bool) -> proto::RoutesRequest {
         let map_version = self.known(collection).map(|known| known.map_version);
         let format = format::FormatVersion::NEWEST.0.into();
-        proto::RoutesRequest { collection: collection.to_owned(), map_version, format }
+        proto::RoutesRequest { collection: collection.to_owned(), map_version, format, omit_map }
     }
 
-    pub fn learn(&self, collection: &str, reply: proto::Routes) -> Result<()> {
-        let mut next = match (reply.map, self.known(collection)) {
-            (Some(map), _) => decode(map)?,
-            (None, Some(known)) => known,
-            (None, None) => return Ok(()),
+    /// Updates a layout. Returns false if that needs a map which the reply has left out.
+    pub async fn learn(&self, collection: &str, reply: proto::Routes) -> Result<bool> {
+        let mut next = match (reply.map, self.known(collection), reply.map_version) {
+            // A large router takes longer to decode than a search may.
+            (Some(map), ..) => spawn_blocking(|| decode(map)).await.map_err(Error::internal)??,
+            (None, Some(known), version) if version.is_none_or(|v| v == known.map_version) => known,
+            (None, _, version) => return Ok(version.is_none()),
         };
         let placement = |partition: proto::PartitionRoute| ServingReplicas {
             id: PartitionId(partition.id),
@@ -81,7 +88,7 @@ impl Layouts {
         };
         next.layout.partitions = reply.partitions.into_iter().map(placement).collect();
         self.change(|followed| _ = followed.insert(collection.to_owned(), Some(next.clone())));
-        Ok(())
+        Ok(true)
     }
 
     pub fn forget(&self, collection: &str) {
@@ -89,11 +96,11 @@ impl Layouts {
     }
 
     fn known(&self, collection: &str) -> Option<Versioned> {
-        self.0.load().get(collection)?.clone()
+        self.cached.load().get(collection)?.clone()
     }
 
     fn change(&self, change: impl Fn(&mut BTreeMap<String, Option<Versioned>>)) {
-        self.0.rcu(|followed| {
+        self.cached.rcu(|followed| {
             let mut next = BTreeMap::clone(followed);
             change(&mut next);
             next

@@ -18,9 +18,11 @@ use crate::access::{Access, Dialer};
 use crate::call::{Failure, MAX_TRIES};
 use crate::health::{self, SharedDetector};
 use crate::layouts::{Advice, Layouts};
-use crate::server::Server;
+use crate::server::{Server, dial};
 
 const DISCOVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A router can be hundreds of MB. The wait ends sooner if the server is gone.
+const MAP_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long the other URLs have to say that they lead to another cluster than the first.
 const COMPARE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -134,28 +136,57 @@ impl Routes {
 
     /// Fetches the layout of a collection, and from then on keeps it current.
     pub async fn follow(&self, collection: &str) -> Result<()> {
-        if self.pinned {
-            return Ok(());
+        if !self.pinned && !self.update(collection, true, DISCOVER_TIMEOUT).await? {
+            self.update(collection, false, MAP_TIMEOUT).await?;
         }
-        let request = self.layouts.request(collection);
-        let timeout = if request.map_version.is_some() { ROUTES_TIMEOUT } else { DISCOVER_TIMEOUT };
-        let fetched = self.fetch(request, timeout).await;
+        Ok(())
+    }
+
+    /// Fetches a collection's routes. Returns false if its map was omitted, and is needed.
+    async fn update(&self, collection: &str, omit_map: bool, timeout: Duration) -> Result<bool> {
+        let fetched = self.fetch(self.layouts.request(collection, omit_map), timeout).await;
         if fetched.as_ref().is_err_and(|error| error.code.blames_request()) {
             self.layouts.forget(collection);
         }
-        self.layouts.learn(collection, fetched?)
+        self.layouts.learn(collection, fetched?).await
     }
 
     /// Fetches the routes again. Errors are ignored, because if no server answers, the cached
-    /// routes are still the best guess.
-    async fn refresh(&self) {
+    /// routes are still the best guess. A new map is downloaded by a task of its own, so that the
+    /// client goes on learning which servers are up.
+    async fn refresh(self: &Arc<Self>) {
         let collections = self.layouts.followed();
         if collections.is_empty() {
             self.fetch(Default::default(), ROUTES_TIMEOUT).await.ok();
         }
         for collection in collections {
-            self.follow(&collection).await.ok();
+            if self.update(&collection, true, ROUTES_TIMEOUT).await == Ok(false)
+                && let Ok(turn) = self.layouts.downloading.clone().try_lock_owned()
+            {
+                let routes = self.clone();
+                tokio::spawn(async move {
+                    if routes.update(&collection, false, MAP_TIMEOUT).await == Ok(true) {
+                        drop(turn);
+                        // Another collection's map may be waiting.
+                        routes.refresh_now.notify_one();
+                    }
+                });
+            }
         }
+    }
+
+    /// Asks one server. A map comes on a connection of its own, where no answer waits behind it.
+    async fn ask(
+        &self,
+        server: &Arc<Server>,
+        request: proto::RoutesRequest,
+        timeout: Duration,
+    ) -> Result<proto::Routes, Failure> {
+        if request.omit_map || request.collection.is_empty() {
+            return server.routes(timeout, request).await;
+        }
+        let mut stub = dial(&self.dialer, &server.url).map_err(Failure::NotTaken)?;
+        server.call(timeout, |_| async move { stub.get_routes(request).await }).await
     }
 
     /// Asks for routes, and updates the servers from them.
@@ -172,7 +203,7 @@ impl Routes {
         let mut tried = Vec::new();
         while let Some(server) = self.any_server(&tried).filter(|_| tried.len() < MAX_TRIES) {
             tried.push(server.id);
-            let answer = server.routes(timeout, request.clone()).await;
+            let answer = self.ask(&server, request.clone(), timeout).await;
             if let Ok(reply) = &answer
                 && Arc::ptr_eq(&server, &self.seed)
             {

@@ -62,7 +62,12 @@ fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
     let tagged = proto::TaggedSearch { tag: 1, vector, k: 3, time_left_us, ..Default::default() };
     let rows = Some(proto::RowBatch::new(vec![1], tagged.vector.clone()));
     let batch = proto::SearchBatch { collection: collection(), searches: vec![tagged] };
-    let routes = proto::RoutesRequest { collection: collection(), map_version: Some(1), format: 4 };
+    let routes = proto::RoutesRequest {
+        collection: collection(),
+        map_version: Some(1),
+        format: 4,
+        omit_map: false,
+    };
     let start = proto::ImportStart { collection: "d".into(), settings, rows: 2 };
     let step = proto::ImportStep { step: Some(proto::import_step::Step::Start(start)) };
     let command = proto::BuildMessage::new(1, vec![0; 4].into(), "rows".into());

@@ -11,7 +11,10 @@ use tonic::codegen::BoxStream;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 use trellis_api::proto::trellis_server::{Trellis, TrellisServer};
-use trellis_api::{Error, Hit, Outcome, SearchReply, WriteResult, proto};
+use trellis_api::{CollectionSettings, Error, Hit, Outcome, SearchReply, WriteResult, proto};
+use trellis_graph::Router;
+use trellis_types::format;
+use trellis_types::timing::ROUTES_TIMEOUT;
 
 #[derive(Clone)]
 pub enum Behaviour {
@@ -24,16 +27,20 @@ pub enum Behaviour {
     Breaking,
     /// Answers searches with an empty partial reply that names a missing partition.
     CutOff,
+    /// Is healthy, and has a map of this version, which takes twice the usual time-out to send.
+    SlowMap(u64),
 }
 
 pub struct Fake {
     id: u32,
     urls: Vec<String>,
     behaviour: Mutex<Behaviour>,
-    /// How many searches and writes it has received.
+    /// How many searches, writes and requests for a map it has received.
     requests: AtomicUsize,
     /// The servers that it says are down.
     lost: Mutex<Vec<u32>>,
+    /// The versions of the map that clients have said they have.
+    clients_maps: Mutex<Vec<u64>>,
 }
 
 pub struct FakeCluster {
@@ -58,6 +65,7 @@ impl FakeCluster {
                 behaviour,
                 requests: 0.into(),
                 lost: Mutex::default(),
+                clients_maps: Mutex::default(),
             });
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             let runtime = builder.worker_threads(1).enable_all().build().unwrap();
@@ -96,6 +104,10 @@ impl FakeCluster {
         std::thread::spawn(move || drop(runtime)).join().unwrap();
     }
 
+    pub fn has_client_with_map(&self, version: u64) -> bool {
+        self.servers.iter().any(|server| server.clients_maps.lock().contains(&version))
+    }
+
     pub fn requests(&self) -> Vec<usize> {
         self.servers.iter().map(|server| server.requests.load(Ordering::SeqCst)).collect()
     }
@@ -123,7 +135,9 @@ impl Fake {
     fn answer(&self, batch: proto::SearchBatch) -> Option<Result<proto::AnswerBatch, Status>> {
         let hits = vec![Hit { id: self.id.into(), distance: 0.0, ..Hit::default() }];
         let result = match self.take(batch.searches.len()) {
-            Behaviour::Healthy => Ok(SearchReply { hits, ..Default::default() }),
+            Behaviour::Healthy | Behaviour::SlowMap(_) => {
+                Ok(SearchReply { hits, ..Default::default() })
+            }
             Behaviour::Frozen => return None,
             Behaviour::Failing(error) => Err(error),
             Behaviour::Breaking => return Some(Err(Status::unavailable("reset"))),
@@ -146,7 +160,7 @@ struct Service(Arc<Fake>);
 impl Trellis for Service {
     async fn get_routes(
         &self,
-        _: Request<proto::RoutesRequest>,
+        request: Request<proto::RoutesRequest>,
     ) -> Result<Response<proto::Routes>, Status> {
         if matches!(self.0.take(0), Behaviour::Frozen) {
             return future::pending().await;
@@ -158,7 +172,20 @@ impl Trellis for Service {
             threads: 1,
         };
         let servers = (0..).zip(&self.0.urls).map(route).collect();
-        Ok(Response::new(proto::Routes { answered_by: self.0.id, servers, ..Default::default() }))
+        let mut routes = proto::Routes { answered_by: self.0.id, servers, ..Default::default() };
+        let proto::RoutesRequest { collection, map_version, omit_map, .. } = request.into_inner();
+        if let (Behaviour::SlowMap(version), false) = (self.0.take(0), collection.is_empty()) {
+            self.0.clients_maps.lock().extend(map_version);
+            routes.map_version = Some(version);
+            if map_version != Some(version) && !omit_map {
+                self.0.take(1);
+                tokio::time::sleep(2 * ROUTES_TIMEOUT).await;
+                let settings = Some(CollectionSettings::new(1).into());
+                let router = format::encode(&Router::single(1)).into();
+                routes.map = Some(proto::CellMap { version, settings, router, cells: vec![0] });
+            }
+        }
+        Ok(Response::new(routes))
     }
 
     async fn search_stream(
@@ -208,7 +235,7 @@ impl Trellis for Service {
             .into()
         };
         match self.0.take(1) {
-            Behaviour::Healthy | Behaviour::CutOff => {
+            Behaviour::Healthy | Behaviour::CutOff | Behaviour::SlowMap(_) => {
                 let results = request.into_inner().ids.into_iter().map(saved).collect();
                 Ok(Response::new(proto::WriteReply { results }))
             }

@@ -111,6 +111,22 @@ async fn a_partial_reply_is_bettered_if_another_server_can_and_returned_if_none_
 }
 
 #[tokio::test]
+async fn a_changed_router_that_is_slow_to_arrive_is_downloaded_once() {
+    let (cluster, client) = start(3).await;
+    cluster.set_all(Behaviour::SlowMap(1));
+    client.prepare("c").await.unwrap();
+    cluster.set_all(Behaviour::SlowMap(2));
+    let arrives = async {
+        while !cluster.has_client_with_map(2) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), arrives).await.unwrap();
+    assert_eq!(cluster.requests().iter().sum::<usize>(), 2);
+    assert_eq!(answerers(&client, 30).await, [0, 1, 2].into());
+}
+
+#[tokio::test]
 async fn a_pinned_client_never_turns_to_another_server() {
     let cluster = FakeCluster::start(3);
     let client = Client::pinned(cluster.url(1)).await.unwrap();

@@ -171,7 +171,8 @@ impl Service {
         // A client that is too old for frames does without the map, and starts searches anywhere.
         let is_readable = layout.starting_router().frame().is_empty()
             || request.format >= format::FormatVersion::SAFEGUARDS.0.into();
-        if request.map_version != Some(version) && is_readable {
+        routes.map_version = Some(version);
+        if request.map_version != Some(version) && is_readable && !request.omit_map {
             let trellis_types::Schema { dim, metric, datatype } = layout.space.schema();
             let target_recall = collection.target_recall;
             let settings = CollectionSettings {

@@ -33,6 +33,13 @@ impl BenchClient {
         Self::on(&mut Builder::new_current_thread(), access)
     }
 
+    /// Another client for one thread, which shares this one's routers.
+    pub fn for_another_thread(&self, access: &Access) -> Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let client = runtime.block_on(self.client.connect_another(access))?;
+        Ok(Self { client, runtime })
+    }
+
     fn on(builder: &mut Builder, access: &Access) -> Result<Self> {
         let runtime = builder.enable_all().build()?;
         let client = runtime.block_on(Client::connect(access))?;

@@ -102,6 +102,10 @@ impl Dialer {
         Ok(())
     }
 
+    pub fn cluster(&self) -> Option<String> {
+        Some(self.headers.cluster.get()?.to_str().ok()?.to_owned())
+    }
+
     /// A connection that is made when it is first used, and again after it breaks.
     pub fn channel(&self, url: &str, ping_timeout: Duration) -> Result<GrpcChannel> {
         let bad_url = || Error::invalid(format!("`{url}` is not a URL like http://127.0.0.1:7700"));

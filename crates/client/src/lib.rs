@@ -68,12 +68,19 @@ impl Client {
     /// Connects to a whole cluster through the server at a URL, or through the first that answers
     /// if it lists several with commas between.
     pub async fn connect(access: impl Into<Access>) -> Result<Self> {
-        Routes::discover(access.into(), false).await.map(Self::new)
+        Routes::discover(access.into(), false, Arc::default()).await.map(Self::new)
     }
 
     /// Connects only to the server at a URL, which then coordinates every call.
     pub async fn pinned(access: impl Into<Access>) -> Result<Self> {
-        Routes::discover(access.into(), true).await.map(Self::new)
+        Routes::discover(access.into(), true, Arc::default()).await.map(Self::new)
+    }
+
+    /// As [`connect`](Self::connect), to this client's cluster. The two clients have connections of
+    /// their own, but share one copy of each router. Use it in a program with a runtime on each core.
+    pub async fn connect_another(&self, access: impl Into<Access>) -> Result<Self> {
+        let access = Access { cluster: self.routes.dialer.cluster(), ..access.into() };
+        Routes::discover(access, false, self.routes.layouts.clone()).await.map(Self::new)
     }
 
     fn new(routes: Arc<Routes>) -> Self {

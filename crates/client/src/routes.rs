@@ -37,14 +37,18 @@ pub struct Routes {
     /// The known servers, by id. Never empty.
     servers: ArcSwap<BTreeMap<ServerId, Arc<Server>>>,
     round_robin: AtomicUsize,
-    layouts: Layouts,
+    pub layouts: Arc<Layouts>,
     refresh_now: Arc<Notify>,
 }
 
 impl Routes {
     /// Fetches the list of servers from the first URL that answers. Unless `pinned`, a background
     /// task then keeps the list current.
-    pub async fn discover(access: Access, pinned: bool) -> Result<Arc<Self>> {
+    pub async fn discover(
+        access: Access,
+        pinned: bool,
+        layouts: Arc<Layouts>,
+    ) -> Result<Arc<Self>> {
         let dialer = Dialer::new(&access)?;
         let mut failures = Vec::new();
         let urls: Vec<_> = access.url.split(',').map(str::trim).collect();
@@ -56,7 +60,7 @@ impl Routes {
                         compare(&dialer, url, &reply.cluster, &urls[index + 1..]).await?;
                     }
                     dialer.keep_to(&reply.cluster)?;
-                    return Self::start(dialer, url, pinned, &reply);
+                    return Self::start(dialer, url, pinned, layouts, &reply);
                 }
                 Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),
                 Err(failure) => failures.push(format!("{url} ({})", Error::from(failure))),
@@ -65,7 +69,13 @@ impl Routes {
         Err(Error::unavailable(format!("no Trellis server answers at {}", failures.join(" or "))))
     }
 
-    fn start(dialer: Dialer, url: &str, pinned: bool, reply: &proto::Routes) -> Result<Arc<Self>> {
+    fn start(
+        dialer: Dialer,
+        url: &str,
+        pinned: bool,
+        layouts: Arc<Layouts>,
+        reply: &proto::Routes,
+    ) -> Result<Arc<Self>> {
         let own = reply.servers.iter().find(|server| server.id == reply.answered_by);
         let (detector, threads) = (health::new_detector(), own.map_or(1, |own| own.threads));
         let seed = Server::new(&dialer, &detector, reply.answered_by, url, threads)?;
@@ -77,7 +87,7 @@ impl Routes {
             detector,
             servers,
             round_robin: 0.into(),
-            layouts: Layouts::default(),
+            layouts,
             refresh_now: Arc::default(),
         });
         if !pinned {

@@ -27,18 +27,20 @@ pub struct Searches<'a> {
     pub generator: u64,
 }
 
-/// One connection for each of a generator's search threads.
+/// One connection for each of a generator's search threads. They share one router.
 pub fn connect_threads(
     trial: &Trial,
     access: &Access,
     collection: &str,
 ) -> Result<Vec<BenchClient>> {
-    let connect = |_| {
-        let connection = BenchClient::for_one_thread(access)?;
-        connection.runtime.block_on(connection.client.prepare(collection))?;
-        Ok(connection)
-    };
-    (0..trial.threads()).map(connect).collect()
+    let mut connections = vec![BenchClient::for_one_thread(access)?];
+    for _ in 1..trial.threads() {
+        connections.push(connections[0].for_another_thread(access)?);
+    }
+    for BenchClient { client, runtime } in &connections {
+        runtime.block_on(client.prepare(collection))?;
+    }
+    Ok(connections)
 }
 
 impl Searches<'_> {
@@ -46,12 +48,13 @@ impl Searches<'_> {
     pub fn drive(&self, connections: &[BenchClient]) -> Result<SearchTally> {
         let first = self.generator * self.trial.threads();
         let tallies: Result<Vec<_>> = thread::scope(|scope| {
-            let threads: Vec<_> = (first..)
-                .zip(connections)
-                .map(|(thread, BenchClient { client, runtime })| {
-                    scope.spawn(move || runtime.block_on(self.drive_thread(client, thread)))
-                })
-                .collect();
+            let mut threads = Vec::new();
+            for (thread, BenchClient { client, runtime }) in (first..).zip(connections) {
+                let drive = move || runtime.block_on(self.drive_thread(client, thread));
+                threads.push(
+                    thread::Builder::new().name("searches".into()).spawn_scoped(scope, drive)?,
+                );
+            }
             threads.into_iter().map(join).collect()
         });
         Ok(tallies?.into_iter().reduce(SearchTally::merge).expect("a thread or more"))

@@ -21,8 +21,8 @@ use crate::target::{BenchClient, Target};
 
 /// The rate of searches for each sending thread. It keeps the thread about half idle, so that
 /// searches seldom queue in the generator.
-const SEARCHES_PER_THREAD_S: f64 = 6_000.0;
-const IN_FLIGHT_PER_THREAD: u64 = 32;
+const SEARCHES_PER_THREAD_S: f64 = 20_000.0;
+const IN_FLIGHT_PER_THREAD: u64 = 128;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

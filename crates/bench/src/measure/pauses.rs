@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 
@@ -54,13 +54,12 @@ struct CoreRecord {
 }
 
 impl PauseProbes {
-    /// Watches every core and not only this process's, since the servers may be pinned to others.
+    /// Watches the cores that this thread may run on. A probe would disturb whatever is pinned to
+    /// any other.
     pub fn start() -> Self {
         let shared = Arc::<Shared>::default();
-        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-        let cores = stat
-            .lines()
-            .filter_map(|line| line.split(' ').next()?.strip_prefix("cpu")?.parse().ok());
+        let allowed = sched_getaffinity(None).unwrap_or_default();
+        let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
         let spawn = |core| {
             let shared = shared.clone();
             thread::Builder::new().name("pauses".into()).spawn(move || probe(core, &shared)).ok()
@@ -98,7 +97,7 @@ impl Drop for PauseProbes {
 /// Returns `None` if this process may not run on the core.
 fn probe(core: usize, shared: &Shared) -> Option<CoreRecord> {
     let mut only = CpuSet::new();
-    (core < CpuSet::MAX_CPU).then(|| only.set(core))?;
+    only.set(core);
     sched_setaffinity(None, &only).ok()?;
     let mut record = CoreRecord { real_time: ask_for_real_time(), pauses: Vec::new() };
     let (mut woke, mut counted_ns) = (Instant::now(), 0);
@@ -152,6 +151,14 @@ mod tests {
             [[3000, 500], [1000, 250], [1125, 500]].map(|ms| ms.map(Duration::from_millis).into());
         let pause = |from_second, cores| Pause { from_second, ms: 500.0, cores };
         assert_eq!(merge(of_cores.into()), [pause(1.0, 2), pause(3.0, 1)]);
+    }
+
+    #[test]
+    fn a_generator_that_is_pinned_to_one_core_watches_no_other() {
+        let mut one = CpuSet::new();
+        one.set(rustix::thread::sched_getcpu());
+        sched_setaffinity(None, &one).unwrap();
+        assert_eq!(PauseProbes::start().finish(Instant::now()).cores_watched, 1);
     }
 
     #[test]

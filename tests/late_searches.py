@@ -2,12 +2,16 @@
 
 No server can promise to meet a short deadline on a busy host. If a 504 is the one that the API
 documents and did not come early, the checks judge the second reply. Any other is left to fail them.
+
+Another hook lets the checks see a batch's refusal of one search, which comes inside a 200.
 """
 
+import io
 import json
 
 import requests
 import schemathesis
+import urllib3
 from schemathesis import checks
 from schemathesis.errors import FailureGroup
 
@@ -24,13 +28,38 @@ def repeat_a_late_search(context, case, response):
     search = json.loads(request.body) | {"deadline_ms": LONG_DEADLINE_MS}
     request.prepare_body(data=json.dumps(search).encode(), files=None)
     with requests.Session() as session:
-        second = schemathesis.Response.from_any(session.send(request, timeout=TIMEOUT_S))
-    # A hook cannot return a reply, so the first is overwritten.
+        overwrite(response, session.send(request, timeout=TIMEOUT_S))
+
+
+@schemathesis.hook("after_call").apply_to(path="/v1/collections/{collection}/search/batch")
+def show_a_refusal_in_a_batch(context, case, response):
+    if response.status_code != 200 or not conforms(case, response):
+        return
+    for result in response.json()["results"]:
+        if result.get("error", {}).get("code") == "invalid_argument":
+            refusal = requests.Response()
+            refusal.status_code, refusal.request = 400, response.request
+            refusal.raw = urllib3.HTTPResponse(
+                io.BytesIO(json.dumps(result).encode()),
+                {"Content-Type": "application/json"},
+                preload_content=False,
+            )
+            refusal.headers.update(refusal.raw.headers)
+            return overwrite(response, refusal)
+
+
+def overwrite(response, other):
+    """A hook cannot return a reply, so it changes the one that it is given."""
+    other = schemathesis.Response.from_any(other)
     for field in schemathesis.Response.__slots__:
-        setattr(response, field, getattr(second, field))
+        setattr(response, field, getattr(other, field))
 
 
 def is_documented(case, response):
+    return conforms(case, response) and response.json()["error"]["code"] == "deadline_exceeded"
+
+
+def conforms(case, response):
     conformance = [
         checks.status_code_conformance,
         checks.content_type_conformance,
@@ -41,7 +70,7 @@ def is_documented(case, response):
         case.validate_response(response, checks=conformance)
     except FailureGroup:
         return False
-    return response.json()["error"]["code"] == "deadline_exceeded"
+    return True
 
 
 def is_late(response):

@@ -12,6 +12,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use tokio::task::coop;
 use tokio::time::{Instant, sleep_until};
 use trellis_api::proto::TaggedSearch;
 use trellis_api::{
@@ -88,7 +89,9 @@ impl Client {
         let query = Query { collection: collection.into(), search, answer_by };
         let (tried, open, fallback) = Default::default();
         let search = ClientSearch { client: self, vector, query, tried, open, fallback };
-        search.run(hedge_at, give_up_at).await
+        // Tokio would let one task take only 128 answers in a turn. A caller with thousands ready in a
+        // `FuturesUnordered` then polls them all in every turn, just when it has fallen behind.
+        coop::unconstrained(search.run(hedge_at, give_up_at)).await
     }
 }
 

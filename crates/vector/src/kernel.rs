@@ -74,12 +74,13 @@ pub(crate) fn with_kernel(bytes: usize, work: impl FnOnce(Kernel)) {
     work(Kernel { instructions: Instructions::Portable, bytes });
 }
 
-/// Calls `work` with the length as a constant, for 33 to 128 dimensions, so that the compiler can
+/// Calls `work` with the length as a constant, for up to 128 dimensions, so that the compiler can
 /// unroll its loops.
 #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 #[inline(always)]
 fn with_known_length(instructions: Instructions, bytes: usize, work: impl FnOnce(Kernel)) {
     match bytes {
+        16 => work(Kernel { instructions, bytes: 16 }),
         32 => work(Kernel { instructions, bytes: 32 }),
         48 => work(Kernel { instructions, bytes: 48 }),
         64 => work(Kernel { instructions, bytes: 64 }),
@@ -340,17 +341,14 @@ mod x86 {
         let [a, b, c, d]: [__m512i; 4] = transmute!(*heads);
         // SAFETY: nothing is loaded through a pointer.
         unsafe {
-            let early = _mm512_setr_epi32(0, 4, 8, 12, 16, 20, 24, 28, 1, 5, 9, 13, 17, 21, 25, 29);
-            let late = _mm512_add_epi32(early, _mm512_set1_epi32(2));
-            let (e, f) =
-                (_mm512_permutex2var_epi32(a, early, b), _mm512_permutex2var_epi32(c, early, d));
-            let (g, h) =
-                (_mm512_permutex2var_epi32(a, late, b), _mm512_permutex2var_epi32(c, late, d));
+            let (e, f) = (_mm512_unpacklo_epi32(a, b), _mm512_unpacklo_epi32(c, d));
+            let (g, h) = (_mm512_unpackhi_epi32(a, b), _mm512_unpackhi_epi32(c, d));
+            let order = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
             transmute!([
-                _mm512_shuffle_i32x4::<0x44>(e, f),
-                _mm512_shuffle_i32x4::<0xee>(e, f),
-                _mm512_shuffle_i32x4::<0x44>(g, h),
-                _mm512_shuffle_i32x4::<0xee>(g, h),
+                _mm512_permutexvar_epi32(order, _mm512_unpacklo_epi64(e, f)),
+                _mm512_permutexvar_epi32(order, _mm512_unpackhi_epi64(e, f)),
+                _mm512_permutexvar_epi32(order, _mm512_unpacklo_epi64(g, h)),
+                _mm512_permutexvar_epi32(order, _mm512_unpackhi_epi64(g, h)),
             ])
         }
     }

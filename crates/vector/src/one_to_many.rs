@@ -51,8 +51,8 @@ fn avx512(point: &[f32], others: &[&[f32]], distances: &mut [f32]) {
         let twos = _mm512_add_ps(_mm512_shuffle_ps::<0x44>(a, e), _mm512_shuffle_ps::<0xee>(a, e));
         let ones = _mm512_add_ps(twos, _mm512_movehdup_ps(twos));
         let order = _mm512_setr_epi32(0, 4, 8, 12, 2, 6, 10, 14, 0, 0, 0, 0, 0, 0, 0, 0);
-        let totals: [f32; TOGETHER] =
-            transmute!(_mm512_castps512_ps256(_mm512_permutexvar_ps(order, ones)));
+        let ordered = _mm512_permutexvar_epi32(order, _mm512_castps_si512(ones));
+        let totals: [f32; TOGETHER] = transmute!(_mm512_castsi512_si256(ordered));
         match distances.first_chunk_mut() {
             Some(all) => *all = totals,
             None => _ = unrolled(|nth| distances[nth.min(last)] = totals[nth]),

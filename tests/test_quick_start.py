@@ -59,6 +59,7 @@ def test_the_readme_and_the_python_guide_do_what_they_say(follow):
 
 
 def test_the_api_guide_gets_the_reply_that_it_shows(follow):
-    [block] = blocks("docs/api.md")
-    [shown] = re.findall(r"^# (\{.*)", block, re.M)
-    assert shown in follow([block])
+    examples = blocks("docs/api.md")
+    plain, with_payload = re.findall(r"^# (\{.*)", "\n".join(examples), re.M)
+    output = follow(examples)
+    assert plain in output and with_payload in output

@@ -14,13 +14,16 @@ use trellis_store::RealDisk;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Each call's method, its path under `/v1/collections/`, and a valid body.
-const JSON_CALLS: [(&str, &str, &str); 6] = [
+const JSON_CALLS: [(&str, &str, &str); 9] = [
     ("PUT", "c", r#"{"dim": 2, "metric": "cosine", "datatype": "f16", "target_recall": 0.9}"#),
     ("POST", "c/upsert", r#"{"points": [{"id": 1, "vector": [1, 6e4]}]}"#),
     ("POST", "c/upsert", r#"{"points": [{"id": 18446744073709551615, "vector": [1e-7, -0.0]}]}"#),
     ("POST", "c/search", r#"{"vector": [1e18, 1e-30], "k": 999, "beam": 9, "deadline_ms": 50}"#),
     ("POST", "c/get", r#"{"ids": [1, 1, 20]}"#),
     ("POST", "c/delete", r#"{"ids": [20, 20]}"#),
+    ("POST", "c/upsert", r#"{"points": [{"id": "2", "vector": [1, 2], "payload": {"a": [1]}}]}"#),
+    ("POST", "c/payload", r#"{"points": [{"id": 2, "set": {"a": null, "b": {"c": "\u00e9"}}}]}"#),
+    ("POST", "c/search", r#"{"vector": [1, 2], "with_payload": true, "deadline_ms": 5000}"#),
 ];
 
 pub fn json_samples() -> Vec<Vec<u8>> {

@@ -47,6 +47,11 @@ impl Proposals {
         self.due.get_or_insert(now + LINGER);
     }
 
+    #[cfg(test)]
+    pub fn pop(&mut self) -> Option<PartitionCommand> {
+        self.commands.pop_front()
+    }
+
     pub fn hurry(&mut self) {
         self.due = (!self.commands.is_empty()).then_some(Moment::ZERO);
     }

@@ -144,3 +144,68 @@ impl IdQueue {
         all.or_else(|| Some((payload::merge(stored, [first])?, Vec::new())))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use trellis_store::NoGate;
+    use trellis_types::{Address, CellId, Moment, PartitionId, ServerId};
+
+    use super::*;
+    use crate::context::WriteContext;
+    use crate::leader::Proposals;
+    use crate::message::ItemRequest;
+    use crate::state::PartitionState;
+    use crate::{KnownPlacement, Topology};
+
+    /// The payload with which a vector of 1.0 is reassigned, if it is. The reassigner read it at revision 1,
+    /// with no payload, and its address now has `stored` at revision 2.
+    fn reassigned_with(stored: f32) -> Option<Bytes> {
+        let (me, partition) = (ServerId(1), PartitionState::empty(PartitionId(0)).layout.owners[0]);
+        let mut state = PartitionState::empty(partition);
+        let id = (0..100)
+            .map(PointKey::integer)
+            .find(|&id| state.layout.directory_owner(id) == partition)
+            .unwrap();
+        let from = DirectoryEntry { address: Address { cell: CellId(0), slot: 0 }, version: 1 };
+        state.directory.replace(id, None, Some(DirectoryEntry { version: 2, ..from }));
+        let cx = &mut WriteContext::new(me, 1, Arc::new(NoGate));
+        let partitions =
+            [(partition, KnownPlacement { replicas: vec![me], leader: Some(me) })].into();
+        cx.topology.set_topology(
+            Topology { partitions, up: [me].into(), ..Topology::default() },
+            Moment::ZERO,
+        );
+
+        let vector = |x: f32| Bytes::copy_from_slice(&x.to_le_bytes());
+        let upsert =
+            Upsert { cell: CellId(0), generation: 0, vector: vector(1.0), payload: Bytes::new() };
+        let action = Action::Reassign { from, has_payload: false, upsert };
+        let request = ItemRequest { ticket: ItemTicket { gateway: me, number: 1 }, id, action };
+        let (mut owner, proposals) = (DirectoryOwner::default(), &mut Proposals::default());
+        owner.enqueue(cx, request, Duration::from_secs(1));
+        let turn = &mut LeaderTurn { cx, state: &state, proposals, epoch: 1 };
+        owner.advance(turn, id);
+        owner.handle_fetched(
+            turn,
+            WholeRecord {
+                id,
+                version: 1,
+                revision: 2,
+                vector: vector(stored),
+                payload: "new".into(),
+            },
+        );
+        let PartitionCommand::Intend { new, .. } = turn.proposals.pop()? else {
+            panic!("it is no write")
+        };
+        Some(new.unwrap().payload)
+    }
+
+    #[test]
+    fn a_reassignment_takes_along_a_change_of_payload_but_gives_way_to_another_vector() {
+        assert_eq!((reassigned_with(1.0), reassigned_with(2.0)), (Some("new".into()), None));
+    }
+}

@@ -11,7 +11,7 @@ pub(crate) use recovery::RecoveredGroup;
 pub use recovery::{BadLog, Recovery};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
-use trellis_types::format::{Format, Since};
+use trellis_types::format::{Format, FormatVersion, Since};
 pub(crate) use writer::LogBatcher;
 
 use crate::GroupId;
@@ -36,6 +36,7 @@ struct RecordBatch {
 
 impl Format for RecordBatch {
     const NAME: &'static str = "log batch";
+    const WRITTEN_FROM: FormatVersion = FormatVersion::FLOOR;
 }
 
 /// The first fields of a [`RecordBatch`], which can be decoded without the rest.

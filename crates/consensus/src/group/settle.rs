@@ -85,8 +85,13 @@ pub(super) struct Announcements {
 }
 
 impl Group {
+    /// How much of this leader's log every voter has synced.
+    pub fn on_every_disk(&self) -> u64 {
+        self.membership.voters().map(|id| self.matched(id)).min().unwrap_or(0)
+    }
+
     pub(super) fn settle(&mut self, effects: &mut Effects) {
-        let on_every_disk = self.membership.voters().map(|id| self.matched(id)).min().unwrap_or(0);
+        let on_every_disk = self.on_every_disk();
         let committed = self.node.raft.raft_log.committed;
         let (applied, state) = (self.applied(), self.state_record());
         let Some(leadership) = &mut self.leadership else { return };

@@ -246,6 +246,14 @@ impl Groups {
         group.propose(data, urgency)
     }
 
+    /// Whether the local replica leads, and every voter has synced the committed entry at `index`.
+    /// The entry is then as safe from old disks as a settled one, but some replicas may still
+    /// answer searches without it.
+    pub fn is_on_every_disk(&self, group: GroupId, index: u64) -> bool {
+        let leader = self.groups.get(&group).filter(|group| group.leading_term().is_some());
+        leader.is_some_and(|group| index <= group.on_every_disk().min(group.applied()))
+    }
+
     /// Makes all that is committed settle as if it had been proposed with [`Urgency::Prompt`], if the
     /// local replica leads.
     pub fn settle_promptly(&mut self, group: GroupId) {

@@ -252,7 +252,7 @@ impl Leader {
         self.donor.poll(turn, &mut self.directory_owner);
         self.directory_owner.poll(turn, groups);
         self.outbox_sender.send_acks(turn.cx, state, self.settled.min(released_to));
-        self.outbox_sender.poll(turn.cx, state, self.settled);
+        self.outbox_sender.poll(turn.cx, groups, state, self.settled);
         if std::mem::take(&mut self.outbox_sender.has_urgent_held) {
             groups.settle_promptly(state.partition);
         }

@@ -3,10 +3,15 @@
 //!
 //! Neither a message nor an ack leaves before its entry has settled. Until then an old disk could
 //! undo the entry, and a replica that lacks it may still be answering searches.
+//!
+//! The second reason does not hold for the first message of a write. That follows only from an
+//! intent, which no search reads, and every step of the id's previous write had settled before the
+//! intent was proposed. So it leaves as soon as its entry is committed and on every voter's disk.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use trellis_consensus::Groups;
 use trellis_types::{Moment, PartitionId, PointKey, ServerId};
 
 use super::LeaderTurn;
@@ -38,9 +43,9 @@ struct SendState {
     /// The messages before this one have been acked, and those before `sent` are on their way.
     acked: u64,
     sent: u64,
-    /// The messages before this one were enqueued by entries that have settled.
+    /// The messages before this one may be sent.
     released: u64,
-    /// The last of those entries, unless the destination is this partition itself.
+    /// An entry by which they were enqueued, unless the destination is this partition itself.
     follows: Option<LogPoint>,
     /// Those before this one are released, or wait for their entries in `held`.
     noted: u64,
@@ -232,7 +237,13 @@ impl OutboxSender {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState, settled: u64) {
+    pub fn poll(
+        &mut self,
+        cx: &mut WriteContext,
+        groups: &Groups,
+        state: &PartitionState,
+        settled: u64,
+    ) {
         let (from, outboxes) = (state.partition, &state.protocol.mailboxes.outboxes);
         let is_round = cx.is_new_round(&mut self.round);
         if is_round {
@@ -245,7 +256,15 @@ impl OutboxSender {
             if to == from {
                 // These go into the same log, after their entry.
                 route.released = outbox.end();
-            } else if noted < outbox.end() {
+            } else if noted >= outbox.end() {
+                continue;
+            } else if route.released == noted
+                && outbox.messages_from(noted).all(OutboxMessage::begins_write)
+                && groups.is_on_every_disk(from, state.applied)
+            {
+                route.released = outbox.end();
+                route.follows = state.protocol.epochs.point_at(state.applied);
+            } else {
                 self.held.push_back(Held { index: state.applied, to, end: outbox.end() });
                 self.has_urgent_held |= outbox.has_urgent_from(noted.max(outbox.first()));
             }

@@ -92,6 +92,11 @@ impl OutboxMessage {
         }
     }
 
+    /// Whether the message is the first step of a write, which its intent enqueues.
+    pub fn begins_write(&self) -> bool {
+        matches!(self, Self::Put(_) | Self::Remove { .. } | Self::Amend { .. })
+    }
+
     /// Whether a client may be waiting for the message.
     pub fn is_urgent(&self) -> bool {
         self.id().is_some() || matches!(self, Self::TakeOver { .. })

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub enum Input {
     /// The part of that load which is for clients' searches, and not for linking or the recall
     /// monitor.
     SearchLoad(f32),
+    /// How far apart to propose log entries, so that writes share them. It is zero at first.
+    EntrySpacing(Duration),
     /// The date has jumped ahead, so searches wait for new leases.
     DateJumped,
     /// Hand over leadership, and then give [`Output::Stopped`].

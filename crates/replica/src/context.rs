@@ -10,6 +10,7 @@ use trellis_store::Gate;
 use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
+use crate::entry_pace::EntryPace;
 use crate::job::{Lane, Product};
 use crate::leader::ReassignBatch;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
@@ -66,6 +67,7 @@ pub(crate) struct WriteContext {
     pub reassign_interval: Duration,
     next_reassignment: Moment,
     next_round: Moment,
+    pub entry_pace: EntryPace,
     messages: BTreeMap<ServerId, Vec<ReplicaMessage>>,
     outputs: Vec<Output>,
     next_number: u64,
@@ -89,6 +91,7 @@ impl WriteContext {
             reassign_interval: Duration::ZERO,
             next_reassignment: Moment::ZERO,
             next_round: Moment::ZERO,
+            entry_pace: EntryPace::default(),
             messages: BTreeMap::new(),
             outputs: Vec::new(),
             next_number: seed >> 1,
@@ -154,6 +157,12 @@ impl WriteContext {
         }
         self.wake_at(self.next_round);
         std::mem::replace(seen, self.next_round) != self.next_round
+    }
+
+    /// Returns whether a leader that has an entry to propose may do so now. If not, schedules a turn
+    /// for when it may.
+    pub fn may_propose(&mut self) -> bool {
+        self.entry_pace.admit(self.now).inspect_err(|&later| self.wake_at(later)).is_ok()
     }
 
     /// Returns whether the rate limit allows a reassignment now. If not, schedules a turn for when

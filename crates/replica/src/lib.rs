@@ -27,6 +27,7 @@
 mod check;
 mod checkpoint;
 mod context;
+mod entry_pace;
 mod fetch;
 mod gateway;
 mod job;

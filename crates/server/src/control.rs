@@ -28,14 +28,17 @@ use crate::priority::Priority;
 /// in sequence.
 const TURN_SPACING: Duration = Duration::from_micros(500);
 /// The server counts as crowded, from not at all to fully, as the load from clients' searches rises
-/// through this range. Turns are then spaced further apart, so that writes share turns, packets and
-/// syncs, and leave the CPU to searches.
-const CROWDED_LOAD: Range<f32> = 0.3..0.65;
+/// through this range. Turns and log entries are then spaced further apart, so that writes share
+/// them, with their packets and syncs, and leave the CPU to searches. The range is low because the
+/// writes of the main job take more CPU than its searches do.
+const CROWDED_LOAD: Range<f32> = 0.15..0.3;
 /// A fully crowded server adds this much spacing for each peer that it wrote to in the last turn,
 /// clamped to [`CROWDED_WAIT`]. So it sends hardly more packets a second in a large cluster than in
 /// a small one.
-const CROWDED_WAIT_PER_PEER: Duration = Duration::from_micros(500);
-const CROWDED_WAIT: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(10);
+const CROWDED_WAIT_PER_PEER: Duration = Duration::from_micros(250);
+const CROWDED_WAIT: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(4);
+/// The time between a fully crowded server's log entries.
+const CROWDED_ENTRY_SPACING: Duration = Duration::from_millis(10);
 /// The burst allowance: after an idle period, turns run without pauses until they are this far
 /// ahead of their even spacing. So a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);
@@ -57,11 +60,14 @@ pub struct Control {
     search_load: f32,
 }
 
+/// From 0 to 1. See [`CROWDED_LOAD`].
+fn crowding(search_load: f32) -> f32 {
+    ((search_load - CROWDED_LOAD.start) / (CROWDED_LOAD.end - CROWDED_LOAD.start)).clamp(0.0, 1.0)
+}
+
 fn turn_spacing(search_load: f32, peers_written: usize) -> Duration {
-    let crowding = (search_load - CROWDED_LOAD.start) / (CROWDED_LOAD.end - CROWDED_LOAD.start);
     let wait = CROWDED_WAIT_PER_PEER * peers_written as u32;
-    let wait = wait.clamp(CROWDED_WAIT.start, CROWDED_WAIT.end);
-    TURN_SPACING + wait.mul_f32(crowding.clamp(0.0, 1.0))
+    TURN_SPACING + wait.clamp(CROWDED_WAIT.start, CROWDED_WAIT.end).mul_f32(crowding(search_load))
 }
 
 impl Control {
@@ -109,6 +115,8 @@ impl Control {
                 self.node.handle(Input::Load(load), turn);
                 self.search_load = load * self.clients_share();
                 self.node.handle(Input::SearchLoad(self.search_load), turn);
+                let between_entries = CROWDED_ENTRY_SPACING.mul_f32(crowding(self.search_load));
+                self.node.handle(Input::EntrySpacing(between_entries), turn);
             }
             let goes_on = self.finish_turn();
             spacing = turn_spacing(self.search_load, self.peers.flush());

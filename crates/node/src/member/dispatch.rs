@@ -36,6 +36,7 @@ impl Member {
                 self.usage.set_search_load(load);
                 growth::pace_reassignments(cx, load);
             }
+            Input::EntrySpacing(spacing) => cx.partitions.pace_entries(spacing),
             Input::Shutdown => self.departure.begin(cx),
         }
         self.cx.config.gate.open();

@@ -82,7 +82,7 @@ impl Proposals {
         partition: PartitionId,
     ) -> Option<(u64, Vec<ItemTicket>)> {
         let due = self.due?.max(self.paused_until);
-        if self.unapplied.len() >= MAX_UNAPPLIED_ENTRIES || !cx.due(due) {
+        if self.unapplied.len() >= MAX_UNAPPLIED_ENTRIES || !cx.due(due) || !cx.may_propose() {
             return None;
         }
         let (mut entry, mut count, mut urgency) = (Vec::new(), 0, Urgency::Lazy);

@@ -86,6 +86,11 @@ impl Partitions {
             Duration::from_secs(1) / reassignments_per_s.max(MIN_REASSIGNMENTS_PER_S);
     }
 
+    /// Makes this server's leaders propose their entries together, on average `spacing` apart or more.
+    pub fn pace_entries(&mut self, spacing: Duration) {
+        self.cx.entry_pace.spacing = spacing;
+    }
+
     /// Adds a collection, or takes it to a later layout version. Every server needs every
     /// collection, whether or not it holds a replica.
     pub fn add_collection(&mut self, layout: Arc<WriteLayout>) {

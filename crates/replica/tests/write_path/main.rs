@@ -8,6 +8,7 @@ mod hot_ids;
 mod keys;
 mod linking;
 mod lost_partitions;
+mod pacing;
 mod server;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,55 @@
+//! What a write waits for, and how writes share log entries.
+
+use std::time::Duration;
+
+use trellis_replica::{Write, WriteOutcome, WritePathReply};
+use trellis_types::{PartitionId, ServerId};
+
+use crate::cluster::Cluster;
+use crate::hot_ids::vector_in;
+use crate::{assert_sound, copies, save, upserts};
+
+#[test]
+fn an_insert_does_not_wait_for_the_directorys_followers_to_apply_its_intent() {
+    let mut cluster = Cluster::new(3);
+    let (directory, layout) = (PartitionId(1), cluster.layout.clone());
+    let mut unapplied = 0;
+    for id in (0..).filter(|&id| layout.directory_owner(id.into()) == directory).take(10) {
+        cluster.run_for(Duration::from_millis(730));
+        let applied = |cluster: &Cluster| cluster.searchable(directory).map(|i| i.applied()).min();
+        let (before, vector) = (applied(&cluster), vector_in(&mut cluster, 4));
+        save(&mut cluster, vec![Write::upsert(id.into(), vector.clone())]);
+        assert_eq!(copies(&cluster, id), [(vector, 3)]);
+        unapplied += usize::from(applied(&cluster) == before);
+    }
+    // Now and then a heartbeat tells the followers first.
+    assert!(unapplied > 5, "{unapplied}");
+}
+
+/// How many entries a stream of a thousand inserts in a second takes.
+fn entries_of_stream(spacing: Duration) -> u64 {
+    let mut cluster = Cluster::new(4);
+    cluster.servers.values_mut().for_each(|server| server.partitions.pace_entries(spacing));
+    let mut requests = Vec::new();
+    for id in 0..1000 {
+        let writes = upserts(&mut cluster, [id]);
+        requests.push(cluster.begin_write(ServerId(0), writes));
+        cluster.run_for(Duration::from_millis(1));
+    }
+    for request in requests {
+        let Ok(WritePathReply::Written(written)) = cluster.wait(request) else { panic!("failed") };
+        assert_eq!(written[0].outcome, WriteOutcome::Saved);
+    }
+    let applied = |(&partition, servers): (_, &Vec<_>)| {
+        cluster.servers[&servers[0]].groups.status(partition).unwrap().applied
+    };
+    let entries = cluster.placement.iter().map(applied).sum();
+    assert_sound(&mut cluster, 1000);
+    entries
+}
+
+#[test]
+fn paced_leaders_save_a_stream_of_writes_in_under_half_the_entries() {
+    let [prompt, paced] = [0, 10].map(Duration::from_millis).map(entries_of_stream);
+    assert!(2 * paced < prompt, "{paced} and {prompt}");
+}

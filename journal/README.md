@@ -10,6 +10,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 ## Searching
 - [disk-layout.md](disk-layout.md): why codes and edges are in RAM, and searches read only full vectors from disk.
 - [codes.md](codes.md): quantising to four bits a dimension, and where that is too coarse.
+- [accessor.md](accessor.md): scoring, expanding and scanning in batches, and how far that is from the roofline.
 - [slabs-of-format-7.md](slabs-of-format-7.md): edges that widen with their dictionary, radii, and opening older slabs.
 - [router.md](router.md): finding the nearest of 50,000 cells quickly.
 - [hand-off-rule.md](hand-off-rule.md): when a search moves to another server, and why the graph has no entry point.
@@ -45,6 +46,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [moved-vectors.md](moved-vectors.md): why log indexes, and no clock, decide whether a search has missed a vector that moved.
 - [directory.md](directory.md): resharding the directory when a collection gains partitions.
 - [graph-upkeep.md](graph-upkeep.md): keeping recall up through many inserts and deletes, without rebuilding the graph.
+- [hub-demotion.md](hub-demotion.md): better edges from inserts, rings of copies, and what linking costs.
 - [slot-reuse.md](slot-reuse.md): freeing deleted vertices' slots so that no edge points at a reused one.
 - [applying-under-searches.md](applying-under-searches.md): changing a graph while it is being searched, and reading from an overloaded disk.
 - [control-thread.md](control-thread.md): what a write costs in CPU.

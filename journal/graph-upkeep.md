@@ -8,7 +8,8 @@ churn a search needs at most 1.2 times the work that it needs on a fresh import.
 `cargo run --release -p trellis-import --example churn -- base.fbin` imports 100,000 stand-in vectors into 12
 partitions, replaces the oldest vector again and again, and reclaims at 2%. It reports the steps, and the codes
 scored after the scan of the home cell, that recall@10 0.95 takes over 4,000 queries. Each figure is one run, so
-differences of about 3% mean little. The walk is a plain beam search, with no hand-offs.
+differences of about 3% mean little. The walk is a plain beam search, with no hand-offs. That is the example at d7f54cc.
+[hub-demotion.md](hub-demotion.md) has what it measures now, and the later rules.
 
 ## Rules tried
 After one replacement of everything, which is as bad as three. Commit a9038c2 has the switches for the rows

@@ -1,7 +1,7 @@
 # Better and cheaper edges from inserts
 
 ## The problem
-A graph grown by inserts took half as many steps again as an imported one, for the same recall in its sparsest tenth. Exact copies were left with no
+A graph grown by inserts took half as many steps again as an imported one, for the same recall in its sparsest tenth. Exact copies could be left with no
 edges into them until the orphan search came by. And pruning, links and back-edges took 240 µs of CPU for each insert, over three replicas.
 
 ## Demoting hubs

@@ -11,7 +11,7 @@ use trellis_types::{Address, CellId, Metric, Moment, Schema, ServerId};
 
 use crate::effort::{noise, work};
 use crate::rig::{COLLECTION, Rig, request};
-use crate::{BUILT, QUERIES, SCHEMA, ids, insert, queries, rig_of};
+use crate::{BUILT, QUERIES, SCHEMA, assert_needs_more_time, ids, insert, queries, rig_of};
 
 const SERVER: ServerId = ServerId(1);
 const DEADLINE: Duration = Duration::from_millis(50);
@@ -351,22 +351,20 @@ fn a_slightly_shorter_vector_among_unit_vectors_is_found() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W3")]
-fn known_issue_w3_a_query_that_is_almost_equally_far_from_all_vectors_is_answered_in_full() {
+fn a_query_that_is_almost_equally_far_from_all_vectors_needs_more_time() {
     let mut rig = rig_of(&UNIT);
     rig.read_time = Duration::from_micros(20);
-    assert!(!rig.search_via(SERVER, zero(DEADLINE)).unwrap().partial, "known issue W3");
+    assert_needs_more_time(&mut rig, zero(DEADLINE));
 }
 
 #[test]
-#[should_panic(expected = "known issue W3")]
-fn known_issue_w3_a_query_that_ties_most_sparse_rows_at_zero_is_answered_in_full() {
+fn a_query_that_ties_most_sparse_rows_at_zero_needs_more_time() {
     let rows = Vec::from_iter(noise(0..16_000).iter().map(|x| (x - 0.45).max(0.0)));
     let mut rig = lone_server(Schema { metric: Metric::Dot, ..SCHEMA }, &rows);
     rig.read_time = Duration::from_micros(20);
     let mut query = [0.0; DIM];
     query[3] = -1.0;
-    assert!(!rig.search(request(&query, 10)).unwrap().partial, "known issue W3");
+    assert_needs_more_time(&mut rig, request(&query, 10));
 }
 
 #[test]

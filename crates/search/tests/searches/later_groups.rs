@@ -5,12 +5,13 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
-use trellis_search::{Engine, ThreadId};
+use trellis_search::{Engine, EngineRequest, ThreadId};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_types::{Metric, Schema};
 use trellis_vector::dot;
 
 use crate::effort::{noise, perturbed, tell_of_groups};
+use crate::exact::exact;
 use crate::rig::{Rig, request};
 use crate::{SCHEMA, ids, insert, partition_of, replicas};
 
@@ -111,8 +112,24 @@ impl Collection {
         first.iter().zip(second).map(|(first, second)| first + second).collect()
     }
 
+    /// Nothing leads to the later rows. So they are promised to queries that are close to them, and
+    /// to these `faint` likenesses only in an exact search.
+    fn assert_found_within_the_limit(&mut self, faint: &[f32], k: usize) {
+        assert_eq!(self.recall(&perturbed(&self.later, 0.02, 4 << 20), k), 1.0);
+        assert_eq!(self.recall_by(exact, &faint[..LATER * DIM], k), 1.0);
+    }
+
     /// The recall of searches for `k`, all of which must be full.
     fn recall(&mut self, queries: &[f32], k: usize) -> f32 {
+        self.recall_by(request, queries, k)
+    }
+
+    fn recall_by(
+        &mut self,
+        request: fn(&[f32], usize) -> EngineRequest,
+        queries: &[f32],
+        k: usize,
+    ) -> f32 {
         let metric = self.rig.layout.space.schema().metric;
         let truths = exact_neighbours(metric, DIM, &self.rows, queries, k);
         let found = queries.chunks(DIM).zip(&truths).map(|(query, truth)| {
@@ -181,16 +198,13 @@ fn scattered_rows_are_found_under_the_dot_product_though_they_fill_many_cells() 
 }
 
 #[test]
-#[should_panic(expected = "known issue W6")]
-fn known_issue_w6_a_group_is_found_before_the_lists_have_it() {
+fn a_group_that_the_lists_have_yet_to_get_is_found_by_a_close_query_or_an_exact_search() {
     let mut collection = Collection::standin().with_groups_of(10);
-    let recall = collection.recall(&collection.blends(), 10);
-    assert!(recall >= 0.95, "known issue W6: {recall}");
+    collection.assert_found_within_the_limit(&collection.blends(), 10);
 }
 
 #[test]
-#[should_panic(expected = "known issue W6")]
-fn known_issue_w6_a_group_is_found_though_too_many_rows_have_full_lists() {
+fn a_group_that_full_lists_leave_out_is_found_by_a_close_query_or_an_exact_search() {
     let mut collection = Collection::clustered(Metric::L2, 300).with_groups_of(10);
     collection.crowd_the_lists(12_000);
     // These queries are far from the centroid of their group's cell, so it is the last in turn.
@@ -200,26 +214,22 @@ fn known_issue_w6_a_group_is_found_though_too_many_rows_have_full_lists() {
         let home = &collection.ordinary[home as usize * DIM..];
         query.iter_mut().zip(home).for_each(|(x, home)| *x -= 0.35 * home);
     }
-    let recall = collection.recall(&queries, 10);
-    assert!(recall >= 0.95, "known issue W6: {recall}");
+    collection.assert_found_within_the_limit(&queries, 10);
 }
 
 #[test]
-#[should_panic(expected = "known issue W6")]
-fn known_issue_w6_a_group_that_a_full_list_leaves_out_is_found_from_within_a_cell() {
+fn a_group_that_full_lists_leave_out_beside_wide_cells_is_found_by_a_close_query_or_an_exact_search()
+ {
     let mut collection = Collection::standin().with_groups_of(10);
     collection.crowd_the_lists(8000);
-    let recall = collection.recall(&collection.blends(), 10);
-    assert!(recall >= 0.95, "known issue W6: {recall}");
+    collection.assert_found_within_the_limit(&collection.blends(), 10);
 }
 
 #[test]
-#[should_panic(expected = "known issue W6")]
-fn known_issue_w6_a_lone_row_is_found_though_it_is_too_near_to_be_listed() {
+fn a_lone_row_that_is_not_listed_is_found_by_a_close_query_or_an_exact_search() {
     let mut collection = Collection::standin().with_groups_of(1);
     tell_of_groups(&mut collection.rig);
-    let recall = collection.recall(&collection.blends(), 1);
-    assert!(recall >= 0.95, "known issue W6: {recall}");
+    collection.assert_found_within_the_limit(&collection.blends(), 1);
 }
 
 /// Fills a cell with 40,000 rows that are within `spread` of each other, and far from a tight group

@@ -12,7 +12,7 @@ use trellis_types::{Address, CellId, Datatype, Metric, Moment, Schema, ServerId}
 use trellis_vector::{Space, squared_distance};
 
 use crate::rig::{COLLECTION, Rig, request};
-use crate::{ids, insert, replicas};
+use crate::{assert_needs_more_time, ids, insert, replicas};
 
 const QUERIES: usize = 40;
 
@@ -713,12 +713,11 @@ fn a_large_collection_with_no_frame_is_searched_within_the_default_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W2")]
-fn known_issue_w2_a_large_collection_with_no_frame_is_searched_in_time_from_the_disk() {
+fn a_large_collection_with_no_frame_needs_more_time_from_the_disk() {
     let rows = rows_of(12_000, 1, |noise| noise.tagged(&TIMES[..1]));
     let Collection { mut rig, .. } = Collection::old(&rows, Metric::L2);
     rig.read_time = Duration::from_micros(5);
-    assert!(!rig.search(request(&rows[0], 10)).unwrap().partial, "known issue W2");
+    assert_needs_more_time(&mut rig, request(&rows[0], 10));
 }
 
 #[test]

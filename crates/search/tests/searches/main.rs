@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use trellis_graph::{Graph, Router};
 use trellis_import::{BuildOptions, BuiltCollection, Plan, build_in_process};
-use trellis_search::{Answer, FormerLayout};
+use trellis_search::{Answer, EngineRequest, FormerLayout};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_store::{ForwardingPointer, LogPosition, SharedIndex, VectorIndex};
 use trellis_types::{
@@ -55,6 +55,17 @@ fn queries() -> impl Iterator<Item = &'static [f32]> {
 
 fn ids(answer: &Answer) -> Vec<u64> {
     answer.hits.iter().map(|hit| hit.id.to_integer()).collect()
+}
+
+/// Requires a search to have hits but be partial, and to be full with a longer deadline.
+fn assert_needs_more_time(rig: &mut Rig, request: EngineRequest) {
+    let (began, hurried) = (rig.now, rig.search(request.clone()).unwrap());
+    assert!(
+        hurried.partial && hurried.hits.len() == request.k && rig.now - began < request.deadline
+    );
+    let full = rig.search(EngineRequest { deadline: 200 * request.deadline, ..request }).unwrap();
+    let mut pairs = full.hits.iter().zip(&hurried.hits);
+    assert!(!full.partial && pairs.all(|(full, hurried)| full.distance <= hurried.distance));
 }
 
 fn replicas(rig: &Rig, partition: PartitionId) -> impl Iterator<Item = &SharedIndex> {

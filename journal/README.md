@@ -17,7 +17,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [remote-scoring.md](remote-scoring.md): estimating the worth of a neighbour that is stored on another server.
 - [walk-speed.md](walk-speed.md): where the CPU time of a graph walk goes.
 - [reranking.md](reranking.md): which records to read, and why cached ones are used more freely.
-- [stopping.md](stopping.md): how a search estimates its own recall, and so decides when to stop.
+- [fast-walk.md](fast-walk.md): one walk, one trigger and one fallback, and the hand-off and rerank rules that go with them.
+- [stopping.md](stopping.md): the fitted ensemble that they replaced.
 - [near-duplicates.md](near-duplicates.md): making codes fine enough to rank near duplicates, and keeping copies from filling the beam.
 - [long-vectors.md](long-vectors.md): finding long vectors that win by dot product although they are stored far from the query.
 - [leased-summaries.md](leased-summaries.md): leasing the lists of long vectors, so that no full reply rests on a stale one.

@@ -1,4 +1,4 @@
-"""Cases drawn at random, so that the stopping rule is fitted to more shapes than anyone lists."""
+"""Cases drawn at random, so that the stopping rule is tried on more shapes than anyone lists."""
 
 import numpy as np
 

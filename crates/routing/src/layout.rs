@@ -9,11 +9,8 @@ use trellis_vector::{Scoring, Space};
 
 use crate::{ServerGains, add, preference};
 
-/// How many of the query's nearest cells a search starts with.
-const NEAR_CELLS: usize = 32;
-/// How many of the nearest cells are used to choose a search's first server, and to measure how far
-/// apart cells are.
-pub const SPREAD_NEAR_CELLS: usize = 16;
+/// How many of the query's nearest cells a search starts with, and chooses its first server by.
+pub const NEAR_CELLS: usize = 16;
 /// A cell must be scanned if it is one of the nearest three and its centroid scores within
 /// this factor of the home's.
 const MUST_SCAN_FACTOR: f32 = 1.02;
@@ -55,9 +52,6 @@ pub struct NearCell {
     pub cell: CellId,
     /// The score of its centroid.
     pub score: f32,
-    /// How many live vertices the cell has. This is `None` until a holder has scanned or sampled
-    /// it.
-    pub live: Option<u32>,
     /// Set if the cell is the home, or so nearly as close that a little noise could have made it
     /// the home.
     pub must_scan: bool,
@@ -81,8 +75,7 @@ impl RoutingLayout {
         load_score: impl Fn(ServerId) -> Option<f32>,
     ) -> Option<ServerId> {
         let point = self.space.query_point(vector);
-        let CellRanking { shares, .. } =
-            self.rank_cells_of(SPREAD_NEAR_CELLS, self.space.scoring(), &point);
+        let CellRanking { shares, .. } = self.rank_cells(self.space.scoring(), &point);
         let preference = |server| Some(preference(load_score(server)?));
         let server_gains = ServerGains::new(self, &shares);
         shares
@@ -146,22 +139,17 @@ impl RoutingLayout {
             NearCell {
                 cell,
                 score,
-                live: None,
                 must_scan: is_new
                     && rank < MUST_SCAN_NEW_CELLS
                     && score <= home + (MUST_SCAN_FACTOR - 1.0) * home.abs(),
             }
         };
         self.router
-            .nearest(scoring, point, SPREAD_NEAR_CELLS)
+            .nearest(scoring, point, NEAR_CELLS)
             .into_iter()
             .enumerate()
             .map(near_cell)
             .collect()
-    }
-
-    pub fn rank_cells(&self, scoring: Scoring, point: &[f32]) -> CellRanking {
-        self.rank_cells_of(NEAR_CELLS, scoring, point)
     }
 
     /// About `count` cells in which a point's results are likeliest, with their scores, best first.
@@ -183,8 +171,7 @@ impl RoutingLayout {
             // centroids. So a short query is stretched to that length before distances are
             // measured.
             let length = |point: &[f32]| (-scoring.score(point, point)).sqrt();
-            let lengths =
-                cells.iter().take(SPREAD_NEAR_CELLS).map(|cell| length(router.centroid(cell.0)));
+            let lengths = cells.iter().take(NEAR_CELLS).map(|cell| length(router.centroid(cell.0)));
             let stretch = lengths.fold(0.0, f32::max) / length(point).max(f32::MIN_POSITIVE);
             let stretched = Vec::from_iter(point.iter().map(|x| x * stretch.max(1.0)));
             let by_distance = router.nearest(Scoring::L2, &stretched, count / 2);
@@ -200,17 +187,17 @@ impl RoutingLayout {
         cells
     }
 
-    fn rank_cells_of(&self, count: usize, scoring: Scoring, point: &[f32]) -> CellRanking {
-        let nearest = self.nearest_cells(scoring, point, count);
-        let (home, farthest) = (nearest[0].1, nearest[nearest.len().min(SPREAD_NEAR_CELLS) - 1].1);
+    pub fn rank_cells(&self, scoring: Scoring, point: &[f32]) -> CellRanking {
+        let nearest = self.nearest_cells(scoring, point, NEAR_CELLS);
+        let (home, farthest) = (nearest[0].1, nearest[nearest.len().min(NEAR_CELLS) - 1].1);
         let spread = (farthest - home).max(f32::MIN_POSITIVE);
         let mut near_cells = Vec::with_capacity(nearest.len());
         let mut shares: Vec<(PartitionId, f32)> = Vec::new();
         for (rank, &(cell, score)) in nearest.iter().enumerate() {
             let must_scan = rank == 0 || rank < 3 && score <= home.max(MUST_SCAN_FACTOR * home);
-            near_cells.push(NearCell { cell, score, live: None, must_scan });
+            near_cells.push(NearCell { cell, score, must_scan });
             let share = (-3.0 * ((score - home) / spread).max(0.0)).exp();
-            if let Some(partition) = self.partition_of(cell).filter(|_| rank < SPREAD_NEAR_CELLS) {
+            if let Some(partition) = self.partition_of(cell).filter(|_| rank < NEAR_CELLS) {
                 add(&mut shares, partition, share);
             }
         }

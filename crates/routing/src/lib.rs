@@ -13,7 +13,5 @@ mod server_gains;
 
 pub use detector::{Diagnosis, FailureDetector};
 pub use hedge::{Hedger, OWN_PAUSE};
-pub use layout::{
-    CellRanking, FormerLayout, NearCell, RoutingLayout, SPREAD_NEAR_CELLS, ServingReplicas,
-};
+pub use layout::{CellRanking, FormerLayout, NEAR_CELLS, NearCell, RoutingLayout, ServingReplicas};
 pub use server_gains::{ServerGains, add, preference};

@@ -1,110 +1,87 @@
-//! How hard a search tries. Everything is measured in one unit: the share of the true results that
-//! the search expects to miss. The collection's target recall sets an *allowance* of such misses.
-//! The walk, the reads and the hand-offs each get a part of the allowance, and go on until their
-//! expected misses fit it.
+//! How hard a search tries. One number, its *rigour*, scales each of its rules: how far it walks,
+//! when it scans, when it hands off and which records it reads. journal/fast-walk.md has the fits.
 
 use serde::{Deserialize, Serialize};
 
-use crate::budget::Thrift;
 use crate::request::EngineRequest;
 
 /// The widest beam. A request for a wider one is clamped to this.
 pub(crate) const MAX_BEAM: usize = 10_000;
-/// The narrowest beam that a search chooses for itself, and the fewest results on which the
-/// stopping rule bases its estimate. Fewer vertices are too small a sample.
+/// A search for fewer results walks as one for this many does. Fewer are too small a sample.
 pub(crate) const FEWEST_JUDGED: usize = 10;
-
-/// A search's allowance is this share of the misses that the target permits, to leave a margin.
-const MARGIN: f32 = 0.9;
-/// No estimate ever falls to zero, so a target of 1 is taken to permit this share of misses.
-const FEWEST_MISSES: f32 = 1e-4;
-/// The parts of the allowance for vertices that walks do not reach, for records that are not read,
-/// and for partitions that are not searched. They add up to more than one, since each is an upper
-/// limit on an estimate, and a search usually stops well below it.
-const WALK_PART: f32 = 0.45;
-const READS_PART: f32 = 0.2;
-const HANDOFFS_PART: f32 = 0.65;
-/// The walks' part in a search for which walking has become far dearer than the rest.
-const THRIFTY_WALK_PART: f32 = 0.7;
-/// A search for one result scores all or nothing, so it allows its reads this many times fewer
-/// misses. The stopping rule's model has learnt the like for walks and hand-offs.
-const STRICTER_FOR_ONE: f32 = 30.0;
-/// A shadow search allows itself this many times fewer misses than an ordinary one.
-const STRICTER_FOR_SHADOW: f32 = 10.0;
-/// The allowance at the default target.
-const USUAL_ALLOWANCE: f32 = MARGIN * 0.05;
-/// The allowance of a linking search: the share of its nearest candidates that it may miss.
-const LINKING_ALLOWANCE: f32 = 0.05;
+/// The share of misses that the default target permits.
+const USUAL_MISSES: f32 = 0.05;
+/// No search is more rigorous than this, or less so than its negative.
+const MOST_RIGOUR: f32 = 4.0;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Effort {
-    /// How many of the best vertices are expanded. Unless it is fixed, each holder may widen it.
+    /// At least so many of the best vertices are expanded.
     pub width: usize,
-    /// Whether the width was given, by a request's `beam` or for linking.
+    /// Whether the width was given, by a request's `beam` or for linking. The walk then has no
+    /// slack and no fallback.
     pub is_fixed: bool,
-    /// How many vertices make up the results, if near duplicates count as one.
-    pub distinct_results: usize,
-    /// The share of its results that the search may expect to miss.
-    allowance: f32,
+    /// The logarithm of how many times fewer misses the search allows itself than at the default
+    /// target.
+    rigour: f32,
 }
 
 impl Effort {
     pub fn for_hits(request: &EngineRequest, target_recall: f32) -> Self {
-        let strictness = if request.is_shadow { STRICTER_FOR_SHADOW } else { request.strictness };
-        Self {
-            width: request
-                .beam
-                .map_or(FEWEST_JUDGED, |beam| beam as usize)
-                .clamp(request.k, MAX_BEAM),
-            is_fixed: request.beam.is_some(),
-            distinct_results: request.k,
-            allowance: MARGIN * (1.0 - target_recall).max(FEWEST_MISSES) / strictness,
-        }
+        let judged = request.k.max(FEWEST_JUDGED);
+        let width = request.beam.map_or(judged, |beam| beam as usize).clamp(request.k, MAX_BEAM);
+        // A caller who fixes a wide beam must not lose its recall to skipped reads and hand-offs.
+        let rigour = match request.beam {
+            Some(_) => (width as f32 / judged as f32).ln().max(0.0) / 2.0,
+            None => (request.strictness * USUAL_MISSES / (1.0 - target_recall)).ln(),
+        };
+        let rigour = rigour.clamp(-MOST_RIGOUR, MOST_RIGOUR);
+        Self { width, is_fixed: request.beam.is_some(), rigour }
     }
 
     pub fn for_linking(count: usize) -> Self {
-        let allowance = LINKING_ALLOWANCE;
-        Self { width: count, is_fixed: true, distinct_results: count, allowance }
+        Self { width: count, is_fixed: true, rigour: 0.0 }
     }
 
-    /// The allowance as a share of the usual one, and at most 1.
-    pub fn leniency(&self) -> f32 {
-        (self.allowance / USUAL_ALLOWANCE).min(1.0)
+    /// Whether this could have come from another holder, in a search for `k` results.
+    pub fn is_well_formed(&self, k: usize) -> bool {
+        (k..=MAX_BEAM).contains(&self.width) && self.rigour.abs() <= MOST_RIGOUR
     }
 
-    /// The share of the results that a holder's walk may miss, if the holder is responsible for
-    /// `share` of the search. A [thrifty](crate::budget) walk gets a larger part, as far as it has
-    /// the results to itself, since little is then lost to hand-offs.
-    pub fn for_walk(&self, share: f32, thrift: Thrift) -> f32 {
-        let alone = (2.5 * share - 1.5).max(0.0);
-        let part = WALK_PART + thrift.of_search * alone * (THRIFTY_WALK_PART - WALK_PART);
-        (part + thrift.lateness * (1.0 - part)) * self.allowance * share
-    }
-
-    /// The share of the `k` results that a holder may lose by leaving records unread, if the holder
-    /// is responsible for `share` of the search.
-    pub fn for_reads(&self, k: usize, share: f32) -> f32 {
-        READS_PART * self.allowance * share / all_or_nothing(k)
-    }
-
-    /// The share of the results that may be left in partitions that are never searched.
-    pub fn for_handoffs(&self) -> f32 {
-        HANDOFFS_PART * self.allowance
-    }
-
-    /// Records what a holder's walk is expected to have missed.
-    ///
-    /// A caller who fixes a wide beam wants high recall, and must not lose it to skipped reads and
-    /// hand-offs. So with a fixed beam the allowance shrinks until the walk's part is no more than
-    /// the walk has actually missed.
-    pub fn end_walk(&mut self, missed: f32, share: f32) {
-        if self.is_fixed {
-            self.allowance = self.allowance.min(missed / (WALK_PART * share));
+    /// The rules for a search that takes so many of its best vertices for the results. Each has a
+    /// usual value, a power of the number of results, and a power of how many times stricter it is.
+    pub fn rules(&self, judged: usize) -> Rules {
+        let size = (judged as f32 / FEWEST_JUDGED as f32).ln();
+        let scaled = |usual: f32, by_size: f32, by_rigour: f32| {
+            usual * (by_size * size + by_rigour * self.rigour).exp()
+        };
+        Rules {
+            slack: scaled(0.33, -0.3, 0.2),
+            most_steps: scaled(1000.0, 0.5, 0.3) as usize,
+            far: scaled(2.5, 0.1, -0.1),
+            patience: scaled(24.0, 0.0, 0.4) as usize,
+            patience_per_cell: scaled(2.0, 0.0, 0.3),
+            votes: scaled(10.0, 1.0, -0.7),
         }
+    }
+
+    /// A record is read if its code scores within so many standard deviations of the last of `k`
+    /// results. One miss costs more among few results.
+    pub fn sigmas(&self, k: usize) -> f32 {
+        3.2 * (k as f32).powf(-0.2) * (1.0 + 0.2 * self.rigour)
     }
 }
 
-/// How many times worse a miss is when there are so few results that one miss spoils the reply.
-fn all_or_nothing(results: usize) -> f32 {
-    (STRICTER_FOR_ONE / (results * results) as f32).max(1.0)
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rules {
+    /// How far beyond the last result vertices are expanded, as a share of the walk's scale.
+    pub slack: f32,
+    pub most_steps: usize,
+    /// A query is far from its results if the scale is this many times their radius.
+    pub far: f32,
+    /// The fallback scans so many cells, and so many more for each up to the last useful one.
+    pub patience: usize,
+    pub patience_per_cell: f32,
+    /// How many votes of remote candidates are worth a hand-off.
+    pub votes: f32,
 }

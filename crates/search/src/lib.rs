@@ -13,9 +13,9 @@
 //! | A search waits for its thread, and later for whatever else it needs. | `scheduler`, `fair_queue`, `timers` |
 //! | It is admitted, or shed. | `shedding`, `shares`, `coordinator` |
 //! | The router says where to begin. | `baton`, and the crate `routing` |
-//! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `local_graph`, `slices` |
-//! | The walk stops when its expected misses fit its allowance. | `stopping`, `effort` |
-//! | A costly search gives up its margin, and ends in time to reply. | `budget` |
+//! | A holder walks its part of the graph. | `walk`, `beam`, `visited`, `local_graph`, `slices` |
+//! | The target recall sets how far it goes. | `effort` |
+//! | A costly search ends in time to reply. | `budget` |
 //! | The holder reads its best vertices' records. | `rerank`, `shortlist`, `result_set` |
 //! | It makes sure of the leases that it has used. | `lease_checks`, `probes`, `findings` |
 //! | The baton is handed off, or the results go to the coordinator. | `gain`, `route` |
@@ -28,7 +28,6 @@ mod baton;
 mod beam;
 mod budget;
 mod coordinator;
-mod copies;
 mod effort;
 mod engine;
 mod fair_queue;
@@ -40,7 +39,6 @@ mod lease_checks;
 mod local_graph;
 mod message;
 mod neighbours;
-mod numbering;
 mod probes;
 mod provisional;
 mod read_positions;
@@ -55,9 +53,9 @@ mod shedding;
 mod shortlist;
 mod sifting;
 mod slices;
-mod stopping;
 mod timers;
 mod view;
+mod visited;
 mod walk;
 
 pub use engine::Engine;
@@ -70,6 +68,5 @@ pub use request::{
 };
 pub use shares::{KeyTag, KeyTags, has_room};
 pub use shedding::{Shedder, WriteQuota, affordable_wait};
-pub use stopping::{Question, RecordedAssessment, Recorder};
 pub use trellis_routing::{FormerLayout, RoutingLayout, ServingReplicas};
 pub use view::{CollectionView, View};

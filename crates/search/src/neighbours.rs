@@ -25,6 +25,7 @@ pub(crate) struct PackedNeighbours {
 struct Label {
     address: Address,
     epoch: u64,
+    radius: f32,
     unit: f32,
 }
 
@@ -33,12 +34,19 @@ impl PackedNeighbours {
         Self { labels: Vec::with_capacity(count), offsets: Vec::with_capacity(count * dim) }
     }
 
-    pub fn push(&mut self, address: Address, epoch: u64, point: &[f32], query: &[f32]) {
+    pub fn push(
+        &mut self,
+        address: Address,
+        epoch: u64,
+        radius: f32,
+        point: &[f32],
+        query: &[f32],
+    ) {
         let offsets = || point.iter().zip(query).map(|(p, q)| p - q);
         let largest = f32::from_bits(offsets().map(|x| x.abs().to_bits()).fold(0, u32::max));
         let unit = (largest / (ZERO - 1.0)).max(f32::MIN_POSITIVE);
         let scale = unit.recip();
-        self.labels.push(Label { address, epoch, unit });
+        self.labels.push(Label { address, epoch, radius, unit });
         self.offsets.extend(offsets().map(|x| (x * scale + (ROUNDER + ZERO)).to_bits() as u8));
     }
 
@@ -51,11 +59,12 @@ impl PackedNeighbours {
     }
 
     pub fn unpack(&self, query: &[f32]) -> Vec<LinkCandidate> {
-        let unpack = |(&Label { address, epoch, unit }, offset): (_, &[u8])| {
+        let unpack = |(&Label { address, epoch, radius, unit }, offset): (_, &[u8])| {
             let component = |(&byte, q): (&u8, &f32)| q + unit * (f32::from(byte) - ZERO);
             LinkCandidate {
                 address,
                 epoch,
+                radius,
                 point: offset.iter().zip(query).map(component).collect(),
             }
         };
@@ -78,12 +87,16 @@ mod tests {
         let at = |slot| Address { cell: CellId(1), slot };
         let (query, point) = ([1.0, 2.0, 3.0, 4.0], [128.0, -125.0, 3.4, 3.4]);
         let (mut earlier, mut later) = (PackedNeighbours::default(), PackedNeighbours::default());
-        earlier.push(at(0), 5, &query, &query);
-        earlier.push(at(1), 6, &point, &query);
+        earlier.push(at(0), 5, 0.0, &query, &query);
+        earlier.push(at(1), 6, 0.5, &point, &query);
         [1, 2, 0].into_iter().for_each(|slot| later.carry(at(slot), &earlier, query.len()));
-        let rounded =
-            LinkCandidate { address: at(1), epoch: 6, point: vec![128.0, -125.0, 3.0, 3.0] };
-        let same = LinkCandidate { address: at(0), epoch: 5, point: query.to_vec() };
+        let rounded = LinkCandidate {
+            address: at(1),
+            epoch: 6,
+            radius: 0.5,
+            point: vec![128.0, -125.0, 3.0, 3.0],
+        };
+        let same = LinkCandidate { address: at(0), epoch: 5, radius: 0.0, point: query.to_vec() };
         assert_eq!(later.unpack(&query), [rounded, same]);
     }
 }

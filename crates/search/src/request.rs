@@ -86,6 +86,8 @@ pub struct LinkCandidate {
     pub point: Vec<f32>,
     /// The reclaim epoch of its partition when it was seen alive.
     pub epoch: u64,
+    /// Its [radius](trellis_graph::Graph::radius), or zero if it has none yet.
+    pub radius: f32,
 }
 
 /// The work that a search did.

@@ -1,11 +1,12 @@
-//! The gain rule: the baton goes on while the partitions that it has not been to are expected to
-//! hold more of the results than the search allows itself to miss.
+//! Where the baton goes next. It goes on while the [gains](crate::gain) of the partitions that it
+//! has not been to are worth a hand-off.
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::{RoutingLayout, ServerGains, preference};
 use trellis_types::{PartitionId, ServerId};
 
 use crate::baton::Baton;
+use crate::gain::WORTH_A_HAND_OFF;
 use crate::sifting;
 
 /// An unreachable partition makes the reply partial if it and the partitions of lower gain hold
@@ -91,7 +92,7 @@ pub(crate) fn next_stop(
         Some(preference(load_score) + staying - avoided)
     };
     // Before the first walk the gains are only guesses, and some server must take the baton.
-    let allowance = if baton.has_begun() { baton.progress.walk.effort.for_handoffs() } else { 0.0 };
+    let allowance = if baton.has_begun() { WORTH_A_HAND_OFF } else { 0.0 };
     let server_gains = ServerGains::new(layout, &baton.progress.walk.gains);
     // After a walk the gains are in order, best first. Before the first walk they are in the order
     // of the near cells, so the home's partition is first. `left` is the gain of this partition and

@@ -1,6 +1,5 @@
 //! Reranking: turning estimates into hits. Every hit costs a read, and reads are what a server runs
-//! out of first, so a record is read only if it is likely enough to be among the results. A cached
-//! record costs less than a step of the walk, so it is read on a far smaller chance.
+//! out of first, so a record is read only if its code's error could make it a result.
 
 use trellis_store::{Located, Record, RecordHandle};
 use trellis_types::PartitionId;
@@ -10,8 +9,8 @@ use crate::baton::Baton;
 use crate::request::EngineHit;
 use crate::result_set::VersionedHit;
 
-/// A cached record is read if its chance of being a result is above this.
-const CACHED_CHANCE: f32 = 0.03;
+/// An unread record is expected to be worse than its estimate by up to this share of its margin.
+const CAUTION: f32 = 0.35;
 /// The most vertices on one shortlist, which then takes a megabyte.
 pub(crate) const MAX_LISTED: usize = 1 << 15;
 
@@ -20,30 +19,13 @@ pub(crate) fn usual_length(k: usize) -> usize {
     256 + 4 * k
 }
 
-/// The chance that a true score is below `limit`, given its estimate and that estimate's error.
-pub(crate) fn chance_below(score: f32, sigma: f32, limit: f32) -> f32 {
-    if sigma == 0.0 {
-        return f32::from(score < limit);
-    }
-    // The logistic curve is within a hundredth of the normal distribution's.
-    1.0 / (1.0 + (1.7 * (score - limit) / sigma).exp())
-}
-
-/// In a search for `k` results, a vertex is shortlisted if its score is within this many standard
-/// deviations of the k-th. The margin is wide because the k-th score is an estimate too. It is wider
-/// still for very few results, since one miss then spoils the reply.
-pub(crate) fn shortlist_sigmas(k: usize) -> f32 {
-    if k <= 2 { 5.0 } else { 3.0 }
-}
-
 /// The local vertices that may be results and are on disk, best first.
 #[derive(Default)]
 pub(crate) struct Shortlist {
     contenders: Vec<Contender>,
-    begun: bool,
     is_read_at_once: bool,
-    /// The expected share of the results that may be lost by leaving records unread.
-    pub allowance: f32,
+    /// A record is read if its score is within so many standard deviations of the last result's.
+    pub sigmas: f32,
 }
 
 struct Contender {
@@ -52,12 +34,6 @@ struct Contender {
     sigma: f32,
     partition: PartitionId,
     record: RecordHandle,
-}
-
-impl Contender {
-    fn chance_below(&self, limit: f32) -> f32 {
-        chance_below(self.score, self.sigma, limit)
-    }
 }
 
 impl Shortlist {
@@ -90,10 +66,8 @@ impl Shortlist {
 
     /// The next batch of records to read. It is empty when the ranking is final.
     ///
-    /// The first round reads the vertices whose estimates put them among the results. Once their
-    /// distances are exact, the score to beat is known much better, and later rounds read the
-    /// vertices that still might beat it. The least likely stay unread, as far as their chances fit
-    /// the allowance. A cached record joins any round, because it may spare some reads in the next.
+    /// The first batch allows for the last result being somewhat worse than its estimate. So a second
+    /// is needed only if it turns out far worse, or if a record gives no hit.
     pub fn next_round(&mut self, baton: &Baton, space: &Space) -> Vec<(PartitionId, RecordHandle)> {
         let hits = &baton.progress.results.hits;
         let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
@@ -106,44 +80,22 @@ impl Shortlist {
         if self.is_read_at_once {
             return self.contenders.drain(..).map(|one| (one.partition, one.record)).collect();
         }
-        let is_first_round = !std::mem::replace(&mut self.begun, true);
-        if is_first_round {
-            self.contenders.sort_by(|a, b| a.score.total_cmp(&b.score));
-        }
+        let cautious = |one: &Contender| one.score + CAUTION * self.sigmas * one.sigma;
+        self.contenders.sort_unstable_by(|a, b| cautious(a).total_cmp(&cautious(b)));
         // A contender with i others ahead of it is a result if it beats the (k - i)-th hit.
-        let is_likely = |&(i, contender): &(usize, &Contender)| {
-            exact(baton.query.k - 1 - i).is_none_or(|hit| contender.score < hit)
-        };
-        let likely =
-            self.contenders.iter().take(baton.query.k).enumerate().take_while(is_likely).count();
-        let mut round: Vec<_> = self.contenders.drain(..likely).collect();
-        let last_hit = (baton.query.k - likely).checked_sub(1).and_then(exact);
-        let last_scores = last_hit.into_iter().chain(round.last().map(|last| last.score));
-        let to_beat = last_scores.reduce(f32::max).unwrap_or(f32::INFINITY);
-
-        let least_chance = match is_first_round && likely > 0 {
-            true => f32::INFINITY,
-            false => self.least_chance_to_read(to_beat, baton.query.k),
-        };
-        round.extend(self.contenders.extract_if(.., |contender| {
-            let chance = contender.chance_below(to_beat);
-            chance >= least_chance || chance > CACHED_CHANCE && contender.record.is_cached()
-        }));
-        round.into_iter().map(|contender| (contender.partition, contender.record)).collect()
-    }
-
-    /// The lowest chance for which a record is read. The chances of the contenders below it add up
-    /// to no more than the allowance.
-    fn least_chance_to_read(&self, to_beat: f32, k: usize) -> f32 {
-        let mut chances: Vec<f32> =
-            self.contenders.iter().map(|c| c.chance_below(to_beat)).collect();
-        chances.sort_by(f32::total_cmp);
-        let mut room = self.allowance * k as f32;
-        let overflows = |chance: &f32| {
-            room -= chance;
-            room < 0.0
-        };
-        chances.into_iter().find(overflows).unwrap_or(f32::INFINITY)
+        let k = baton.query.k;
+        let is_likely =
+            |&(i, one): &(_, &_)| exact(k - 1 - i).is_none_or(|hit| cautious(one) < hit);
+        let likely = self.contenders.iter().take(k).enumerate().take_while(is_likely).count();
+        let last_hit = (k - likely).checked_sub(1).and_then(exact);
+        let last_scores =
+            last_hit.into_iter().chain(self.contenders[..likely].last().map(cautious));
+        let (to_beat, mut rank) = (last_scores.fold(f32::MIN, f32::max), 0);
+        let round = self.contenders.extract_if(.., |one| {
+            rank += 1;
+            rank <= likely || one.score - self.sigmas * one.sigma < to_beat
+        });
+        round.map(|one| (one.partition, one.record)).collect()
     }
 }
 

@@ -28,8 +28,9 @@ use crate::gain::CERTAIN;
 use crate::request::Reason;
 use crate::shortlist::{Shortlist, usual_length};
 use crate::view::CollectionView;
-use crate::walk::state::MOST_NEAR_CELLS;
 
+/// The most cells that a search sifts under one router, unless it is exact.
+const MOST_NEAR_CELLS: usize = 1024;
 /// A code rules its vertex out if it scores this many standard deviations worse than the last hit.
 const SIGMAS: f32 = 3.5;
 /// The same for an exact search. One code in a billion errs by so much.

@@ -14,13 +14,11 @@ use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
 use crate::io::WorkCounts;
-use crate::local_graph::Scratch;
 use crate::rerank::Reranking;
 use crate::shortlist::Shortlist;
-use crate::stopping::Recorder;
 use crate::view::CollectionView;
-use crate::walk::{Tools, WalkProgress, Walked, walk};
-use crate::{gain, provisional, sifting};
+use crate::walk::{Scratch, Tools, Walked, walk};
+use crate::{provisional, sifting};
 
 /// The work in one slice, in edges followed. That is several ordinary walks.
 const SLICE_EDGES: usize = 8192;
@@ -33,7 +31,6 @@ pub(crate) struct Walker {
     scratch: Scratch,
     pub slice_edges: usize,
     pub cache: Option<Arc<BlockCache>>,
-    pub recorder: Option<Recorder>,
     pub work: WorkCounts,
 }
 
@@ -51,7 +48,6 @@ pub(crate) struct SavedWalk {
     /// The layout and the replicas that the walk began with. Each slice checks their leases anew.
     collection: CollectionView,
     scratch: Scratch,
-    progress: Box<WalkProgress>,
 }
 
 impl SlicedWalk {
@@ -82,8 +78,8 @@ pub(crate) enum Sliced {
 
 impl Walker {
     pub fn new(me: ServerId) -> Self {
-        let (scratch, cache, recorder, work) = Default::default();
-        Self { me, scratch, slice_edges: SLICE_EDGES, cache, recorder, work }
+        let (scratch, cache, work) = Default::default();
+        Self { me, scratch, slice_edges: SLICE_EDGES, cache, work }
     }
 
     /// Runs a visit's first slice. That is usually a whole walk. If the search's walks are over,
@@ -129,26 +125,27 @@ impl Walker {
         Allowance { is_last, shortlist_room }: Allowance,
         now: Moment,
     ) -> Sliced {
-        let (mut baton, collection, progress) = match sliced.saved.take() {
+        let is_first = sliced.saved.is_none();
+        let (mut baton, collection) = match sliced.saved.take() {
             Some(saved) => {
                 self.scratch = saved.scratch;
-                (saved.baton, Cow::Owned(saved.collection), Some(*saved.progress))
+                (saved.baton, Cow::Owned(saved.collection))
             }
-            None => (sliced.original.clone(), collection.in_frame(), None),
+            None => (sliced.original.clone(), collection.in_frame()),
         };
         let (point, steps) = (baton.point(&collection.layout), baton.progress.results.trace.steps);
-        let (scratch, recorder) = (&mut self.scratch, self.recorder.as_mut());
+        let scratch = &mut self.scratch;
         let slice_edges =
             self.slice_edges.div_ceil(if baton.query.is_shadow { SHADOW_SLICES } else { 1 });
         let time_left = sliced.deadline() - now;
-        let tools = Tools { scratch, slice_edges, time_left, is_last, shortlist_room, recorder };
-        let walked = walk(&mut baton, &point, &collection, progress, tools, now);
+        let tools = Tools { scratch, slice_edges, time_left, is_first, is_last, shortlist_room };
+        let walked = walk(&mut baton, &point, &collection, tools, now);
         let WorkCounts { steps: for_clients, background_steps, .. } = &mut self.work;
         let total = if baton.is_for_client() { for_clients } else { background_steps };
         *total += u64::from(baton.progress.results.trace.steps - steps);
 
         match walked {
-            Walked::Done(shortlist, evidence) => {
+            Walked::Done(shortlist) => {
                 // If the walk made no progress, never send the baton here for the same partitions
                 // again. That guarantees that every search ends. The server is not ruled out
                 // altogether, because it may be the only way to some other partition.
@@ -156,14 +153,12 @@ impl Walker {
                     let sought = sliced.original.progress.walk.gains.iter();
                     baton.progress.detours.fruitless.extend(sought.map(|&(id, _)| (self.me, id)));
                 }
-                let recorder = self.recorder.as_mut();
-                gain::estimate(&mut baton, &collection.layout, &point, &evidence, recorder);
                 baton.spend(now - sliced.arrived);
                 self.done(baton, &point, shortlist, &collection, now)
             }
-            Walked::Suspended(progress) => {
+            Walked::Suspended => {
                 let (collection, scratch) = (collection.into_owned(), take(&mut self.scratch));
-                sliced.saved = Some(Box::new(SavedWalk { baton, collection, scratch, progress }));
+                sliced.saved = Some(Box::new(SavedWalk { baton, collection, scratch }));
                 Sliced::Suspended(sliced)
             }
             Walked::Invalidated => Sliced::Suspended(sliced),

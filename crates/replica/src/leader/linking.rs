@@ -131,7 +131,7 @@ impl Linking {
             return self.fresh.push_back(vertex);
         };
         let found = Vec::from_iter(found.iter().filter(is_known));
-        let candidates = found.iter().map(|found| (&found.point[..], graph.radius(found.address)));
+        let candidates = found.iter().map(|found| (&found.point[..], found.radius));
         let chosen = prune(&point, candidates, graph.max_degree(), state.layout.space.scoring());
         let (chosen, radius) = nearest_first(&chosen, |position| found[position].address);
         let mut edges = Vec::from_iter(chosen.into_iter().map(|neighbour| {

@@ -352,7 +352,12 @@ impl Cluster {
             let fresh = graph.addresses(SlotState::Fresh).filter(|_| !self.searches_miss_fresh);
             let live = graph.addresses(SlotState::Linked).chain(fresh);
             found.extend(live.filter(|&address| address != request.vertex).map(|address| {
-                LinkCandidate { address, point: graph.point(address).unwrap(), epoch: graph.epoch }
+                LinkCandidate {
+                    address,
+                    point: graph.point(address).unwrap(),
+                    epoch: graph.epoch,
+                    radius: graph.radius(address),
+                }
             }));
         }
         found.sort_by_cached_key(|found| squared_distance(&found.point, &request.point).to_bits());

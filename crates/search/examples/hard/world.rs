@@ -198,7 +198,7 @@ impl World {
             let (collection, count) = (COLLECTION, LINKING_CANDIDATES);
             let request = LinkingRequest { collection, vertex, point: point.clone(), count };
             let found = rig.link_via(leader, request).expect("all servers are up");
-            let candidates = found.iter().map(|found| (&found.point[..], 0.0));
+            let candidates = found.iter().map(|found| (&found.point[..], found.radius));
             let chosen = prune(&point, candidates, DEFAULT_MAX_DEGREE, scoring);
             trellis_graph::nearest_first(&chosen, |position| found[position].address)
         };

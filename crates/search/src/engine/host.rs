@@ -19,7 +19,6 @@ use crate::probes::Probes;
 use crate::scheduler::{Scheduler, State};
 use crate::shares::{KeyTag, KeyTags};
 use crate::slices::Walker;
-use crate::stopping::Recorder;
 use crate::timers::Timer;
 use crate::view::View;
 
@@ -66,11 +65,6 @@ impl Engine {
     pub fn with_slice(mut self, edges: usize) -> Self {
         self.walker.slice_edges = edges.max(1);
         self
-    }
-
-    /// Set this to record what the stopping rule sees, for fitting its model.
-    pub fn recorder(&mut self) -> &mut Option<Recorder> {
-        &mut self.walker.recorder
     }
 
     /// Queues a baton, or deals with any other message at once. Returns false if there is no room

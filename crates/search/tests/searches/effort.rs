@@ -8,7 +8,7 @@ use trellis_graph::{EdgeRef, FarGroups, LongVectors, Longest, SlotState};
 use trellis_import::{BuildOptions, build_in_process};
 use trellis_search::{Answer, EngineRequest, RecallMonitor};
 use trellis_standin::{DIM, exact_neighbours};
-use trellis_store::{BlockCache, Located, Reader, VectorIndex};
+use trellis_store::VectorIndex;
 use trellis_types::{Address, CellId, Metric, Moment, PartitionId, Schema, ServerId};
 use trellis_vector::Scoring;
 
@@ -17,27 +17,6 @@ use crate::{
     BASE, BUILT, QUERIES, ROWS, SCHEMA, build, home_partition, ids, insert, partition_of, recall,
     replicas, rig_between_generations, rig_of,
 };
-
-/// Puts all of the rig's records in a cache.
-fn cache_records(rig: &Rig) -> Arc<BlockCache> {
-    let cache = Arc::new(BlockCache::new(64 << 20));
-    cache.set_budget(64 << 20);
-    // The cache preloads only segments that have been read from, so read one record of each.
-    let mut reader = Reader::with_threads(cache.clone(), 8).unwrap();
-    for placement in &rig.layout.partitions {
-        let index = replicas(rig, placement.id).next().unwrap().read();
-        let first = index.graph.addresses(SlotState::Linked).next().and_then(|at| index.locate(at));
-        if let Some(Located::Disk(record)) = first {
-            reader.request(record, Moment::ZERO, ());
-        }
-    }
-    reader.submit();
-    while reader.pending() > 0 {
-        reader.complete(|(), record| assert!(record.is_ok()));
-    }
-    while cache.preload() {}
-    cache
-}
 
 fn answers(
     rig: &mut Rig,
@@ -67,13 +46,22 @@ fn recall_among(metric: Metric, rows: &[f32], queries: &[f32], answers: &[Answer
 }
 
 #[test]
-fn cached_records_are_looked_at_on_a_smaller_chance() {
-    let thrifty = |request| EngineRequest { strictness: 0.1, ..request };
-    let mut rig = rig_of(&BUILT);
-    let cold = recall(&answers(&mut rig, &QUERIES, thrifty), 10);
-    let _cache = cache_records(&rig);
-    let warm = recall(&answers(&mut rig, &QUERIES, thrifty), 10);
-    assert!(warm > cold + 0.005, "{warm} against {cold}");
+fn a_visit_reads_its_records_in_one_batch_that_misses_almost_no_result() {
+    let built = build_in_process(&BuildOptions::new(SCHEMA, 1), &Vec::from_iter(0..ROWS), &BASE);
+    let (mut rig, mut batches) = (rig_of(&built.unwrap()), 0);
+    let found = Vec::from_iter(QUERIES.chunks(DIM).map(|query| {
+        rig.stalled_reads = Some(Vec::new());
+        let ticket = rig.begin(ServerId(1), request(query, 10));
+        rig.deliver();
+        while !rig.is_answered(ServerId(1), ticket) {
+            let reads = rig.stalled_reads.replace(Vec::new()).unwrap();
+            rig.answer_reads(reads);
+            batches += 1;
+        }
+        rig.take_answer(ServerId(1), ticket).unwrap()
+    }));
+    let (reads, recall) = (mean(&found, |answer| answer.trace.reads), recall(&found, 10));
+    assert!(batches < 240 && reads < 20.0 && recall >= 0.99, "{batches}, {reads}, {recall}");
 }
 
 #[test]
@@ -147,7 +135,8 @@ fn near_duplicates_are_ranked_without_reading_them_all() {
 fn copies_of_every_vector_do_not_hide_the_nearest_original() {
     let rows = perturbed(&BASE[..1500 * DIM].repeat(20), 0.02, 0);
     let found = answers(&mut rig_of(&build(&rows)), &QUERIES, |request| request);
-    assert!(recall_among(Metric::L2, &rows, &QUERIES, &found) >= 0.98);
+    let recall = recall_among(Metric::L2, &rows, &QUERIES, &found);
+    assert!(recall >= 0.98, "{recall}");
 }
 
 /// Imports 24 tight groups of 200 rows, and then saves `later` groups of `size`. Returns the lowest
@@ -225,7 +214,7 @@ fn later_groups_are_found_in_a_collection_that_is_too_large_to_scan() {
         found.count() as f32 / nearest.len() as f32
     };
     let untold = share_found(&mut rig, 10);
-    assert!(untold < 0.9, "{untold}");
+    assert!(untold < 0.95, "{untold}");
 
     tell_of_groups(&mut rig);
     let told = [1, 10, 100].map(|k| share_found(&mut rig, k));

@@ -121,8 +121,7 @@ fn edges_into_cells_that_a_revived_partition_never_had_leave_no_search_partial()
 }
 
 #[test]
-#[should_panic(expected = "known issue A4")]
-fn known_issue_a4_searches_with_none_of_their_nearest_in_a_lost_partition_stay_full() {
+fn searches_with_none_of_their_nearest_in_a_lost_partition_stay_full() {
     let healthy = rig_of(&BUILT);
     let stored_in = |id: u64| home_partition(&healthy, &BASE[id as usize * DIM..][..DIM]);
     let near: Vec<BTreeSet<_>> = exact_neighbours(Metric::L2, DIM, &BASE, &QUERIES, 100)
@@ -139,7 +138,7 @@ fn known_issue_a4_searches_with_none_of_their_nearest_in_a_lost_partition_stay_f
         }
     }
     assert!(far >= 200, "only {far} searches are far from a lost partition");
-    assert!(partial * 20 <= far, "known issue A4: {partial} of {far} far searches are partial");
+    assert!(partial * 20 <= far, "{partial} of {far} far searches are partial");
 }
 
 #[test]

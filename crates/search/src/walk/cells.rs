@@ -1,0 +1,287 @@
+//! The cells that a search scans, on whichever servers have them.
+//!
+//! Every search scans its home, so that a query close to a saved vector finds it whatever its edges.
+//! It also scans any cell of which it has a *hint* that beats the last result. The *fallback* scans
+//! cells in the router's order, until a long run of them has had none of the best vertices.
+
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use trellis_graph::{Hit, Slab};
+use trellis_routing::{NEAR_CELLS, NearCell};
+use trellis_types::CellId;
+use trellis_vector::{Scoring, squared_distance};
+
+use super::{Notes, OutOfSlice, Walk, may_return};
+use crate::beam::Found;
+use crate::budget::slots_per_step;
+use crate::effort::Rules;
+
+/// A walk begins in so many of the nearest cells.
+pub(super) const ENTRY_CELLS: usize = 4;
+/// The fallback first ranks so many cells, and four times as many whenever they run out, up to the most.
+const RANKED_CELLS: (usize, usize) = (128, 8192);
+/// Its patience is this many times as long if a list of far groups has had no room for some.
+const PATIENCE_FOR_UNLISTED: usize = 6;
+/// It is also longer in proportion if cells have fewer vertices than this.
+const SMALL_CELL: usize = 700;
+/// It skips a cell whose border is farther than this share of the last result's distance.
+const BORDER_SHARE: f32 = 0.7;
+/// A walk with a fixed beam scans no more of a cell's slabs once it has had this many live vertices.
+const FIXED_SCAN_VERTICES: usize = 16_384;
+/// About how many edges a step follows.
+const EDGES_PER_STEP: f32 = 24.0;
+/// A slab counts as one of equal vectors if it has at least this many slots, and at most so many others.
+const EQUALS: (usize, usize) = (1024, 512);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CellQueue {
+    /// The query's nearest cells, under each router that is in use.
+    pub near: Vec<Near>,
+    /// The best score of a centroid, and how much worse that of the last near cell is.
+    pub home_score: f32,
+    pub spread: f32,
+    /// Unscanned cells, each with the best score that a vertex in it is thought to have.
+    pub hints: Vec<(CellId, f32)>,
+    pub has_unlisted_groups: bool,
+    /// The fallback's order, and how many cells each router was asked for. That is zero before it begins.
+    ranked: Vec<CellId>,
+    asked: usize,
+    /// The cells that have been scanned, in ascending order, and how many vertices they had.
+    scanned: Vec<CellId>,
+    slots: usize,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Near {
+    pub cell: CellId,
+    pub score: f32,
+    /// Whether it is near enough for a walk to begin there.
+    pub is_entry: bool,
+    /// Whether a holder has had the cell, and whether an edge has led into it.
+    pub is_held: bool,
+    pub is_reached: bool,
+}
+
+impl CellQueue {
+    pub fn new(nearest: &[NearCell]) -> Self {
+        let home_score = nearest.iter().map(|near| near.score).fold(f32::INFINITY, f32::min);
+        let spread = nearest[nearest.len().min(NEAR_CELLS) - 1].score - home_score;
+        let mut queue = Self { home_score, spread, ..Self::default() };
+        queue.add_near(nearest);
+        queue
+    }
+
+    pub fn add_near(&mut self, nearest: &[NearCell]) {
+        let known = self.near.len();
+        self.near.reserve(nearest.len());
+        for (rank, &NearCell { cell, score, must_scan }) in nearest.iter().enumerate() {
+            if self.near[..known].iter().all(|near| near.cell != cell) {
+                let is_entry = rank < ENTRY_CELLS;
+                self.near.push(Near { cell, score, is_entry, is_held: false, is_reached: false });
+            }
+            if must_scan {
+                self.require(cell);
+            }
+        }
+    }
+
+    /// Has a cell scanned whatever the results are. Returns whether that is news.
+    pub fn require(&mut self, cell: CellId) -> bool {
+        let hint = (cell, f32::NEG_INFINITY);
+        let is_new = !self.is_scanned(cell) && !self.hints.contains(&hint);
+        self.hints.extend(is_new.then_some(hint));
+        is_new
+    }
+
+    pub fn is_falling_back(&self) -> bool {
+        self.asked > 0
+    }
+
+    fn is_scanned(&self, cell: CellId) -> bool {
+        self.scanned.binary_search(&cell).is_ok()
+    }
+
+    /// How many cells have been held or scanned.
+    pub fn done(&self) -> usize {
+        self.scanned.len() + self.near.iter().filter(|near| near.is_held).count()
+    }
+
+    /// How far down its order the fallback must go, given the `best` vertices.
+    fn patience(&self, best: &[Found], rules: &Rules) -> usize {
+        let mut useful = Vec::from_iter(best.iter().map(|found| found.address.cell));
+        useful.sort_unstable();
+        let least =
+            rules.patience * if self.has_unlisted_groups { PATIENCE_FOR_UNLISTED } else { 1 };
+        let least = least.max(least * SMALL_CELL * self.scanned.len() / self.slots.max(1));
+        let last = self.ranked.iter().rposition(|cell| useful.binary_search(cell).is_ok());
+        least + last.map_or(0, |last| (rules.patience_per_cell * (last + 1) as f32) as usize)
+    }
+
+    /// The cells that the fallback has yet to scan, in order.
+    pub fn due(&self, best: &[Found], rules: &Rules) -> Vec<CellId> {
+        let count = if self.is_falling_back() { self.patience(best, rules) } else { 0 };
+        self.ranked.iter().copied().take(count).filter(|&cell| !self.is_scanned(cell)).collect()
+    }
+}
+
+impl Walk<'_, '_> {
+    /// Queues the cell on this server that has the best hint, if that beats the last result. Returns
+    /// whether there was one.
+    pub(super) fn queue_promising_cell(&mut self) -> bool {
+        let ceiling = self.notes.beam.ceiling();
+        let hints = self.baton.progress.walk.cells.hints.iter().filter(|hint| hint.1 < ceiling);
+        let here = hints.filter(|hint| self.graph.partition_here(hint.0).is_some());
+        let best = here.min_by(|a, b| a.1.total_cmp(&b.1)).map(|&(cell, _)| cell);
+        best.inspect(|&cell| self.queue_cell(cell)).is_some()
+    }
+
+    /// Queues the fallback's next cells on this server, and returns whether it has more to do here.
+    pub(super) fn queue_fallback_cells(&mut self) -> bool {
+        let (cells, Notes { beam, counts, .. }) = (&self.baton.progress.walk.cells, &*self.notes);
+        if !cells.is_falling_back() {
+            return false;
+        }
+        // The first cells may well show that the later ones are not needed.
+        let mut due = cells.due(&beam.best, &counts.rules);
+        due.retain(|&cell| self.graph.partition_here(cell).is_some());
+        due.truncate(8 + cells.scanned.len() / 4);
+        let is_used_up = (cells.asked / 2..cells.patience(&beam.best, &counts.rules))
+            .contains(&cells.ranked.len());
+        if due.is_empty() && is_used_up && cells.asked < RANKED_CELLS.1 {
+            self.rank_more_cells();
+            return true;
+        }
+        due.iter().rev().for_each(|&cell| self.queue_cell(cell));
+        !due.is_empty()
+    }
+
+    /// Begins the fallback, or lengthens its order. Each router in use has a turn in it. So has the order
+    /// by distance under the dot product, which favours tight cells, whose centroids are long.
+    pub(super) fn rank_more_cells(&mut self) {
+        let (layout, walk) = (self.graph.layout, &self.baton.progress.walk);
+        let count = (4 * walk.cells.asked).max(RANKED_CELLS.0);
+        let is_changing = layout.former.is_some() && walk.generation == layout.version.generation;
+        let results = &self.notes.beam.best[..self.leaders()];
+        let mut orders = Vec::new();
+        for router in
+            [layout.starting_router()].into_iter().chain(is_changing.then_some(&layout.router))
+        {
+            let mut order = router.nearest_widely(self.scoring, self.point, count);
+            if let Some(&(home, nearest)) = order.first().filter(|_| self.scoring == Scoring::L2) {
+                // A cell's vectors lie beyond the plane half way between its centroid and the home's.
+                let radius = BORDER_SHARE * self.notes.beam.ceiling().max(0.0).sqrt();
+                let apart =
+                    |cell| squared_distance(router.centroid(cell), router.centroid(home)).sqrt();
+                order.retain(|&(cell, score)| {
+                    score - nearest
+                        <= self.lost(score, 0.0).unwrap_or(0.0).max(2.0 * radius * apart(cell))
+                });
+            }
+            orders.push(order);
+            if self.scoring == Scoring::Dot {
+                let lengths =
+                    results.iter().map(|found| found.length).filter(|&length| length > 0.0);
+                let stretch = lengths.clone().sum::<f32>() / lengths.count() as f32 / self.length;
+                let stretched = Vec::from_iter(self.point.iter().map(|x| x * stretch));
+                orders.extend(
+                    stretch
+                        .is_finite()
+                        .then(|| router.nearest_widely(Scoring::L2, &stretched, count)),
+                );
+            }
+        }
+        let in_turn =
+            (0..count).flat_map(|rank| orders.iter().filter_map(move |order| order.get(rank)));
+        let (cells, mut known) = (&mut self.baton.progress.walk.cells, FxHashSet::default());
+        cells.ranked = in_turn.map(|&(cell, _)| cell).filter(|&cell| known.insert(cell)).collect();
+        cells.asked = count;
+    }
+
+    /// If the search has found too few vertices, queues the next whole partition on this server, and
+    /// returns whether there was one. That happens in a collection that is tiny or nearly all deleted.
+    pub(super) fn queue_partition_if_short(&mut self) -> bool {
+        if self.notes.beam.best.len() >= self.baton.ranks_to_list().min(self.baton.depth()) {
+            return false;
+        }
+        let (replicas, counts) = (self.graph.replicas, &mut self.notes.counts);
+        let Some(partition) = replicas.partitions().nth(counts.partitions_scanned) else {
+            return false;
+        };
+        counts.partitions_scanned += 1;
+        self.baton.progress.walk.mark_searched(partition);
+        let cells = replicas.get(partition).expect("a leased replica").graph.cells();
+        cells.into_iter().for_each(|cell| self.queue_cell(cell));
+        true
+    }
+
+    /// Queues a cell's slabs, if it is here and no holder has scanned it.
+    fn queue_cell(&mut self, cell: CellId) {
+        let Some(partition) = self.graph.partition_here(cell) else { return };
+        let walk = &mut self.baton.progress.walk;
+        walk.cells.hints.retain(|hint| hint.0 != cell);
+        let Err(position) = walk.cells.scanned.binary_search(&cell) else { return };
+        walk.cells.scanned.insert(position, cell);
+        walk.mark_searched(partition);
+        let (known, mut live) = (self.notes.to_scan.len(), 0);
+        for slab in self.graph.access.slabs(cell).iter().filter(|slab| slab.counts().live() > 0) {
+            if live < FIXED_SCAN_VERTICES || !walk.effort.is_fixed {
+                self.notes.to_scan.push(slab.id());
+                live += slab.counts().live();
+            }
+        }
+        walk.cells.slots = walk.cells.slots.saturating_add(live);
+        self.notes.to_scan[known..].reverse();
+    }
+
+    /// Scores every vertex of the queued slabs, and admits those that may be results.
+    pub(super) fn scan_queued_slabs(&mut self) -> Result<(), OutOfSlice> {
+        while let Some(&id) = self.notes.to_scan.last() {
+            self.check_slice()?;
+            self.notes.to_scan.pop();
+            let Some(slab) = self.graph.access.slabs(id.cell).get(id.number as usize) else {
+                continue;
+            };
+            if self.seed_all_but_equals(slab) {
+                self.score_seeds()?;
+                continue;
+            }
+            let (reach, below) = (self.reach(), self.ceiling().max(self.notes.beam.worst()));
+            let Notes { beam, visited, hits, counts, .. } = &mut *self.notes;
+            hits.clear();
+            let slots = self.graph.access.scan(id, below, beam.sigmas, hits);
+            for &hit in hits.iter().filter(|hit| visited.insert(hit.address, 0)) {
+                beam.admit(hit, may_return(self.baton, hit.address), reach);
+            }
+            beam.merge();
+            counts.codes += slots;
+            let scanned = &mut self.baton.progress.results.trace.scanned;
+            *scanned = scanned.saturating_add(slots as u32);
+            let edges = EDGES_PER_STEP * slots as f32 / slots_per_step(self.point.len());
+            self.slice_edges = self.slice_edges.saturating_sub(edges.ceil() as usize + hits.len());
+        }
+        Ok(())
+    }
+
+    /// Equal vectors share one cell however many they are, and a few of them are as good as all. If a
+    /// slab is full of such, and they cannot improve the results, this seeds its few other vertices
+    /// and returns true.
+    fn seed_all_but_equals(&mut self, slab: &Slab) -> bool {
+        let quartile = |nth: usize| slab.fingerprint(nth * slab.slots() / 4);
+        if slab.slots() < EQUALS.0 || quartile(1) != quartile(3) {
+            return false;
+        }
+        let others = Vec::from_iter(slab.without_fingerprint(quartile(3)).take(EQUALS.1 + 1));
+        let (address, scored) = (slab.id().address(3 * slab.slots() / 4), &mut self.notes.scored);
+        self.graph.access.score(&[address], scored);
+        let equal = Hit { address, score: scored.scores[0], sigma: scored.sigmas[0] };
+        let last_listed =
+            self.notes.beam.score_at(self.baton.ranks_to_list().min(self.baton.depth()));
+        let is_needless = others.len() <= EQUALS.1
+            && (last_listed..f32::INFINITY).contains(&self.notes.beam.floor(&equal));
+        if is_needless {
+            self.slice_edges = self.slice_edges.saturating_sub(slab.slots() / 64);
+            others.into_iter().for_each(|index| self.seed(slab.id().address(index), 0));
+        }
+        is_needless
+    }
+}

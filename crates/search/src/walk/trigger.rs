@@ -1,0 +1,149 @@
+//! The trigger: the signs that edges have been a poor guide, so that the search must scan cells.
+
+use trellis_types::CellId;
+use trellis_vector::{Scoring, squared_distance};
+
+use super::Walk;
+use crate::beam::UNMEASURED;
+
+/// An island's leaders have this many sightings, and an unreached centroid scores within this share of
+/// the scale of the home's.
+const ISLAND: (f32, f32) = (7.0, 0.3);
+/// The near centroids are alike if they differ by these shares of the scale, at the walk's pause and at
+/// its end. The last is far nearer than the results if it leads them by [`ENGULFED`].
+const FLAT: (f32, f32) = (0.12, 0.22);
+const ENGULFED: f32 = 0.3;
+/// The results lead clearly if the last near centroid scores this many scales worse than the first.
+const CLEAR_LEAD: f32 = 20.0;
+/// Two results are near duplicates if their squared distance is under this share of the scale.
+const COPY_SHARE: f32 = 0.05;
+/// So many revoked edges leave a walk cut off.
+const MANY_REVOKED: usize = 16;
+/// The most cells that a walk can be confined to.
+const FEW_CELLS: usize = 32;
+/// A walk is confined once it has taken so many steps, and so many for each cell that it has reached.
+const CONFINED_STEPS: (usize, usize) = (64, 12);
+
+/// The cells that edges have led into, by a hash. Only a few of them matter, and those seldom collide.
+#[derive(Default)]
+pub(super) struct ReachedCells {
+    bits: [u64; 32],
+    first: [u32; FEW_CELLS],
+    count: usize,
+}
+
+impl ReachedCells {
+    #[inline]
+    pub fn insert(&mut self, cell: CellId) {
+        self.first[self.count % FEW_CELLS] = cell.0;
+        self.count += usize::from(!self.contains(cell));
+        self.bits[cell.0 as usize % 32] |= 1 << (cell.0 / 32 % 64);
+    }
+
+    /// All of the cells, if they are so few that a scan of them costs less than the walk's `steps` have.
+    pub fn if_few(&self, steps: usize) -> Option<impl Iterator<Item = CellId>> {
+        let are_few = (1..FEW_CELLS).contains(&self.count)
+            && steps >= CONFINED_STEPS.0.max(CONFINED_STEPS.1 * self.count);
+        are_few.then(|| self.first[..self.count].iter().copied().map(CellId))
+    }
+
+    #[inline]
+    fn contains(&self, cell: CellId) -> bool {
+        self.bits[cell.0 as usize % 32] >> (cell.0 / 32 % 64) & 1 == 1
+    }
+}
+
+impl Walk<'_, '_> {
+    /// Begins the fallback if any sign calls for it, and returns whether it has.
+    pub(super) fn doubt_edges(&mut self) -> bool {
+        let walk = &self.baton.progress.walk;
+        if walk.effort.is_fixed || walk.cells.is_falling_back() {
+            return false;
+        }
+        let scale = self.scale();
+        let has_doubts = self.is_far(scale)
+            || self.are_centroids_tied()
+            || self.is_on_island(scale)
+            || self.is_flat(scale)
+            || self.is_buried()
+            || self.is_among_copies(scale);
+        if has_doubts {
+            self.rank_more_cells();
+        }
+        has_doubts
+    }
+
+    /// Whether the query is much farther from its results than they are from their own neighbours.
+    /// Their edges then say little about what else is as near to it. Fresh vertices and exact copies
+    /// have no radius, and no useful edges.
+    fn is_far(&mut self, scale: f32) -> bool {
+        let (best, access) = (&mut self.notes.beam.best, &self.graph.access);
+        let count = self.baton.judged().min(best.len());
+        access.prefetch_details(best[..count].iter().map(|found| found.address));
+        let (mut logarithms, mut known) = (0.0, 0);
+        for found in &mut best[..count] {
+            if found.radius == UNMEASURED {
+                found.radius = access.radius(found.address);
+            }
+            let radius = match self.scoring {
+                Scoring::L2 => found.radius,
+                Scoring::Dot => found.radius / found.length * self.length / 2.0,
+            };
+            if radius > 0.0 {
+                (logarithms, known) = (logarithms + radius.ln(), known + 1);
+            }
+        }
+        let radius = if 2 * known > count { (logarithms / known as f32).exp() } else { 0.0 };
+        // Under the dot product, slight differences in length make any tight cluster seem far.
+        let leads_clearly = self.scoring == Scoring::Dot
+            && self.baton.progress.walk.cells.spread > CLEAR_LEAD * scale;
+        scale > self.notes.counts.rules.far * radius && !leads_clearly
+    }
+
+    /// Whether near duplicates fill half of the results. They count as one, so the walk has judged by
+    /// too few. Their radii do not show that, since only one or two of their edges go to each other.
+    fn is_among_copies(&self, scale: f32) -> bool {
+        let (best, half) = (&self.notes.beam.best, self.baton.judged() / 2);
+        let runs = best.windows(half).take(half + 1).step_by(half.div_ceil(5));
+        self.scoring == Scoring::L2
+            && runs.map(|run| (run[0], run[half - 1])).any(|(first, last)| {
+                let points =
+                    || self.graph.point_of(first.address).zip(self.graph.point_of(last.address));
+                first.address.cell == last.address.cell
+                    && last.score - first.score < COPY_SHARE * scale
+                    && points().is_some_and(|(a, b)| squared_distance(&a, &b) < COPY_SHARE * scale)
+            })
+    }
+
+    /// Whether edges keep leading back to the same vertices, and none has led into a cell that is
+    /// about as near as the home.
+    fn is_on_island(&mut self, scale: f32) -> bool {
+        let cells = &mut self.baton.progress.walk.cells;
+        let mut nearest_unreached = cells.home_score + cells.spread;
+        for near in &mut cells.near {
+            near.is_reached |= self.notes.reached.contains(near.cell);
+            if !near.is_reached {
+                nearest_unreached = nearest_unreached.min(near.score);
+            }
+        }
+        nearest_unreached - cells.home_score < ISLAND.1 * scale && self.sightings() > ISLAND.0
+    }
+
+    /// Whether the walk has used up its steps, and there are many more cells like the near ones. That is
+    /// so if the router hardly tells those apart, or if even the last is far nearer than the results.
+    fn is_flat(&self, scale: f32) -> bool {
+        let (cells, last) =
+            (&self.baton.progress.walk.cells, self.notes.beam.score_at(self.baton.judged()));
+        let is_over = self.steps() >= self.notes.counts.rules.most_steps;
+        let flat = if is_over { FLAT.1 } else { FLAT.0 };
+        (is_over || self.is_out_of_steps())
+            && (cells.spread < flat * scale
+                || cells.home_score + cells.spread < last - ENGULFED * scale)
+    }
+
+    /// Whether the walk has used up its steps, mostly on tombstones, or many of its edges are revoked.
+    fn is_buried(&self) -> bool {
+        self.is_out_of_steps() && self.notes.counts.tombstones > self.steps()
+            || self.notes.counts.revoked >= MANY_REVOKED
+    }
+}

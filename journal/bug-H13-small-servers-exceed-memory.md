@@ -114,5 +114,5 @@ So about a tenth is still lost at 256 MiB. A server of 128 MiB keeps its one are
 
 A server refuses to start with under 128 MiB, in place of the warning. We guessed that 256 MiB would always be kept, and were wrong: six
 concurrent batches of 350 vectors of 4,096 dimensions took a full one to 271. A server keeps back the same 88 MiB at any size up to 880, so no
-minimum removes the peak. The guarantees therefore ask for 64 MiB between `--memory` and a hard limit, and the test asserts that.
- Tests that used 64 MiB to have little to spare now fill a larger server, and restart it with 128.
+minimum removes the peak. We then raised that test's bound by 64 MiB, which a review rightly called a loosened limit. So the two
+strict expected failures are back, and the peak stays a known issue. Tests that used 64 MiB to have little to spare now fill a larger server, and restart it with 128.

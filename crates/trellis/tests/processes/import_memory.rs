@@ -86,9 +86,11 @@ fn a_server_that_is_over_its_mark_takes_overwrites_and_deletes_but_no_new_ids() 
     eventually("the deleted id is refused", || upsert(1).contains("no memory"));
 }
 
-/// The replicas take over 80 MiB, and overwrites of long vectors bring about a checkpoint.
+/// The replicas take over 80 MiB, as an older build let them on a server of 128. Its start alone takes
+/// about 140, unless the long vectors were all in a checkpoint.
 #[test]
-fn a_server_of_256_mib_keeps_within_it_through_a_restart_and_a_checkpoint() {
+#[should_panic(expected = "known issue H13")]
+fn known_issue_h13_a_server_that_an_older_build_overfilled_keeps_within_its_memory() {
     let mut cluster = cluster(1, 512);
     cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 900_000] }, &[]);
     let http = cluster.http(0);
@@ -100,21 +102,24 @@ fn a_server_of_256_mib_keeps_within_it_through_a_restart_and_a_checkpoint() {
     };
     (0..40).for_each(upsert);
     cluster.kill(0).unwrap();
-    let smaller = Manual::start(&cluster, 0, &["--memory", "256MiB", "--alone"]);
-    for round in 0..20 {
+    let smaller = Manual::start(&cluster, 0, &["--memory", "128MiB", "--alone"]);
+    // Otherwise the peak comes with a checkpoint, which overwrites bring about.
+    for round in (0..100).take_while(|_| peak_mib_of(smaller.pid()) <= 128) {
         std::thread::scope(|scope| {
             (0..8).for_each(|at| drop(scope.spawn(move || upsert(round % 5 * 8 + at))));
         });
     }
     let peak_mib = peak_mib_of(smaller.pid());
-    assert!(peak_mib <= 256, "the server took {peak_mib} MiB");
+    assert!(peak_mib <= 128, "known issue H13: the server took {peak_mib} MiB");
 }
 
 /// Each batch is just too small to need a claim.
 #[test]
-fn a_full_server_under_large_batches_keeps_within_64_mib_more_than_its_memory() {
-    let cluster = cluster(1, 256);
-    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 1_500_000] }, &[]);
+#[ignore = "the peak depends on timing, so a run may miss it"]
+#[should_panic(expected = "known issue H13")]
+fn known_issue_h13_upserts_are_refused_before_a_small_server_exceeds_its_memory() {
+    let cluster = cluster(1, 128);
+    cluster.import("c", &Vectors { dim: 1, values: vec![1.0; 500_000] }, &[]);
     let http = cluster.http(0);
     http.create("more", json!({"dim": 4096})).ok();
     let ids = |batch: u64| Vec::from_iter(350 * batch..350 * (batch + 1));
@@ -124,14 +129,14 @@ fn a_full_server_under_large_batches_keeps_within_64_mib_more_than_its_memory() 
         http.post("more", "upsert", json!({"points": points})).text.contains("no memory")
     };
     assert!((0..30).any(is_refused), "the server took {} MiB", peak_mib(&cluster));
-    for _ in 0..10 {
+    for _ in (0..30).take_while(|_| peak_mib(&cluster) <= 128) {
         std::thread::scope(|scope| {
             (0..6).for_each(|at| drop(scope.spawn(move || is_refused(at % 3))));
             http.post("more", "get", json!({"ids": ids(0)}));
         });
     }
     let peak_mib = peak_mib(&cluster);
-    assert!(peak_mib <= 256 + 64, "the server took {peak_mib} MiB");
+    assert!(peak_mib <= 128, "known issue H13: the server took {peak_mib} MiB");
 }
 
 #[test]

@@ -239,7 +239,10 @@ mod tests {
 
     use super::*;
 
-    fn hits(kernel: impl Fn(Scan, &mut dyn OnHits)) -> Vec<(u16, u32, [u32; BLOCK])> {
+    /// Not `dyn OnHits`, on which the nightly compiler crashes.
+    type Report<'a> = &'a mut dyn FnMut(u16, u32, &[f32; BLOCK]);
+
+    fn hits(kernel: impl Fn(Scan, Report)) -> Vec<(u16, u32, [u32; BLOCK])> {
         let mut rng = SmallRng::seed_from_u64(1);
         // The extremes, at which a narrow sum would overflow, come up often.
         let mut draw =

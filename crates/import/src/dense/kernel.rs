@@ -92,13 +92,17 @@ impl Scan<'_> {
 #[repr(C, align(64))]
 pub struct Line(pub [u64; 8]);
 
-/// Puts `entry` in its place in an ascending list, whose greatest entry drops out.
+/// Puts `entry` in its place in an ascending list, whose greatest entry drops out. Entries must be
+/// the bits of finite, non-negative `f64`s.
 #[inline]
 pub fn insert(list: &mut [Line], entry: u64) {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the CPU has the feature.
         return unsafe { x86::insert_avx512(list, entry) };
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: as above.
+        return unsafe { x86::insert_avx2(list, entry) };
     }
     insert_portable(list, entry);
 }
@@ -228,6 +232,22 @@ mod x86 {
             previous = own;
         }
     }
+
+    /// AVX2 has no minimum of 64-bit integers, but as floats the entries have the same order.
+    #[target_feature(enable = "avx2")]
+    pub fn insert_avx2(list: &mut [Line], entry: u64) {
+        let (entry, mut previous) = (_mm256_set1_pd(f64::from_bits(entry)), _mm256_setzero_pd());
+        for line in list {
+            let mut halves: [__m256d; 2] = transmute!(line.0);
+            for own in &mut halves {
+                let rotated = _mm256_permute4x64_pd::<0b10_01_00_11>(*own);
+                let before = _mm256_blend_pd::<1>(rotated, previous);
+                *own = _mm256_min_pd(_mm256_max_pd(before, entry), *own);
+                previous = rotated;
+            }
+            line.0 = transmute!(halves);
+        }
+    }
 }
 
 #[cfg(all(test, target_arch = "x86_64"))]
@@ -280,14 +300,19 @@ mod tests {
 
     #[test]
     fn every_kernel_of_insertion_keeps_the_least_entries_in_order() {
-        let mut entries = Vec::from_iter((0..60u64).map(|at| (at * 37 % 53) << 58));
-        let [mut widest, mut portable] = [[Line([u64::MAX; 8]); 3]; 2];
-        for &entry in &entries {
-            insert(&mut widest, entry);
-            insert_portable(&mut portable, entry);
+        let entries = (0..60u64).map(|at| (at * 37 % 53) << (at % 3 * 28));
+        let mut sorted = Vec::from_iter(entries.clone());
+        sorted.sort_unstable();
+        let check = |insert: fn(&mut [Line], u64)| {
+            let mut list = [Line([f64::MAX.to_bits(); 8]); 6];
+            entries.clone().for_each(|entry| insert(&mut list, entry));
+            assert_eq!(list.as_bytes(), sorted[..48].as_bytes());
+        };
+        check(insert);
+        check(insert_portable);
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the CPU has AVX2.
+            check(|list, entry| unsafe { x86::insert_avx2(list, entry) });
         }
-        entries.sort_unstable();
-        assert_eq!(widest.as_bytes(), entries[..24].as_bytes());
-        assert_eq!(portable, widest);
     }
 }

@@ -113,7 +113,7 @@ pub struct Asking {
     /// Fix the beam at this width, in place of each search's own stopping rule.
     #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
     pub beam: Option<u32>,
-    /// Threads that send searches. [default: one for every 20,000 a second or 128 in flight]
+    /// Threads that send searches. [default: one for every 17,000 a second or 128 in flight]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
 }

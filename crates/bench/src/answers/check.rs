@@ -77,12 +77,13 @@ pub fn check_order(hits: &[Hit], k: usize) -> Result<(), AnswerBreach> {
     if hits.len() > k {
         return Err(AnswerBreach::TooManyHits { hits: hits.len() });
     }
+    let mut ids = Vec::from_iter(hits.iter().map(|hit| hit.id));
+    ids.sort_unstable();
+    if let Some(pair) = ids.windows(2).find(|pair| pair[0] == pair[1]) {
+        return Err(AnswerBreach::Duplicate { id: pair[0] });
+    }
     for (rank, &Hit { id, distance, .. }) in hits.iter().enumerate() {
-        let earlier = &hits[..rank];
-        if earlier.iter().any(|hit| hit.id == id) {
-            return Err(AnswerBreach::Duplicate { id });
-        }
-        if distance.is_nan() || earlier.last().is_some_and(|hit| hit.distance > distance) {
+        if distance.is_nan() || hits[..rank].last().is_some_and(|hit| hit.distance > distance) {
             return Err(AnswerBreach::OutOfOrder { id });
         }
     }

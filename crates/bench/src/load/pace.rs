@@ -21,7 +21,7 @@ use crate::measure::LoopLag;
 
 /// A thread wakes to send no more often than this, so that at high rates one wake-up serves several
 /// requests. The wait counts as part of their latency.
-const MIN_SLEEP: Duration = Duration::from_micros(100);
+const MIN_SLEEP: Duration = Duration::from_micros(500);
 /// The most requests that a thread sends in one burst. A thread that has fallen behind then handles
 /// replies before it sends more.
 const MAX_BURST: usize = 256;

@@ -19,9 +19,9 @@ use crate::data::{Queries, WriteKind};
 use crate::measure::{Monitor, Observed, P99_UNDER_MS, WriteTally};
 use crate::target::{BenchClient, Target};
 
-/// The rate of searches for each sending thread. It keeps the thread about half idle, so that
-/// searches seldom queue in the generator.
-const SEARCHES_PER_THREAD_S: f64 = 20_000.0;
+/// The rate of searches for each sending thread. It keeps the thread about a third idle, so that
+/// searches seldom queue in the generator. More threads would send smaller batches, at a higher cost.
+const SEARCHES_PER_THREAD_S: f64 = 17_000.0;
 const IN_FLIGHT_PER_THREAD: u64 = 128;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -70,6 +70,7 @@ var promises = []struct {
 	{13, "No dangling link", checkGraph},
 	{history.LifeCyclePromise, "Collections are linearizable too", checkLifeCycles},
 	{history.ExportPromise, "A backup is whole, or is refused", checkExports},
+	{history.PayloadPromise, "A payload is part of its point", recordedOnly},
 	{history.CountPromise, "A count that is called current is so", checkCounts},
 	{history.AccessPromise, "A secured cluster denies what lacks the right", checkAccess},
 	{history.PlannedPromise, "Servers stop cleanly, and planned changes go unnoticed", checkPlanned},
@@ -117,6 +118,11 @@ func Check(h *history.History) (report Report) {
 		}
 		promise.check(r, &verdict)
 		report = append(report, verdict)
+	}
+	for _, mishap := range h.Mishaps {
+		if report.Of(mishap.Promise) == nil {
+			panic(fmt.Sprint("a finding would be dropped, since there is no verdict on promise ", mishap.Promise))
+		}
 	}
 	r.checkProbes(report)
 	return report

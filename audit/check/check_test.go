@@ -277,6 +277,7 @@ var doctored = []struct {
 		s.now += 3 * time.Second
 		s.Ops[len(s.Ops)-1].Done = s.now
 	}},
+	{"a stale payload", PayloadPromise, "stale", func(s *story) { s.Mishaps = []Mishap{{Promise: PayloadPromise, What: "stale"}} }},
 	{"no recovery", 8, "stuck", func(s *story) { s.Mishaps = []Mishap{{Promise: 8, What: "stuck"}} }},
 
 	{"full despite a lost partition", 9, "was full, but sought", func(s *story) {

@@ -30,6 +30,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [scheduler.md](scheduler.md): one table and one fair queue for all that waits on a search thread.
 - [lease-rounds.md](lease-rounds.md): confirming leases by rounds that a whole server shares, while the baton goes on.
 - [overload-and-slow-servers.md](overload-and-slow-servers.md): merging duplicate mechanisms for hedging, failure detection and load shedding.
+- [client-batches.md](client-batches.md): when a busy client lets searches linger, what the generator costs, and the batch call.
 - [client-protocol.md](client-protocol.md): streaming searches over gRPC, and failing over without making an overload worse.
 
 ## Building and placing the graph

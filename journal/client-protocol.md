@@ -32,7 +32,8 @@ flight, where there is no batch: what a stream spares is the HTTP/2 stream for e
 its headers, trailers and task. Batching then saves 10 to 15 µs more, for both kinds of gRPC. That
 matters, because a client spreads its searches over every thread of every server, and so at moderate
 rates most batches hold one search. On five servers at 12,000 searches a second, the whole of
-`trellis bench run` took 28 to 37 µs a search, and not the 5 of the table.
+`trellis bench run` took 28 to 37 µs a search, and not the 5 of the table. So a busy client now
+[waits a little](client-batches.md).
 
 **Writes stay unary.** They already come in batches, and a stream would save 20 µs a call, where a
 write costs hundreds on three replicas. A call also has a clean answer to "was it taken?": if the

@@ -50,7 +50,8 @@ they do next to nothing, on the same busy host:
 It falls because more searches share each wake-up and each write to a socket. A profile at 15,000 is flat: 30% in the
 kernel, 17% making queries, and 0.5% checking replies. The first default was 20,000 searches/s for a thread, which
 at the unbatched cost leaves the thread almost no idle time; 12,500 was next. With the router of 10M vectors a search
-costs the generator 76 to 100 µs, and at 8,000 to 12,500 a thread it ran late, so it is now 6,000.
+costs the generator 76 to 100 µs, and at 8,000 to 12,500 a thread it ran late, so it became 6,000. With
+[batches and a quicker router](client-batches.md) it is 17,000.
 
 ## Wrong guesses
 

@@ -41,3 +41,22 @@ out of a register. `speed -- 12000`, on an 8-core VM, one run each:
 | **And centroids scored 64 at a time** (603b0e0) | 2.6 s | 10.6 µs | 12.9 µs | 0.3631 | 16, 39, 74, 93 |
 
 Planning 100M then took 163 s.
+
+## Twice for every search
+The client and the server each route a search, for 23 and 30 µs in a profile of d7f54cc. The client could send its cells, but the server would have to
+check them, since a wrong home loses a saved vector, and the only check of a home is the lookup itself. So the lookup was made cheaper instead,
+with the same results to the bit. `speed -- CELLS` on a busy 32-core EPYC, where runs differ by a fifth; µs for the 16 nearest:
+
+| | 5,700 cells | 57,000 | 5,700, from memory | 57,000, from memory |
+|---|---|---|---|---|
+| Codes in rows | 8.0 | 17.4 | 23 | 31 |
+| Sixteen codes to a register, and whole groups prefetched | 5.5 to 6.8 | 8.5 | 15 to 22 | 20 |
+| **And the lowest picked with no branches** | 3.8 to 5.4 | 8.4 | 17 to 19 | 26 |
+
+At 57,000 cells a lookup reads 183 KB of groups' centroids and about 110 KB of codes. At some 12 GB/s for one core that is 24 µs from memory, so a cold
+lookup is at its roofline, and only reading less can help. The groups' centroids in 8 bits, with an exact second look at close calls, were not tried.
+
+- **The first ranking by counting was no quicker than a sort.** The compiler vectorised the comparisons, and then added up their mask one bit at a time.
+  Keeping a count for each key in a lane of its own mended that.
+- **Fewer groups for the client**, whose choice is only a hint: 4, 6 and 8 groups found the home 85%, 91% and 95% of the time, and saved 2 to 3 µs when warm
+  and 4 to 15 from memory. A wrong server costs a message each way, so the client keeps all 16.

@@ -1,7 +1,7 @@
 # Building one graph on many servers
 
 **Problem.** Build a single graph, with real edges between partitions, on servers that each have about
-650 MB for 10M vectors and that each hold only a tenth of them.
+650 MB for 10M vectors and that each hold only a tenth of them. [import-speed.md](import-speed.md) has the later changes.
 
 ## Brute force between cells, not a graph search
 Vamana builds by searching the graph so far. Across servers that is a baton search for every vertex,
@@ -109,4 +109,4 @@ since its neighbours pruned edges that it covered. The error is on the safe side
 - Builders are served by the search threads' connections, so an import's traffic competes with searches of
   other collections. How much it slows them has not been measured.
 - A cell is sealed in memory, so millions of copies of one vector would overdraw the budget.
-- Without AVX2 the kernel is plain Rust. Only the AVX-512 kernel has been timed.
+- Without AVX2 the kernel is plain Rust. That has not been timed.

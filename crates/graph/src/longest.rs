@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
 use trellis_types::format::Since;
-use trellis_vector::{Scorer, Scoring, code_bytes, decode, dot, encode, mean};
+use trellis_vector::{Scorer, Scoring, code_bytes, encode, mean};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
@@ -56,15 +56,6 @@ impl LongVectors {
     pub fn memory_bytes(&self) -> usize {
         let of_vertices = size_of_val(&self.addresses[..]) + self.codes.len();
         of_vertices + size_of_val(&self.anchor[..]) + self.far_groups.memory_bytes()
-    }
-
-    /// If the list is full, about the greatest length of a vector that it had no room for.
-    pub fn longest_unlisted(&self) -> Option<f32> {
-        let bytes = code_bytes(self.anchor.len());
-        let last = self.codes.get((LISTED - 1) * bytes..LISTED * bytes)?;
-        let mut point = vec![0.0; self.anchor.len()];
-        decode(last, &self.anchor, &mut point);
-        Some(dot(&point, &point).sqrt())
     }
 
     /// Each vector's address and estimated score. There are none if the query's dimension is not

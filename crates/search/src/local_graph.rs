@@ -1,7 +1,7 @@
 //! The part of the graph that a walk can see from one server: every replica that holds a lease. A
 //! replica is locked, and its lease relied on, only when the walk first reaches it.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
 use parking_lot::RwLockReadGuard;
@@ -15,7 +15,15 @@ use crate::read_positions::ReplicaRead;
 use crate::view::CollectionView;
 
 /// The replicas that may be searched, in order, each locked from its first use until this is dropped.
-pub(crate) struct LockedReplicas<'a>(SmallVec<[LockedReplica<'a>; 16]>);
+pub(crate) struct LockedReplicas<'a> {
+    replicas: SmallVec<[LockedReplica<'a>; 16]>,
+    /// By a partition's id modulo its length, the likely position in `replicas`. A walk looks hundreds of
+    /// cells up, and a search of the list would mispredict a branch for each.
+    positions: [u8; 256],
+    has_revoked_edges: Cell<bool>,
+}
+
+const NOT_HERE: u8 = u8::MAX;
 
 struct LockedReplica<'a> {
     partition: PartitionId,
@@ -34,33 +42,53 @@ impl<'a> LockedReplicas<'a> {
             shared,
             guard: OnceCell::new(),
         };
-        Self(leased.map(replica).collect())
+        let replicas: SmallVec<_> = leased.map(replica).collect();
+        let mut positions = [NOT_HERE; 256];
+        for (position, LockedReplica { partition, .. }) in (0..NOT_HERE).cycle().zip(&replicas) {
+            positions[partition.0 as usize % 256] = position;
+        }
+        Self { replicas, positions, has_revoked_edges: Cell::new(false) }
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
-        self.0.iter().map(|replica| replica.partition)
+        self.replicas.iter().map(|replica| replica.partition)
+    }
+
+    /// Whether any replica that has been read so far has revoked edges.
+    pub fn has_revoked_edges(&self) -> bool {
+        self.has_revoked_edges.get()
     }
 
     /// The replicas that have been read so far.
     pub fn locked(&self) -> impl Iterator<Item = (PartitionId, &VectorIndex)> {
-        self.0.iter().filter_map(|replica| Some((replica.partition, &*replica.guard.get()?.1)))
+        self.replicas
+            .iter()
+            .filter_map(|replica| Some((replica.partition, &*replica.guard.get()?.1)))
     }
 
     #[inline]
     fn find(&self, partition: PartitionId) -> Option<&LockedReplica<'a>> {
-        Some(&self.0[self.0.binary_search_by_key(&partition, |replica| replica.partition).ok()?])
+        let likely =
+            Some(self.positions[partition.0 as usize % 256]).filter(|&at| at != NOT_HERE)?;
+        let likely = std::iter::once(&self.replicas[usize::from(likely)]);
+        likely.chain(&self.replicas).find(|replica| replica.partition == partition)
     }
 
     #[inline]
     pub fn get(&self, partition: PartitionId) -> Option<&VectorIndex> {
         let replica = self.find(partition)?;
-        let lock = || (ReplicaRead::begin(partition, replica.shared), replica.shared.read());
+        let lock = || {
+            let (read, index) =
+                (ReplicaRead::begin(partition, replica.shared), replica.shared.read());
+            self.has_revoked_edges.update(|any| any || index.revoked.sources().next().is_some());
+            (read, index)
+        };
         Some(&replica.guard.get_or_init(lock).1)
     }
 
     /// Unlocks the replicas, and returns those that were read.
     pub fn into_reads(self) -> impl Iterator<Item = ReplicaRead> {
-        self.0.into_iter().filter_map(|replica| Some(replica.guard.into_inner()?.0))
+        self.replicas.into_iter().filter_map(|replica| Some(replica.guard.into_inner()?.0))
     }
 }
 

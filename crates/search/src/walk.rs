@@ -349,11 +349,10 @@ impl Walk<'_, '_> {
             (start, *end) = (*end as usize, new as u32);
         }
         batch.truncate(new);
-        edges.iter().for_each(|edge| reached.insert(edge.cell));
+        reached.extend(batch);
         self.graph.access.score(batch, scored);
 
-        let mut locked = self.graph.replicas.locked();
-        let may_be_revoked = locked.any(|(_, index)| index.revoked.sources().next().is_some());
+        let may_be_revoked = self.graph.replicas.has_revoked_edges();
         let (mut start, mut kept) = (0, remote.len());
         remote.extend(batch.iter().map(|&address| Candidate { address, score: 0.0 }));
         for ((source, &score), &end) in sources.iter().zip(scores).zip(&*ends) {

@@ -1,6 +1,6 @@
 //! The trigger: the signs that edges have been a poor guide, so that the search must scan cells.
 
-use trellis_types::CellId;
+use trellis_types::{Address, CellId};
 use trellis_vector::{Scoring, squared_distance};
 
 use super::Walk;
@@ -27,17 +27,20 @@ const CONFINED_STEPS: (usize, usize) = (64, 12);
 /// The cells that edges have led into, by a hash. Only a few of them matter, and those seldom collide.
 #[derive(Default)]
 pub(super) struct ReachedCells {
-    bits: [u64; 32],
+    flags: [[bool; 32]; 32],
     first: [u32; FEW_CELLS],
     count: usize,
 }
 
 impl ReachedCells {
-    #[inline]
-    pub fn insert(&mut self, cell: CellId) {
-        self.first[self.count % FEW_CELLS] = cell.0;
-        self.count += usize::from(!self.contains(cell));
-        self.bits[cell.0 as usize % 32] |= 1 << (cell.0 / 32 % 64);
+    pub fn extend(&mut self, vertices: &[Address]) {
+        let mut count = self.count;
+        for vertex in vertices {
+            self.first[count % FEW_CELLS] = vertex.cell.0;
+            count += usize::from(!self.contains(vertex.cell));
+            self.flags[vertex.cell.0 as usize / 32 % 32][vertex.cell.0 as usize % 32] = true;
+        }
+        self.count = count;
     }
 
     /// All of the cells, if they are so few that a scan of them costs less than the walk's `steps` have.
@@ -49,7 +52,7 @@ impl ReachedCells {
 
     #[inline]
     fn contains(&self, cell: CellId) -> bool {
-        self.bits[cell.0 as usize % 32] >> (cell.0 / 32 % 64) & 1 == 1
+        self.flags[cell.0 as usize / 32 % 32][cell.0 as usize % 32]
     }
 }
 

@@ -109,13 +109,6 @@ impl Scorer {
         score[0]
     }
 
-    /// Sets `scores` to the estimates for `codes`. Each code is paired with the index of its scorer
-    /// in `scorers`.
-    pub fn score_each(scorers: &[Self], codes: &[(usize, &[u8])], scores: &mut Vec<f32>) {
-        scores.resize(codes.len(), 0.0);
-        Self::score_all(|at| (&scorers[codes[at].0], codes[at].1), scores);
-    }
-
     /// Appends to `scores` the estimates for `rows`. A row is `row_bytes` long and ends with its code.
     pub fn scan(&self, rows: &[u8], row_bytes: usize, scores: &mut Vec<f32>) {
         self.scan_with(|_| self, rows, row_bytes, scores);

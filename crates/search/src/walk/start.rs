@@ -21,6 +21,8 @@ const FRESH_OVERLOOKED: usize = 200;
 const MISPLACED_CELLS: usize = 16;
 /// A far group's best vertex is taken to score within this many standard deviations of its code.
 const GROUP_SIGMAS: f32 = 3.0;
+/// A clump's best vertex is taken to score this share better than its anchor.
+const CLUMP_SHARE: f32 = 0.05;
 /// The best vertex of a tight cell is taken to score this many deviations better than its mean.
 const TIGHT_SIGMAS: f32 = 4.0;
 /// A cell is tight for a query whose squared distance from it is this many times its squared radius.
@@ -227,6 +229,11 @@ impl Walk<'_, '_> {
                 walk.mark_searched(partition);
                 self.graph.access.entries(near.cell, &mut seeds);
             }
+            // Few edges lead into a clump. Each has an anchor, besides that of its cell.
+            let anchors = self.graph.access.slabs(near.cell).iter().flat_map(|slab| slab.anchors());
+            let scores = anchors.skip(1).map(|anchor| self.scoring.score(self.point, anchor));
+            let best = scores.filter(|_| !walk.effort.is_fixed).reduce(f32::min);
+            walk.cells.hints.extend(best.map(|best| (near.cell, best - CLUMP_SHARE * best.abs())));
             // A partition has many fresh vertices while a small collection is loaded or changes its
             // cells. Their number is bounded, because the backlog of linking is.
             let graph = &self.graph.replicas.get(partition).expect("it is here").graph;

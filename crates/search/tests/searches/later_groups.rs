@@ -8,12 +8,12 @@ use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
 use trellis_search::{Engine, EngineRequest, ThreadId};
 use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_types::{Metric, Schema};
-use trellis_vector::dot;
+use trellis_vector::{dot, squared_distance};
 
 use crate::effort::{noise, perturbed, tell_of_groups};
 use crate::exact::exact;
 use crate::rig::{Rig, request};
-use crate::{SCHEMA, ids, insert, partition_of, replicas};
+use crate::{BASE, QUERIES, ROWS, SCHEMA, ids, insert, partition_of, replicas, rig_of};
 
 const LATER: usize = 25;
 
@@ -163,6 +163,30 @@ fn groups_that_full_lists_leave_out_are_found_under_the_dot_product() {
         let answer = collection.rig.search(request(&query, 10)).unwrap();
         assert!(answer.trace.scanned < 10_000, "{:?}", answer.trace);
     }
+}
+
+/// No list has such a clump, since it is no farther from its centroid than other vectors are.
+#[test]
+fn a_later_clump_in_a_near_cell_is_found_though_no_edge_leads_to_it() {
+    let built = build_in_process(&BuildOptions::new(SCHEMA, 1), &Vec::from_iter(0..ROWS), &BASE);
+    let (mut rig, mut elsewhere) = (rig_of(&built.unwrap()), 0);
+    for (id, row) in (ROWS..).zip(perturbed(&QUERIES[..DIM].repeat(200), 0.01, 0).chunks(DIM)) {
+        let vertex = insert(&rig, id, 1, row);
+        let holders = replicas(&rig, partition_of(&rig, vertex.cell));
+        holders.for_each(|shared| assert!(shared.write().graph.link(vertex, &[])));
+    }
+    for other in QUERIES.chunks(DIM) {
+        let query = Vec::from_iter(QUERIES.iter().zip(other).map(|(x, y)| 0.55 * x + 0.45 * y));
+        let home = |vector| rig.layout.router.home(&rig.layout.space.point(vector));
+        let nearest = exact_neighbours(Metric::L2, DIM, &BASE, &query, 1)[0][0].distance;
+        if home(&query) != home(&QUERIES[..DIM])
+            && squared_distance(&query, &QUERIES[..DIM]) < nearest
+        {
+            assert!(ids(&rig.search(request(&query, 1)).unwrap())[0] >= ROWS);
+            elsewhere += 1;
+        }
+    }
+    assert!(elsewhere > 20, "{elsewhere}");
 }
 
 /// The recall of random queries among unit rows, which have an `offset` of this length.

@@ -25,15 +25,19 @@ The two cases that need recordings were not run.
 |---|---|---|---|
 | Fitted | 281 | 0.956, 0.970, 0.964 | 0.53, 0.61, 0.83 |
 | The same, grown by upserts (12 cases) | 48 | 0.992, 0.989, 0.968 | 0.64, 0.69, 0.89 |
-HELD
+| Held out, blind | 110 | 0.958, **0.815**, **0.902** | not measured |
 
-The fitted rows predate the last four rows of the next table. Whole replies are spoilt more often than before: at k = 1, 14 fitted kinds
+The fitted rows predate the last four rows of the next table, and the two fixes below. Whole replies are spoilt more often than before: at k = 1, 14 fitted kinds
 had over 0.5% of their searches wrong, against 5. At k = 10 it was 2, against none. One search in 500 of `nested-shells` `core` was newly partial.
 
-**The held-out third found a real miss.** Queries beside a later clump of 5,000 scored 0.815 at k = 10. The clump lay in the 5th to 21st
+**The held-out third found two real misses.** Queries beside a later clump of 5,000 scored 0.815 at k = 10. The clump lay in the 5th to 21st
 nearest cell, too near its centroid to be listed, and the walk never reached it. The old samples had hit it by its size. The anchors of the
 near cells on a holder are now hints, which gives 0.991. That figure is not blind. The likely root is that linking no longer keeps
 copies out of its beam, so a large clump links only to itself. That is untested, and not mended.
+
+Queries for a deleted tenant scored 0.902 at k = 100. Their results lay on several islands, and the island sign compared those with the
+emptied home. A home whose centroid is far nearer than the results now triggers, which gives 0.998 and adds no scan at 1M. That is not blind either.
+Two misses in 110 kinds suggest that other data holds more. The trigger has grown from three signs to seven, and one rule for them all is yet to be found.
 
 ## Each step
 

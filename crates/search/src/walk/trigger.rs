@@ -17,6 +17,8 @@ const ENGULFED: f32 = 0.3;
 const CLEAR_LEAD: f32 = 20.0;
 /// Two results are near duplicates if their squared distance is under this share of the scale.
 const COPY_SHARE: f32 = 0.05;
+/// Even in many dimensions, a centroid is seldom nearer than this share of its vectors' squared distance.
+const HOLLOW: f32 = 0.35;
 /// So many revoked edges leave a walk cut off.
 const MANY_REVOKED: usize = 16;
 /// The most cells that a walk can be confined to.
@@ -69,6 +71,7 @@ impl Walk<'_, '_> {
             || self.is_on_island(scale)
             || self.is_flat(scale)
             || self.is_buried()
+            || self.is_in_hollow(scale)
             || self.is_among_copies(scale);
         if has_doubts {
             self.rank_more_cells();
@@ -116,6 +119,12 @@ impl Walk<'_, '_> {
                     && last.score - first.score < COPY_SHARE * scale
                     && points().is_some_and(|(a, b)| squared_distance(&a, &b) < COPY_SHARE * scale)
             })
+    }
+
+    /// Whether the home's centroid is far nearer than the results, as it is once a cluster has been deleted.
+    /// The results may then be in any of the clusters around it.
+    fn is_in_hollow(&self, scale: f32) -> bool {
+        self.scoring == Scoring::L2 && self.baton.progress.walk.cells.home_score < HOLLOW * scale
     }
 
     /// Whether edges keep leading back to the same vertices, and none has led into a cell that is

@@ -16,6 +16,22 @@ Trusting the client's clock would remove the probes, but adds an assumption. A s
 
 Each holder still uses only readings from after the baton reached it, which the argument about moved vectors needs. One confirmation for a whole search would be unsafe.
 
+## Its own gain
+6dcd4aac against 1224ab3d, alternately, on a 32-core EPYC guest that ran nothing else, though its host was busy. Ten servers of three threads, 1M × 96, no writes, the old walk, no LTO,
+`trellis bench run` for 4 s. No answer was wrong. The parts of the design were not timed apart, and the higher limit for shedding, below, is included.
+
+| | Before | After |
+|---|---|---|
+| 640 in flight: full replies a second | 30,062; 31,388; 34,294 | 36,491; 32,532; 39,132 |
+| ... servers' CPU a search, µs | 825; 794; 765 | 718; 743; 689 |
+| 20,000 a second, skewed: servers' CPU, µs | 1,060; 1,048; 1,063 | 933; 922; 921 |
+| ... of that, search threads in the kernel | 265; 254; 267 | 185; 188; 174 |
+| ... p50, ms | 11.1; 12.5; 10.2 | 6.5; 8.7; 4.4 |
+| ... p99, ms | 53; 47; 31 | 17; 50; 9.5 |
+| ... partial or failed, of 79,937 | 3,070; 686; 4 | 0; 1,222; 0 |
+
+That is 10 to 12% of the CPU, and not the quarter that removing all probes had gained in the profile.
+
 ## What was tried
 Eight one-thread servers, 1M × 96, no writes, the old walk (which relies on every local lease), 10,000 searches a second for 6 s. The host was busy, so these are single runs, from
 a spell in which the threads hardly waited for cores.
@@ -24,7 +40,7 @@ a spell in which the threads hardly waited for cores.
 |---|---|---|---|
 | Before | 650 | 149 | 3.9, 12.0 |
 | Rounds 1 ms apart | 610 | 131 | 3.0, 7.2 |
-| 2 ms, and a middle holder waits 1 ms to spare its message | 550, 567 | 103, 108 | 3.3, 7.9 and 3.5, 8.6 |
+| 2 ms, and a middle holder waits 1 ms to spare its message (8eb70949) | 550, 567 | 103, 108 | 3.3, 7.9 and 3.5, 8.6 |
 | **2 ms, and no holder but the last waits** | 515 | 99 | 3.0, 6.3 |
 
 These still had a bug, which a unit test that counts rounds then found: each review counted a waiting search again, so rounds left before they were full.

@@ -51,7 +51,7 @@ Two misses in 110 kinds suggest that other data holds more. The trigger has grow
 | The fallback's patience counts from the last useful cell at any rank, and is longer among small cells | | `molecules` `new-scaffold` rose from 0.954 to over 0.98. |
 | A long walk triggers if even the 16th centroid is far nearer than its results | Queries near the mean of small clusters never triggered. | 0.89 to over 0.95 |
 | Patience is `2 × last + 24`, where the prototype had 3 | The test of queries outside every cluster allows 150,000 codes, and it took 188,000. | It passes. |
-| A code with no error may tie with the bound that it has set | A clump's anchor vertex was dropped when lucky codes preceded it. | The cause of the 0.956 above |
+| A code with no error may tie with the bound that it has set | A clump's anchor vertex was dropped when lucky codes preceded it. | The 0.956 above rose to 0.99 or more. |
 | Near duplicates among the results trigger | A copy's radius is large, since few of its edges go to other copies. | With 20 copies of each row, 0.975 to over 0.98 |
 | Replicas are found by a table | A binary search mispredicted for each cell. | 203 to about 190 µs at 1M, in two alternations |
 

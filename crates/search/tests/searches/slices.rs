@@ -113,6 +113,20 @@ fn vertices_that_are_removed_between_slices_are_not_returned_and_leave_no_gap() 
 }
 
 #[test]
+fn a_vertex_that_becomes_a_tombstone_between_slices_is_not_returned() {
+    let query = &QUERIES[..DIM];
+    let nearest = nearest(query, 11);
+    let answer = search_around(&mut rig(), query, |rig| {
+        for mut index in local_replicas(rig).map(SharedIndex::write) {
+            let id = |address| index.locate(address).unwrap().read().unwrap().id;
+            let doomed = index.graph.addresses(SlotState::Linked).find(|&at| id(at) == nearest[0]);
+            assert!(doomed.is_none_or(|address| index.graph.tombstone(address)));
+        }
+    });
+    assert_eq!(ids(&answer), nearest[1..]);
+}
+
+#[test]
 fn a_slot_that_is_reused_between_slices_is_ranked_by_its_new_vector() {
     let query = &QUERIES[..DIM];
     let nearest = nearest(query, 11);

@@ -32,8 +32,12 @@ func (r *recording) loadBench() error {
 // runBench holds the main job, a minute at a time, until ctx is done. A run that cannot start,
 // because of some fault, is tried again through the next server.
 func (r *recording) runBench(ctx context.Context) {
+	deadline := "1000" // so that a busy host still gives replies to check
+	if r.timely {
+		deadline = "50"
+	}
 	for turn := 0; r.benchRows != "" && r.benchRate > 0 && ctx.Err() == nil; turn++ {
-		out, err := r.bench(r.urls[turn%len(r.urls)], "run", "--rate", fmt.Sprint(r.benchRate), "--seconds", "60", "--json")
+		out, err := r.bench(r.urls[turn%len(r.urls)], "run", "--rate", fmt.Sprint(r.benchRate), "--seconds", "60", "--deadline-ms", deadline, "--json")
 		if err != nil && len(out) > 0 { // it made its report, and saw a wrong answer
 			r.log.Mishap(3, fmt.Sprintf("the main job saw a wrong answer; see bench.log: %v", err))
 		} else if err != nil {

@@ -1,7 +1,7 @@
 # Checking format 7 from outside
 
 The checks here were written and run by a model that wrote none of the code under test. All but the scripted tests ran on real processes, on a host whose load
-average was 25 to 230 on 32 cores. So they judge safety, and not time.
+average was 25 to 500 on 32 cores. So they judge safety, and not time.
 
 ## Why the audit had to change
 
@@ -60,5 +60,47 @@ These limits were loosened with no changed promise behind them. None bears on sa
 | `a_growing_cell_takes_under_136_bytes_a_vector_and_reuses_its_slots` | 134 bytes | 136 | Each vertex has a radius |
 | `a_silent_server_holds_up_only_long_vectors_and_those_not_for_long` | 0.6 s | 0.76 s | The hold is now a lease |
 | `the_key_whose_searches_another_server_sheds_is_the_only_one_to_be_refused` | a deadline of 2 ms | 17 ms | The queue's wait is real, where it was set by the test |
-| `a_full_server_under_large_batches_keeps_within_64_mib_more_than_its_memory` | 256 MiB | 320 | It failed at 271, and the stated limit was then moved. The audit still holds servers to `--memory` itself. |
-| Four expected failures of H13 | Servers of 64 and 128 MiB | Twice that | A server now needs 128 MiB. The cause of the peaks remains. |
+| `ordinary_upserts_keep_the_smallest_server_within_its_memory`, and others of the smallest server | 64 MiB | 128 | A server now needs 128 MiB |
+
+One more was undone. A test of H13 failed at 271 MiB, and its limit was moved from 256 to 320. After this review the two original expected failures were put back.
+
+Four others were read closely.
+
+- `later_groups_are_found_in_a_collection_that_is_too_large_to_scan`: its control, without lists, must now find under 0.95 where it was 0.90, since the walk finds 0.92. The bound on the result is still 0.98.
+- `a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial` had its set-up changed after one failure. After another it leaves out replies that come at the instant
+  of waking. No time passes in that instant, so no baton that left after the pause is among them. It still needs over ten cases, and now checks the history too.
+- `the_key_whose_searches_another_server_sheds_is_the_only_one_to_be_refused` also ends with deadlines of 40 ms where they were 50. It asserts the same outcomes.
+- The schema's checks take a batch with any refused search for a 400. So a batch with two invalid searches would pass if only one were refused.
+
+## The check of every promise
+
+[docs/audit.md](../docs/audit.md#results) has the totals. Both builds were release builds without link-time optimization.
+
+The first run of `-payloads` could not have failed: the report had no verdict on promise 17, and dropped its findings. The author of the payloads noticed. The checker now stops
+at a finding that has no verdict, and that record was judged again, with no breach in 42,089 full replies.
+
+### At e8fd568
+
+Fifteen clusters ran side by side, next to builds and other tests. That was a mistake. The load average reached 500, and one search thread ran for 1.7 s and waited for a core for 106 s of 134.
+
+| Runs | Outcome |
+|---|---|
+| Seeds 7311 to 7313: l2, cosine and dot for 13 minutes, on six servers with `-grow`, `-chase` and `-payloads` | No breach. Each reassigned about 20,000 vectors. |
+| Seed 7314: four servers of one thread at 6,000 searches a second, so that log entries are paced | No breach. The pacing itself cannot be seen from outside. |
+| Seed 7301: `overlaps`, `disks`, `wedge-3`, `payloads`, `names`, `numbers`, `dot`, `forged-batch`, `secured` | No breach |
+| `million` | No breach, but 92% of its 2.4 million searches through gRPC were late or shed. They now get a second, unless time is judged. |
+| `census`, `long-vectors`, `changes`, `long-outage` | No breach, but not staged |
+| `standing`, `standing-4`, `wedge-5` | **No recovery**: for two minutes, not every server gave 20 full replies in a row |
+
+In those three, the writes that come before each such search were saved, and nearly all failed searches were shed or out of time. So starvation is the likely cause, and not a wedge.
+
+### At b151329
+
+Three clusters ran at a time. Seed 7301 of `standing`, `standing-4` and `wedge-5` was made once more with the same limits, and so were `census`, `long-vectors`, `payloads` and `changes`.
+`dead-witness`, `rollback-3`, `dot-loss` and `upgrade`, from d7f54cc, were added. Seed 7320 had 1.2 million vectors on six servers of one thread for three minutes, at 5,000 searches a second.
+All were staged, and none had a breach. Of those 899,703 searches 1.1% were partial or errors, and one window had recall 0.874, with 16% of its searches failed amid the faults.
+
+The parts on revivals, zones, long losses and clocks were made at neither commit, nor were those that judge time.
+
+The simulator passed 340 fresh seeds at e8fd568, and 1,469 of 1,470 at b151329, of the 5,000 that were meant. A seed takes about 4 s of CPU.
+Seed 14300616 has a late error, which is a [known issue](../docs/known-issues.md#a-search-is-refused-after-its-deadline).

@@ -70,3 +70,10 @@ The old code passed those 400 seeds too, so random runs say little about these t
 `unchecked-forgetting`, `forgotten-destination`, `forgotten-departure`, `unsaved-destinations`, `latest-read`, `inherited-confirmation`, `early-follow` and `shortened-log`.
 `no_search_misses_a_reassigned_vector_though_batons_are_slow_and_clocks_stop` makes the race with whole servers, and fails in all four of its seeds with `pointless-reassignment`.
 None of this was tried on real processes.
+
+## A false alarm from the new walk
+
+With the new walk, one seed of `a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial` got a full reply, and three commits later it
+passed again by chance. A trace of its messages showed no wrong answer. All its records were in RAM, so the baton left 0.3 ms after the search began, before the
+pause, and finished 12 ms later. Only the result waited for the coordinator, and it was right for a moment between the request and the reply.
+The test now leaves out searches that are answered at the instant of waking, and checks every reply against the history too.

@@ -167,16 +167,20 @@ fn a_search_that_is_paused_with_its_coordinator_and_then_handed_off_is_partial()
         world.set_stall(paused, Some(Stall::Everything));
         world.run_for(2 * PAUSE);
         wake(&mut world, &[paused]);
+        // A baton that left before the pause has finished, and is answered as its coordinator wakes.
+        let woke = world.now();
         world.run_for(Duration::from_secs(1));
         let mut handed_off = 0;
         for search in world.history.operations[searches].iter().filter(|s| s.server == paused) {
-            if let Some((_, Response::Hits(answer))) = search.response()
+            if let Some((answered, Response::Hits(answer))) = search.response()
+                && answered > woke
                 && matches!(answer.trace.servers[..], [holder, _, ..] if holder == coordinator)
             {
                 assert!(answer.partial, "seed {seed}: {:?}", answer.trace);
                 handed_off += 1;
             }
         }
+        assert_safe(world);
         handed_off
     });
     assert!(handed_off.sum::<usize>() > 10);

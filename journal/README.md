@@ -18,6 +18,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [walk-speed.md](walk-speed.md): where the CPU time of a graph walk goes.
 - [reranking.md](reranking.md): which records to read, and why cached ones are used more freely.
 - [fast-walk.md](fast-walk.md): one walk, one trigger and one fallback, and the hand-off and rerank rules that go with them.
+- [fallback-tail.md](fallback-tail.md): why that walk lowered the rated load, and what to try.
 - [stopping.md](stopping.md): the fitted ensemble that they replaced.
 - [near-duplicates.md](near-duplicates.md): making codes fine enough to rank near duplicates, and keeping copies from filling the beam.
 - [long-vectors.md](long-vectors.md): finding long vectors that win by dot product although they are stored far from the query.

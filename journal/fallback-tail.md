@@ -42,3 +42,8 @@ A fixed beam is no default, for the same reason. In order:
 4. Judge every such change by the rated load on a cluster. The mean hid this: fallbacks add only 7,500 codes to it.
 
 Even with the fixed beam, a search with its writes took 900 µs at 22,000 a second, and 50,000 allow 544. So the walk alone will not get there.
+
+## A scaling run that proved nothing
+
+`scripts/known-issue-scaling --warm-up 12 --seconds 8` gave twenty servers over 2.5 times the searches of ten. That cannot be scaling: a search took 1,100 to
+1,600 µs on ten servers and 1,100 on twenty, with half the hand-offs. Most likely 12 s is too short for the smaller clusters to fill their caches. We discarded it.

@@ -47,3 +47,4 @@ Even with the fixed beam, a search with its writes took 900 µs at 22,000 a seco
 
 `scripts/known-issue-scaling --warm-up 12 --seconds 8` gave twenty servers over 2.5 times the searches of ten. That cannot be scaling: a search took 1,100 to
 1,600 µs on ten servers and 1,100 on twenty, with half the hand-offs. Most likely 12 s is too short for the smaller clusters to fill their caches. We discarded it.
+With 32 s, ten servers took 800 to 1,000 µs, and the ratio was 1.36. The script had called the first run a pass, so it should check that the caches are warm.

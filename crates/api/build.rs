@@ -52,10 +52,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         builder =
             builder.field_attribute(format!(".trellis.v1.SearchRequest.{flag}"), null_is_absent);
     }
+    let as_object = r#"#[serde(default, with = "crate::json::object_text")]"#;
     let from_json = "#[derive(serde::Deserialize)] #[serde(deny_unknown_fields)]";
     let builder = builder
         .type_attribute(".trellis.v1.SearchRequest", from_json)
         .field_attribute(".trellis.v1.SearchRequest.collection", "#[serde(skip)]")
+        .field_attribute(".trellis.v1.SearchRequest.filter", as_object)
         .field_attribute("SearchReply.trace", omit_if_none)
         .field_attribute("GetReply.partial", omit_if_none)
         .type_attribute(".trellis.v1.ClusterSettings", "#[serde(deny_unknown_fields)]");

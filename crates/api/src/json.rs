@@ -28,6 +28,19 @@ impl<'de> Deserialize<'de> for Payload {
     }
 }
 
+/// For an optional field that is an object in JSON, and that object's text in Rust and in protobuf.
+pub mod object_text {
+    use super::{Deserialize, Deserializer, Payload, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(text: &Option<String>, to: S) -> Result<S::Ok, S::Error> {
+        text.clone().map(Payload).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+        Ok(Option::<Payload>::deserialize(from)?.map(|object| object.0))
+    }
+}
+
 /// A vector, its id and its payload.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -229,9 +229,10 @@ mod tests {
             trace: true,
             exact: true,
             with_payload: true,
+            filter: Some("{}".into()),
         };
         let fullest = SearchBatch { collection: "c".into(), searches: vec![search; MAX_BATCH] };
-        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 9 * MAX_BATCH);
+        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 10 * MAX_BATCH);
         let tags = b"\x08\x01".repeat(1 << 20);
         assert!(fields_of_searches(&[b"\x12\x80\x80\x80\x01", &tags[..]].concat()).is_err());
         assert!(fields(&[b"\x4b", &tags[..], b"\x4c"].concat()).is_err());
@@ -244,7 +245,7 @@ mod tests {
         assert!(fields_of_searches(b"\x12\x01\x4b").is_err());
         assert!(fields_of_searches(b"\x12\x01\xcb").is_err());
         // A whole group in a search, and one beside it whose field has the tag of a search.
-        let valid = b"\x12\x04\x4b\x08\x01\x4c\x4b\x12\x01\xcb\x4c";
+        let valid = b"\x12\x04\x7b\x08\x01\x7c\x4b\x12\x01\xcb\x4c";
         assert!(SearchBatch::decode(&valid[..]).is_ok());
         assert_eq!(fields_of_searches(valid).unwrap(), 7);
     }

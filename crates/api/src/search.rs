@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
+use trellis_filter::Filter;
 use utoipa::ToSchema;
 
 use crate::limits::{self, DEFAULT_DEADLINE_MS, DEFAULT_K};
 use crate::proto::{self, tagged_answer};
-use crate::{Error, Result, SearchReply};
+use crate::{Error, Id, IdType, Result, SearchReply};
 
 /// A search for the `k` points nearest to `vector`. A field that is `null` has its default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -33,6 +34,10 @@ pub struct SearchRequest {
     /// Whether each hit comes with its payload.
     #[schema(value_type = Option<bool>, default = false)]
     pub with_payload: bool,
+    /// Only points that match this are returned. It has the shape and the meaning of Qdrant's filters.
+    #[serde(skip_serializing_if = "Option::is_none", with = "crate::json::object_text")]
+    #[schema(value_type = Option<Object>, example = json!({"must": [{"key": "price", "range": {"lt": 50}}]}))]
+    pub filter: Option<String>,
 }
 
 impl SearchRequest {
@@ -47,6 +52,16 @@ impl SearchRequest {
         limits::within("k", self.k, limits::K)?;
         limits::within("deadline_ms", self.deadline_ms, limits::DEADLINE_MS)?;
         self.beam.map_or(Ok(()), |beam| limits::within("beam", beam, limits::BEAM))
+    }
+
+    /// Reads the filter, for a collection with ids of this type. One with no condition counts as none.
+    pub fn parse_filter(&self, id_type: IdType) -> Result<Option<Filter>> {
+        let Some(json) = &self.filter else { return Ok(None) };
+        let filter = Filter::parse(json, &|id| {
+            let id = Id::deserialize(id).map_err(|error| error.to_string())?;
+            id.key(id_type).map_err(|error| error.message)
+        });
+        Ok(Some(filter.map_err(|bad| Error::invalid(bad.to_string()))?).filter(|it| !it.is_empty()))
     }
 }
 
@@ -81,6 +96,7 @@ impl From<proto::SearchRequest> for SearchRequest {
             trace: request.trace,
             exact: request.exact,
             with_payload: request.with_payload,
+            filter: request.filter,
         }
     }
 }

@@ -57,10 +57,6 @@ pub fn text_of(key: PointKey) -> Option<String> {
     }
 }
 
-pub fn is_hashed(key: PointKey) -> bool {
-    !key.is_integer() && key.bits().to_be_bytes()[TAG_BYTE] & TAG_MASK == HASHED
-}
-
 /// The integer that `text` spells in the one plain way. "007" and "+7" are not the id "7".
 pub(crate) fn integer(text: &str) -> Option<u64> {
     text.parse().ok().filter(|_| text == "0" || !text.starts_with(['0', '+']))
@@ -118,12 +114,12 @@ mod tests {
     fn an_id_comes_back_from_its_key_exactly_or_not_at_all() {
         for text in PACKED {
             assert_eq!(
-                (text_of(key_of(text)).as_deref(), is_hashed(key_of(text))),
+                (text_of(key_of(text)).as_deref(), key_of(text).is_hashed()),
                 (Some(text), false)
             );
         }
         for text in NOT_PACKED {
-            assert_eq!((text_of(key_of(text)), is_hashed(key_of(text))), (None, true), "{text}");
+            assert_eq!((text_of(key_of(text)), key_of(text).is_hashed()), (None, true), "{text}");
         }
         let keys = BTreeSet::from_iter(PACKED.into_iter().chain(NOT_PACKED).map(key_of));
         assert_eq!(

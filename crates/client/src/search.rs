@@ -66,6 +66,8 @@ impl Client {
         request.validate()?;
         validate_name(collection)?;
         limits::within("the length of `vector`", request.vector.len(), 1..=limits::MAX_DIM)?;
+        // A message that is too large would end the stream, and with it other searches.
+        limits::size(request.filter.as_ref().map_or(0, String::len), limits::MAX_QUERY_BYTES)?;
         self.hedger.lock().record_request();
         // Servers must answer a little before the deadline, so that a search that runs out of time
         // still delivers its partial reply.
@@ -76,7 +78,7 @@ impl Client {
         // The hedge is late enough for the coordinator to have tried its own, and early enough to
         // leave another server time for a whole search.
         let hedge_at = start + (deadline * 2 / 5).min(Duration::from_secs(1));
-        let SearchRequest { vector, k, beam, trace, exact, with_payload, .. } = request;
+        let SearchRequest { vector, k, beam, trace, exact, with_payload, filter, .. } = request;
         let search = TaggedSearch {
             vector: pack_vector(&vector),
             k,
@@ -84,6 +86,7 @@ impl Client {
             trace,
             exact,
             with_payload,
+            filter,
             ..Default::default()
         };
         let query = Query { collection: collection.into(), search, answer_by };

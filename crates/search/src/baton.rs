@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use parking_lot::RwLockReadGuard;
 use serde::{Deserialize, Serialize};
+use trellis_filter::Filter;
 use trellis_routing::RoutingLayout;
-use trellis_store::{SharedIndex, VectorIndex};
+use trellis_store::{PayloadWish, SharedIndex, VectorIndex};
 use trellis_types::{Address, CollectionId, Datatype, Grantors, MAX_K, PartitionId};
 use trellis_vector::Scoring;
 
@@ -51,6 +52,8 @@ pub(crate) struct Query {
     pub is_shadow: bool,
     /// Whether every vector must be scored.
     pub is_exact: bool,
+    pub filter: Option<Arc<Filter>>,
+    pub payloads: PayloadWish,
     /// The vertex that is being linked.
     pub ignore: Option<Address>,
     /// The longest that the search can run by any server's clock: its whole deadline, plus an
@@ -129,6 +132,8 @@ impl Baton {
             k,
             is_shadow,
             is_exact,
+            filter: request.filter,
+            payloads: request.payloads,
             ignore: None,
             lifetime: deadline + deadline / 8,
         };

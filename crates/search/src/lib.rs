@@ -39,6 +39,7 @@ mod lease_checks;
 mod local_graph;
 mod message;
 mod neighbours;
+mod payloads;
 mod probes;
 mod provisional;
 mod read_positions;

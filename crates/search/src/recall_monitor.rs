@@ -92,6 +92,9 @@ impl RecallMonitor {
             return None;
         }
         request.strictness = self.strictness();
+        if request.filter.is_some() {
+            return None;
+        }
         self.searches_since_shadow = self.searches_since_shadow.saturating_add(1);
         if self.searches_since_shadow < SEARCHES_PER_SHADOW || !pace.begin(now) {
             return None;
@@ -184,7 +187,7 @@ mod tests {
             .map(|(id, &distance)| EngineHit { id: id.into(), distance, payload: None })
             .collect();
         let trace = Trace::default();
-        Answer { hits, partial: false, missing_partitions: Vec::new(), trace }
+        Answer { hits, trace, ..Answer::default() }
     }
 
     #[test]

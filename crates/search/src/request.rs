@@ -1,10 +1,14 @@
 //! A search's request, and its answer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_filter::Filter;
+use trellis_store::PayloadWish;
 use trellis_types::{Address, CollectionId, PartitionId, PointKey, ServerId};
 
+use crate::payloads::CarriedPayload;
 use crate::shares::KeyTag;
 
 /// A search for the `k` nearest vectors.
@@ -26,6 +30,9 @@ pub struct EngineRequest {
     pub is_shadow: bool,
     /// Whether to score every vector, and so miss none. The beam and the strictness are then ignored.
     pub is_exact: bool,
+    pub filter: Option<Arc<Filter>>,
+    /// Which payloads the answer is to [carry](Self::carry_payloads).
+    pub payloads: PayloadWish,
     /// The API key whose share of each thread it uses.
     pub key: KeyTag,
 }
@@ -43,6 +50,8 @@ impl EngineRequest {
             strictness: 1.0,
             is_shadow: false,
             is_exact: false,
+            filter: None,
+            payloads: PayloadWish::None,
             key,
         }
     }
@@ -59,10 +68,11 @@ pub struct LinkingRequest {
     pub count: usize,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Answer {
     /// Distinct ids, nearest first.
     pub hits: Vec<EngineHit>,
+    pub payloads: Vec<CarriedPayload>,
     /// Whether the search ended for a reason other than its stopping rule.
     pub partial: bool,
     /// The partitions that the search needed and could not reach.
@@ -74,7 +84,7 @@ pub struct Answer {
 pub struct EngineHit {
     pub id: PointKey,
     pub distance: f32,
-    /// Where to read the payload, if there is one. No baton carries the payload itself.
+    /// Where to read the payload, if there is one.
     pub payload: Option<trellis_types::payload::PayloadRef>,
 }
 

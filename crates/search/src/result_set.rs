@@ -7,6 +7,7 @@ use trellis_types::{CellId, PartitionId, PointKey};
 
 use crate::lease_checks::CheckId;
 use crate::neighbours::PackedNeighbours;
+use crate::payloads::CarriedPayload;
 use crate::request::{Answer, EngineHit, LinkCandidate, Reason, Trace};
 use crate::view::View;
 
@@ -17,6 +18,7 @@ const SPARE_HITS: usize = 2;
 pub(crate) struct ResultSet {
     /// Nearest first, each put here by a replica of its own partition.
     pub hits: Vec<VersionedHit>,
+    pub payloads: Vec<CarriedPayload>,
     /// The records whose exact distances the present holder has measured, and has yet to add to the
     /// hits.
     #[serde(skip)]
@@ -90,11 +92,12 @@ impl ResultSet {
         is_up
     }
 
-    pub fn into_answer(self, k: usize) -> Answer {
+    pub fn into_answer(mut self, k: usize) -> Answer {
+        self.trim_payloads();
         let partial = self.is_partial();
-        let Self { hits, missing_partitions, trace, .. } = self;
+        let Self { hits, payloads, missing_partitions, trace, .. } = self;
         let hits = hits.iter().take(k).map(|found| found.hit).collect();
-        Answer { hits, partial, missing_partitions, trace }
+        Answer { hits, payloads, partial, missing_partitions, trace }
     }
 
     /// The result of a linking search for `point`. A search that is partial and found nothing has
@@ -108,6 +111,7 @@ impl ResultSet {
             self.note_measured(found.precise);
             self.add_hit(found, k);
         }
+        self.trim_payloads();
     }
 
     pub fn note_measured(&mut self, distance: f64) {

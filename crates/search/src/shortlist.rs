@@ -59,6 +59,7 @@ impl Shortlist {
         match record {
             Located::Memory(record) => rank(baton, space, record),
             Located::Disk(record) => {
+                let record = record.with_payload(baton.query.payloads);
                 self.contenders.push(Contender { score, sigma, partition, record })
             }
         }
@@ -110,5 +111,6 @@ pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
     }
     let hit =
         EngineHit { id: record.id, distance: narrowed(precise), payload: record.payload_ref() };
+    baton.keep_payload(&record, hit.distance);
     baton.progress.results.ranked.push(VersionedHit { hit, version: record.version, precise });
 }

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
 use trellis_store::{
-    Blobs, BlockCache, CheckpointOptions, Disk, IndexCapture, Manifest, MemoryDisk, PAGE_BYTES,
-    Pages, SharedIndex, VectorIndex, WholeRecord,
+    Blobs, BlockCache, CheckpointOptions, Disk, IndexCapture, Located, Manifest, MemoryDisk,
+    PAGE_BYTES, Pages, PayloadWish, Reader, SharedIndex, VectorIndex, WholeRecord,
 };
 use trellis_types::payload::MAX_STORED_BYTES;
-use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, PointKey, Schema};
+use trellis_types::{Address, CellId, Datatype, Metric, Moment, PartitionId, PointKey, Schema};
 
 const SCHEMA: Schema = Schema { dim: 8, metric: Metric::L2, datatype: Datatype::F32 };
 
@@ -150,7 +150,8 @@ fn payloads_leave_ram_at_a_checkpoint_and_are_not_preloaded() {
     replica.insert(640, false, 4000);
     assert!(replica.shared.read().records.memory_bytes() > 640 * 4000);
     replica.finish(replica.capture(false));
-    assert!(replica.shared.read().records.memory_bytes() < 640);
+    // The cache keeps four bytes for each page.
+    assert!(replica.shared.read().records.memory_bytes() < 640 + 4 * 640 * 4000 / PAGE_BYTES);
     let cache = BlockCache::new(64 << 20);
     cache.set_budget(64 << 20);
     cache.expect(std::slice::from_ref(&replica.shared.read().records), 1.0);
@@ -183,4 +184,41 @@ fn a_bad_block_of_payloads_loses_only_its_records_and_a_copy_of_those_mends_it()
     drop(index);
     let (manifest, loaded) = replica.finish(replica.capture(true));
     assert!(manifest.blobs().all(|kept| kept != blob) && holds(&loaded, &replica.model));
+}
+
+#[test]
+fn a_payload_that_is_wished_for_comes_with_its_record_from_the_disk_and_then_from_the_cache() {
+    let mut replica = Replica::new();
+    for bytes in [0, 1, 700, 4096, 4097, MAX_STORED_BYTES] {
+        replica.insert(9, false, bytes);
+    }
+    let (_, index) = replica.finish(replica.capture(false));
+    let cache = Arc::new(BlockCache::new(16 << 20));
+    cache.set_budget(16 << 20);
+    for (wish, most) in [(PayloadWish::All(12), 4096), (PayloadWish::ANY_SIZE, usize::MAX)] {
+        let handle = |address| match index.locate(address) {
+            Some(Located::Disk(handle)) => handle.with_payload(wish),
+            _ => panic!("the checkpoint has written it"),
+        };
+        let expected = |at| Some(&replica.model[&at].payload[..]).filter(|it| it.len() <= most);
+        for &at in replica.model.keys() {
+            assert_eq!(handle(at).read_into(&mut Vec::new()).unwrap().payload(), expected(at));
+        }
+        let mut reader = Reader::with_threads(cache.clone(), 4).unwrap();
+        // The cache has no frames in the first pass, and has everything in the last.
+        for _ in 0..3 {
+            replica.model.keys().for_each(|&at| reader.request(handle(at), Moment::ZERO, at));
+            let mut left = replica.model.len();
+            while left > 0 {
+                reader.complete(|at, record| {
+                    assert_eq!(record.unwrap().payload(), expected(at));
+                    left -= 1;
+                });
+            }
+            cache.tend();
+        }
+        for &at in replica.model.keys() {
+            assert_eq!(cache.get(&handle(at), &mut Vec::new()).unwrap().payload(), expected(at));
+        }
+    }
 }

@@ -47,6 +47,12 @@ impl PointKey {
         self.high == 0
     }
 
+    /// Whether this is the hash of a string id, whose text is then stored with the payload.
+    #[inline]
+    pub const fn is_hashed(self) -> bool {
+        !self.is_integer() && self.low >> 62 == 0b11
+    }
+
     /// The id of a point in a collection of integer ids. It panics on any other key.
     #[inline]
     pub fn to_integer(self) -> u64 {

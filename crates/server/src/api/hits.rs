@@ -1,15 +1,14 @@
 //! Searches whose hits need more than the engine gives: their payloads, or their string ids.
 //!
-//! A hit names its record, which is read once the search has ended. So only the `k` payloads that are
-//! returned are ever read. If a hit's vector has gone by then, the search is repeated, since any other
-//! payload of that id would be another vector's.
+//! The answer carries all but the largest payloads. Those are fetched once the search has ended. If a
+//! hit's vector has gone by then, or its payload no longer matches the filter, the search is repeated.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::time::timeout_at;
-use trellis_api::{Error, Hit, Result, SearchReply, string_key};
+use trellis_api::{Error, Hit, Result, SearchReply};
 use trellis_node::{Operation, WritePathReply};
 use trellis_search::{Answer, EngineHit, EngineRequest};
 use trellis_types::payload::PayloadRef;
@@ -40,7 +39,7 @@ impl ReplyShape {
     }
 
     fn to_read(self, hit: &EngineHit) -> Option<(PointKey, PayloadRef)> {
-        Some((hit.id, hit.payload?)).filter(|_| self.with_payload || string_key::is_hashed(hit.id))
+        Some((hit.id, hit.payload?)).filter(|_| self.with_payload || hit.id.is_hashed())
     }
 }
 
@@ -75,9 +74,10 @@ impl Service {
     async fn find_with_payloads(
         &self,
         call: &Call,
-        request: EngineRequest,
+        mut request: EngineRequest,
         shape: ReplyShape,
     ) -> Result<(Answer, Payloads)> {
+        request.carry_payloads(shape.with_payload);
         let (ends_at, mut attempts) = (Instant::now() + request.deadline, 1..=MAX_ATTEMPTS);
         loop {
             let began = Instant::now();
@@ -85,9 +85,16 @@ impl Service {
             let mut answer = submit(call, EngineRequest { deadline, ..request.clone() })?
                 .await
                 .map_err(refusal)?;
-            let wanted = Vec::from_iter(answer.hits.iter().filter_map(|hit| shape.to_read(hit)));
-            let wanted_count = wanted.len();
-            let payloads = self.read_payloads(request.collection, wanted, ends_at).await?;
+            let carried = answer.payloads.drain(..).map(|(id, _, stored)| (id, stored));
+            let mut payloads = Payloads::from_iter(carried);
+            let wanted = answer.hits.iter().filter_map(|hit| shape.to_read(hit));
+            let wanted = Vec::from_iter(wanted.filter(|(id, _)| !payloads.contains_key(id)));
+            let wanted_count = payloads.len() + wanted.len();
+            let mut fetched = self.read_payloads(request.collection, wanted, ends_at).await?;
+            if let Some(filter) = &request.filter {
+                fetched.retain(|&id, stored| filter.matches(id, stored));
+            }
+            payloads.append(&mut fetched);
             if payloads.len() == wanted_count {
                 return Ok((answer, payloads));
             }

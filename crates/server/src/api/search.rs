@@ -39,10 +39,15 @@ impl SearchTarget {
     pub fn admit(&self, search: &mut SearchRequest, time_left: Duration) -> Result<EngineRequest> {
         search.validate()?;
         self.space.check_query(&search.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
+        let filter = search.parse_filter(self.id_type)?.map(Arc::new);
+        if filter.is_some() {
+            return Err(Error::invalid("this build cannot filter searches; leave `filter` out"));
+        }
         let (vector, k) = (std::mem::take(&mut search.vector), search.k as usize);
         Ok(EngineRequest {
             beam: search.beam,
             is_exact: search.exact,
+            filter,
             ..EngineRequest::new(self.id, vector, k, time_left)
         })
     }
@@ -51,7 +56,8 @@ impl SearchTarget {
 /// Estimates the memory that a search holds: copies of its baton, its reads, and then its answer.
 pub fn memory_bytes(request: &EngineRequest) -> usize {
     let beam = request.beam.unwrap_or(0) as usize;
-    2048 + 16 * request.vector.len() + 256 * request.k + 32 * beam
+    let filter = request.filter.as_ref().map_or(0, |filter| filter.memory_bytes());
+    2048 + 16 * request.vector.len() + 256 * request.k + 32 * beam + 2 * filter
 }
 
 /// What the searches of one unary call have in common.

@@ -108,7 +108,11 @@ impl Answers {
     }
 
     fn starter_for(&self, batch: &SearchBatch) -> Result<Arc<Starter>> {
-        let bytes = batch.searches.iter().map(|search| REFUSAL_BYTES + search.vector.len()).sum();
+        let bytes = batch
+            .searches
+            .iter()
+            .map(|search| REFUSAL_BYTES + search.vector.len() + search.filter().len())
+            .sum();
         let mut charge = self.call.new_charge();
         charge.resize_or_close(bytes)?;
         Ok(Arc::new(Starter {
@@ -240,8 +244,13 @@ impl Starter {
     fn start(self: &Arc<Self>, target: &SearchTarget, search: &TaggedSearch) -> Result<()> {
         let (&TaggedSearch { tag, k, beam, trace, exact, with_payload, .. }, began) =
             (search, self.began);
-        let mut request =
-            SearchRequest { k, beam, exact, ..SearchRequest::new(unpack_vector(&search.vector)?) };
+        let mut request = SearchRequest {
+            k,
+            beam,
+            exact,
+            filter: search.filter.clone(),
+            ..SearchRequest::new(unpack_vector(&search.vector)?)
+        };
         let request =
             target.admit(&mut request, time_left(search).saturating_sub(began.elapsed()))?;
         let mut charge = self.charge.sibling();

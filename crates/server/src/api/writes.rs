@@ -10,7 +10,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use trellis_api::{
     Error, ErrorCode, Id, Outcome, PayloadChange, Point, Result, WriteReply, WriteResult, limits,
-    payload, string_key,
+    payload,
 };
 use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
@@ -151,7 +151,7 @@ fn validate_points(
         let key = point.id().key(of.id_type)?;
         space.store(&point.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
         point.payload.iter().try_for_each(|json| payload::validate(json, &of.fields))?;
-        let id_text = if string_key::is_hashed(key) { point.string_id() } else { "" };
+        let id_text = if key.is_hashed() { point.string_id() } else { "" };
         Ok((key, Payload { id_text, json: point.payload() }.encode().into()))
     };
     let placed = |(index, point): (usize, &Point)| {

@@ -52,6 +52,7 @@ struct Shared {
     probes: Arc<Probes>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
 enum SearcherEvent {
     Search(EngineRequest, Callback<Result<Answer, SearchError>>),
     Link(LinkingRequest, Callback<Option<Vec<LinkCandidate>>>),

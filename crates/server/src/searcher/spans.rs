@@ -190,7 +190,7 @@ mod tests {
 
     fn full() -> Result<Answer, SearchError> {
         let (hits, partial, missing_partitions, trace) = Default::default();
-        Ok(Answer { hits, partial, missing_partitions, trace })
+        Ok(Answer { hits, partial, missing_partitions, trace, ..Answer::default() })
     }
 
     fn logged(events: impl FnOnce(&mut Spans, SearchTicket)) -> SlowLog {

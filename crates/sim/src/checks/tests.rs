@@ -2,7 +2,7 @@
 //! barely wrong.
 
 use trellis_node::{Refusal, Write, WriteOutcome};
-use trellis_search::{Answer, EngineHit, Trace};
+use trellis_search::{Answer, EngineHit};
 use trellis_types::{CollectionId, Metric, PartitionId};
 
 use super::Rule;
@@ -59,7 +59,7 @@ fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {
         .iter()
         .map(|value| EngineHit { id: 7.into(), distance: (value - query).powi(2), payload: None })
         .collect();
-    let answer = Answer { hits, partial, missing_partitions: vec![], trace: Trace::default() };
+    let answer = Answer { hits, partial, ..Answer::default() };
     operation(sent_s, ClientCall::Search { vector: vec![query], k: 10 }, Response::Hits(answer))
 }
 
@@ -223,7 +223,7 @@ fn a_lost_partition_excuses_only_a_refusal_that_names_it_of_a_write_that_needs_i
 fn a_search_must_name_a_lost_home_and_find_what_is_in_a_healthy_one() {
     let search_of = |home, missing_partitions: Vec<_>| {
         let partial = !missing_partitions.is_empty();
-        let answer = Answer { hits: vec![], partial, missing_partitions, trace: Trace::default() };
+        let answer = Answer { partial, missing_partitions, ..Answer::default() };
         let call = ClientCall::Search { vector: vec![1.], k: 10 };
         Operation { involves: vec![vec![home]], ..operation(101., call, Response::Hits(answer)) }
     };

@@ -56,10 +56,8 @@ impl World {
                 let message = format::decode(&bytes).expect("a peer's message");
                 engine.handle_message(view, message, moment);
             }
-            SearchEvent::Read(id, handle) => match handle.read() {
-                Ok(record) => {
-                    engine.handle_record(view, id, Read::Fetched(record.as_record()), moment)
-                }
+            SearchEvent::Read(id, handle) => match handle.read_into(&mut Vec::new()) {
+                Ok(record) => engine.handle_record(view, id, Read::Fetched(record), moment),
                 Err(_) => {
                     engine.handle_record(view, id, Read::Failed, moment);
                     self.give(server, Input::Damaged(*handle.blob()));

@@ -25,7 +25,7 @@ pub(crate) use self::slots::Slots;
 use self::slots::{MAX_FRAMES, PageSlot};
 use crate::blob::CHUNK_BYTES;
 use crate::records::{Records, Segment};
-use crate::{PAGE_BYTES, Record, RecordHandle};
+use crate::{PAGE_BYTES, PayloadWish, Record, RecordHandle};
 
 /// Every page's heat is halved after this many misses for each frame. Counting misses and not time
 /// makes old counts fade fastest when they predict use worst.
@@ -83,7 +83,7 @@ impl CacheState {
     }
 
     fn known_pages(&self) -> usize {
-        self.known.iter().map(|known| known.slots.pages.len()).sum()
+        self.known.iter().map(|known| known.slots.record_pages).sum()
     }
 }
 
@@ -109,7 +109,26 @@ impl BlockCache {
         for (slot, part) in parts_of(handle) {
             self.arena.read(slot, |page| buffer.extend_from_slice(&page[part]))?;
         }
-        Some(handle.segment.parse(buffer))
+        if handle.wish == PayloadWish::None {
+            return Some(handle.segment.parse(buffer));
+        }
+        self.gather(handle, buffer).is_none().then(|| handle.assemble(buffer))
+    }
+
+    /// Adds a record's next parts to those `gathered`, and returns the first block that is not cached.
+    pub(crate) fn gather(&self, handle: &RecordHandle, gathered: &mut Vec<u8>) -> Option<u32> {
+        loop {
+            let (block, part) = handle.next_part(gathered)?;
+            let start = block as usize * handle.block_bytes() + part.start;
+            let part = start % PAGE_BYTES..PAGE_BYTES.min(start % PAGE_BYTES + part.len());
+            let slot = handle.segment.slots.pages.get(start / PAGE_BYTES).inspect(|at| at.warm());
+            if slot
+                .and_then(|at| self.arena.read(at, |page| gathered.extend(&page[part])))
+                .is_none()
+            {
+                return Some(block);
+            }
+        }
     }
 
     /// Counts a use of a block and copies it into `buffer`, which is left empty unless all of the
@@ -142,7 +161,7 @@ impl BlockCache {
         let mut state = self.state.lock();
         let segments = records.iter().flat_map(Records::segments);
         let new = segments.filter(|segment| !segment.slots.is_known.load(Relaxed));
-        let new_pages: usize = new.clone().map(|segment| segment.slots.pages.len()).sum();
+        let new_pages: usize = new.clone().map(|segment| segment.slots.record_pages).sum();
         if (state.known_pages() + new_pages) as f64 <= share * state.budget_frames as f64 {
             new.for_each(|segment| state.note(segment));
         }

@@ -49,6 +49,8 @@ impl PageSlot {
 /// One segment's slots. They cost a thousandth of its size.
 pub(crate) struct Slots {
     pub(super) pages: Box<[PageSlot]>,
+    /// How many of the pages have records, and not payloads.
+    pub(super) record_pages: usize,
     /// Whether the segment is in the cache's list of known segments.
     pub(super) is_known: AtomicBool,
     /// Whether a search has had to read any of it from the disk.
@@ -56,9 +58,14 @@ pub(crate) struct Slots {
 }
 
 impl Slots {
-    pub fn new(pages: usize) -> Self {
+    pub fn new(pages: usize, record_pages: usize) -> Self {
         let pages = std::iter::repeat_with(PageSlot::default).take(pages).collect();
-        Self { pages, is_known: AtomicBool::new(false), was_missed: AtomicBool::new(false) }
+        Self {
+            pages,
+            record_pages,
+            is_known: AtomicBool::new(false),
+            was_missed: AtomicBool::new(false),
+        }
     }
 
     pub fn is_cached(&self, page: usize) -> bool {

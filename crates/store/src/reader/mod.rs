@@ -17,7 +17,7 @@ use trellis_types::Moment;
 
 use self::pool::ThreadPool;
 use self::ring::Ring;
-use crate::{BlockCache, Pages, Record, RecordHandle, Result};
+use crate::{BlockCache, Pages, PayloadWish, Record, RecordHandle, Result};
 
 /// How many reads each of the threads that share a disk should keep in flight. Reads beyond the
 /// device's queue depth, often 128, wait in the kernel, which lowers the disk's throughput. See
@@ -57,7 +57,14 @@ fn key_of(handle: &RecordHandle) -> BlockKey {
 struct Waiters<T> {
     /// The block's key in the queue, for as long as it is there.
     place: (Moment, u64),
-    requests: Vec<(RecordHandle, T)>,
+    requests: Vec<Request<T>>,
+}
+
+struct Request<T> {
+    handle: RecordHandle,
+    /// The parts that have been read so far, of a record whose payload is wished for.
+    gathered: Vec<u8>,
+    tag: T,
 }
 
 /// One search thread's queue of disk reads. `T` is the tag by which the caller identifies a
@@ -73,7 +80,7 @@ pub struct Reader<T> {
     queued: u64,
     /// The requests for each block that is queued or in flight. They share one read.
     waiters: FxHashMap<BlockKey, Waiters<T>>,
-    spare_waiters: Vec<Vec<(RecordHandle, T)>>,
+    spare_waiters: Vec<Vec<Request<T>>>,
     spare_buffers: Vec<Pages>,
     finished: Vec<Finished>,
     reads: u64,
@@ -122,16 +129,28 @@ impl<T> Reader<T> {
         self.waiters.contains_key(&key_of(handle))
     }
 
-    /// Queues a read, without looking in the cache. The caller bounds [`Self::pending`].
+    /// Queues a read that the cache could not answer. The caller bounds [`Self::pending`].
     ///
     /// The request with the earliest `since` is read first, so that an old search's later reads go
     /// ahead of newer searches'. A search reads in three or four rounds, and after a stall its
     /// deadline leaves time to wait through the whole queue only once.
     pub fn request(&mut self, handle: RecordHandle, since: Moment, tag: T) {
-        let waiters = self.waiters.entry(key_of(&handle)).or_insert_with(|| {
+        let (mut gathered, mut block) = (Vec::new(), handle.block);
+        if handle.wish != PayloadWish::None {
+            match self.cache.gather(&handle, &mut gathered) {
+                Some(missing) => block = missing,
+                None => gathered.clear(),
+            }
+        }
+        self.await_block(block, since, Request { handle, gathered, tag });
+    }
+
+    fn await_block(&mut self, block: u32, since: Moment, request: Request<T>) {
+        let key = (key_of(&request.handle).0, block);
+        let waiters = self.waiters.entry(key).or_insert_with(|| {
             self.queued += 1;
             let place = (since, self.queued);
-            self.queue.insert(place, handle.clone());
+            self.queue.insert(place, RecordHandle { block, ..request.handle.clone() });
             Waiters { place, requests: self.spare_waiters.pop().unwrap_or_default() }
         });
         // A block that two searches want must not wait as long as the less urgent would.
@@ -141,7 +160,7 @@ impl<T> Reader<T> {
             waiters.place.0 = since;
             self.queue.insert(waiters.place, queued);
         }
-        waiters.requests.push((handle, tag));
+        waiters.requests.push(request);
     }
 
     /// Starts as many queued reads as the depth allows, in one system call.
@@ -170,23 +189,37 @@ impl<T> Reader<T> {
     /// Answers every request whose read has finished, caches the blocks, and submits more.
     /// It never waits. An error names the blob that needs repair.
     pub fn complete(&mut self, mut answer: impl FnMut(T, Result<Record<'_>>)) {
-        self.backend.reap(&mut self.finished);
-        for (BlockRead { handle, buffer }, read) in self.finished.drain(..) {
+        let mut finished = std::mem::take(&mut self.finished);
+        self.backend.reap(&mut finished);
+        for (BlockRead { handle, buffer }, read) in finished.drain(..) {
             self.in_flight -= 1;
             let payload = handle.verify(read, &buffer);
             if let Ok(payload) = payload {
                 self.cache.offer(&handle, payload);
             }
             let waiters = self.waiters.remove(&key_of(&handle)).expect("a read has waiters");
-            let mut waiters = waiters.requests;
-            for (handle, tag) in waiters.drain(..) {
-                answer(tag, payload.clone().map(|payload| handle.record_in(payload)));
+            let Waiters { place: (since, _), requests: mut waiters } = waiters;
+            for Request { handle, mut gathered, tag } in waiters.drain(..) {
+                match payload.clone() {
+                    Ok(contents) if handle.wish != PayloadWish::None => {
+                        let (_, part) = handle.next_part(&gathered).expect("it waited for a part");
+                        gathered.extend(&contents[part]);
+                        match self.cache.gather(&handle, &mut gathered) {
+                            Some(next) => {
+                                self.await_block(next, since, Request { handle, gathered, tag })
+                            }
+                            None => answer(tag, Ok(handle.assemble(&gathered))),
+                        }
+                    }
+                    payload => answer(tag, payload.map(|payload| handle.record_in(payload))),
+                }
             }
             if self.spare_waiters.len() < self.depth {
                 self.spare_waiters.push(waiters);
             }
             self.spare_buffers.push(buffer);
         }
+        self.finished = finished;
         self.submit();
     }
 

@@ -126,6 +126,15 @@ impl<'a> Record<'a> {
         }
     }
 
+    /// The stored payload, which is empty if there is none, unless it has been left on the disk.
+    #[inline]
+    pub fn payload(&self) -> Option<&'a [u8]> {
+        match self.payload {
+            PayloadAt::Memory(bytes) => Some(bytes),
+            PayloadAt::Disk { len, .. } => (len == 0).then_some(&[]),
+        }
+    }
+
     pub fn into_owned(self) -> OwnedRecord {
         let Self { id, version, revision, vector, .. } = self;
         OwnedRecord { id, version, revision, vector: vector.to_vec() }

@@ -3,7 +3,7 @@
 //!
 //! The records' payloads follow in the same blob, from the next block on, end to end and in the same
 //! order. So they are copied, scrubbed and removed with it, but take no room in the blocks that
-//! searches read and cache.
+//! every search reads.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -13,7 +13,7 @@ use trellis_types::format::{Since, Unreadable};
 use trellis_types::{PointKey, Schema};
 
 use super::record::header_bytes;
-use super::{LAST_SEGMENT, OwnedRecord, ROW_MASK, Record, TAIL, WholeRecord, place};
+use super::{LAST_SEGMENT, OwnedRecord, PayloadWish, ROW_MASK, Record, TAIL, WholeRecord, place};
 use crate::blob::CHECKSUM_BYTES;
 use crate::cache::Slots;
 use crate::{Blob, BlobId, BlobWriter, Blobs, Error, PAGE_BYTES, Pages, Result};
@@ -80,7 +80,8 @@ impl Segment {
             let reason = format!("{} is not laid out as expected", entry.blob);
             return Err(Unreadable::new("segment", reason).into());
         }
-        let slots = Arc::new(Slots::new(blocks as usize * usize::from(layout.block_pages)));
+        let pages = |blocks: u64| blocks as usize * usize::from(layout.block_pages);
+        let slots = Arc::new(Slots::new(pages(entry.blob.blocks()), pages(blocks.into())));
         Ok(Arc::new(Self { entry: *entry, blob, slots, layout, digests: OnceLock::new() }))
     }
 
@@ -89,7 +90,7 @@ impl Segment {
         Record::parse(record, self.entry.is_extended)
     }
 
-    /// How many blocks hold records. Only those are cached.
+    /// How many blocks hold records. Only those are preloaded.
     pub fn record_blocks(&self) -> u32 {
         self.entry.rows.div_ceil(self.layout.block_rows)
     }
@@ -116,7 +117,12 @@ impl Segment {
     pub(super) fn handle(self: &Arc<Self>, row: u32) -> Option<RecordHandle> {
         let (block, index) = (row / self.layout.block_rows, row % self.layout.block_rows);
         self.slots.prefetch(block as usize * usize::from(self.layout.block_pages));
-        (row < self.entry.rows).then(|| RecordHandle { segment: self.clone(), block, index })
+        (row < self.entry.rows).then(|| RecordHandle {
+            segment: self.clone(),
+            block,
+            index: index as u16,
+            wish: PayloadWish::None,
+        })
     }
 }
 
@@ -126,7 +132,8 @@ impl Segment {
 pub struct RecordHandle {
     pub(crate) segment: Arc<Segment>,
     pub(crate) block: u32,
-    index: u32,
+    pub(crate) index: u16,
+    pub(crate) wish: PayloadWish,
 }
 
 impl RecordHandle {
@@ -158,7 +165,7 @@ impl RecordHandle {
     }
 
     /// Reads the record's block into `pages`, and returns its verified payload.
-    fn read_block<'a>(&self, pages: &'a mut Pages) -> Result<&'a [u8]> {
+    pub(super) fn read_block<'a>(&self, pages: &'a mut Pages) -> Result<&'a [u8]> {
         pages.resize(self.block_bytes());
         self.verify(self.segment.blob.file().read_at(pages, self.offset()), pages)
     }

@@ -1,0 +1,139 @@
+//! A value's *key* is 64 bits that sort as the values of its type do. So every comparison is a few
+//! spans of keys, whatever the type, and is the same on every server.
+//!
+//! A keyword's key is 64 bits of its SHA-256. Among a billion keywords, one shares the key of a given
+//! other with a chance of 5e-11, and to make one that does takes 2^64 hashes.
+
+use std::cmp::Ordering;
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Number, Value};
+use sha2::{Digest, Sha256};
+use trellis_types::FieldType;
+
+const SIGN: u64 = 1 << 63;
+const TYPES: [FieldType; 4] =
+    [FieldType::Keyword, FieldType::Integer, FieldType::Float, FieldType::Bool];
+
+/// The keys from `first` to `last`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub first: u64,
+    pub last: u64,
+}
+
+/// A set of values: for each type, spans that are in order and do not overlap. A number that is both an
+/// integer and a float is in the set as both, or as neither.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct KeySet([Vec<Span>; 4]);
+
+/// The type and the key of a value that is not a list, an object or null.
+pub(crate) fn key_of(value: &Value) -> Option<(FieldType, u64)> {
+    Some(match value {
+        Value::String(text) => {
+            (FieldType::Keyword, u64::from_le_bytes(*Sha256::digest(text).first_chunk()?))
+        }
+        Value::Bool(flag) => (FieldType::Bool, u64::from(*flag)),
+        _ => match value.as_i64() {
+            Some(integer) => (FieldType::Integer, integer_key(integer)),
+            None => (FieldType::Float, float_key(value.as_f64()?)),
+        },
+    })
+}
+
+fn integer_key(integer: i64) -> u64 {
+    integer as u64 ^ SIGN
+}
+
+pub(crate) fn float_key(float: f64) -> u64 {
+    // Adding zero turns -0 into 0.
+    let bits = (float + 0.0).to_bits();
+    if bits & SIGN == 0 { bits | SIGN } else { !bits }
+}
+
+impl KeySet {
+    /// The set of these values, or `None` if one of them has no key.
+    pub fn of(values: &[Value]) -> Option<Self> {
+        let mut set = Self::default();
+        for value in values {
+            if let Value::Number(number) = value {
+                let Self(both) =
+                    Self::between(&[Bound::Included(number)], &[Bound::Included(number)]);
+                set.0.iter_mut().zip(both).for_each(|(spans, more)| spans.extend(more));
+            }
+            let (kind, key) = key_of(value)?;
+            set.0[kind as usize].push(Span { first: key, last: key });
+        }
+        for spans in &mut set.0 {
+            spans.sort_unstable();
+            spans.dedup();
+        }
+        Some(set)
+    }
+
+    /// The numbers that are within all of these bounds.
+    pub fn between(lower: &[Bound<&Number>], upper: &[Bound<&Number>]) -> Self {
+        let (mut least, mut most) = ((i128::from(i64::MIN), 0), (i128::from(i64::MAX), u64::MAX));
+        for (integer, float) in lower.iter().filter_map(|&at| nearest(at, Ordering::Greater)) {
+            least = (least.0.max(integer), least.1.max(float));
+        }
+        for (integer, float) in upper.iter().filter_map(|&at| nearest(at, Ordering::Less)) {
+            most = (most.0.min(integer), most.1.min(float));
+        }
+        let integers =
+            Span { first: integer_key(least.0 as i64), last: integer_key(most.0 as i64) };
+        let floats = Span { first: least.1, last: most.1 };
+        let mut set = Self::default();
+        set.0[FieldType::Integer as usize].extend((least.0 <= most.0).then_some(integers));
+        set.0[FieldType::Float as usize].extend((least.1 <= most.1).then_some(floats));
+        set
+    }
+
+    /// Every value that has a key, and is not in this set.
+    pub fn complement(&self) -> Self {
+        Self(TYPES.map(|kind| {
+            let spans = self.spans(kind);
+            let firsts = [Some(0)].into_iter().chain(spans.iter().map(|at| at.last.checked_add(1)));
+            let lasts = spans.iter().map(|at| at.first.checked_sub(1)).chain([Some(u64::MAX)]);
+            let gaps = firsts.zip(lasts).filter_map(|(first, last)| first.zip(last));
+            gaps.filter(|gap| gap.0 <= gap.1).map(|(first, last)| Span { first, last }).collect()
+        }))
+    }
+
+    #[inline]
+    pub fn spans(&self, kind: FieldType) -> &[Span] {
+        &self.0[kind as usize]
+    }
+
+    pub fn contains(&self, value: &Value) -> bool {
+        key_of(value).is_some_and(|(kind, key)| covers(self.spans(kind), key))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.0.iter().map(|spans| size_of_val(&spans[..])).sum()
+    }
+}
+
+#[inline]
+pub(crate) fn covers(spans: &[Span], key: u64) -> bool {
+    spans.get(spans.partition_point(|span| span.last < key)).is_some_and(|span| span.first <= key)
+}
+
+/// The nearest integer, and the key of the nearest float, that are on the `inner` side of a bound.
+fn nearest(bound: Bound<&Number>, inner: Ordering) -> Option<(i128, u64)> {
+    let (Bound::Included(number) | Bound::Excluded(number)) = bound else { return None };
+    let (float, whole) = (number.as_f64()?, number.as_i64().map(i128::from));
+    let integer = whole.unwrap_or(float as i128);
+    // Each is the bound itself, or has been rounded to one side of it.
+    let integer_side = whole.map_or((integer as f64).partial_cmp(&float)?, |_| Ordering::Equal);
+    let float_side = whole.map_or(Ordering::Equal, |whole| (float as i128).cmp(&whole));
+    let step = |side: Ordering| {
+        let is_inside = side == inner || side.is_eq() && matches!(bound, Bound::Included(_));
+        if is_inside { 0 } else { inner as i64 }
+    };
+    Some((
+        integer.saturating_add(step(integer_side).into()),
+        float_key(float).saturating_add_signed(step(float_side)),
+    ))
+}

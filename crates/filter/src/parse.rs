@@ -1,0 +1,234 @@
+//! Reads a filter's JSON. Whatever is not understood is refused, with its place and what to change.
+
+use std::ops::Bound;
+
+use serde_json::{Number, Value};
+use trellis_types::PointKey;
+
+use crate::keys::KeySet;
+use crate::payload::items;
+use crate::tree::{Filter, Node, Test};
+
+/// The longest JSON text of a filter.
+pub const MAX_BYTES: usize = 256 << 10;
+pub const MAX_CONDITIONS: usize = 128;
+/// How many filters may enclose each other.
+pub const MAX_DEPTH: usize = 8;
+/// The most values and ids in all of a filter's lists together.
+pub const MAX_VALUES: usize = 10_000;
+
+const CLAUSES: [&str; 4] = ["must", "should", "min_should", "must_not"];
+const BOUNDS: [&str; 4] = ["gt", "gte", "lt", "lte"];
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`filter{place}`: {advice}")]
+pub struct BadFilter {
+    place: String,
+    advice: String,
+}
+
+type Result<T = ()> = std::result::Result<T, BadFilter>;
+type KeyOfId<'a> = &'a dyn Fn(&Value) -> std::result::Result<PointKey, String>;
+
+fn bad(advice: impl Into<String>) -> BadFilter {
+    BadFilter { place: String::new(), advice: advice.into() }
+}
+
+/// Says that an error is in the member `name`.
+fn inside(name: impl std::fmt::Display) -> impl FnOnce(BadFilter) -> BadFilter {
+    move |error| BadFilter { place: format!(".{name}{}", error.place), ..error }
+}
+
+impl Filter {
+    /// `key_of_id` reads an id of the collection, or says what is wrong with it.
+    pub fn parse(json: &str, key_of_id: KeyOfId) -> Result<Self> {
+        if json.len() > MAX_BYTES {
+            return Err(bad(format!("send at most {} KiB of JSON", MAX_BYTES >> 10)));
+        }
+        let malformed = |error| bad(format!("it is not valid JSON: {error}"));
+        let mut parser = Parser { nodes: Vec::new(), conditions: 0, values: 0, key_of_id };
+        parser.filter(&serde_json::from_str(json).map_err(malformed)?, 1)?;
+        Ok(Self { nodes: parser.nodes })
+    }
+
+    /// Whether it has no condition, and so matches every point.
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
+    }
+}
+
+struct Parser<'a> {
+    nodes: Vec<Node>,
+    conditions: usize,
+    values: usize,
+    key_of_id: KeyOfId<'a>,
+}
+
+impl Parser<'_> {
+    /// Adds conditions, all of which hold if the filter does.
+    fn filter(&mut self, filter: &Value, depth: usize) -> Result {
+        if depth > MAX_DEPTH {
+            return Err(bad(format!("nest filters at most {MAX_DEPTH} deep")));
+        }
+        let [must, should, min_should, must_not] = members(filter, CLAUSES)?;
+        self.list("must", must.map_or(&[], items), depth)?;
+        let groups = [("should", should, Test::AtLeast(1)), ("must_not", must_not, Test::NoneOf)];
+        for (name, list, test) in groups {
+            if let Some(list @ [_, ..]) = list.map(items) {
+                self.group(test, |parser| parser.list(name, list, depth))?;
+            }
+        }
+        min_should.map_or(Ok(()), |at| self.min_should(at, depth).map_err(inside("min_should")))
+    }
+
+    fn min_should(&mut self, clause: &Value, depth: usize) -> Result {
+        let [list, least] = members(clause, ["conditions", "min_count"])?;
+        let (Some(list), Some(least)) = (list, least.and_then(Value::as_u64)) else {
+            return Err(bad("give `conditions`, and a whole number as `min_count`"));
+        };
+        let test = Test::AtLeast(least as usize);
+        self.group(test, |parser| parser.list("conditions", items(list), depth))
+    }
+
+    fn list(&mut self, name: &str, conditions: &[Value], depth: usize) -> Result {
+        conditions.iter().enumerate().try_for_each(|(index, condition)| {
+            let added = self.group(Test::All, |parser| parser.condition(condition, depth));
+            added.map_err(inside(format_args!("{name}[{index}]")))
+        })
+    }
+
+    /// Adds `test`, with whatever `fill` adds beneath it.
+    fn group(&mut self, test: Test, fill: impl FnOnce(&mut Self) -> Result) -> Result {
+        let start = self.nodes.len();
+        fill(self)?;
+        let descendants = self.nodes.len() - start;
+        let has_one_child =
+            self.nodes.get(start).is_some_and(|at| at.descendants + 1 == descendants);
+        if !(has_one_child && matches!(test, Test::All | Test::AtLeast(1))) {
+            self.nodes.insert(start, Node { test, descendants });
+        }
+        Ok(())
+    }
+
+    fn leaf(&mut self, test: Test) {
+        self.nodes.push(Node { test, descendants: 0 });
+    }
+
+    fn condition(&mut self, condition: &Value, depth: usize) -> Result {
+        self.conditions += 1;
+        if self.conditions > MAX_CONDITIONS {
+            return Err(bad(format!(
+                "use at most {MAX_CONDITIONS} conditions; `any` matches one of many values"
+            )));
+        }
+        let has = |name: &str| condition.get(name).is_some_and(|value| !value.is_null());
+        if ["key", "match", "range", "values_count"].into_iter().any(has) {
+            return self.field(condition);
+        }
+        let Some(name) = ["has_id", "is_empty", "is_null", "nested"].into_iter().find(|at| has(at))
+        else {
+            return self.filter(condition, depth + 1);
+        };
+        members(condition, [name])?;
+        self.named(name, &condition[name], depth).map_err(inside(name))
+    }
+
+    fn named(&mut self, name: &str, body: &Value, depth: usize) -> Result {
+        let key = || path(members(body, ["key"])?[0]);
+        let test = match name {
+            "is_null" => Test::IsNull(key()?),
+            "is_empty" => Test::Count(key()?, KeySet::of(&[0.into()]).expect("zero has a key")),
+            "has_id" => {
+                let ids = self.values(body)?.iter().map(|id| (self.key_of_id)(id).map_err(bad));
+                let mut ids = ids.collect::<Result<Vec<_>>>()?;
+                ids.sort_unstable();
+                Test::HasId(ids)
+            }
+            _ => {
+                let [key, filter] = members(body, ["key", "filter"])?;
+                let filter = filter.ok_or_else(|| bad("give a `filter`"))?;
+                let fill = |parser: &mut Self| parser.filter(filter, depth + 1);
+                return self.group(Test::Nested(path(key)?), fill).map_err(inside("filter"));
+            }
+        };
+        self.leaf(test);
+        Ok(())
+    }
+
+    fn field(&mut self, condition: &Value) -> Result {
+        let [key, tests @ ..] = members(condition, ["key", "match", "range", "values_count"])?;
+        let path = path(key)?;
+        let test = match tests {
+            [Some(wanted), None, None] => self.matching(path, wanted).map_err(inside("match"))?,
+            [None, Some(bounds), None] => Test::In(path, range(bounds).map_err(inside("range"))?),
+            [None, None, Some(bounds)] => {
+                Test::Count(path, range(bounds).map_err(inside("values_count"))?)
+            }
+            _ => return Err(bad("give exactly one of `match`, `range` and `values_count`")),
+        };
+        self.leaf(test);
+        Ok(())
+    }
+
+    fn matching(&mut self, path: String, wanted: &Value) -> Result<Test> {
+        let set = match members(wanted, ["value", "any", "except", "text"])? {
+            [Some(value), None, None, None] => KeySet::of(std::slice::from_ref(value)),
+            [None, Some(any), None, None] => KeySet::of(self.values(any)?),
+            [None, None, Some(all), None] => {
+                KeySet::of(self.values(all)?).map(|of| of.complement())
+            }
+            [None, None, None, Some(text)] => {
+                let text = text.as_str().ok_or_else(|| bad("give a string as `text`"))?;
+                return Ok(Test::Contains(path, text.to_owned()));
+            }
+            _ => return Err(bad("give exactly one of `value`, `any`, `except` and `text`")),
+        };
+        let advice = "match only strings, numbers, true and false; for one of several, use `any`";
+        Ok(Test::In(path, set.ok_or_else(|| bad(advice))?))
+    }
+
+    fn values<'v>(&mut self, list: &'v Value) -> Result<&'v [Value]> {
+        let list = list.as_array().ok_or_else(|| bad("give the values as a list"))?;
+        self.values += list.len();
+        let advice = || bad(format!("list at most {MAX_VALUES} values and ids in one filter"));
+        (self.values <= MAX_VALUES).then_some(&list[..]).ok_or_else(advice)
+    }
+}
+
+/// The members of an object that may have no others. One that is null is absent.
+fn members<'v, const N: usize>(of: &'v Value, names: [&str; N]) -> Result<[Option<&'v Value>; N]> {
+    let known = || names.map(|name| format!("`{name}`")).join(", ");
+    let object = of.as_object().ok_or_else(|| bad(format!("give an object, with {}", known())))?;
+    let mut found = [None; N];
+    for (name, value) in object.iter().filter(|(_, value)| !value.is_null()) {
+        let unknown = || bad(format!("`{name:.40}` is not supported here; use {}", known()));
+        found[names.iter().position(|known| known == name).ok_or_else(unknown)?] = Some(value);
+    }
+    Ok(found)
+}
+
+/// A path leads through lists anyway, so `a[].b` is `a.b`.
+fn path(key: Option<&Value>) -> Result<String> {
+    let path = key.and_then(Value::as_str).unwrap_or("").replace("[].", ".");
+    let path = path.strip_suffix("[]").unwrap_or(&path);
+    if path.split('.').any(str::is_empty) || path.contains(['[', ']', '"']) {
+        return Err(bad("give a `key` such as `a`, `a.b` or `a[].b`, with no index or quotes"));
+    }
+    Ok(path.to_owned())
+}
+
+fn range(range: &Value) -> Result<KeySet> {
+    let bounds = members(range, BOUNDS)?;
+    if bounds.iter().flatten().any(|bound| !bound.is_number()) {
+        return Err(bad("give numbers as bounds; store a date as a Unix time"));
+    }
+    let [gt, gte, lt, lte] = bounds.map(|bound| bound.and_then(Value::as_number));
+    Ok(KeySet::between(&side(gt, gte), &side(lt, lte)))
+}
+
+fn side<'v>(open: Option<&'v Number>, closed: Option<&'v Number>) -> [Bound<&'v Number>; 2] {
+    [
+        open.map_or(Bound::Unbounded, Bound::Excluded),
+        closed.map_or(Bound::Unbounded, Bound::Included),
+    ]
+}

@@ -1,0 +1,65 @@
+//! Whether a point matches a filter, judged by its id and its payload. This is what a filter means.
+
+use serde_json::Value;
+use trellis_types::PointKey;
+use trellis_types::payload::Payload;
+
+use crate::tree::{Conditions, Filter, Test};
+
+impl Filter {
+    /// `stored` is the payload in its stored form, which is empty if the point has none.
+    pub fn matches(&self, id: PointKey, stored: &[u8]) -> bool {
+        holds((&Test::All, self.conditions()), id, &parse(stored))
+    }
+}
+
+/// A stored payload's object, or null if it has none.
+pub(crate) fn parse(stored: &[u8]) -> Value {
+    let json = Payload::decode(stored).map(|payload| payload.json).filter(|json| !json.is_empty());
+    json.and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
+}
+
+fn holds((test, mut children): (&Test, Conditions), id: PointKey, object: &Value) -> bool {
+    let child_holds = |child| holds(child, id, object);
+    let any = |path: &str, wanted: &mut dyn FnMut(&Value) -> bool| any_at(object, path, wanted);
+    match test {
+        Test::All => children.all(child_holds),
+        Test::NoneOf => !children.any(child_holds),
+        &Test::AtLeast(least) => {
+            children.filter(|&at| child_holds(at)).take(least).count() == least
+        }
+        Test::Nested(path) => any(path, &mut |value| {
+            items(value).iter().any(|at| at.is_object() && holds((&Test::All, children), id, at))
+        }),
+        Test::In(path, set) => {
+            any(path, &mut |value| items(value).iter().any(|at| set.contains(at)))
+        }
+        Test::IsNull(path) => any(path, &mut |value| items(value).iter().any(Value::is_null)),
+        Test::Contains(path, part) => any(path, &mut |value| {
+            items(value).iter().filter_map(Value::as_str).any(|text| text.contains(part))
+        }),
+        Test::Count(path, set) => {
+            let mut count = 0;
+            any(path, &mut |value| {
+                count += if value.is_null() { 0 } else { items(value).len() };
+                false
+            });
+            set.contains(&count.into())
+        }
+        Test::HasId(ids) => ids.binary_search(&id).is_ok(),
+    }
+}
+
+/// Whether any member at `path` is `wanted`. A path leads through every item of a list.
+pub(crate) fn any_at(value: &Value, path: &str, wanted: &mut dyn FnMut(&Value) -> bool) -> bool {
+    match (value, path.split_once('.')) {
+        (Value::Array(items), _) => items.iter().any(|item| any_at(item, path, wanted)),
+        (_, Some((name, rest))) => value.get(name).is_some_and(|inner| any_at(inner, rest, wanted)),
+        (_, None) => value.get(path).is_some_and(wanted),
+    }
+}
+
+/// A list's items, or any other value alone.
+pub(crate) fn items(value: &Value) -> &[Value] {
+    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
+}

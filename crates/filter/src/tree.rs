@@ -1,0 +1,101 @@
+//! A parsed filter. It is a tree laid out flat, parents first, so that it travels in a baton without
+//! recursion, and any list of nodes is some tree.
+
+use serde::{Deserialize, Deserializer, Serialize};
+use trellis_types::PointKey;
+
+use crate::keys::KeySet;
+use crate::parse::MAX_CONDITIONS;
+
+/// A condition that is itself a filter takes this many nodes at most, besides those of its conditions.
+const MAX_NODES: usize = 5 * (MAX_CONDITIONS + 1);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Filter {
+    /// The conditions, all of which must hold.
+    #[serde(deserialize_with = "bounded")]
+    pub(crate) nodes: Vec<Node>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Node {
+    pub test: Test,
+    /// How many of the following nodes are beneath this one.
+    pub descendants: usize,
+}
+
+/// A string in a test is a path such as `a.b`, unless it says otherwise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Test {
+    All,
+    AtLeast(usize),
+    NoneOf,
+    /// All of the children hold for one and the same object at the path.
+    Nested(String),
+    /// Some value at the path is in the set.
+    In(String, KeySet),
+    /// The number of values at the path is in the set.
+    Count(String, KeySet),
+    IsNull(String),
+    /// Some string at the path contains the second string.
+    Contains(String, String),
+    /// The point's id is one of these, which are in order.
+    HasId(Vec<PointKey>),
+}
+
+/// Some conditions side by side, each with the conditions beneath it.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions<'a>(pub &'a [Node]);
+
+impl<'a> Iterator for Conditions<'a> {
+    type Item = (&'a Test, Self);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        let (Node { test, descendants }, rest) = self.0.split_first()?;
+        let beneath;
+        (beneath, self.0) = rest.split_at(rest.len().min(*descendants));
+        Some((test, Self(beneath)))
+    }
+}
+
+impl Filter {
+    #[inline]
+    pub(crate) fn conditions(&self) -> Conditions<'_> {
+        Conditions(&self.nodes)
+    }
+
+    /// The only ids that can match, if the filter lists them.
+    pub fn listed_ids(&self) -> Option<Vec<PointKey>> {
+        let mut ids = listed_ids((&Test::All, self.conditions()))?;
+        ids.sort_unstable();
+        ids.dedup();
+        Some(ids)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let beside = |node: &Node| match &node.test {
+            Test::All | Test::AtLeast(_) | Test::NoneOf => 0,
+            Test::Nested(path) | Test::IsNull(path) => path.len(),
+            Test::In(path, set) | Test::Count(path, set) => path.len() + set.memory_bytes(),
+            Test::Contains(path, text) => path.len() + text.len(),
+            Test::HasId(ids) => size_of_val(&ids[..]),
+        };
+        size_of_val(&self.nodes[..]) + self.nodes.iter().map(beside).sum::<usize>()
+    }
+}
+
+fn listed_ids((test, children): (&Test, Conditions)) -> Option<Vec<PointKey>> {
+    match test {
+        Test::HasId(ids) => Some(ids.clone()),
+        Test::All => children.filter_map(listed_ids).min_by_key(Vec::len),
+        Test::AtLeast(1..) => Some(children.map(listed_ids).collect::<Option<Vec<_>>>()?.concat()),
+        _ => None,
+    }
+}
+
+/// The number of nodes bounds the depth of every recursion over them.
+fn bounded<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Node>, D::Error> {
+    let nodes = Some(Vec::deserialize(deserializer)?).filter(|nodes| nodes.len() <= MAX_NODES);
+    nodes.ok_or_else(|| serde::de::Error::custom("the filter has too many conditions"))
+}

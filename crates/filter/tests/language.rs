@@ -1,0 +1,104 @@
+//! What filters mean, and which are refused.
+
+use serde_json::{Value, json};
+use trellis_filter::{BadFilter, Filter, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES};
+use trellis_types::payload::Payload;
+
+fn parse(filter: Value) -> Result<Filter, BadFilter> {
+    Filter::parse(&filter.to_string(), &|id| id.as_u64().map(Into::into).ok_or("no id".into()))
+}
+
+fn holds(condition: &Value) -> bool {
+    let json = r#"{"price": 49.5, "n": 3, "big": 9007199254740993, "zero": -0.0, "on": true,
+        "tags": ["sea", "sky"], "none": null, "few": [], "sizes": [1, 9],
+        "diet": [{"food": "meat", "likes": false}, {"food": "fern", "likes": true}]}"#;
+    let filter = parse(json!({"must": condition})).unwrap();
+    filter.matches(7.into(), &Payload { id_text: "", json }.encode())
+}
+
+fn is(key: &str, value: impl Into<Value>) -> Value {
+    json!({"key": key, "match": {"value": value.into()}})
+}
+
+#[test]
+fn each_condition_holds_in_its_first_form_and_not_in_its_second() {
+    let range = |key, range| json!({"key": key, "range": range});
+    let matching = |key, wanted| json!({"key": key, "match": wanted});
+    let liked = |food| json!({"must": [is("food", food), is("likes", true)]});
+    let nested = |food: &'static str| json!({"nested": {"key": "diet", "filter": liked(food)}});
+    let three = [is("n", 3), is("n", 4), is("on", true)];
+    let at_least = |count| json!({"min_should": {"conditions": three, "min_count": count}});
+    let count = |gt| json!({"key": "diet.food", "values_count": {"gt": gt}});
+    let big = 1u64 << 53;
+    for (yes, no) in [
+        (is("tags", "sky"), is("tags", "Sky")),
+        (is("n", 3.0), is("n", "3")),
+        (is("on", true), is("on", 1)),
+        (is("zero", 0), range("zero", json!({"lt": 0}))),
+        (is("big", big + 1), is("big", big)),
+        (is("diet[].food", "fern"), is("food", "fern")),
+        (range("big", json!({"gt": big as f64})), range("big", json!({"lte": big}))),
+        (range("big", json!({"lt": 1e300})), range("big", json!({"gt": u64::MAX}))),
+        (range("price", json!({"lte": 49.5, "gt": null})), range("price", json!({"lt": 49.5}))),
+        (range("n", json!({"gt": 2.5, "lt": 3.5})), range("n", json!({"gte": 3, "gt": 3}))),
+        (range("sizes", json!({"gt": 8})), range("sizes", json!({"gt": 1, "lt": 9}))),
+        (matching("tags", json!({"any": ["x", "sea"]})), matching("tags", json!({"any": []}))),
+        (matching("tags", json!({"except": ["sea"]})), matching("x", json!({"except": ["sea"]}))),
+        (matching("n", json!({"except": [2, 4]})), matching("n", json!({"except": [2, 3]}))),
+        (matching("tags", json!({"text": "k"})), matching("tags", json!({"text": "as"}))),
+        (json!({"is_empty": {"key": "few"}}), json!({"is_empty": {"key": "zero"}})),
+        (json!({"is_empty": {"key": "none"}}), json!({"is_null": {"key": "absent"}})),
+        (json!({"is_null": {"key": "none"}}), json!({"is_null": {"key": "few"}})),
+        (json!({"has_id": [9, 7]}), json!({"has_id": [8]})),
+        (json!({"must_not": [is("absent", 1)]}), json!({"must_not": [is("x", 1), is("n", 3)]})),
+        (json!({"should": []}), json!({"must": [is("n", 3)], "should": [is("n", 4)]})),
+        (json!({"should": [is("n", 4), {}]}), json!({"must_not": [{}]})),
+        (nested("fern"), nested("meat")),
+        (at_least(2), at_least(3)),
+        (count(1), count(2)),
+    ] {
+        assert!(holds(&yes), "{yes}");
+        assert!(!holds(&no), "{no}");
+    }
+}
+
+#[test]
+fn an_error_names_its_place() {
+    for (condition, place) in [
+        (json!({"key": "a", "range": {"lt": "2020"}}), ".range`"),
+        (json!({"key": "a", "match": {"value": [1]}}), ".match`"),
+        (json!({"key": "a", "match": {"value": null}}), ".match`"),
+        (json!({"key": "a", "geo_radius": {}}), "`: `geo_radius`"),
+        (json!({"key": "a[0]", "match": {"value": 1}}), "`: give a `key`"),
+        (json!({"match": {"value": 1}}), "`: give a `key`"),
+        (json!({"key": "a"}), "`: give exactly one"),
+        (json!({"has_id": [-1]}), ".has_id`"),
+        (json!({"must": [{"mustnt": []}]}), ".must[0]`: `mustnt`"),
+        (json!(5), "`: give an object"),
+    ] {
+        let error = parse(json!({"should": [is("a", 1), condition]})).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("`filter.should[1]{place}")), "{error}");
+    }
+}
+
+#[test]
+fn a_filter_may_reach_its_limits_but_not_pass_them() {
+    let deep = |depth| (0..depth).fold(is("a", 1), |inner, _| json!({"must_not": [inner]}));
+    let wide = |count| json!({"must": vec![is("a", 1); count]});
+    let long = |count| json!({"must": [{"has_id": Vec::from_iter(0..count)}]});
+    let limits: [(&dyn Fn(usize) -> Value, _); 3] =
+        [(&deep, MAX_DEPTH), (&wide, MAX_CONDITIONS), (&long, MAX_VALUES)];
+    for (filter, limit) in limits {
+        assert!(parse(filter(limit)).is_ok() && parse(filter(limit + 1)).is_err(), "at {limit}");
+    }
+}
+
+#[test]
+fn ids_are_listed_only_if_no_other_can_match() {
+    let listed = |filter| parse(filter).unwrap().listed_ids().map(|ids| ids.len());
+    let (one, two) = (json!({"has_id": [1]}), json!({"has_id": [1, 2]}));
+    assert_eq!(listed(json!({"must": [is("a", 1), two, one]})), Some(1));
+    assert_eq!(listed(json!({"should": [one, two]})), Some(2));
+    assert_eq!(listed(json!({"should": [one, is("a", 1)]})), None);
+    assert_eq!(listed(json!({"must_not": [one]})), None);
+}

@@ -22,7 +22,7 @@ use trellis_search::{Answer, EngineRequest};
 use trellis_standin::ExactNeighbour;
 
 use self::case::{Case, Kind};
-use self::rig::request;
+use self::rig::{request, thread_micros};
 use self::world::{Way, World};
 
 #[global_allocator]
@@ -183,11 +183,6 @@ impl Score {
     fn suffices(&self) -> bool {
         self.recall >= TARGET && self.poor <= POOR_SHARE
     }
-}
-
-fn thread_micros() -> f64 {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    time.tv_sec as f64 * 1e6 + time.tv_nsec as f64 / 1e3
 }
 
 /// Ties count as hits.

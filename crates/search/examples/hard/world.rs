@@ -18,7 +18,7 @@ use trellis_types::{Address, CellId, Metric, PartitionId, Schema, ServerId};
 use trellis_vector::Space;
 
 use crate::case::Case;
-use crate::rig::{COLLECTION, Rig};
+use crate::rig::{COLLECTION, Rig, cache_of};
 
 /// How many vertices are linked at once. Their searches see each other only as fresh vertices.
 const LINKED_TOGETHER: usize = 128;
@@ -77,24 +77,12 @@ impl World {
         let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
         collections.for_each(|collection| collection.long = self.long.clone());
         rig.slice_time = self.slice_time;
-        rig.warm_cache = self.cache.clone();
-        if let Some(cache) = &self.cache {
-            let engines = std::mem::take(&mut rig.engines).into_iter();
-            rig.engines =
-                engines.map(|(id, engine)| (id, engine.with_cache(cache.clone()))).collect();
-        }
-        rig
+        self.cache.iter().fold(rig, Rig::with_cache)
     }
 
     /// Puts every record in a cache that all servers share.
     pub fn warm(&mut self) {
-        let bytes = 2 * self.addresses.len() * (self.schema.vector_bytes() + 64) + (64 << 20);
-        let cache = BlockCache::new(bytes);
-        cache.set_budget(bytes);
-        let records = Vec::from_iter(self.replicas.iter().map(|at| at.read().records.clone()));
-        cache.expect(&records, 1.0);
-        while cache.preload() {}
-        self.cache = Some(Arc::new(cache));
+        self.cache = Some(cache_of(&self.replicas));
     }
 
     pub fn servers_of(&self, vertex: Address) -> &[ServerId] {

@@ -49,6 +49,23 @@ pub fn request(vector: &[f32], k: usize) -> EngineRequest {
     EngineRequest::new(COLLECTION, vector.to_vec(), k, Duration::from_millis(50))
 }
 
+/// A cache that has every record of these replicas.
+#[allow(dead_code, reason = "the examples use it")]
+pub fn cache_of(replicas: &[Arc<SharedIndex>]) -> Arc<BlockCache> {
+    const AMPLE_BYTES: usize = 1 << 37;
+    let cache = BlockCache::new(AMPLE_BYTES);
+    cache.set_budget(AMPLE_BYTES);
+    cache.expect(&Vec::from_iter(replicas.iter().map(|at| at.read().records.clone())), 1.0);
+    while cache.preload() {}
+    Arc::new(cache)
+}
+
+#[allow(dead_code, reason = "the examples use it")]
+pub fn thread_micros() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as f64 * 1e6 + time.tv_nsec as f64 / 1e3
+}
+
 impl Rig {
     /// `indexes` has one for each of the plan's partitions, which are numbered from 1.
     pub fn new(schema: Schema, plan: &Plan, indexes: &[VectorIndex]) -> Self {
@@ -124,6 +141,14 @@ impl Rig {
             answers: BTreeMap::new(),
             neighbours: None,
         }
+    }
+
+    /// Has all servers share a cache, which must have every record.
+    #[allow(dead_code, reason = "the examples use it")]
+    pub fn with_cache(self, cache: &Arc<BlockCache>) -> Self {
+        let engines = self.engines.into_iter();
+        let engines = engines.map(|(id, engine)| (id, engine.with_cache(cache.clone()))).collect();
+        Self { engines, warm_cache: Some(cache.clone()), ..self }
     }
 
     /// Searches as a smart client would.

@@ -1,0 +1,159 @@
+//! Times whole searches of stand-in vectors in one process, with routing and reranking.
+//!
+//!     RAYON_NUM_THREADS=8 cargo run --release -p trellis-search --example speed -- FOLDER --rows 10000000
+//!
+//! The folder keeps the imported collection and the exact neighbours from one run to the next.
+
+#[allow(dead_code)]
+#[path = "../tests/searches/rig.rs"]
+mod rig;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use clap::Parser;
+use rayon::prelude::*;
+use trellis_graph::LINKING_CANDIDATES;
+use trellis_import::{BuildOptions, Plan, build_in_process};
+use trellis_search::{Answer, EngineRequest, LinkingRequest};
+use trellis_standin::{DIM, ExactSearch, RowStream, Standin};
+use trellis_store::{Blobs, Disk, Manifest, RealDisk, SharedIndex, VectorIndex};
+use trellis_types::{Address, CellId, PartitionId, Schema, ServerId};
+
+use self::rig::{COLLECTION, Rig, request, thread_micros};
+
+#[global_allocator]
+static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
+
+/// Recall is that of the first so many queries, for at most so many results.
+const CHECKED: (usize, usize) = (2000, 100);
+
+#[derive(Parser)]
+struct Args {
+    folder: PathBuf,
+    #[arg(long, default_value_t = 1_000_000)]
+    rows: u64,
+    /// The stand-in's components are cut short, or repeated, to this many.
+    #[arg(long, default_value_t = DIM)]
+    dim: usize,
+    #[arg(long, default_value = "l2")]
+    metric: String,
+    #[arg(short, value_delimiter = ',', default_value = "10")]
+    k: Vec<usize>,
+    #[arg(long)]
+    beam: Option<u32>,
+    #[arg(long, default_value_t = 40_000)]
+    queries: u64,
+    /// Spread the partitions over ten servers, instead of giving one server all.
+    #[arg(long)]
+    spread: bool,
+    /// Also time the searches that link inserts.
+    #[arg(long)]
+    linking: bool,
+}
+
+/// The plan, each partition's manifest, and the ids of each checked query's neighbours.
+type Kept = (Plan, Vec<Manifest>, Vec<Vec<u64>>);
+
+fn main() -> Result<()> {
+    trellis_allocator::tune();
+    let threads = rayon::ThreadPoolBuilder::new();
+    threads.start_handler(|_| trellis_allocator::keep_spares()).build_global()?;
+    let args = Args::parse();
+    let schema = serde_json::json!({ "dim": args.dim, "metric": args.metric, "datatype": "f16" });
+    let schema: Schema = serde_json::from_value(schema)?;
+    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&args.folder.join("blobs"))?);
+    let kept = args.folder.join("kept");
+    if !kept.exists() {
+        std::fs::write(&kept, postcard::to_stdvec(&import(schema, args.rows, &disk)?)?)?;
+    }
+    let (mut plan, manifests, truth): Kept = postcard::from_bytes(&std::fs::read(kept)?)?;
+    if !args.spread {
+        plan.placement.fill(vec![ServerId(1)]);
+    }
+    let load = |(at, manifest)| {
+        let blobs = Blobs::new(disk.clone(), PartitionId(at as u32 + 1));
+        Ok(Arc::new(SharedIndex::new(VectorIndex::load(&blobs, schema, manifest)?)))
+    };
+    let replicas: Vec<_> = manifests.par_iter().enumerate().map(load).collect::<Result<_>>()?;
+    let cache = rig::cache_of(&replicas);
+    let rig = || Rig::sharing(schema, &plan, |at| replicas[at].clone()).with_cache(&cache);
+
+    let queries = vectors(RowStream::queries(0), args.queries, args.dim);
+    let share = args.queries as usize / rayon::current_num_threads();
+    let queries = queries.par_chunks(args.dim).with_min_len(share.max(1));
+    for &k in &args.k {
+        let search = |rig: &mut Rig, query| {
+            let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
+            let request = EngineRequest { beam: args.beam, ..request(query, k) };
+            let began = thread_micros();
+            (rig.search_via(first, request).expect("an answer"), thread_micros() - began)
+        };
+        let (answers, micros): (Vec<Answer>, _) = queries.clone().map_init(rig, search).unzip();
+        println!("k = {k}: {}; {}", times(micros), work(&answers, &truth, k.min(CHECKED.1)));
+    }
+    if args.linking {
+        let link = |rig: &mut Rig, query| {
+            let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
+            let (vertex, point) =
+                (Address { cell: CellId(0), slot: 0 }, rig.layout.space.point(query));
+            let (collection, count, began) = (COLLECTION, LINKING_CANDIDATES, thread_micros());
+            rig.link_via(first, LinkingRequest { collection, vertex, point, count });
+            thread_micros() - began
+        };
+        println!("linking: {}", times(queries.map_init(rig, link).collect()));
+    }
+    Ok(())
+}
+
+fn times(mut micros: Vec<f64>) -> String {
+    micros.sort_by(f64::total_cmp);
+    let [median, p99] = [50, 99].map(|percent| micros[micros.len() * percent / 100]);
+    let mean = micros.iter().sum::<f64>() / micros.len() as f64;
+    format!("median {median:.1} µs, mean {mean:.1}, p99 {p99:.0}")
+}
+
+fn work(answers: &[Answer], truth: &[Vec<u64>], k: usize) -> String {
+    let found = answers.iter().zip(truth).map(|(answer, truth)| {
+        truth[..k].iter().filter(|&&id| answer.hits.iter().any(|hit| hit.id == id)).count()
+    });
+    let recall = found.clone().sum::<usize>() as f64 / (found.len() * k) as f64;
+    let mean = |of: fn(&Answer) -> u32| {
+        answers.iter().map(|answer| f64::from(of(answer))).sum::<f64>() / answers.len() as f64
+    };
+    format!(
+        "recall {recall:.4}, {:.1} steps, {:.0} scanned, {:.1} reads, {:.2} hand-offs",
+        mean(|answer| answer.trace.steps),
+        mean(|answer| answer.trace.scanned),
+        mean(|answer| answer.trace.cache_hits),
+        mean(|answer| answer.trace.handoffs() as u32),
+    )
+}
+
+fn vectors(stream: RowStream, rows: u64, dim: usize) -> Vec<f32> {
+    let (standin, mut vectors) = (Standin::new(7), vec![0.0; rows as usize * dim]);
+    vectors.par_chunks_mut(dim).enumerate().for_each(|(row, vector)| {
+        let components = standin.row(stream, row as u64).into_iter().cycle();
+        vector.iter_mut().zip(components).for_each(|(to, from)| *to = from);
+    });
+    vectors
+}
+
+fn import(schema: Schema, rows: u64, disk: &Arc<dyn Disk>) -> Result<Kept> {
+    let Schema { dim, metric, .. } = schema;
+    let base = vectors(RowStream::BASE, rows, dim);
+    let mut options = BuildOptions::new(schema, 10);
+    options.servers.values_mut().for_each(|own| *own = disk.clone());
+    let built = build_in_process(&options, &Vec::from_iter(0..rows), &base)?;
+    let manifests = built.partitions.iter().map(|partition| {
+        Manifest::first(&partition.blobs, &partition.assembled.graph, partition.assembled.segment)
+    });
+    let queries = &vectors(RowStream::queries(0), CHECKED.0 as u64, dim);
+    let fill = |first: u64, out: &mut [f32]| {
+        out.copy_from_slice(&base[first as usize * dim..][..out.len()]);
+    };
+    let truth = ExactSearch { metric, dim, queries, k: CHECKED.1 }.run(0..rows, fill, |_, _| true);
+    let truth = truth.iter().map(|near| near.iter().map(|one| one.id).collect()).collect();
+    Ok((Plan::clone(&built.plan), manifests.collect::<Result<_, _>>()?, truth))
+}

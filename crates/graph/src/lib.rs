@@ -23,7 +23,7 @@ mod router;
 mod slab;
 mod sweep;
 
-pub use access::{AccessScratch, Accessor, Hit, Presence, Scored};
+pub use access::{AccessScratch, Accessor, Hit, Scored};
 pub use back_edge::Splice;
 pub use far_groups::{FarGroups, GroupSurvey};
 pub use graph::Graph;

@@ -22,7 +22,7 @@ use trellis_graph::{
 use trellis_import::{BuildOptions, build_in_process};
 use trellis_standin::{DIM, RowStream, Standin};
 use trellis_types::{Address, CellId, Datatype, Metric, Schema, format};
-use trellis_vector::{Scoring, prefetch};
+use trellis_vector::{Cut, Scoring, prefetch};
 
 #[global_allocator]
 static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
@@ -102,7 +102,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let graph_of = |cell| collection.graph_of(cell);
         let mut accessor = Accessor::new(Scoring::L2, &points[query], &graph_of, scratch);
         for (targets, sources) in &walks[query] {
-            accessor.score(targets, scored);
+            accessor.score_targets(targets, Cut::on_floor(0.0, 2.0), scored);
             accessor.expand(sources, edges, ends);
         }
     });
@@ -259,8 +259,8 @@ impl Collection {
         let (mut seen, mut rounds, mut steps) = (FxHashSet::default(), Vec::new(), 0);
         while !targets.is_empty() {
             targets.retain(|&target| seen.insert(target));
-            accessor.score(&targets, &mut scored);
-            beam.extend(scored.scores.iter().copied().zip(targets.iter().copied().map(Some)));
+            accessor.score(&targets, Cut::NONE, &mut scored);
+            beam.extend(scored.live.iter().map(|hit| (hit.score, Some(hit.address))));
             beam.sort_by(|a, b| a.0.total_cmp(&b.0));
             beam.truncate(BEAM);
             let sources = beam.iter_mut().filter_map(|candidate| candidate.1.take());

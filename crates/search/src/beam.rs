@@ -6,13 +6,12 @@
 //! - The *contenders*: the live vertices on this server that may be results. Each is judged by the
 //!   error of its own code, so a coarse code neither loses its place nor takes another's.
 
-use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::Hit;
 use trellis_types::Address;
-use trellis_vector::Ranked;
+use trellis_vector::{Ranked, lowest_below};
 
 use crate::shortlist::MAX_LISTED;
 
@@ -39,7 +38,8 @@ pub(crate) struct Beam {
     admitted: Vec<Address>,
     /// The vertices that have yet to be merged into `best`.
     arrivals: Vec<Ranked>,
-    frontier: BinaryHeap<Reverse<Ranked>>,
+    /// The score of each vertex that may yet be expanded, and infinity for any other.
+    frontier: Vec<f32>,
     pub contenders: Vec<Hit>,
     /// The least true score that a contender may have had which there was no room for.
     pub least_dropped: f32,
@@ -97,9 +97,7 @@ impl Beam {
     pub fn admit(&mut self, hit: Hit, may_be_result: bool, reach: f32) {
         let key = Ranked::new(hit.score, self.admitted.len() as u32);
         self.admitted.push(hit.address);
-        if hit.score < reach {
-            self.frontier.push(Reverse(key));
-        }
+        self.frontier.push(if hit.score < reach { hit.score } else { f32::INFINITY });
         if !may_be_result {
             return;
         }
@@ -145,16 +143,16 @@ impl Beam {
         }
     }
 
-    #[inline]
-    pub fn has_next(&self, reach: f32) -> bool {
-        self.frontier.peek().is_some_and(|best| best.0.score() <= reach)
+    /// The best `count` vertices of the frontier that score at most `reach`, in order.
+    pub fn next(&self, count: usize, reach: f32) -> Vec<Ranked> {
+        lowest_below(&self.frontier, count, reach.next_up())
     }
 
-    /// Takes the best vertex of the frontier, with its score, if that is at most `reach`.
+    /// Takes one of those out of the frontier.
     #[inline]
-    pub fn take_next(&mut self, reach: f32) -> Option<(Address, f32)> {
-        let Reverse(key) = self.has_next(reach).then(|| self.frontier.pop())??;
-        Some((self.admitted[key.number() as usize], key.score()))
+    pub fn take(&mut self, next: Ranked) -> Address {
+        self.frontier[next.number() as usize] = f32::INFINITY;
+        self.admitted[next.number() as usize]
     }
 }
 
@@ -179,7 +177,7 @@ mod tests {
         }
         assert_eq!([1, 2, 3, 4].map(|rank| beam.score_at(rank)), [-2.5, 3.0, 7.0, f32::INFINITY]);
         assert_eq!(beam.ceiling(), 3.5);
-        let expanded = std::iter::from_fn(|| Some(beam.take_next(5.0)?.1));
-        assert_eq!(Vec::from_iter(expanded), [-2.5, 0.0, 3.0]);
+        beam.take(beam.next(1, 5.0)[0]);
+        assert!(beam.next(9, 5.0).iter().map(|next| next.score()).eq([0.0, 3.0]));
     }
 }

@@ -7,21 +7,30 @@ use trellis_types::Address;
 
 /// The table's first size, which an ordinary walk never outgrows.
 const FIRST_BUCKETS: usize = 1 << 13;
-/// A bucket's low byte is zero for a vertex that has not been met, and else one more than its sightings.
-const COUNT: u64 = 0xff;
+/// The words of two addresses that no vertex has. The second takes the place of a forgotten vertex.
+const EMPTY: u64 = u64::MAX;
+const FORGOTTEN: u64 = EMPTY - 1;
 
 #[derive(Default)]
 pub(crate) struct Visited {
     buckets: Vec<u64>,
+    /// By bucket. The counts only tune the walk's slack, so they may wrap.
+    sightings: Vec<u8>,
     len: usize,
 }
 
 impl Visited {
     /// Call this before each walk.
     pub fn clear(&mut self) {
-        self.buckets.clear();
-        self.buckets.resize(FIRST_BUCKETS, 0);
+        self.empty(FIRST_BUCKETS);
         self.len = 0;
+    }
+
+    fn empty(&mut self, buckets: usize) {
+        self.buckets.clear();
+        self.buckets.resize(buckets, EMPTY);
+        self.sightings.clear();
+        self.sightings.resize(buckets, 0);
     }
 
     /// Marks `vertices` as met, with so many more `sightings` each. Copies those that are new to the
@@ -32,12 +41,13 @@ impl Visited {
             self.grow();
         }
         let (mut count, buckets) = (0, &mut self.buckets[..]);
-        for &vertex in vertices {
-            let bucket = &mut buckets[position(buckets, key(vertex))];
-            let before = *bucket & COUNT;
-            *bucket = key(vertex) | (before.max(1) + u64::from(sightings)).min(COUNT);
-            new[count] = vertex;
-            count += usize::from(before == 0);
+        let seen = &mut self.sightings[..buckets.len()];
+        for vertex in vertices {
+            let word = vertex.word();
+            let (at, before) = find(buckets, word);
+            (buckets[at], seen[at]) = (word, seen[at].wrapping_add(sightings));
+            new[count] = *vertex;
+            count += usize::from(before == EMPTY);
         }
         self.len += count;
         count
@@ -50,43 +60,43 @@ impl Visited {
     }
 
     pub fn forget(&mut self, vertex: Address) {
-        let at = position(&self.buckets, key(vertex));
-        self.buckets[at] &= !COUNT;
+        if let (at, ..FORGOTTEN) = find(&self.buckets, vertex.word()) {
+            self.buckets[at] = FORGOTTEN;
+        }
     }
 
     #[inline]
     pub fn sightings(&self, vertex: Address) -> u8 {
-        (self.buckets[position(&self.buckets, key(vertex))] as u8).saturating_sub(1)
+        self.sightings[find(&self.buckets, vertex.word()).0]
     }
 
+    /// Grows within the memory that earlier walks have left, so that no page is faulted in.
     #[cold]
     fn grow(&mut self) {
-        let mut larger = vec![0; 4 * self.buckets.len()];
-        for &bucket in self.buckets.iter().filter(|&&bucket| bucket != 0) {
-            let at = position(&larger, bucket & !COUNT);
-            larger[at] = bucket;
+        let (mut kept, mut count) = (vec![(EMPTY, 0); self.len + 1], 0);
+        for (&word, &seen) in self.buckets.iter().zip(&self.sightings) {
+            kept[count] = (word, seen);
+            count += usize::from(word < FORGOTTEN);
         }
-        self.buckets = larger;
+        self.empty(4 * self.buckets.len());
+        for &(word, seen) in &kept[..count] {
+            let (at, _) = find(&self.buckets, word);
+            (self.buckets[at], self.sightings[at]) = (word, seen);
+        }
     }
 }
 
-/// It is never zero, and has room for 2^27 cells of 2^28 slots.
+/// The bucket that has `word`, or else the empty one where it would go, and what that holds.
 #[inline]
-fn key(Address { cell, slot }: Address) -> u64 {
-    1 << 63 | u64::from(cell.0) << 36 | u64::from(slot) << 8
-}
-
-/// The bucket that has `key`, or else the empty one where it would go.
-#[inline]
-fn position(buckets: &[u64], key: u64) -> usize {
-    let mask = buckets.len() - 1;
+fn find(buckets: &[u64], word: u64) -> (usize, u64) {
+    let mask = buckets.len().checked_sub(1).expect("it has been cleared");
     let mut at =
-        (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (mask as u64).leading_zeros()) as usize;
+        (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (mask as u64).leading_zeros()) as usize;
     // One comparison covers both ways to stop, so that no branch depends on which it is.
-    while buckets[at & mask].min(buckets[at & mask] ^ key) > COUNT {
+    while (buckets[at & mask] ^ word).min(!buckets[at & mask]) > std::hint::black_box(0) {
         at += 1;
     }
-    at & mask
+    (at & mask, buckets[at & mask])
 }
 
 #[cfg(test)]

@@ -17,12 +17,13 @@ mod results;
 mod rounding;
 mod start;
 pub(crate) mod state;
+mod steps;
 mod trigger;
 
 use std::mem::take;
 use std::time::Duration;
 
-use trellis_graph::{AccessScratch, Accessor, Hit, Presence, Scored, SlabId};
+use trellis_graph::{AccessScratch, Accessor, Hit, Scored, SlabId};
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, dot};
 
@@ -38,12 +39,6 @@ use crate::shortlist::Shortlist;
 use crate::view::CollectionView;
 use crate::visited::Visited;
 
-/// The most vertices that are expanded together. A walk spends most of its time waiting for memory,
-/// and in a batch the cache misses overlap.
-const STRIDE: usize = 16;
-/// The most steps that a search may take. Only a fixed beam among almost nothing but tombstones
-/// takes this many.
-const MAX_STEPS: usize = 100_000;
 /// The slack is as the rules give it after so many steps, with so many sightings of each leader.
 pub(crate) const USUAL_STEPS: f32 = 64.0;
 const USUAL_SIGHTINGS: f32 = 4.0;
@@ -237,30 +232,6 @@ impl Walk<'_, '_> {
         if self.slice_edges == 0 { Err(OutOfSlice) } else { Ok(()) }
     }
 
-    /// Expands vertices, best first, until none within reach is left.
-    fn expand_frontier(&mut self) -> Result<(), OutOfSlice> {
-        loop {
-            let (reach, steps) = (self.reach(), self.steps());
-            if !self.notes.beam.has_next(reach) || self.is_out_of_steps() {
-                return Ok(());
-            }
-            if steps >= MAX_STEPS {
-                self.baton.mark_partial(Reason::Limit);
-                return Ok(());
-            }
-            self.check_slice()?;
-            // The first strides are short, because each of them finds far better vertices.
-            let (mut scores, walk) = ([0.0; STRIDE], &mut self.baton.progress.walk);
-            for score in &mut scores[..STRIDE.min(2 + steps / 2)] {
-                let Some(next) = self.notes.beam.take_next(reach) else { break };
-                *score = next.1;
-                walk.expanded.push(next.0);
-                self.graph.layout.partition_of(next.0.cell).inspect(|&id| walk.mark_searched(id));
-            }
-            self.follow_edges(steps, &scores, reach);
-        }
-    }
-
     /// The worst score that is worth expanding.
     fn reach(&mut self) -> f32 {
         let (walk, judged) = (&self.baton.progress.walk, self.baton.judged());
@@ -329,88 +300,6 @@ impl Walk<'_, '_> {
             counts.step_limit += counts.rules.most_steps - counts.rules.most_steps / EARLY_PARTS;
         }
         goes_on
-    }
-
-    /// Scores the new neighbours of the vertices that were taken from step `first` on, which have
-    /// these `scores`.
-    fn follow_edges(&mut self, first: usize, scores: &[f32], reach: f32) {
-        let Notes { visited, reached, remote, edges, ends, batch, scored, counts, .. } =
-            &mut *self.notes;
-        let sources = &self.baton.progress.walk.expanded[first..];
-        self.baton.progress.results.trace.steps += sources.len() as u32;
-        self.graph.access.expand(sources, edges, ends);
-        self.slice_edges = self.slice_edges.saturating_sub(edges.len().max(1));
-
-        // From here on, `ends` says where each source's edges end in the batch.
-        batch.clone_from(edges);
-        let (mut start, mut new) = (0, 0);
-        for end in ends.iter_mut() {
-            new += visited.meet(&edges[start..*end as usize], 1, &mut batch[new..]);
-            (start, *end) = (*end as usize, new as u32);
-        }
-        batch.truncate(new);
-        reached.extend(batch);
-        self.graph.access.score(batch, scored);
-
-        let may_be_revoked = self.graph.replicas.has_revoked_edges();
-        let (mut start, mut kept) = (0, remote.len());
-        remote.extend(batch.iter().map(|&address| Candidate { address, score: 0.0 }));
-        for ((source, &score), &end) in sources.iter().zip(scores).zip(&*ends) {
-            let own = std::mem::replace(&mut start, end as usize)..end as usize;
-            // Whether an edge leaves the server is too random for the branch predictor.
-            for (&address, &presence) in
-                batch[own.clone()].iter().zip(&scored.presence[own.clone()])
-            {
-                remote[kept] = Candidate { address, score };
-                kept += usize::from(presence == Presence::Elsewhere);
-            }
-            if may_be_revoked && let Some(from) = self.graph.layout.partition_of(source.cell) {
-                for at in own.filter(|&at| self.graph.is_revoked(from, batch[at])) {
-                    visited.forget(batch[at]);
-                    counts.revoked += 1;
-                    scored.scores[at] = f32::INFINITY;
-                }
-            }
-        }
-        remote.truncate(kept);
-        self.admit_batch(reach);
-    }
-
-    /// Scores the seeds, a slice's worth at a time.
-    fn score_seeds(&mut self) -> Result<(), OutOfSlice> {
-        const SEEDS_AT_ONCE: usize = 512;
-        while !self.notes.seeds.is_empty() {
-            self.check_slice()?;
-            let reach = self.reach();
-            let Notes { seeds, batch, scored, .. } = &mut *self.notes;
-            batch.clear();
-            batch.extend(seeds.drain(seeds.len().saturating_sub(SEEDS_AT_ONCE)..));
-            self.slice_edges = self.slice_edges.saturating_sub(batch.len());
-            self.graph.access.score(batch, scored);
-            self.admit_batch(reach);
-        }
-        Ok(())
-    }
-
-    /// Moves the vertices of the scored batch into the beam, if they are good enough.
-    fn admit_batch(&mut self, reach: f32) {
-        let (cut, ceiling) = (reach.max(self.notes.beam.worst()), self.ceiling());
-        let Notes { beam, batch, scored, ends: good, counts, .. } = &mut *self.notes;
-        good.resize(batch.len(), 0);
-        let mut count = 0;
-        for (at, (&score, &sigma)) in (0..).zip(scored.scores.iter().zip(&scored.sigmas)) {
-            good[count] = at;
-            count += usize::from((score < cut) | (score - beam.sigmas * sigma < ceiling));
-        }
-        counts.codes += scored.scores.iter().filter(|&&score| score < f32::INFINITY).count();
-        for at in good[..count].iter().map(|&at| at as usize) {
-            let hit =
-                Hit { address: batch[at], score: scored.scores[at], sigma: scored.sigmas[at] };
-            let is_live = scored.presence[at] == Presence::Live;
-            counts.tombstones += usize::from(!is_live && hit.score < reach);
-            beam.admit(hit, is_live && may_return(self.baton, hit.address), reach);
-        }
-        beam.merge();
     }
 }
 

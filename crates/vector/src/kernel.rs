@@ -111,6 +111,20 @@ impl Kernel {
         words
     }
 
+    /// A bit for each of the values that is under `cut`.
+    #[inline(always)]
+    pub fn below(self, values: [f32; LANES], cut: f32) -> u16 {
+        match self.instructions {
+            // SAFETY: the CPU has the instructions.
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx2 => unsafe { x86::below_avx2(values, cut) },
+            // SAFETY: the CPU has the instructions.
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx512 => unsafe { x86::below_avx512(values, cut) },
+            _ => (0..LANES).fold(0, |bits, at| bits | u16::from(values[at] < cut) << at),
+        }
+    }
+
     /// The products of sixteen codes, whose levels are interleaved in `lines`, with the same weights.
     #[inline(always)]
     pub fn weigh_lanes(self, lines: &[Words], weights: &[i8]) -> [i32; LANES] {
@@ -337,6 +351,23 @@ mod x86 {
     }
 
     #[inline(always)]
+    pub unsafe fn below_avx512(values: [f32; LANES], cut: f32) -> u16 {
+        // SAFETY: nothing is loaded through a pointer.
+        unsafe { _mm512_cmplt_ps_mask(transmute!(values), _mm512_set1_ps(cut)) }
+    }
+
+    #[inline(always)]
+    pub unsafe fn below_avx2(values: [f32; LANES], cut: f32) -> u16 {
+        let [low, high]: [__m256; 2] = transmute!(values);
+        // SAFETY: nothing is loaded through a pointer.
+        unsafe {
+            let low = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(low, _mm256_set1_ps(cut)));
+            let high = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(high, _mm256_set1_ps(cut)));
+            (low | high << 8) as u16
+        }
+    }
+
+    #[inline(always)]
     pub unsafe fn transpose_avx512(heads: &Heads) -> [[u32; LANES]; 4] {
         let [a, b, c, d]: [__m512i; 4] = transmute!(*heads);
         // SAFETY: nothing is loaded through a pointer.
@@ -461,6 +492,19 @@ mod tests {
         let portable = Kernel { instructions: Instructions::Portable, bytes: 16 };
         assert_eq!(portable.transpose(&heads), words);
         with_kernel(16, |best| assert_eq!(best.transpose(&heads), words));
+    }
+
+    #[test]
+    fn every_kernel_compares_alike() {
+        let mut values = std::array::from_fn(|at| (at * 7 % 16) as f32);
+        values[0] = f32::NAN;
+        let by = |instructions| Kernel { instructions, bytes: 16 }.below(values, 3.0);
+        assert_eq!(by(Instructions::Portable), 1 << 7 | 1 << 14);
+        with_kernel(16, |best| assert_eq!(by(best.instructions), by(Instructions::Portable)));
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            assert_eq!(by(Instructions::Avx2), by(Instructions::Portable));
+        }
     }
 
     #[test]

@@ -43,6 +43,17 @@ pub fn lowest(scores: &[f32], count: usize) -> Vec<Ranked> {
         true => positions_below(scores, cut.next_up(), &mut positions),
         false => positions.extend(0..scores.len() as u32),
     }
+    first_of(scores, positions, count)
+}
+
+/// As [`lowest`], among the scores that are under `limit`.
+pub fn lowest_below(scores: &[f32], count: usize, limit: f32) -> Vec<Ranked> {
+    let mut positions = Vec::with_capacity(4 * count);
+    positions_below(scores, likely_cut(scores, count).next_up().min(limit), &mut positions);
+    first_of(scores, positions, count)
+}
+
+fn first_of(scores: &[f32], positions: Vec<u32>, count: usize) -> Vec<Ranked> {
     let mut ranked =
         Vec::from_iter(positions.into_iter().map(|at| Ranked::new(scores[at as usize], at)));
     sort(&mut ranked);
@@ -144,6 +155,16 @@ widest! {
             }
         }
     }
+}
+
+/// The positions of a word's set bits, ascending.
+#[inline]
+pub fn set_bits(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit = std::num::NonZero::new(word)?.trailing_zeros();
+        word &= word - 1;
+        Some(bit as usize)
+    })
 }
 
 #[cfg(test)]

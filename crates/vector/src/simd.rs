@@ -35,24 +35,35 @@ macro_rules! widest {
 }
 pub(crate) use widest;
 
+const LINE: usize = 64;
+
 /// Prefetches `value`, or its first few cache lines if it is long.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    const LINE: usize = 64;
+    prefetch_first(8 * LINE, value);
+}
+
+/// Prefetches all of `value`, however long it is.
+#[inline(always)]
+pub fn prefetch_all<T: ?Sized>(value: &T) {
+    prefetch_first(usize::MAX, value);
+}
+
+#[inline(always)]
+fn prefetch_first<T: ?Sized>(bytes: usize, value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>();
     prefetch_line(start);
     let mut next = LINE - start.addr() % LINE;
-    while size_of_val(value) > align_of_val(value) && next < size_of_val(value).min(8 * LINE) {
+    while size_of_val(value) > align_of_val(value) && next < size_of_val(value).min(bytes) {
         prefetch_line(start.wrapping_add(next));
         next += LINE;
     }
 }
 
-/// Prefetches the cache line at offset `ahead` from the start of `bytes`, even if that is beyond
-/// the slice.
+/// Prefetches the cache line of the item at position `ahead`, even if that is beyond the slice.
 #[inline(always)]
-pub fn prefetch_beyond(bytes: &[u8], ahead: usize) {
-    prefetch_line(bytes.as_ptr().wrapping_add(ahead).cast());
+pub fn prefetch_beyond<T>(items: &[T], ahead: usize) {
+    prefetch_line(items.as_ptr().wrapping_add(ahead).cast());
 }
 
 #[inline(always)]

@@ -1,48 +1,48 @@
 //! All that a search sees of the graph: a few calls, each on a batch of addresses. They hide how
 //! slabs lay out their rows and edges.
 
-mod scorers;
+mod scan;
 mod scoring;
 mod table;
 
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scoring, dot, prefetch};
+use trellis_vector::{Estimates, ScorerSet, Scoring, dot};
 
-use self::scorers::Scorers;
 use self::scoring::Pending;
 use self::table::SlabTable;
 use crate::graph::Graph;
-use crate::slab::{Edge, Slab, SlabId, SlotState};
+use crate::slab::{Row, Slab, SlabId, SlotState};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
 const ENTRIES: usize = 16;
 
-/// What a search finds at an address.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Presence {
-    Live,
-    /// A deleted vertex, which still has its code and its edges.
-    Tombstone,
-    /// The cell is here, but the slot is free, or this replica does not have it yet.
-    Absent,
-    /// The cell is in no graph that the accessor can see.
-    Elsewhere,
-}
-
-/// What [`Accessor::score`] found, with one element in each column for each address.
+/// What [`Accessor::score`] found, in no particular order.
 #[derive(Clone, Debug, Default)]
 pub struct Scored {
-    /// The estimates. One is infinite where there is no vertex.
-    pub scores: Vec<f32>,
-    /// One standard deviation of each estimate's error, or zero where there is no vertex.
-    pub sigmas: Vec<f32>,
-    pub presence: Vec<Presence>,
+    /// The vertices that passed the cut. A tombstone still has its code and its edges.
+    pub live: Vec<Hit>,
+    pub tombstones: Vec<Hit>,
+    /// The positions of the addresses whose cells are in no graph that the accessor can see.
+    pub elsewhere: Vec<u32>,
+    /// The cell of each slab that an edge has led into for the first time.
+    pub reached: Vec<CellId>,
+    /// How many codes were scored.
+    pub codes: usize,
 }
 
-/// A live vertex that [`Accessor::scan`] found.
+impl Scored {
+    fn clear(&mut self) {
+        self.live.clear();
+        self.tombstones.clear();
+        self.reached.clear();
+    }
+}
+
+/// A vertex with its estimated score, and one standard deviation of that estimate's error.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Hit {
     pub address: Address,
@@ -57,10 +57,17 @@ pub struct AccessScratch(Buffers<'static>);
 #[derive(Default)]
 struct Buffers<'a> {
     table: SlabTable<'a>,
-    scorers: Scorers,
+    /// Each slab's scorer has the slab's number.
+    scorers: ScorerSet,
+    /// The numbers of clumps' scorers, by the numbers of their slabs and anchors.
+    clumps: FxHashMap<(u32, u8), u32>,
     pending: Vec<Pending<'a>>,
+    /// Positions in a batch, each with its slab's number.
+    late: Vec<(u32, u32)>,
+    estimates: Estimates,
+    graphs: Vec<Option<&'a Graph>>,
     slabs: Vec<Option<&'a Slab>>,
-    edges: Vec<Edge>,
+    indexes: Vec<u16>,
     point: RefCell<Vec<f32>>,
 }
 
@@ -72,8 +79,12 @@ impl Buffers<'_> {
             table: old.table.recycled(),
             scorers: old.scorers,
             pending: recycled(old.pending),
+            clumps: old.clumps,
+            late: old.late,
+            estimates: old.estimates,
+            graphs: recycled(old.graphs),
             slabs: recycled(old.slabs),
-            edges: old.edges,
+            indexes: old.indexes,
             point: old.point,
         }
     }
@@ -91,6 +102,7 @@ type GraphOf<'a> = &'a dyn Fn(CellId) -> Option<&'a Graph>;
 /// One query's view of the graphs on a server, for as long as they are locked.
 pub struct Accessor<'a> {
     point: &'a [f32],
+    row_bytes: usize,
     graph_of: GraphOf<'a>,
     buffers: Buffers<'a>,
     scratch: &'a mut AccessScratch,
@@ -111,7 +123,9 @@ impl<'a> Accessor<'a> {
     ) -> Self {
         let mut buffers = scratch.0.recycled();
         buffers.scorers.begin(scoring, point);
-        Self { point, graph_of, buffers, scratch }
+        buffers.table.clear();
+        buffers.clumps.clear();
+        Self { point, row_bytes: Row::bytes(point.len()), graph_of, buffers, scratch }
     }
 
     pub fn is_here(&self, cell: CellId) -> bool {
@@ -150,41 +164,39 @@ impl<'a> Accessor<'a> {
     /// Sets `edges` to the targets of all edges of `sources`, and `ends` to where each source's end
     /// in it. A source that is absent or elsewhere has none.
     pub fn expand(&mut self, sources: &[Address], edges: &mut Vec<Address>, ends: &mut Vec<u32>) {
-        let Buffers { table, slabs, edges: stored, .. } = &mut self.buffers;
-        table.meet(sources, self.graph_of);
+        let mut slabs = std::mem::take(&mut self.buffers.slabs);
         slabs.clear();
         slabs.extend(sources.iter().map(|&source| {
-            let (number, index) = table.number(source);
-            let slab = table.slab(number).filter(|slab| index < slab.slots());
+            let index = SlabId::of(source).1;
+            let slab = self.slab_of(source).filter(|slab| index < slab.slots());
             slab.inspect(|slab| slab.prefetch_edges(index))
         }));
-        stored.clear();
-        ends.clear();
-        for (slab, &source) in slabs.iter().zip(sources) {
-            if let Some(slab) = slab {
-                let (known, dictionary) = (stored.len(), slab.dictionary());
-                slab.append_edges(SlabId::of(source).1, stored);
-                stored[known..].iter().for_each(|edge| prefetch(&dictionary[edge.entry()].cell));
-            }
-            ends.push(stored.len() as u32);
+        let each = slabs.iter().zip(sources.iter().map(|&source| SlabId::of(source).1));
+        for (slab, index) in each.clone() {
+            slab.inspect(|slab| slab.prefetch_entries(index));
         }
         edges.clear();
-        for (slab, &end) in slabs.iter().zip(&*ends) {
-            let dictionary = slab.map_or(&[][..], Slab::dictionary);
-            edges.extend(
-                stored[edges.len()..end as usize].iter().map(move |edge| edge.target(dictionary)),
-            );
+        ends.clear();
+        for (slab, index) in each {
+            slab.inspect(|slab| slab.append_neighbours(index, edges));
+            ends.push(edges.len() as u32);
+        }
+        self.buffers.slabs = slabs;
+    }
+
+    #[inline]
+    fn slab_of(&self, address: Address) -> Option<&'a Slab> {
+        match self.buffers.table.find(address) {
+            Ok(number) => self.buffers.table.met[number as usize].slab,
+            Err(_) => (self.graph_of)(address.cell)?.slab(SlabId::of(address).0),
         }
     }
 
     /// The slab and index of a vertex, unless it is absent or elsewhere.
     #[inline]
     pub fn locate(&self, address: Address) -> Option<(&'a Slab, usize)> {
-        let (number, index) = self.buffers.table.number(address);
-        if !self.buffers.table.has_met(address.cell) {
-            return (self.graph_of)(address.cell)?.find(address);
-        }
-        self.buffers.table.slab(number).filter(|slab| slab.has(index)).map(|slab| (slab, index))
+        let index = SlabId::of(address).1;
+        self.slab_of(address).filter(|slab| slab.has(index)).map(|slab| (slab, index))
     }
 
     /// Prefetches the places and the radii of these vertices.

@@ -1,197 +1,212 @@
-//! Scoring a batch of addresses, or a whole slab.
+//! Scoring a batch of addresses.
 //!
-//! Nearly every row of a batch is a cache miss, and so is much of what leads to it. Each step is
-//! therefore a loop of its own, in which the misses overlap, and which prefetches for the next.
+//! Nearly every row is a cache miss. A row of a slab that the query has not met waits for three in
+//! turn: the graph's entry, the slab's header, and then the row with its anchor. So such rows are put
+//! last, and the others are fetched and scored during those waits.
 
-use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use trellis_types::Address;
-use trellis_vector::{ScorerSet, prefetch, prefetch_beyond};
+use trellis_vector::{Cut, Estimates, prefetch, prefetch_all, prefetch_beyond};
 
-use super::table::SlabTable;
-use super::{Accessor, Buffers, Hit, Presence, Scored};
-use crate::slab::{Row, Slab, SlabId, SlotState};
+use super::table::{Met, UNMET};
+use super::{Accessor, Buffers, Hit, Scored};
+use crate::slab::{Row, SlabId, SlotState};
 
-const RUN: usize = ScorerSet::RUN;
-/// How far ahead a scan prefetches. The hardware's own prefetcher stops at each page boundary.
-const SCAN_AHEAD_BYTES: usize = 4096;
-
-/// A row that is about to be scored.
-#[derive(Clone, Copy)]
+/// A row that is about to be scored, with its scorer's number and its position in the batch.
+#[derive(Clone, Copy, Default)]
 pub(super) struct Pending<'a> {
-    row: Row<'a>,
+    /// It may run on into the next rows.
+    row: &'a [u8],
     number: u32,
-    scorer: u32,
+    position: u32,
 }
 
 impl Accessor<'_> {
-    /// Estimates the query's score at each address.
-    pub fn score(&mut self, addresses: &[Address], scored: &mut Scored) {
-        self.meet(addresses);
-        self.fetch_rows(addresses);
-        self.estimate(scored);
-        // A row says whether it is in a clump, which few are. Asking first would wait for every row.
-        if self.read_states(scored) {
-            self.choose_scorers_of_clumps();
-            self.estimate(scored);
-            self.read_states(scored);
+    /// Estimates the query's score at each address, and gives the vertices that pass `cut`.
+    pub fn score(&mut self, addresses: &[Address], cut: Cut, scored: &mut Scored) {
+        self.score_batch(addresses, false, cut, scored);
+    }
+
+    /// As [`Self::score`], for the targets of edges. It also tells which cells they have reached.
+    pub fn score_targets(&mut self, targets: &[Address], cut: Cut, scored: &mut Scored) {
+        self.score_batch(targets, true, cut, scored);
+    }
+
+    fn score_batch(&mut self, batch: &[Address], are_targets: bool, cut: Cut, scored: &mut Scored) {
+        scored.clear();
+        let known = self.buffers.table.met.len();
+        let (plain, late) = self.sort_out(batch, scored);
+        let third = |nth: usize| (nth * plain / 3).next_multiple_of(16).min(plain);
+        let [first, second, last] = [0, 1, 2].map(|nth| third(nth)..third(nth + 1));
+
+        self.prefetch_rows(first.clone());
+        self.meet_late(batch, late);
+        self.look_up(known);
+        self.prefetch_rows(second.clone());
+        self.estimate(batch, first, cut, scored);
+        self.prefetch_anchors(known);
+        let all = self.find_late_rows(batch, (plain, late), are_targets, scored);
+        self.prefetch_rows(last.start..all);
+        self.estimate(batch, second, cut, scored);
+        self.prepare(known);
+        self.choose_scorers_of_clumps(plain..all);
+        self.estimate(batch, last.start..all, cut, scored);
+        scored.codes = all;
+    }
+
+    /// Sorts the addresses into those with plain rows, those elsewhere, and the *late* ones, of which
+    /// neither is known yet. Returns how many are plain and how many late.
+    #[inline(never)]
+    fn sort_out(&mut self, batch: &[Address], scored: &mut Scored) -> (usize, usize) {
+        let Buffers { table, pending, late, .. } = &mut self.buffers;
+        if pending.len() < batch.len() {
+            pending.resize(batch.len(), Pending::default());
+            late.resize(batch.len(), (0, UNMET));
+        }
+        scored.elsewhere.resize(batch.len(), 0);
+        let slabs = (table.guesser(), &table.met[..], self.row_bytes);
+        let [plain, late] = sort_out(batch, slabs, pending, late, &mut scored.elsewhere);
+        scored.elsewhere.truncate(batch.len() - plain - late);
+        (plain, late)
+    }
+
+    #[inline(never)]
+    fn prefetch_rows(&self, range: Range<usize>) {
+        let rows = self.buffers.pending[range].iter().map(|pending| pending.row);
+        match self.row_bytes {
+            32 | 64 => rows.for_each(|row| prefetch_beyond(row, 0)),
+            bytes => rows.for_each(|row| prefetch_all(&row[..bytes])),
         }
     }
 
-    /// Scores a whole slab, and appends the live vertices for which `score - z * sigma < below`.
-    /// Returns how many slots it read. The estimates are exactly those of [`Self::score`].
-    pub fn scan(&mut self, id: SlabId, below: f32, z: f32, hits: &mut Vec<Hit>) -> usize {
-        self.meet(&[id.address(0)]);
-        let Buffers { table, scorers, .. } = &mut self.buffers;
-        let (number, _) = table.number(id.address(0));
-        let Some(slab) = table.slab(number) else { return 0 };
-        let mut numbers = [0; 1 << u8::BITS];
-        for (anchor, scorer) in (0..=u8::MAX).zip(&mut numbers[..slab.anchors().len()]) {
-            *scorer = scorers.of(self.point, slab, number, anchor);
+    #[inline(never)]
+    fn meet_late(&mut self, batch: &[Address], count: usize) {
+        let Buffers { table, late, .. } = &mut self.buffers;
+        for (position, number) in &mut late[..count] {
+            *number = table.meet(batch[*position as usize]);
         }
-        let (mut scores, mut sigmas) = ([0.0; RUN], [0.0; RUN]);
-        for first in (0..slab.slots()).step_by(RUN) {
-            let count = RUN.min(slab.slots() - first);
-            let (rows, numbers) = (&*slab.rows_of(first..first + count), &numbers);
-            let row = move |at: usize, row_bytes: usize| {
-                let row = &rows[at * row_bytes..(at + 1) * row_bytes];
-                (0..row_bytes.div_ceil(64))
-                    .for_each(|line| prefetch_beyond(row, SCAN_AHEAD_BYTES + 64 * line));
-                row
-            };
-            if slab.has_clumps() {
-                let with_scorer = |row| (numbers[usize::from(Row(row).anchor_number())], row);
-                scorers.set.estimate(
-                    count,
-                    move |at, bytes| with_scorer(row(at, bytes)),
-                    &mut scores,
-                    &mut sigmas,
-                );
-            } else {
-                let main = numbers[0];
-                scorers.set.estimate(
-                    count,
-                    move |at, bytes| (main, row(at, bytes)),
-                    &mut scores,
-                    &mut sigmas,
-                );
+    }
+
+    /// Finds the slabs that have numbers from `first` on, and prefetches their headers.
+    #[inline(never)]
+    pub(super) fn look_up(&mut self, first: usize) {
+        let Buffers { table, graphs, .. } = &mut self.buffers;
+        graphs.clear();
+        graphs.extend(table.met[first..].iter().map(|met| (self.graph_of)(met.id().cell)));
+        // In a short loop of their own, the misses in the graphs' tables overlap.
+        for (met, graph) in table.met[first..].iter_mut().zip(&*graphs) {
+            met.is_elsewhere = graph.is_none();
+            met.slab = graph.and_then(|graph| graph.slab(met.id()));
+            met.slab.inspect(|slab| slab.prefetch_header());
+        }
+    }
+
+    #[inline(never)]
+    fn prefetch_anchors(&self, first: usize) {
+        let slabs = self.buffers.table.met[first..].iter().filter_map(|met| met.slab);
+        slabs.for_each(|slab| prefetch(slab.main_anchor()));
+    }
+
+    /// Prepares the scorers of the slabs that have numbers from `first` on.
+    #[inline(never)]
+    pub(super) fn prepare(&mut self, first: usize) {
+        let Buffers { table, scorers, .. } = &mut self.buffers;
+        for (number, met) in (first as u32..).zip(&table.met[first..]) {
+            met.slab.inspect(|slab| scorers.prepare(number, self.point, slab.main_anchor()));
+        }
+    }
+
+    /// Puts the rows of the late addresses after the plain ones, and returns how many there then are.
+    #[inline(never)]
+    fn find_late_rows(
+        &mut self,
+        batch: &[Address],
+        (mut count, late_count): (usize, usize),
+        are_targets: bool,
+        scored: &mut Scored,
+    ) -> usize {
+        let Buffers { table, pending, late, .. } = &mut self.buffers;
+        for &(position, number) in &late[..late_count] {
+            let (id, index) = SlabId::of(batch[position as usize]);
+            let met = &mut table.met[number as usize];
+            // A slab's rows stay late until an edge has led to one, so that only this loop need tell.
+            if are_targets && !std::mem::replace(&mut met.is_reached, true) {
+                met.plain_rows = met.slab.map_or(&[], |slab| slab.plain_rows());
+                scored.reached.push(id.cell);
             }
-            let is_hit = |(&score, &sigma): (&f32, &f32)| score - z * sigma < below;
-            // Most runs have no hit, and this finds that out with no branch.
-            if !scores.iter().zip(&sigmas).fold(false, |any, both| any | is_hit(both)) {
-                continue;
-            }
-            for (index, (&score, &sigma)) in (first..first + count).zip(scores.iter().zip(&sigmas))
-            {
-                if is_hit((&score, &sigma)) && slab.state(index).is_live() {
-                    hits.push(Hit { address: id.address(index), score, sigma });
+            match met.slab {
+                Some(slab) if index < slab.slots() => {
+                    pending[count] = Pending { row: slab.row(index).0, number, position };
+                    count += 1;
                 }
+                _ => scored.elsewhere.extend(met.is_elsewhere.then_some(position)),
             }
         }
-        slab.slots()
+        count
     }
 
     #[inline(never)]
-    fn meet(&mut self, addresses: &[Address]) {
-        let Buffers { table, scorers, .. } = &mut self.buffers;
-        table.meet(addresses, self.graph_of);
-        scorers.of_slabs.resize(table.len(), 0);
+    fn choose_scorers_of_clumps(&mut self, range: Range<usize>) {
+        for at in range {
+            let Pending { row, number, .. } = self.buffers.pending[at];
+            if let anchor @ 1.. = Row(row).anchor_number() {
+                self.buffers.pending[at].number = self.scorer_of_clump(number, anchor);
+            }
+        }
     }
 
-    /// Prefetches the rows, and while they come prepares the scorers of the slabs that have none.
-    /// An address that is on no slab here gets a blank row.
-    #[inline(never)]
-    fn fetch_rows(&mut self, addresses: &[Address]) {
-        let Buffers { table, scorers, pending, slabs, .. } = &mut self.buffers;
-        slabs.resize(slabs.len().max(addresses.len()), None);
-        let blank = Row::blank(self.point.len());
-        pending.resize(addresses.len(), Pending { row: blank, number: 0, scorer: 0 });
-        let first = scorers.set.next_number();
-        let count =
-            find_rows(table, addresses, (blank, first), &mut scorers.of_slabs, slabs, pending);
-        let anchors = slabs[..count].iter().flatten().map(|slab| slab.main_anchor());
-        anchors.clone().for_each(prefetch);
-        match blank.0.len() {
-            32 | 64 => pending.iter().for_each(|pending| prefetch_beyond(pending.row.0, 0)),
-            _ => pending.iter().for_each(|pending| pending.row.prefetch()),
-        }
-        anchors.for_each(|anchor| _ = scorers.set.add(self.point, anchor));
+    /// The number of the scorer for a clump's anchor, on the slab with this `number`.
+    pub(super) fn scorer_of_clump(&mut self, number: u32, anchor: u8) -> u32 {
+        let Buffers { table, scorers, clumps, .. } = &mut self.buffers;
+        *clumps.entry((number, anchor)).or_insert_with(|| {
+            let slab = table.met[number as usize].slab.expect("it has a row");
+            let own = table.take_number();
+            scorers.prepare(own, self.point, slab.anchor(anchor));
+            own
+        })
     }
 
     #[inline(never)]
-    fn estimate(&self, Scored { scores, sigmas, .. }: &mut Scored) {
-        let Buffers { pending, scorers, .. } = &self.buffers;
-        scores.resize(pending.len().next_multiple_of(RUN), 0.0);
-        sigmas.resize(scores.len(), 0.0);
-        let runs = scores.as_chunks_mut().0.iter_mut().zip(sigmas.as_chunks_mut().0);
-        for (first, (scores, sigmas)) in (0..).step_by(RUN).zip(runs) {
-            let run = &pending[first..pending.len().min(first + RUN)];
-            let row = move |at: usize, _| (run[at].scorer, run[at].row.0);
-            scorers.set.estimate(run.len(), row, scores, sigmas);
-        }
-        scores.truncate(pending.len());
-        sigmas.truncate(pending.len());
-    }
-
-    /// Reads what each pending row holds, and voids the scores of those that hold nothing. Returns
-    /// whether any is in a clump.
-    #[inline(never)]
-    fn read_states(&self, Scored { scores, sigmas, presence }: &mut Scored) -> bool {
-        let mut anchors = 0;
-        presence.resize(scores.len(), Presence::Absent);
-        for (presence, Pending { row, number, .. }) in
-            presence.iter_mut().zip(&self.buffers.pending)
-        {
-            anchors |= row.anchor_number();
-            let here = match row.state() {
-                SlotState::Free => Presence::Absent,
-                SlotState::Fresh | SlotState::Linked => Presence::Live,
-                SlotState::Tombstone => Presence::Tombstone,
-            };
-            let is_elsewhere = SlabTable::is_elsewhere(*number as usize);
-            *presence = select_unpredictable(is_elsewhere, Presence::Elsewhere, here);
-        }
-        for ((score, sigma), &presence) in scores.iter_mut().zip(sigmas).zip(&*presence) {
-            let is_vertex = matches!(presence, Presence::Live | Presence::Tombstone);
-            *score = select_unpredictable(is_vertex, *score, f32::INFINITY);
-            *sigma = select_unpredictable(is_vertex, *sigma, 0.0);
-        }
-        anchors != 0
-    }
-
-    fn choose_scorers_of_clumps(&mut self) {
-        let Buffers { table, scorers, pending, .. } = &mut self.buffers;
-        for Pending { row, number, scorer } in pending {
-            if let anchor @ 1.. = row.anchor_number()
-                && let Some(slab) = table.slab(*number as usize)
-            {
-                *scorer = scorers.of(self.point, slab, *number as usize, anchor);
+    fn estimate(&mut self, batch: &[Address], range: Range<usize>, cut: Cut, scored: &mut Scored) {
+        let Buffers { pending, scorers, estimates, .. } = &mut self.buffers;
+        for run in pending[range].chunks(Estimates::RUN) {
+            scorers.estimate(run.len(), move |at, _| (run[at].number, run[at].row), cut, estimates);
+            for (at, score, sigma) in estimates.passed() {
+                let hit = Hit { address: batch[run[at].position as usize], score, sigma };
+                match Row(run[at].row).state() {
+                    SlotState::Fresh | SlotState::Linked => scored.live.push(hit),
+                    SlotState::Tombstone => scored.tombstones.push(hit),
+                    SlotState::Free => {}
+                }
             }
         }
     }
 }
 
-/// Fills `pending`, and lists in `unprepared` the slabs that it gives the scorers from `first` on.
-/// Returns how many those are. As arguments, the slices are known not to overlap.
+/// Which kind an address is of is too random for the branch predictor, so each is written to all
+/// three lists. As arguments, those are known not to overlap.
 #[inline(never)]
-fn find_rows<'a>(
-    table: &SlabTable<'a>,
-    addresses: &[Address],
-    (blank, first): (Row<'a>, u32),
-    scorers: &mut [u32],
-    unprepared: &mut [Option<&'a Slab>],
+fn sort_out<'a>(
+    batch: &[Address],
+    (guess, slabs, row_bytes): (impl Fn(Address) -> u32, &[Met<'a>], usize),
     pending: &mut [Pending<'a>],
-) -> usize {
-    let mut count = 0;
-    for (pending, &address) in pending.iter_mut().zip(addresses) {
-        let (number, index) = table.number(address);
-        let slab = table.slab(number);
-        if (scorers[number] == 0) & slab.is_some() {
-            (scorers[number], unprepared[count]) = (first + count as u32, slab);
-            count += 1;
-        }
-        let row = slab.filter(|slab| index < slab.slots()).map_or(blank, |slab| slab.row(index));
-        *pending = Pending { row, number: number as u32, scorer: scorers[number] };
+    late: &mut [(u32, u32)],
+    elsewhere: &mut [u32],
+) -> [usize; 2] {
+    let length = batch.len();
+    let (pending, late, elsewhere) =
+        (&mut pending[..length], &mut late[..length], &mut elsewhere[..length]);
+    let (mut plain, mut away) = (0, 0);
+    for (at, &address) in batch.iter().enumerate() {
+        let (number, position) = (guess(address), at as u32);
+        let met = &slabs[number as usize];
+        let start = SlabId::of(address).1 * row_bytes;
+        let row = &met.plain_rows[start.min(met.plain_rows.len())..];
+        pending[plain] = Pending { row, number, position };
+        (late[at - plain - away].0, elsewhere[away]) = (position, position);
+        plain += usize::from(met.is_of(address) & !row.is_empty());
+        away += usize::from(met.is_of(address) & met.is_elsewhere);
     }
-    count
+    [plain, length - plain - away]
 }

@@ -1,119 +1,114 @@
-//! The slabs that one query has met, in a flat table by cell.
+//! The slabs that one query has met, numbered in that order.
 //!
-//! A walk follows some 2,000 edges into a tenth as many cells. So a cell's partition, lock and
-//! slabs are looked up once, and an edge costs two loads and no branch.
+//! A walk follows some 2,000 edges into a tenth as many slabs. So a slab's partition, lock and rows
+//! are looked up once. The table's size depends on the walk alone, and so it stays in the L1 cache.
 
-use trellis_types::{Address, CellId};
+use trellis_types::Address;
 
-use super::GraphOf;
-use crate::slab::{Slab, SlabId};
+use crate::slab::{SLAB_SLOTS, Slab, SlabId};
 
-// The numbers that stand for no slab.
-const UNMET: u32 = 0;
-const ELSEWHERE: u32 = 1;
-const FIRST_SLAB: usize = 2;
+const CHAIN_BITS: u32 = 11;
+/// The number that stands for no slab.
+pub(super) const UNMET: u32 = 0;
 
-/// The table grows beyond this only for a cell that is here, so that a bad address costs no memory.
-const LIKELY_CELLS: usize = 1 << 21;
+#[derive(Clone, Copy)]
+pub(super) struct Met<'a> {
+    key: u64,
+    /// The rows that can be found by their index alone, and all have the main anchor.
+    pub plain_rows: &'a [u8],
+    pub slab: Option<&'a Slab>,
+    /// The next slab in its chain.
+    next: u32,
+    pub is_elsewhere: bool,
+    /// Whether an edge has led into it.
+    pub is_reached: bool,
+}
 
-/// The numbers of a cell's slabs, which are consecutive. The next stands for any that it lacks.
-#[derive(Clone, Copy, Default)]
-struct Span {
-    first: u32,
-    slabs: u32,
+impl Met<'_> {
+    fn new(key: u64) -> Self {
+        let (plain_rows, is_elsewhere, is_reached) = Default::default();
+        Self { key, plain_rows, slab: None, next: UNMET, is_elsewhere, is_reached }
+    }
+
+    #[inline]
+    pub fn is_of(&self, address: Address) -> bool {
+        self.key == key(address)
+    }
+
+    #[inline]
+    pub fn id(&self) -> SlabId {
+        SlabId::of(Address::from_word(self.key)).0
+    }
 }
 
 #[derive(Default)]
 pub(super) struct SlabTable<'a> {
-    /// By cell. The last is spare, and stands for every cell beyond the others.
-    spans: Vec<Span>,
-    /// The cells that have been met, in order.
-    cells: Vec<CellId>,
-    /// By number.
-    slabs: Vec<Option<&'a Slab>>,
+    /// The first slab of each chain. That is the first to be met, which is the likeliest to be near.
+    chains: Vec<u32>,
+    pub met: Vec<Met<'a>>,
 }
 
 impl<'a> SlabTable<'a> {
-    /// An empty table, in the same memory.
-    pub fn recycled<'b>(mut self) -> SlabTable<'b> {
-        self.spans.resize(self.spans.len().max(1), Span { first: ELSEWHERE, slabs: 0 });
-        self.cells.drain(..).for_each(|cell| self.spans[cell.0 as usize] = Span::default());
-        let mut slabs = super::recycled(self.slabs);
-        slabs.resize(FIRST_SLAB, None);
-        SlabTable { spans: self.spans, cells: self.cells, slabs }
+    /// A table in the same memory. It must be cleared before it is used.
+    pub fn recycled<'b>(self) -> SlabTable<'b> {
+        SlabTable { chains: self.chains, met: super::recycled(self.met) }
     }
 
-    /// One more than the highest number.
-    pub fn len(&self) -> usize {
-        self.slabs.len()
+    pub fn clear(&mut self) {
+        self.chains.clear();
+        self.chains.resize(1 << CHAIN_BITS, UNMET);
+        self.met.clear();
+        self.take_number();
     }
 
-    /// Numbers the slabs of the cells that these addresses are in, and prefetches their headers.
-    pub fn meet(&mut self, addresses: &[Address], graph_of: GraphOf<'a>) {
-        let cells = self.spans.len() as u32 - 1;
-        if addresses.iter().fold(false, |any, address| any | (address.cell.0 >= cells)) {
-            self.grow(addresses, graph_of);
-        }
-        // Which cells are new is too random for the branch predictor.
-        let known = self.cells.len();
-        self.cells.resize(known + addresses.len(), CellId(0));
-        let (spans, new, mut count) = (&mut self.spans[..], &mut self.cells[known..], 0);
-        for address in addresses {
-            let span = &mut spans[(address.cell.0 as usize).min(spans.len() - 1)];
-            new[count] = address.cell;
-            count += usize::from(span.first == UNMET);
-            span.first = span.first.max(ELSEWHERE);
-        }
-        self.cells.truncate(known + count);
-        for &cell in &self.cells[known..] {
-            let Some(slabs) = graph_of(cell).map(|graph| graph.slabs(cell)) else { continue };
-            spans[cell.0 as usize] =
-                Span { first: self.slabs.len() as u32, slabs: slabs.len() as u32 };
-            for slab in slabs {
-                slab.prefetch_header();
-                self.slabs.push(Some(slab));
+    /// Takes a number that no slab will have.
+    pub fn take_number(&mut self) -> u32 {
+        self.met.push(Met::new(u64::MAX));
+        self.met.len() as u32 - 1
+    }
+
+    /// Gives the number that an address's slab most likely has, with no branch.
+    #[inline]
+    pub fn guesser(&self) -> impl Fn(Address) -> u32 {
+        let chains = &self.chains[..1 << CHAIN_BITS];
+        move |address| chains[chain(address)]
+    }
+
+    /// The number of an address's slab, or else the last number in its chain.
+    #[inline]
+    pub fn find(&self, address: Address) -> Result<u32, u32> {
+        let (mut last, mut number) = (UNMET, self.chains[chain(address)]);
+        while number != UNMET {
+            let met = &self.met[number as usize];
+            if met.is_of(address) {
+                return Ok(number);
             }
-            self.slabs.push(None);
+            (last, number) = (number, met.next);
         }
+        Err(last)
     }
 
-    #[cold]
-    fn grow(&mut self, addresses: &[Address], graph_of: GraphOf<'a>) {
-        let is_real = |&cell: &CellId| {
-            (cell.0 as usize) < LIKELY_CELLS
-                || graph_of(cell).is_some_and(|graph| graph.holds(cell))
-        };
-        let highest = addresses.iter().map(|address| address.cell).filter(is_real).max();
-        let spare = self.spans.pop().expect("the spare span");
-        let cells = highest.map_or(0, |cell| cell.0 as usize + 1).max(self.spans.len());
-        self.spans.resize(cells, Span::default());
-        self.spans.push(spare);
-    }
-
-    /// The number of the slab of an address that has been met, and its index there.
+    /// The number of an address's slab, which is the next one if the slab is new.
     #[inline]
-    pub fn number(&self, address: Address) -> (usize, usize) {
-        let ((id, index), span) = (SlabId::of(address), self.span(address.cell));
-        ((span.first + id.number.min(span.slabs)) as usize, index)
+    pub fn meet(&mut self, address: Address) -> u32 {
+        self.find(address).unwrap_or_else(|last| {
+            let number = self.met.len() as u32;
+            match last {
+                UNMET => self.chains[chain(address)] = number,
+                _ => self.met[last as usize].next = number,
+            }
+            self.met.push(Met::new(key(address)));
+            number
+        })
     }
+}
 
-    #[inline]
-    pub fn slab(&self, number: usize) -> Option<&'a Slab> {
-        self.slabs[number]
-    }
+#[inline]
+fn key(address: Address) -> u64 {
+    address.word() & !((SLAB_SLOTS as u64 - 1) << u32::BITS)
+}
 
-    #[inline]
-    pub fn is_elsewhere(number: usize) -> bool {
-        number == ELSEWHERE as usize
-    }
-
-    #[inline]
-    pub fn has_met(&self, cell: CellId) -> bool {
-        (cell.0 as usize) < self.spans.len() - 1 && self.span(cell).first != UNMET
-    }
-
-    #[inline]
-    fn span(&self, cell: CellId) -> Span {
-        self.spans[(cell.0 as usize).min(self.spans.len() - 1)]
-    }
+#[inline]
+fn chain(address: Address) -> usize {
+    (key(address).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - CHAIN_BITS)) as usize
 }

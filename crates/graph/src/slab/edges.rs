@@ -4,7 +4,7 @@
 
 use arrayvec::ArrayVec;
 use trellis_types::Address;
-use trellis_vector::prefetch;
+use trellis_vector::{prefetch, prefetch_beyond};
 use zerocopy::IntoBytes;
 
 use super::{Aligned, DEGREE_LIMIT, INDEX_BITS, LINE_BYTES, SLAB_SLOTS, Slab, SlabId};
@@ -13,6 +13,7 @@ use super::{Aligned, DEGREE_LIMIT, INDEX_BITS, LINE_BYTES, SLAB_SLOTS, Slab, Sla
 /// at most one entry for each edge.
 pub(super) const DICTIONARY_ENTRIES: usize = 2 * SLAB_SLOTS * DEGREE_LIMIT;
 const NARROW_BITS: usize = 24;
+const LINE_EDGES: usize = 8 * (LINE_BYTES - 1) / NARROW_BITS;
 
 /// The limits of formats 3 to 6, for a slab of the same cell and for one of another. They hold until
 /// a slab gets its first radius, so that an old log has the effect that it had.
@@ -115,17 +116,32 @@ impl Slab {
         (0..usize::from(list[0])).map(move |position| Edge::read(list, bits, position))
     }
 
-    /// As [`Self::each_edge`], but a list of one cache line is read whole, with no loop.
+    /// A vertex's list, if that is one cache line of narrow edges and has any. Such a list is read
+    /// whole, with no loop: what follows its last edge is zeros, which name the first entry.
     #[inline]
-    pub(crate) fn append_edges(&self, index: usize, edges: &mut Vec<Edge>) {
-        match <&[u8; LINE_BYTES]>::try_from(self.list(index)) {
-            Ok(list) if usize::from(self.edge_bits) == NARROW_BITS => {
-                let end = edges.len() + usize::from(list[0]);
-                edges.extend((0..LINE_BYTES / 3).map(move |at| Edge::read(list, NARROW_BITS, at)));
-                edges.truncate(end);
-            }
-            _ => edges.extend(self.each_edge(index)),
+    fn line(&self, index: usize) -> Option<&[u8; LINE_BYTES]> {
+        let line = <&[u8; LINE_BYTES]>::try_from(self.list(index)).ok();
+        line.filter(|_| usize::from(self.edge_bits) == NARROW_BITS && !self.dictionary.is_empty())
+    }
+
+    /// Prefetches the dictionary's entries for a vertex's edges.
+    #[inline]
+    pub(crate) fn prefetch_entries(&self, index: usize) {
+        let fetch = |edge: Edge| prefetch_beyond(&self.dictionary, edge.entry());
+        match self.line(index) {
+            Some(line) => (0..LINE_EDGES).for_each(|at| fetch(Edge::read(line, NARROW_BITS, at))),
+            None => self.each_edge(index).for_each(fetch),
         }
+    }
+
+    /// Appends a vertex's [neighbours](Self::neighbours).
+    #[inline]
+    pub(crate) fn append_neighbours(&self, index: usize, targets: &mut Vec<Address>) {
+        let Some(line) = self.line(index) else { return targets.extend(self.neighbours(index)) };
+        let (end, dictionary) = (targets.len() + usize::from(line[0]), self.dictionary());
+        let target = move |at| Edge::read(line, NARROW_BITS, at).target(dictionary);
+        targets.extend((0..LINE_EDGES).map(target));
+        targets.truncate(end);
     }
 
     /// The addresses that the vertex's edges lead to.

@@ -172,7 +172,7 @@ impl Slab {
     pub(crate) fn new(id: SlabId, anchor: Vec<f32>, max_degree: usize) -> Self {
         Self {
             id,
-            row_bytes: (CODE_AT + code_bytes(anchor.len())) as u32,
+            row_bytes: Row::bytes(anchor.len()) as u32,
             dim: anchor.len() as u32,
             anchors: Aligned::from_slice(LINE_BYTES, &anchor),
             max_degree,
@@ -473,6 +473,13 @@ impl Slab {
     pub(crate) fn row(&self, index: usize) -> Row<'_> {
         let start = self.position(index) * self.row_bytes();
         Row(&self.rows.as_bytes()[start..start + self.row_bytes()])
+    }
+
+    /// All rows, if each is at its slot's index and has the main anchor. Otherwise none.
+    #[inline]
+    pub(crate) fn plain_rows(&self) -> &[u8] {
+        let slots = if self.is_packed || self.has_clumps() { 0 } else { self.slots() };
+        &self.rows.as_bytes()[..slots * self.row_bytes()]
     }
 
     fn row_mut(&mut self, index: usize) -> &mut [u8] {

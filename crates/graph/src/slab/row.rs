@@ -1,7 +1,6 @@
 //! A vertex's row: its record's place (a little-endian `u32`), its slot's state, the number of its
 //! code's anchor, and then the code.
 
-use trellis_types::MAX_DIM;
 use trellis_vector::{ROW_PREFIX_BYTES, code_bytes, prefetch};
 
 use super::SlotState;
@@ -14,10 +13,8 @@ pub(super) const CODE_AT: usize = ROW_PREFIX_BYTES;
 pub(crate) struct Row<'a>(pub &'a [u8]);
 
 impl<'a> Row<'a> {
-    /// The row of a free slot that has been erased.
-    pub fn blank(dim: usize) -> Self {
-        static ZEROS: [u8; CODE_AT + code_bytes(MAX_DIM)] = [0; _];
-        Self(&ZEROS[..CODE_AT + code_bytes(dim)])
+    pub fn bytes(dim: usize) -> usize {
+        CODE_AT + code_bytes(dim)
     }
 
     #[inline]

@@ -3,9 +3,9 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use trellis_graph::{AccessScratch, Accessor, Graph, Presence, Scored, SlotState};
+use trellis_graph::{AccessScratch, Accessor, Graph, Scored, SlotState};
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scorer, Scoring, dot};
+use trellis_vector::{Cut, Scorer, Scoring, dot};
 
 use crate::{link, near, reclaim};
 
@@ -73,25 +73,35 @@ fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]
 fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
     let mut scored = Scored::default();
     for_each_case(|graph, all, scoring, query, accessor| {
-        for batch in [&all[..0], &all[..1], &all[1..18], &all[18..]] {
-            accessor.score(batch, &mut scored);
-            let Scored { scores, sigmas, presence } = &scored;
-            assert_eq!([scores.len(), sigmas.len(), presence.len()], [batch.len(); 3]);
-            for (at, &address) in batch.iter().enumerate() {
-                let expected = match graph.state(address) {
-                    _ if address.cell.0 >= CELLS => Presence::Elsewhere,
-                    SlotState::Free => Presence::Absent,
-                    SlotState::Tombstone => Presence::Tombstone,
-                    _ => Presence::Live,
-                };
-                assert_eq!(presence[at], expected);
-                let got = [scores[at], sigmas[at]];
-                match graph.find(address) {
-                    Some(_) => assert_precise(graph, address, (scoring, query), got),
-                    None => assert_eq!(got, [f32::INFINITY, 0.0]),
-                }
+        let mut reached = Vec::new();
+        accessor.score(&all[..9], Cut::NONE, &mut scored);
+        assert_eq!(scored.reached, []);
+        for batch in [&all[..0], &all[..1], &all[1..18], &all[18..], all] {
+            accessor.score_targets(batch, Cut::NONE, &mut scored);
+            let Scored { live, tombstones, elsewhere, .. } = &scored;
+            for (position, &address) in (0..).zip(batch) {
+                let times = [live, tombstones]
+                    .map(|hits| hits.iter().filter(|hit| hit.address == address).count());
+                let state = graph.state(address);
+                assert_eq!(
+                    times,
+                    [state.is_live(), state == SlotState::Tombstone].map(usize::from)
+                );
+                assert_eq!(elsewhere.contains(&position), address.cell.0 >= CELLS);
             }
+            for hit in live.iter().chain(tombstones) {
+                assert_precise(graph, hit.address, (scoring, query), [hit.score, hit.sigma]);
+            }
+            reached.extend(scored.reached.iter().map(|cell| cell.0));
         }
+        reached.sort_unstable();
+        assert_eq!(reached, [0, 0, 1, 1, 1, 2, 2, 2, CELLS, u32::MAX]);
+
+        let mut wanted = scored.live.clone();
+        let cut = Cut { score: wanted[3].score, floor: wanted[4].score, sigmas: 2.0 };
+        wanted.retain(|hit| hit.score < cut.score || hit.score - 2.0 * hit.sigma < cut.floor);
+        accessor.score(all, cut, &mut scored);
+        assert_eq!(scored.live, wanted);
     });
 }
 
@@ -109,6 +119,9 @@ fn a_scan_finds_just_the_live_vertices_that_may_be_below_its_bound() {
             let below = all[5].score;
             accessor.scan(slab.id(), below, 2.0, &mut some);
             all.retain(|hit| hit.score - 2.0 * hit.sigma < below);
+            assert_eq!(std::mem::take(&mut some), all);
+            accessor.scan_slots(slab.id(), &[0x5555_5555_5555_5555; 64], below, 2.0, &mut some);
+            all.retain(|hit| hit.address.slot % 2 == 0);
             assert_eq!(some, all);
         }
     });

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use trellis_graph::{
-    AccessScratch, Accessor, Graph, LINKING_CANDIDATES, Neighbour, Presence, Router, Scored,
-    SlabId, SlotState, nearest_first, prune,
+    AccessScratch, Accessor, Graph, LINKING_CANDIDATES, Neighbour, Router, Scored, SlabId,
+    SlotState, nearest_first, prune,
 };
 use trellis_types::{Address, CellId};
-use trellis_vector::{Ranked, Scoring};
+use trellis_vector::{Cut, Ranked, Scoring};
 
 const ENTRY_CELLS: usize = 4;
 const STRIDE: usize = 4;
@@ -57,15 +57,11 @@ impl World {
         let (mut candidates, mut steps, mut bound) = (Vec::new(), 0, f32::INFINITY);
         while !targets.is_empty() {
             targets.retain(|target| seen.insert(target.packed()));
-            accessor.score(&targets, &mut scored);
-            for (at, &score) in
-                scored.scores.iter().enumerate().filter(|(_, score)| **score < bound)
-            {
-                let (ranked, is_live) = (
-                    Ranked::new(score, candidates.len() as u32),
-                    scored.presence[at] == Presence::Live,
-                );
-                candidates.push((score, targets[at], is_live));
+            accessor.score(&targets, Cut::on_floor(bound, 0.0), &mut scored);
+            for (at, hit) in scored.live.iter().chain(&scored.tombstones).enumerate() {
+                let ranked = Ranked::new(hit.score, candidates.len() as u32);
+                let is_live = at < scored.live.len();
+                candidates.push((hit.score, hit.address, is_live));
                 frontier.push(Reverse(ranked));
                 best.extend(is_live.then_some(ranked));
                 if best.len() > width {

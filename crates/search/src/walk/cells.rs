@@ -6,10 +6,10 @@
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Hit, Slab};
+use trellis_graph::Slab;
 use trellis_routing::{NEAR_CELLS, NearCell};
 use trellis_types::CellId;
-use trellis_vector::{Scoring, squared_distance};
+use trellis_vector::{Cut, Scoring, squared_distance};
 
 use super::{Notes, OutOfSlice, Walk, may_return};
 use crate::beam::Found;
@@ -272,8 +272,8 @@ impl Walk<'_, '_> {
         }
         let others = Vec::from_iter(slab.without_fingerprint(quartile(3)).take(EQUALS.1 + 1));
         let (address, scored) = (slab.id().address(3 * slab.slots() / 4), &mut self.notes.scored);
-        self.graph.access.score(&[address], scored);
-        let equal = Hit { address, score: scored.scores[0], sigma: scored.sigmas[0] };
+        self.graph.access.score(&[address], Cut::NONE, scored);
+        let Some(&equal) = scored.live.first().or(scored.tombstones.first()) else { return false };
         let last_listed =
             self.notes.beam.score_at(self.baton.ranks_to_list().min(self.baton.depth()));
         let is_needless = others.len() <= EQUALS.1

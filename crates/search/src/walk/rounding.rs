@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use trellis_graph::Hit;
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scoring, dot};
+use trellis_vector::{Cut, Scoring, dot};
 
 use super::cells::Near;
 use super::{Walk, may_return};
@@ -217,7 +217,15 @@ impl Walk<'_, '_> {
 
     /// The live vertices here that the walk has scored within `tie`, with their fingerprints.
     fn tied(&self, tie: RangeInclusive<f32>) -> impl Iterator<Item = (Address, u16)> {
-        let tied = self.notes.beam.contenders.iter().filter(move |hit| tie.contains(&hit.score));
+        self.tied_among(&self.notes.beam.contenders, tie)
+    }
+
+    fn tied_among(
+        &self,
+        hits: &[Hit],
+        tie: RangeInclusive<f32>,
+    ) -> impl Iterator<Item = (Address, u16)> {
+        let tied = hits.iter().filter(move |hit| tie.contains(&hit.score));
         tied.filter_map(|hit| {
             self.graph.live(hit.address).map(|(slab, at)| (hit.address, slab.fingerprint(at)))
         })
@@ -314,13 +322,12 @@ impl Walk<'_, '_> {
         if (glances > MOST_GLANCES || unknown.len() > MOST_UNKNOWN) && digests.len() < WITNESSES {
             self.baton.mark_partial(Reason::Limit);
         }
-        let unlike = self.graph.access.slabs(first.cell).iter().flat_map(|slab| {
-            slab.without_fingerprint(point).map(|at| (slab.id().address(at), slab.fingerprint(at)))
-        });
-        let (unlike, points): (Vec<_>, Vec<_>) = unlike.take(MOST_UNLIKE).unzip();
-        self.graph.access.score(&unlike, &mut self.notes.scored);
-        let scored = unlike.into_iter().zip(points).zip(&self.notes.scored.scores);
-        others.extend(scored.filter(|(_, score)| tie.contains(score)).map(|(other, _)| other));
+        let slabs = self.graph.access.slabs(first.cell).iter();
+        let unlike =
+            slabs.flat_map(|slab| slab.without_fingerprint(point).map(|at| slab.id().address(at)));
+        let scored = &mut self.notes.scored;
+        self.graph.access.score(&Vec::from_iter(unlike.take(MOST_UNLIKE)), Cut::NONE, scored);
+        others.extend(self.tied_among(&self.notes.scored.live, tie));
 
         let mut kinds = Vec::new();
         let is_of_new_kind = |&(vertex, point): &(Address, u16)| {

@@ -1,6 +1,6 @@
 //! The trigger: the signs that edges have been a poor guide, so that the search must scan cells.
 
-use trellis_types::{Address, CellId};
+use trellis_types::CellId;
 use trellis_vector::{Scoring, squared_distance};
 
 use super::Walk;
@@ -35,14 +35,12 @@ pub(super) struct ReachedCells {
 }
 
 impl ReachedCells {
-    pub fn extend(&mut self, vertices: &[Address]) {
-        let mut count = self.count;
-        for vertex in vertices {
-            self.first[count % FEW_CELLS] = vertex.cell.0;
-            count += usize::from(!self.contains(vertex.cell));
-            self.flags[vertex.cell.0 as usize / 32 % 32][vertex.cell.0 as usize % 32] = true;
+    pub fn extend(&mut self, cells: &[CellId]) {
+        for &cell in cells {
+            self.first[self.count % FEW_CELLS] = cell.0;
+            self.count += usize::from(!self.contains(cell));
+            self.flags[cell.0 as usize / 32 % 32][cell.0 as usize % 32] = true;
         }
-        self.count = count;
     }
 
     /// All of the cells, if they are so few that a scan of them costs less than the walk's `steps` have.

@@ -13,7 +13,7 @@ use std::array::from_fn;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-pub use self::set::{ROW_PREFIX_BYTES, ScorerSet};
+pub use self::set::{Cut, Estimates, ROW_PREFIX_BYTES, ScorerSet};
 pub use self::sigma::blur_sigma;
 pub use self::table::CodeTable;
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};

@@ -10,6 +10,7 @@ use super::{AnchorTerms, Scorer};
 use crate::code::{SCALAR_BYTES, Scalars};
 use crate::distance::Scoring;
 use crate::kernel::{HEAD_BYTES, LANES, TOGETHER, unrolled, with_kernel};
+use crate::select::set_bits;
 
 /// How many bytes of a row come before its code. They are the caller's.
 pub const ROW_PREFIX_BYTES: usize = HEAD_BYTES - SCALAR_BYTES;
@@ -17,6 +18,48 @@ pub const ROW_PREFIX_BYTES: usize = HEAD_BYTES - SCALAR_BYTES;
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(64))]
 struct CacheLine([u8; 64]);
+
+/// Which estimates are wanted: those under `score`, and those whose true scores may be under `floor`,
+/// being within so many `sigmas` of it.
+#[derive(Clone, Copy, Debug)]
+pub struct Cut {
+    pub score: f32,
+    pub floor: f32,
+    pub sigmas: f32,
+}
+
+impl Cut {
+    /// Lets every estimate pass.
+    pub const NONE: Self = Self { score: f32::INFINITY, floor: f32::INFINITY, sigmas: 0.0 };
+
+    pub fn on_floor(floor: f32, sigmas: f32) -> Self {
+        Self { score: f32::NEG_INFINITY, floor, sigmas }
+    }
+}
+
+/// The scores of one run of rows, and their [errors](Scorer::sigma).
+pub struct Estimates {
+    scores: [f32; Self::RUN],
+    sigmas: [f32; Self::RUN],
+    passed: u64,
+}
+
+impl Default for Estimates {
+    fn default() -> Self {
+        Self { scores: [0.0; _], sigmas: [0.0; _], passed: 0 }
+    }
+}
+
+impl Estimates {
+    /// The most rows in a run.
+    pub const RUN: usize = 4 * LANES;
+
+    /// The position, score and sigma of each row that passed the cut.
+    #[inline]
+    pub fn passed(&self) -> impl Iterator<Item = (usize, f32, f32)> {
+        set_bits(self.passed).map(|at| (at, self.scores[at], self.sigmas[at]))
+    }
+}
 
 /// Its estimates and sigmas are, to the bit, those of a [`Scorer`] for each anchor.
 #[derive(Clone, Debug, Default)]
@@ -26,31 +69,19 @@ pub struct ScorerSet {
     /// For each anchor, its terms and then its weights.
     blocks: Vec<CacheLine>,
     block_lines: usize,
-    count: u32,
 }
 
 impl ScorerSet {
-    /// The most rows that one call scores.
-    pub const RUN: usize = 4 * LANES;
-
-    /// Starts again for another query, with one scorer, which is for no anchor in particular.
+    /// Starts again for another query. Each scorer must be prepared anew.
     pub fn begin(&mut self, scoring: Scoring, query: &[f32]) {
         self.any.prepare(scoring, query, query);
         self.block_lines = (HEAD_BYTES + self.any.weights.len()).div_ceil(size_of::<CacheLine>());
-        self.count = 0;
-        self.add(query, query);
     }
 
-    /// The number that the next scorer will get.
+    /// Prepares the scorer with this number, for the same query. Numbers should be small.
     #[inline]
-    pub fn next_number(&self) -> u32 {
-        self.count
-    }
-
-    /// Prepares a scorer for the same query, and returns its number.
-    #[inline]
-    pub fn add(&mut self, query: &[f32], anchor: &[f32]) -> u32 {
-        let (any, start) = (&self.any, self.count as usize * self.block_lines);
+    pub fn prepare(&mut self, number: u32, query: &[f32], anchor: &[f32]) {
+        let (any, start) = (&self.any, number as usize * self.block_lines);
         if self.blocks.len() < start + self.block_lines {
             self.blocks.resize(start + self.block_lines, CacheLine([0; _]));
         }
@@ -65,22 +96,19 @@ impl ScorerSet {
             }
         };
         head.copy_from_slice(terms.as_bytes());
-        self.count += 1;
-        self.count - 1
     }
 
-    /// Sets the first `count` of `scores` to estimates, and of `sigmas` to their
-    /// [errors](Scorer::sigma). The others may be overwritten. Given a position and a row's length,
-    /// `row` returns the number of a scorer and the row. It may be asked for the last many times.
+    /// Scores a run of `count` rows. Given a position and a row's length, `row` returns the number of
+    /// a scorer and bytes that begin with the row. It may be asked for the last many times.
     #[inline(always)]
     pub fn estimate<'a>(
         &self,
         count: usize,
         row: impl Fn(usize, usize) -> (u32, &'a [u8]),
-        scores: &mut [f32; Self::RUN],
-        sigmas: &mut [f32; Self::RUN],
+        cut: Cut,
+        Estimates { scores, sigmas, passed }: &mut Estimates,
     ) {
-        assert!((1..=Self::RUN).contains(&count));
+        assert!((1..=Estimates::RUN).contains(&count));
         // A closure that is not inlined would be compiled without the kernel's CPU features.
         with_kernel(
             self.any.weights.len() / 2,
@@ -88,9 +116,9 @@ impl ScorerSet {
             move |kernel| {
                 let (bytes, blocks) = (kernel.bytes(), self.blocks.as_bytes());
                 let block_bytes = (HEAD_BYTES + 2 * bytes).next_multiple_of(size_of::<CacheLine>());
-                let mut codes = [[0; HEAD_BYTES]; Self::RUN];
-                let mut anchors = [[0; HEAD_BYTES]; Self::RUN];
-                let mut sums = [0; Self::RUN];
+                let mut codes = [[0; HEAD_BYTES]; Estimates::RUN];
+                let mut anchors = [[0; HEAD_BYTES]; Estimates::RUN];
+                let mut sums = [0; Estimates::RUN];
                 for batch in 0..count.div_ceil(TOGETHER) {
                     let pairs = unrolled(
                         #[inline(always)]
@@ -108,6 +136,7 @@ impl ScorerSet {
                     );
                     sums.as_chunks_mut().0[batch] = kernel.weigh(pairs);
                 }
+                let mut bits = 0;
                 // A group's square roots take a hundred cycles, which overlap only in a loop apart.
                 for group in 0..count.div_ceil(LANES) {
                     let codes = kernel.transpose(&codes.as_chunks().0[group]);
@@ -118,7 +147,14 @@ impl ScorerSet {
                         Scoring::Dot => self.finish_lanes(Scoring::Dot, &codes, &anchors, sums),
                     };
                     (scores.as_chunks_mut().0[group], sigmas.as_chunks_mut().0[group]) = both;
+                    let mut floors = both.0;
+                    for (floor, sigma) in floors.iter_mut().zip(both.1) {
+                        *floor -= cut.sigmas * sigma;
+                    }
+                    let own = kernel.below(both.0, cut.score) | kernel.below(floors, cut.floor);
+                    bits |= u64::from(own) << (group * LANES);
                 }
+                *passed = bits & u64::MAX >> (Estimates::RUN - count);
             },
         );
     }

@@ -1,6 +1,6 @@
 //! Times whole searches of stand-in vectors in one process, with routing and reranking.
 //!
-//!     RAYON_NUM_THREADS=8 cargo run --release -p trellis-search --example speed -- FOLDER --rows 10000000
+//!     RAYON_NUM_THREADS=8 cargo run --release -p trellis-search --example walk -- FOLDER --rows 10000000
 //!
 //! The folder keeps the imported collection and the exact neighbours from one run to the next.
 

@@ -275,6 +275,21 @@ impl Graph {
         });
     }
 
+    /// Removes a vertex's edges to these targets, and returns how many it has left.
+    pub(crate) fn remove_edges_of(
+        &mut self,
+        from: Address,
+        targets: impl DoubleEndedIterator<Item = Address>,
+    ) -> usize {
+        let (id, index) = SlabId::of(from);
+        let slab = self.slab_for_edges(id);
+        let removed: SmallVec<[_; 8]> =
+            targets.rev().filter_map(|to| slab.remove_edge(index, to)).collect();
+        let kept = slab.each_edge(index).len();
+        self.note(id, |changes, _| removed.iter().for_each(|&at| changes.remove_edge(index, at)));
+        kept
+    }
+
     pub(crate) fn compact_dictionary(&mut self, id: SlabId) {
         self.cell_refs.remove(self.cells[&id.cell][id.number as usize].dictionary());
         self.slab_mut(id).compact_dictionary();

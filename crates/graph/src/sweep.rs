@@ -4,9 +4,10 @@
 //! separate steps, and only the second needs to change the slab.
 
 use trellis_types::Address;
+use trellis_vector::prefetch;
 
 use crate::graph::Graph;
-use crate::slab::{SLAB_SLOTS, Slab, SlabId};
+use crate::slab::{Edge, Slab, SlabId};
 
 /// A vertex left with less than this share of the maximum degree is linked again.
 const UNDER_LINKED_BELOW_PERCENT: usize = 70;
@@ -20,20 +21,32 @@ pub struct EdgeRef {
 
 impl Slab {
     /// The edges from this slab to condemned slots, in order of their source. `condemned` returns
-    /// the condemned addresses on a given slab.
+    /// the condemned addresses on a given slab, ascending.
     pub fn edges_to<'a>(&self, condemned: impl Fn(SlabId) -> &'a [Address]) -> Vec<EdgeRef> {
-        // A bit for every value that an edge of this slab can have.
-        let mut bits = vec![[0u64; SLAB_SLOTS / 64]; self.dictionary().len()];
-        for (bits, &target) in bits.iter_mut().zip(self.dictionary()) {
-            for index in condemned(target).iter().map(|&slot| SlabId::of(slot).1) {
-                bits[index / 64] |= 1 << (index % 64);
+        // A bit for every slot would not fit in the cache. So each entry of the dictionary gets one line,
+        // with a bit for each remainder, and the few edges that pass it are looked up.
+        const BITS: usize = 512;
+        let slots = Vec::from_iter(self.dictionary().iter().map(|&target| condemned(target)));
+        slots.iter().for_each(|&slots| prefetch(slots));
+        let mut filters = vec![[0u8; BITS / 8]; slots.len()];
+        for (filter, &slots) in filters.iter_mut().zip(&slots) {
+            for bit in slots.iter().map(|slot| slot.slot as usize % BITS) {
+                filter[bit / 8] |= 1 << (bit % 8);
             }
         }
         let mut edge_refs = Vec::new();
         for source in 0..self.slots() {
-            for (entry, index) in self.each_edge(source).map(|e| (e.entry(), e.index())) {
-                if bits[entry][index / 64] >> (index % 64) & 1 == 1 {
-                    let to = self.dictionary()[entry].address(index);
+            let edges = self.edges(source);
+            let passes = |edge: &Edge| {
+                let bit = edge.index() % BITS;
+                u32::from(filters[edge.entry()][bit / 8] >> (bit % 8) & 1)
+            };
+            let mut passed = edges.iter().rfold(0, |passed, edge| passed << 1 | passes(edge));
+            while passed != 0 {
+                let edge = edges[passed.trailing_zeros() as usize];
+                passed &= passed - 1;
+                let to = edge.target(self.dictionary());
+                if slots[edge.entry()].binary_search_by_key(&to.slot, |slot| slot.slot).is_ok() {
                     edge_refs.push(EdgeRef { from: self.id().address(source), to });
                 }
             }
@@ -43,6 +56,14 @@ impl Slab {
 }
 
 impl Graph {
+    /// The first slab whose id is not below `from`.
+    pub fn first_slab_from(&self, from: SlabId) -> Option<&Slab> {
+        self.slab(from).or_else(|| {
+            let mut later = self.cells().into_iter().filter(|&cell| cell > from.cell);
+            later.find_map(|cell| self.slab(SlabId { cell, number: 0 }))
+        })
+    }
+
     /// Removes what [`Slab::edges_to`] found. Returns the live vertices that are left with so few
     /// edges that they should be linked again.
     pub fn remove_edges(&mut self, edge_refs: &[EdgeRef]) -> Vec<Address> {
@@ -51,10 +72,8 @@ impl Graph {
         for on_slab in edge_refs.chunk_by(|a, b| slab_of(a) == slab_of(b)) {
             for lost in on_slab.chunk_by(|a, b| a.from == b.from) {
                 let from = lost[0].from;
-                let is_kept = |&target: &Address| lost.iter().all(|edge| edge.to != target);
-                let kept: Vec<Address> = self.neighbours(from).filter(is_kept).collect();
-                self.set_neighbours(from, &kept);
-                if 100 * kept.len() < UNDER_LINKED_BELOW_PERCENT * self.max_degree()
+                let kept = self.remove_edges_of(from, lost.iter().map(|edge| edge.to));
+                if 100 * kept < UNDER_LINKED_BELOW_PERCENT * self.max_degree()
                     && self.state(from).is_live()
                 {
                     under_linked.push(from);

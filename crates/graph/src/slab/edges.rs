@@ -184,6 +184,14 @@ impl Slab {
         Some((edge, position))
     }
 
+    /// Removes the edge to `target`, and returns its position.
+    pub(crate) fn remove_edge(&mut self, index: usize, target: Address) -> Option<u8> {
+        let (position, mut edges) = (self.position_of_edge(index, target)?, self.edges(index));
+        edges.remove(position);
+        self.set_edges(index, &edges);
+        Some(position as u8)
+    }
+
     /// Replaces a vertex's edges. An edge is left out only under an old format's limit.
     pub(crate) fn set_neighbours(&mut self, index: usize, targets: &[Address]) {
         assert!(targets.len() <= self.max_degree);

@@ -9,6 +9,7 @@
 //! An index has one checkpoint under way at a time. One that fails or is dropped loses nothing.
 
 mod layer;
+mod listing;
 mod manifest;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use trellis_graph::{Graph, Journal, SlabChanges, SlabId};
 use trellis_types::{Address, Schema};
 
 use self::layer::{LayerStack, Outline};
+use self::listing::{Listing, Unlisted};
 pub use self::manifest::{Component, Manifest};
 use crate::records::{Merge, MovedRecord};
 use crate::tiers::how_many_to_merge;
@@ -24,9 +26,9 @@ use crate::{BlobId, Blobs, Error, Records, Result, SharedIndex, VectorIndex};
 
 /// How many records' places one call of [`SharedIndex::install`] rewrites. It bounds how long the
 /// index is locked.
-const MOVES_PER_HOLD: usize = 4096;
-/// A merge of up to this many live vertices lists them at its capture, which takes under a
-/// millisecond, and so needs no clone of the graph.
+const MOVES_PER_HOLD: usize = 1024;
+/// A graph of up to this many slots is listed at its capture, which takes a fraction of a millisecond.
+/// So a server with little memory never has to copy a slab.
 const MAX_LISTED: usize = 1 << 15;
 /// How many bad segments a checkpoint may keep. There are only so many numbers for segments.
 const MAX_SPARED: usize = 16;
@@ -71,21 +73,12 @@ impl Default for CheckpointOptions {
 pub struct IndexCapture {
     options: CheckpointOptions,
     outline: Outline,
-    graph_bytes: u64,
     saved: SavedLayers,
     records: Records,
-    vertices: Vertices,
-}
-
-/// Enough of the graph to tell which records are to be written.
-enum Vertices {
-    /// The address and place of each live vertex whose record is new, in address order.
-    New(Vec<(Address, u32)>),
-    /// The same of every live vertex.
-    Live(Vec<(Address, u32)>),
-    /// A clone of the whole graph. Each slab that changes while the clone exists has to be copied,
-    /// so the clone is dropped as soon as possible.
-    All(Graph),
+    /// A large graph is listed in the background.
+    listing: std::result::Result<Listing, Unlisted>,
+    /// A clone of the whole graph, if it is to be saved afresh.
+    image: Option<Graph>,
 }
 
 /// A checkpoint whose blobs are durable.
@@ -93,6 +86,8 @@ pub struct IndexCheckpoint {
     pub manifest: Manifest,
     merge: Merge,
     installed_moves: usize,
+    /// What installing replaces. It is kept so that whoever drops the checkpoint pays for freeing it.
+    _replaced: (Records, SavedLayers),
 }
 
 impl IndexCheckpoint {
@@ -135,60 +130,32 @@ impl VectorIndex {
     /// first.
     fn capture(&self, mut options: CheckpointOptions) -> IndexCapture {
         options.afresh |= self.saved.layers.is_empty();
-        let new = self.new_vertices();
-        let live = self.graph.counts().live();
-        let is_merge_due = Merge::is_due(&self.records, new.len(), live, options.patience);
-        let vertices = match (options.afresh, is_merge_due) {
-            (false, false) => Vertices::New(new),
-            (false, true) if live <= MAX_LISTED => {
-                Vertices::Live(live_vertices(&self.graph).collect())
-            }
-            _ => Vertices::All(self.graph.clone()),
+        let unlisted = Unlisted::of(&self.graph);
+        let (saved, records) = (self.saved.clone(), self.records.clone());
+        let listing = match self.graph.counts().slots() <= MAX_LISTED {
+            true => Ok(unlisted.list(&saved, &records, options.patience)),
+            false => Err(unlisted),
         };
-        let (saved, records) = (self.saved.clone(), self.records.to_checkpoint(&self.graph));
-        IndexCapture {
-            options,
-            outline: Outline::of(&self.graph),
-            graph_bytes: self.graph.memory_bytes() as u64,
-            saved,
-            records,
-            vertices,
-        }
-    }
-
-    fn new_vertices(&self) -> Vec<(Address, u32)> {
-        let inserted = self.saved.journals.iter().flat_map(|journal| journal.inserted());
-        let with_place = |&address: &Address| {
-            let (slab, index) = self.graph.find(address)?;
-            slab.state(index).is_live().then(|| (address, slab.place(index)))
-        };
-        let mut new: Vec<_> =
-            inserted.chain(self.records.replaced()).filter_map(with_place).collect();
-        new.sort_unstable();
-        new.dedup();
-        new
+        let image = options.afresh.then(|| self.graph.clone());
+        IndexCapture { options, outline: Outline::of(&self.graph), saved, records, listing, image }
     }
 }
 
 impl IndexCapture {
     pub fn write(self, blobs: &Blobs) -> Result<IndexCheckpoint> {
-        let Self { options, outline, graph_bytes, saved, records, vertices } = self;
-        let (merge, image) = match vertices {
-            Vertices::New(new) => (Merge::plan_flush(&records, new).write(blobs, &records)?, None),
-            Vertices::Live(all) => {
-                let live = || all.iter().copied();
+        let Self { options, outline, saved, records, listing, image } = self;
+        let Listing { vertices, is_whole, has_equal_points, graph_bytes } =
+            listing.unwrap_or_else(|unlisted| unlisted.list(&saved, &records, options.patience));
+        let records = records.writing_digests(has_equal_points);
+        let merge = match &image {
+            Some(graph) => merge_afresh(blobs, &records, graph, options.patience)?,
+            None if is_whole => {
+                let live = || vertices.iter().copied();
                 let plan = Merge::plan(&records, live, options.patience, &[], blobs.room_bytes());
-                (plan.write(blobs, &records)?, None)
+                drop(vertices);
+                plan.write(blobs, &records)?
             }
-            Vertices::All(graph) if options.afresh => {
-                (merge_afresh(blobs, &records, &graph, options.patience)?, Some(graph))
-            }
-            Vertices::All(graph) => {
-                let live = || live_vertices(&graph);
-                let plan = Merge::plan(&records, live, options.patience, &[], blobs.room_bytes());
-                drop(graph);
-                (plan.write(blobs, &records)?, None)
-            }
+            None => Merge::plan_flush(&records, vertices).write(blobs, &records)?,
         };
         let layers = match image {
             Some(graph) => vec![write_image(blobs, &graph, &merge.moves)?],
@@ -197,7 +164,7 @@ impl IndexCapture {
             }
         };
         let manifest = Manifest::new(layers, merge.entries());
-        Ok(IndexCheckpoint { manifest, merge, installed_moves: 0 })
+        Ok(IndexCheckpoint { manifest, merge, installed_moves: 0, _replaced: (records, saved) })
     }
 }
 
@@ -292,13 +259,19 @@ impl SharedIndex {
     /// returns whether that was the last step. The index may be searched and changed between steps,
     /// because a moved record's old and new places are both valid until the end.
     pub fn install(&self, checkpoint: &mut IndexCheckpoint) -> bool {
-        let IndexCheckpoint { manifest, merge, installed_moves } = checkpoint;
+        let IndexCheckpoint { manifest, merge, installed_moves, .. } = checkpoint;
         self.begin_activity("checkpoint");
+        let moves = merge.moves[*installed_moves..].iter().take(MOVES_PER_HOLD);
+        // Wait for the rows' cache misses while searches still run.
+        for (slab, row) in moves.clone().map(|moved| SlabId::of(moved.address)) {
+            if let Some(slab) = self.read().graph.slab(slab).filter(|slab| row < slab.slots()) {
+                slab.prefetch_row(row);
+            }
+        }
         let mut index = self.write();
         if *installed_moves == 0 {
             merge.begin(&mut index.records);
         }
-        let moves = merge.moves[*installed_moves..].iter().take(MOVES_PER_HOLD);
         for &MovedRecord { address, from, to } in moves {
             // If the place differs, the slot has been freed since the capture, and perhaps reused.
             if index.graph.place(address) == Some(from) {
@@ -309,22 +282,13 @@ impl SharedIndex {
         if *installed_moves < merge.moves.len() {
             return false;
         }
-        let saved = SavedLayers { layers: manifest.layers.clone(), journals: Vec::new() };
-        let replaced =
-            (merge.finish(&mut index.records), std::mem::replace(&mut index.saved, saved));
-        drop(index);
-        self.open_gate();
-        // Freeing the old segments and journals is slow, so it is done after searches are let in
-        // again.
-        drop(replaced);
+        merge.finish(&mut index.records);
+        index.saved = SavedLayers { layers: manifest.layers.clone(), journals: Vec::new() };
         true
     }
 }
 
 /// The address and place of each live vertex, in address order.
 pub(crate) fn live_vertices(graph: &Graph) -> impl Iterator<Item = (Address, u32)> {
-    graph.all_slabs().flat_map(|slab| {
-        let live = (0..slab.slots()).filter(|&index| slab.state(index).is_live());
-        live.map(|index| (slab.id().address(index), slab.place(index)))
-    })
+    graph.all_slabs().flat_map(|slab| (0..slab.slots()).filter_map(|at| listing::if_live(slab, at)))
 }

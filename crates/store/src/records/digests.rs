@@ -34,7 +34,7 @@ pub(super) fn digest(vector: &[u8]) -> u16 {
     (xxh3_64(vector) as u16).max(UNKNOWN + 1)
 }
 
-fn has_equal_points(slab: &Slab) -> bool {
+pub(crate) fn has_equal_points(slab: &Slab) -> bool {
     let mut counts = [0u8; BUCKETS];
     (0..slab.slots()).any(|index| {
         let count = &mut counts[usize::from(slab.fingerprint(index)) % BUCKETS];
@@ -63,10 +63,9 @@ impl Records {
         digests.get(row as usize).copied().filter(|&known| known != UNKNOWN)
     }
 
-    /// A clone from which a checkpoint can write a segment, with digests if `graph` needs them.
-    pub(crate) fn to_checkpoint(&self, graph: &Graph) -> Self {
-        let writes_digests = graph.all_slabs().any(|slab| has_equal_points(slab));
-        Self { writes_digests, ..self.clone() }
+    /// Says whether a segment that is written from these records gets digests.
+    pub(crate) fn writing_digests(self, writes_digests: bool) -> Self {
+        Self { writes_digests, ..self }
     }
 
     /// Reads the records of the slabs that have many equal points, and keeps their digests. It blocks.

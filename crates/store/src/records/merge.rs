@@ -139,13 +139,11 @@ impl Merge {
         records.segments.extend(self.written.clone());
     }
 
-    /// Returns the former segments, to be dropped outside the lock.
-    pub fn finish(&self, records: &mut Records) -> Vec<Arc<Segment>> {
+    pub fn finish(&self, records: &mut Records) {
         records.tail.release_before(self.tail_end_row);
         let saved = records.replaced.partition_point(|&(row, _)| row < self.tail_end_row);
         records.replaced = records.replaced.split_off(saved);
-        let segments = self.kept.iter().chain(&self.written).cloned().collect();
-        std::mem::replace(&mut records.segments, segments)
+        records.segments = self.kept.iter().chain(&self.written).cloned().collect();
     }
 }
 

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use trellis_types::{Address, PointKey, Schema, payload};
 
 pub use self::digests::Sought;
+pub(crate) use self::digests::has_equal_points;
 pub use self::in_ram::RecordsInRam;
 use self::lengths::EqualLengths;
 pub(crate) use self::merge::{MAX_GARBAGE_SHARE, Merge, MovedRecord};

@@ -36,7 +36,7 @@ pub struct Config {
     pub trust_old_log: bool,
     /// Servers that are gone for good. This one does not wait for them to vouch for its disk.
     pub without_witnesses: Vec<ServerId>,
-    /// How fast this server may fetch blobs to rebuild its replicas.
+    /// How fast this server may fetch blobs to rebuild or move replicas, if it is idle.
     pub rebuild_bytes_per_s: u64,
     /// Upserts are refused once less than this is free, so that the log has room to go on.
     pub reserved_disk_bytes: u64,
@@ -89,7 +89,7 @@ impl Config {
             moved: false,
             trust_old_log: false,
             without_witnesses: Vec::new(),
-            rebuild_bytes_per_s: 64 << 20,
+            rebuild_bytes_per_s: 512 << 20,
             reserved_disk_bytes: 32 << 20,
             log_file_bytes: Log::FILE_BYTES,
             log_bytes: 256 << 20,

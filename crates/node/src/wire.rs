@@ -165,12 +165,12 @@ pub enum MetadataMessage {
 pub enum TransferMessage {
     /// Asks for the chunk at `offset` or, if `may_link`, for a directory to hard-link from.
     Want { blob: BlobId, offset: u64, may_link: bool },
-    /// The answer to `Want`. The source chooses how many bytes it has.
+    /// The answer to `Want`.
     Chunk { blob: BlobId, offset: u64, bytes: Bytes },
     /// The blob may be hard-linked from this directory.
     Shared { blob: BlobId, directory: PathBuf },
     /// The blob is missing here, or damaged at the offset asked for.
-    Lacking { blob: BlobId },
+    Lacking { blob: BlobId, offset: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -11,14 +11,16 @@ use trellis_store::{
     BlobId, Blobs, CheckpointOptions, Component, Error, Manifest, Result, VectorIndex,
 };
 use trellis_types::format::{self, Format, FormatVersion};
-use trellis_types::{Address, Moment, PointKey};
+use trellis_types::{Address, PointKey};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::WriteLayout;
 use crate::context::WriteContext;
+use crate::job::{Lane, Product};
 use crate::state::{
     Directory, DirectoryDelta, DirectoryEntry, PartitionState, ProtocolState, TableWriter, Totals,
 };
+use crate::upkeep::{Booking, Chore};
 
 /// The version of every record that an import writes. Later writes have higher ones.
 pub const IMPORTED_VERSION: u64 = 0;
@@ -29,9 +31,8 @@ const CHANGED_SHARE: f64 = 0.05;
 /// The fewest inserts and deletes that make a checkpoint due, since each costs several syncs
 /// however little it saves.
 const MIN_CHANGES: f64 = 4096.0;
-/// The pause between two steps of switching to a checkpoint's files. Each step keeps searches out
-/// of the replica.
-const INSTALL_PAUSE: Duration = Duration::from_millis(5);
+/// What one step of switching to a checkpoint's files takes. It keeps searches out.
+const INSTALL_STEP_COST: Duration = Duration::from_micros(100);
 
 /// The protocol state, and all of the directory that is not in its table.
 #[derive(Serialize, Deserialize)]
@@ -157,7 +158,8 @@ pub(crate) struct Saver {
 enum SaveStep {
     Idle,
     Writing,
-    Installing { index: Box<trellis_store::IndexCheckpoint>, at: Moment },
+    /// It has the captured directory too, which holds what the checkpoint has replaced.
+    Installing(Box<(trellis_store::IndexCheckpoint, Directory)>, Booking),
 }
 
 impl Saver {
@@ -215,22 +217,25 @@ impl Saver {
         if let Some(checkpoint) = checkpoint.filter(|done| done.saver_id == self.saver_id) {
             state.directory.install(&checkpoint.captured, checkpoint.written);
             (self.saved, self.is_salvaged) = (checkpoint.totals, false);
-            self.step =
-                SaveStep::Installing { index: Box::new(checkpoint.index), at: Moment::ZERO };
+            let parts = Box::new((checkpoint.index, checkpoint.captured));
+            self.step = SaveStep::Installing(parts, Booking::default());
         }
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
-        if let SaveStep::Installing { index, at } = &mut self.step
-            && cx.due(*at)
+        if let SaveStep::Installing(parts, booking) = &mut self.step
+            && cx.may_do(booking, Chore::Install, INSTALL_STEP_COST)
         {
-            if state.index.install(index) {
-                self.step = SaveStep::Idle;
-            } else {
-                *at = cx.now + INSTALL_PAUSE;
-                cx.wake_at(*at);
+            if state.index.install(&mut parts.0) {
+                // Freeing all that the checkpoint has replaced can take milliseconds.
+                let replaced = std::mem::replace(&mut self.step, SaveStep::Idle);
+                cx.spawn(state.partition, Lane::Transfer, move || {
+                    drop(replaced);
+                    Product::Nothing
+                });
             }
             cx.gate.open();
+            cx.resume_soon();
         }
     }
 

@@ -15,6 +15,7 @@ use crate::job::{Lane, Product};
 use crate::leader::ReassignBatch;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::topology::TopologyCache;
+use crate::upkeep::{Booking, Chore, UpkeepBudget};
 use crate::window::ServerWindows;
 use crate::{Error, LinkingTicket, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
 
@@ -62,10 +63,7 @@ pub(crate) struct WriteContext {
     /// The reassignments that this server's leaders have prepared, which the gateway sends at the
     /// next poll.
     pub reassign_batches: Vec<ReassignBatch>,
-    /// The time between two reassignments, over all of this server's reassigners.
-    /// `next_reassignment` is when the next is allowed.
-    pub reassign_interval: Duration,
-    next_reassignment: Moment,
+    pub upkeep: UpkeepBudget,
     next_round: Moment,
     pub entry_pace: EntryPace,
     messages: BTreeMap<ServerId, Vec<ReplicaMessage>>,
@@ -88,8 +86,7 @@ impl WriteContext {
             work_bytes: usize::MAX,
             is_behind_with_saving: false,
             reassign_batches: Vec::new(),
-            reassign_interval: Duration::ZERO,
-            next_reassignment: Moment::ZERO,
+            upkeep: UpkeepBudget::new(1),
             next_round: Moment::ZERO,
             entry_pace: EntryPace::default(),
             messages: BTreeMap::new(),
@@ -165,14 +162,11 @@ impl WriteContext {
         self.entry_pace.admit(self.now).inspect_err(|&later| self.wake_at(later)).is_ok()
     }
 
-    /// Returns whether the rate limit allows a reassignment now. If not, schedules a turn for when
+    /// Returns whether the budget lets a slice of upkeep run now. If not, schedules a turn for when
     /// it will.
-    pub fn may_reassign(&mut self) -> bool {
-        self.due(self.next_reassignment)
-    }
-
-    pub fn spend_reassignments(&mut self, count: usize) {
-        self.next_reassignment = self.now + self.reassign_interval * count as u32;
+    pub fn may_do(&mut self, booking: &mut Booking, chore: Chore, cost: Duration) -> bool {
+        let admitted = self.upkeep.admit(booking, chore, cost, self.now);
+        admitted.inspect_err(|&later| self.wake_at(later)).is_ok()
     }
 
     /// Asks for another turn at once, to go on with work that was too long for one.

@@ -56,6 +56,7 @@ pub(crate) enum Product {
     Holdings(u64, Result<Holdings>),
     /// A read has failed, and nothing is left to do but to report that.
     Damaged(Error),
+    Nothing,
 }
 
 impl ReplicaJob {

@@ -34,6 +34,7 @@ mod job;
 mod layout;
 mod leader;
 mod long_vectors;
+mod memory_gauge;
 mod message;
 mod partitions;
 mod replica;
@@ -41,6 +42,7 @@ mod request;
 mod salvage;
 mod state;
 mod topology;
+mod upkeep;
 mod window;
 
 pub use checkpoint::{
@@ -59,3 +61,4 @@ pub use request::{
 };
 pub use state::{IdPage, may_begin_a_write};
 pub use topology::{KnownPlacement, Topology};
+pub use upkeep::{Booking, COPY_COST_PER_MIB, Chore, Loads, REASSIGNMENT_COST, UpkeepBudget};

@@ -17,11 +17,15 @@ use trellis_types::{Address, Metric, Moment};
 
 use crate::context::WriteContext;
 use crate::state::PartitionState;
+use crate::upkeep::Chore;
 
 /// One slice of a pass over the graph scores about this many vector components, which takes a
 /// fraction of a millisecond.
 const SLICE_COMPONENTS: usize = 2 << 20;
-/// The time between two slices of a pass over the groups. Most passes take one.
+/// The same for the survey of groups, and what that costs.
+const SURVEY_SLICE_COMPONENTS: usize = 1 << 18;
+const SURVEY_SLICE_COST: Duration = Duration::from_micros(200);
+/// The time between two passes over the groups. Most passes take less than a slice.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What every server is told of a partition, so that a search can tell whether to go there.
@@ -172,16 +176,21 @@ impl LongVectorTracker {
             self.survey.forget_limits();
         }
         let (graph, router) = (&state.index.read().graph, &state.layout.router);
-        if let Some(groups) = self.survey.advance(graph, router, SLICE_COMPONENTS) {
+        let components = if self.has_surveyed { SURVEY_SLICE_COMPONENTS } else { SLICE_COMPONENTS };
+        if let Some(groups) = self.survey.advance(graph, router, components) {
             self.set_groups(groups);
             self.has_surveyed = true;
         } else if !self.has_surveyed {
             // Searches may have no list at all until the first pass is over.
             self.next_survey = cx.now;
             return cx.resume_soon();
+        } else {
+            cx.upkeep.charge(Chore::Survey, SURVEY_SLICE_COST, cx.now);
+            self.next_survey = cx.upkeep.paid_until(Chore::Survey);
         }
-        if self.survey.is_in_pass() || self.surveyed_at_changes != changes {
-            cx.wake_at(self.next_survey);
+        let has_more = self.survey.is_in_pass() || self.surveyed_at_changes != changes;
+        if has_more && cx.due(self.next_survey) {
+            cx.resume_soon();
         }
     }
 

@@ -48,6 +48,8 @@ pub(crate) enum ReplicaMessage {
     SalvageResponse { partition: PartitionId, number: u64, entries: u64, found: Found },
     /// From the leader of `from` to the leader of `to`, after a revival.
     Revival { from: PartitionId, to: PartitionId, message: RevivalMessage },
+    /// To a partition's leader: tombstones pile up elsewhere, while a round waits for its sweep.
+    Overdue { partition: PartitionId },
 }
 
 impl ReplicaMessage {

@@ -18,6 +18,7 @@ use crate::fetch::Fetch;
 use crate::job::{Asker, Lane, Product};
 use crate::leader::{Custodian, Leader, RevivalMessage};
 use crate::long_vectors::LongVectorTracker;
+use crate::memory_gauge::MemoryGauge;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::salvage::Salvage;
 use crate::state::{PartitionState, StateEvent};
@@ -34,6 +35,7 @@ pub(crate) struct Replica {
     pub custodian: Option<Custodian>,
     pub saver: Saver,
     pub salvage: Option<Salvage>,
+    memory_gauge: MemoryGauge,
     pub long_vectors: LongVectorTracker,
     /// The writes that this replica has proposed and not seen applied, each with its log index.
     /// This outlives the leadership: if another entry is applied at a write's index, the write was
@@ -81,6 +83,7 @@ impl Replica {
             custodian: None,
             saver,
             salvage: None,
+            memory_gauge: MemoryGauge::default(),
             in_doubt: BTreeMap::new(),
             last_removal: None,
             fetches: 0,
@@ -190,6 +193,7 @@ impl Replica {
     pub fn poll(&mut self, cx: &mut WriteContext, groups: &mut Groups) {
         self.note_turn(cx.now);
         self.saver.poll(cx, &self.state);
+        self.memory_gauge.poll(cx, &self.state);
         self.salvage.take_if(|salvage| salvage.poll(cx, &mut self.state, &mut self.saver));
         self.long_vectors.poll(cx, &self.state);
         // A search at any replica may be waiting for a removal to settle. It cannot rely on asking
@@ -305,6 +309,7 @@ impl Replica {
                 }
             }
             Product::Damaged(error) => cx.output(Output::Damaged { partition, error }),
+            Product::Nothing => {}
         }
     }
 
@@ -338,7 +343,7 @@ impl Replica {
             tombstones: counts.tombstones as u64,
             reassignments: protocol.totals.reassignments,
             is_sealed: self.state.is_sealed(),
-            memory_bytes: (index.memory_bytes() + directory.memory_bytes()) as u64,
+            memory_bytes: (self.memory_gauge.bytes(&index) + directory.memory_bytes()) as u64,
         }
     }
 

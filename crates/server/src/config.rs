@@ -85,7 +85,8 @@ pub struct Config {
     /// and fewer with over 15 threads]
     #[arg(long, env = "TRELLIS_READ_DEPTH", value_name = "N")]
     pub read_depth: Option<NonZeroU8>,
-    /// How much this server may fetch each second to rebuild a replica [default: 64MiB]
+    /// The most that this server may fetch each second to rebuild or move replicas; it slows down by
+    /// itself while the cluster is busy [default: 512MiB]
     #[arg(long, env = "TRELLIS_REBUILD_RATE", value_name = "SIZE")]
     pub rebuild_rate: Option<ByteSize>,
     /// How many vectors an idle server may reassign each second, for each search thread, when a

@@ -10,7 +10,7 @@ use trellis_consensus::{GroupEvent, Output as Event};
 use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
-use super::{Member, MemberEnding, admission, growth, known_voters, metadata_voter};
+use super::{Member, MemberEnding, admission, known_voters, metadata_voter};
 use crate::job::JobResult;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
 use crate::{Done, Error, Input, Output, Reply, Request, RequestId};
@@ -32,10 +32,7 @@ impl Member {
             Input::Damaged(blob) => self.replicas.handle_bad_blob(cx, &blob),
             Input::Load(load) => cx.liveness.set_load(load),
             Input::DateJumped => cx.groups.renew_leases(),
-            Input::SearchLoad(load) => {
-                self.usage.set_search_load(load);
-                growth::pace_reassignments(cx, load);
-            }
+            Input::SearchLoad(load) => self.usage.set_search_load(load),
             Input::EntrySpacing(spacing) => cx.partitions.pace_entries(spacing),
             Input::Shutdown => self.departure.begin(cx),
         }

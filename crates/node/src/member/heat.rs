@@ -25,6 +25,10 @@ impl UsageReports {
         self.search_load = load;
     }
 
+    pub fn search_load(&self) -> f32 {
+        self.search_load
+    }
+
     /// Returns this server's usage since the last call.
     pub fn take_own(&self, cx: &MemberContext, replicas: &Replicas) -> Usage {
         let replica = |&id| {

@@ -13,6 +13,7 @@
 //! | what a collection's name means | `lookups`, `drops` |
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding` |
 //! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `unreadable` |
+//! | the pace of background work | `upkeep` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
 //! | what others see | `publish`, `summaries`, `status_poll`, `status` |
 
@@ -51,6 +52,7 @@ pub(crate) mod summaries;
 pub mod transfer;
 mod unreadable;
 mod upgrade;
+mod upkeep;
 mod witnesses;
 
 use std::collections::BTreeSet;
@@ -178,7 +180,7 @@ impl Member {
             cx,
         };
         member.stop_if_given_up(&member.cx.metadata.clone());
-        growth::pace_reassignments(&mut member.cx, 0.0);
+        upkeep::open_budget(&mut member.cx);
         member.cx.use_format(member.cx.format);
         member.metadata_voter.open(&mut member.cx);
         member.offer_applied_metadata();
@@ -313,6 +315,7 @@ impl Member {
             cx.groups.probe_disk();
         }
         self.witnesses.end_lapsed_waivers(cx, &self.gossip);
+        upkeep::follow_load(cx, self.usage.search_load());
         self.resource_monitor.measure_room(cx);
         self.resource_monitor.keep_last_room(cx, &self.replicas);
         self.resource_monitor.watch_progress(cx, &self.replicas);

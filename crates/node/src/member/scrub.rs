@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use trellis_replica::Chore;
 use trellis_store::{BlobId, Blobs, Disk, Error, Verification};
 
 use super::MemberContext;
@@ -12,8 +13,9 @@ use super::replicas::Replicas;
 use crate::Lane;
 use crate::job::JobResult;
 
-/// How much one round reads. There is a round each second, so a pass over 100 GB takes about a day.
-const BYTES_PER_ROUND: u64 = 1 << 20;
+/// How much a whole core would read in the second between two rounds. An idle server's budget gives the
+/// scrub a thousandth of that, so a pass over 100 GB takes about a day.
+const BYTES_PER_CORE: f32 = (1000 << 20) as f32;
 const MAX_BLOBS_PER_ROUND: usize = 16;
 
 #[derive(Default)]
@@ -38,8 +40,9 @@ impl Scrub {
         }
         let all = replicas.all().values().flat_map(|replica| replica.checkpoints.blobs()).collect();
         let (disk, mut position) = (cx.disk.clone(), std::mem::take(&mut self.position));
+        let bytes = (BYTES_PER_CORE * cx.partitions.upkeep().cores(Chore::Scrub, cx.now)) as u64;
         cx.spawn(Lane::Transfer, move || {
-            let bad = position.read_round(&disk, &all);
+            let bad = position.read_round(&disk, &all, bytes);
             JobResult::Scrubbed(position, bad)
         });
     }
@@ -58,8 +61,13 @@ impl Scrub {
 
 impl ScrubPosition {
     /// Reads one round's share of these blobs, and returns those that are bad.
-    fn read_round(&mut self, disk: &Arc<dyn Disk>, all: &BTreeSet<BlobId>) -> Vec<BlobId> {
-        let (mut bad, mut budget_bytes) = (Vec::new(), BYTES_PER_ROUND);
+    fn read_round(
+        &mut self,
+        disk: &Arc<dyn Disk>,
+        all: &BTreeSet<BlobId>,
+        mut budget_bytes: u64,
+    ) -> Vec<BlobId> {
+        let mut bad = Vec::new();
         for _ in 0..MAX_BLOBS_PER_ROUND {
             let resumed = self.unfinished.take().filter(|check| all.contains(check.id()));
             let next = || all.iter().find(|&&id| Some(id) > self.last);
@@ -106,7 +114,7 @@ mod tests {
         blobs.open(&victim).unwrap().read_range(0, 1_500_000).unwrap();
 
         let mut position = ScrubPosition::default();
-        let bad: Vec<_> = (0..10).flat_map(|_| position.read_round(&disk, &all)).collect();
+        let bad: Vec<_> = (0..10).flat_map(|_| position.read_round(&disk, &all, 1 << 20)).collect();
         assert_eq!(bad, [victim, victim]);
     }
 }

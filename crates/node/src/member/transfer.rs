@@ -1,48 +1,44 @@
-//! Copying blobs from peers, one chunk at a time.
+//! Copying blobs from peers, in chunks.
 //!
 //! The receiver asks for every chunk, so it alone sets the pace. A source only *pins* the
 //! checkpoint that each receiver is copying, so that its next one does not remove those blobs. A
-//! blob's name is its hash, so any peer that has it will do, even for the rest of a copy that
-//! another began.
+//! blob's name is its hash, so its chunks may come from all the peers that have it.
+
+mod chunks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_store::{BLOCK_PAYLOAD_BYTES, BlobId, BlobWriter, Error};
+use trellis_replica::{Booking, Chore};
+use trellis_store::{BlobId, BlobWriter, Error};
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::MemberContext;
+use self::chunks::{CHUNK_BYTES, Chunks};
 use super::replicas::Replicas;
+use super::{MemberContext, upkeep};
 use crate::job::JobResult;
 use crate::wire::{Message, TransferMessage};
 use crate::{Channel, Lane};
 
-const CHUNK_BYTES: usize = 256 * BLOCK_PAYLOAD_BYTES;
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-/// The time-out doubles, up to this, each time that a source which is up has missed it. On a slow
-/// link the chunk is probably still on its way, and asking again would only add another.
-const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
-/// A fetch fails when every source has failed this often in a row.
-const TRIES_PER_SOURCE: usize = 2;
 /// The most chunks that a source reads at once. Further requests are ignored, and their senders
 /// repeat them.
-const MAX_CHUNKS_BEING_READ: usize = 16;
+const MAX_CHUNKS_BEING_READ: usize = 64;
 /// How long after a receiver's last request a source keeps its pin.
 const KEEP_FOR_RECEIVER: Duration = Duration::from_secs(10);
-/// How often a receiver that is waiting for its own rate limit renews its pin.
+/// How often a receiver renews its pin.
 const RENEW_PIN_AFTER: Duration = Duration::from_secs(1);
-/// How many times slower a move is copied than a rebuild. A move can wait, so it leaves more of the
-/// disk and the network to searches.
-const MOVE_SLOWNESS: u32 = 4;
+/// How many chunks a fetch may have on their way. A move can wait, so it keeps a slow link's queue short.
+const WINDOW_CHUNKS: u64 = 8;
+const MOVE_WINDOW_CHUNKS: u64 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TransferPurpose {
     /// A new partition or router, which a user may be waiting for. It is copied at full speed.
     Start,
-    /// A rebuild or a repair. It is rate-limited, and a local copy of a blob is used only after it
-    /// has been verified.
+    /// A rebuild or a repair. It is paid from the budget for upkeep, and a local copy of a blob is used
+    /// only after it has been verified.
     Repair,
     /// As `Repair`, but slower, since the partition already has all of its replicas.
     Move,
@@ -66,9 +62,9 @@ pub struct FailedFetch {
 pub enum Done {
     /// The fetch has found which blobs are missing, and can begin.
     Inspected(Fetch),
-    /// A chunk for a peer.
-    Read(ServerId, BlobId, Result<TransferMessage, Error>),
-    /// A chunk has been written. The writer is `None` if that completed the blob.
+    /// A chunk for a peer, after its blob and offset.
+    Read(ServerId, (BlobId, u64), Result<TransferMessage, Error>),
+    /// Chunks have been written. The writer is `None` if that completed the blob.
     Written(Result<Option<Box<BlobWriter>>, Error>),
     Linked(bool),
 }
@@ -78,8 +74,6 @@ pub struct Transfers {
     /// The fetches under way, by the owner of their blobs.
     fetches: BTreeMap<PartitionId, Fetch>,
     finished: Vec<JobResult>,
-    /// When the rate limit on repairs and moves allows the next chunk.
-    next_repair_at: Moment,
     chunks_being_read: usize,
     /// By the owner of the blobs, and the receiver.
     pins: BTreeMap<(PartitionId, ServerId), Pin>,
@@ -94,28 +88,20 @@ struct Pin {
 
 pub struct Fetch {
     purpose: TransferPurpose,
-    /// The servers to fetch from. The first is the one being asked.
-    sources: Vec<ServerId>,
-    failures: usize,
-    patience: Duration,
+    /// The server whose checkpoint this is, which must keep its blobs.
+    keeper: Option<ServerId>,
+    chunks: Chunks,
+    booking: Booking,
     may_link: bool,
     /// The blobs that are still to be copied. The last is the one being copied.
     missing: Vec<BlobId>,
     copied: Vec<BlobId>,
     renew_pin_at: Moment,
     writer: Option<Box<BlobWriter>>,
-    step: FetchStep,
+    /// Whether a job is writing chunks or linking a blob.
+    is_on_disk: bool,
+    poll_at: Moment,
     then: Box<dyn FnOnce(Result<(), FailedFetch>) -> JobResult + Send>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum FetchStep {
-    /// A job is writing a chunk or linking a blob.
-    OnDisk,
-    ToAsk,
-    Asked {
-        until: Moment,
-    },
 }
 
 /// Fetches those of the `wanted` blobs that are not on this server. An owner may have only one
@@ -141,20 +127,20 @@ pub fn fetch(
             may_link &= !is_damaged;
             is_damaged
         };
-        let missing = wanted.into_iter().filter(is_missing).collect();
-        let (step, then) = (FetchStep::ToAsk, Box::new(then));
+        let missing = Vec::from_iter(wanted.into_iter().filter(is_missing));
         let fetch = Fetch {
             purpose,
-            sources,
-            failures: 0,
-            patience: ANSWER_TIMEOUT,
+            keeper: sources.first().copied(),
+            chunks: Chunks::new(&sources, missing.last().map_or(0, |blob| blob.len)),
+            booking: Booking::default(),
             may_link,
             missing,
             copied: Vec::new(),
             renew_pin_at: Moment::ZERO,
             writer: None,
-            step,
-            then,
+            is_on_disk: false,
+            poll_at: Moment::ZERO,
+            then: Box::new(then),
         };
         JobResult::Transfer(owner, Done::Inspected(fetch))
     });
@@ -188,10 +174,10 @@ impl Transfers {
         done: Done,
     ) -> Option<BlobId> {
         match done {
-            Done::Read(to, blob, answer) => {
+            Done::Read(to, (blob, offset), answer) => {
                 self.chunks_being_read -= 1;
                 let bad = answer.is_err().then_some(blob);
-                let answer = answer.unwrap_or(TransferMessage::Lacking { blob });
+                let answer = answer.unwrap_or(TransferMessage::Lacking { blob, offset });
                 cx.messenger.send(to, Channel::Bulk, &Message::Transfer(answer));
                 return bad;
             }
@@ -203,7 +189,11 @@ impl Transfers {
             Done::Linked(true) => self.resume(of).advance(None),
             // Hard-linking failed, so the peer must be on another host or file system. Copy
             // instead.
-            Done::Linked(false) => self.resume(of).may_link = false,
+            Done::Linked(false) => {
+                let fetch = self.resume(of);
+                fetch.may_link = false;
+                fetch.begin_blob();
+            }
         }
         None
     }
@@ -225,19 +215,20 @@ impl Transfers {
                 serve(cx, from, blob, offset, may_link);
             }
             TransferMessage::Chunk { blob, offset, bytes } => {
-                let is_next = |fetch: &Fetch| fetch.offset() == offset && !bytes.is_empty();
-                if let Some(fetch) = self.awaiting(&blob).filter(|f| is_next(f) || blob.len == 0) {
-                    fetch.write(cx, blob, bytes);
+                if let Some(fetch) = self.copying(&blob) {
+                    fetch.chunks.handle_chunk(from, offset, bytes);
                 }
             }
             TransferMessage::Shared { blob, directory } => {
-                if let Some(fetch) = self.awaiting(&blob).filter(|fetch| fetch.may_link) {
+                let has_not_begun = |fetch: &Fetch| !fetch.is_on_disk && fetch.writer.is_none();
+                if let Some(fetch) = self.copying(&blob).filter(|f| f.may_link && has_not_begun(f))
+                {
                     fetch.link(cx, blob, directory);
                 }
             }
-            TransferMessage::Lacking { blob } => {
-                if let Some(fetch) = self.awaiting(&blob).filter(|fetch| fetch.sources[0] == from) {
-                    fetch.turn_to_next_source();
+            TransferMessage::Lacking { blob, offset } => {
+                if let Some(fetch) = self.copying(&blob) {
+                    fetch.chunks.handle_lacking(from, offset);
                 }
             }
         }
@@ -246,69 +237,27 @@ impl Transfers {
     /// Asks for the chunks that are due, and returns the fetches that have ended.
     pub fn poll(&mut self, cx: &mut MemberContext) -> Vec<JobResult> {
         self.pins.retain(|_, pin| cx.now < pin.until);
-        let mut ended = Vec::new();
-        for (&owner, fetch) in &mut self.fetches {
-            if matches!(fetch.step, FetchStep::Asked { until } if cx.now >= until) {
-                if cx.liveness.is_up(fetch.sources[0]) {
-                    fetch.patience = (2 * fetch.patience).min(MAX_ANSWER_TIMEOUT);
-                }
-                fetch.turn_to_next_source();
-            }
-            let is_paced = fetch.purpose != TransferPurpose::Start;
-            match fetch.missing.last().copied() {
-                _ if fetch.step != FetchStep::ToAsk => {}
-                None => ended.push((owner, Ok(()))),
-                Some(blob) if fetch.failures >= TRIES_PER_SOURCE * fetch.sources.len() => {
-                    ended.push((owner, Err(TransferFailure::NoSource(blob))));
-                }
-                Some(blob) if is_paced && cx.now < self.next_repair_at => {
-                    if cx.now >= fetch.renew_pin_at {
-                        // The answer to this is an empty chunk, which is ignored.
-                        let want =
-                            TransferMessage::Want { blob, offset: blob.len, may_link: false };
-                        cx.send(fetch.sources[0], Message::Transfer(want));
-                        fetch.renew_pin_at = cx.now + RENEW_PIN_AFTER;
-                    }
-                }
-                Some(blob) => {
-                    let (offset, may_link) = (fetch.offset(), fetch.may_link);
-                    if is_paced {
-                        let bytes = blob.len.saturating_sub(offset).min(CHUNK_BYTES as u64);
-                        let nanos = bytes * 1_000_000_000 / cx.config.rebuild_bytes_per_s.max(1);
-                        let slowness =
-                            if fetch.purpose == TransferPurpose::Move { MOVE_SLOWNESS } else { 1 };
-                        self.next_repair_at = cx.now + slowness * Duration::from_nanos(nanos);
-                    }
-                    let want = TransferMessage::Want { blob, offset, may_link };
-                    cx.send(fetch.sources[0], Message::Transfer(want));
-                    fetch.step = FetchStep::Asked { until: cx.now + fetch.patience };
-                    fetch.renew_pin_at = cx.now + RENEW_PIN_AFTER;
-                }
-            }
-        }
-        ended.into_iter().for_each(|(owner, result)| self.finish(owner, result));
+        // Moves then share the repairs' pace, so that `--rebuild-rate` bounds the two together.
+        let repairs = self.fetches.values().any(|fetch| fetch.purpose == TransferPurpose::Repair);
+        let chore = if repairs { Chore::Repair } else { Chore::Move };
+        let fetches = self.fetches.iter_mut();
+        let ended = fetches.filter_map(|(&owner, fetch)| Some((owner, fetch.poll(cx, chore)?)));
+        Vec::from_iter(ended).into_iter().for_each(|(owner, result)| self.finish(owner, result));
         std::mem::take(&mut self.finished)
     }
 
     pub fn next_timeout(&self) -> Moment {
-        let timeout = |fetch: &Fetch| match fetch.step {
-            FetchStep::OnDisk => Moment::NEVER,
-            FetchStep::ToAsk => self.next_repair_at.min(fetch.renew_pin_at),
-            FetchStep::Asked { until } => until,
-        };
-        self.fetches.values().map(timeout).min().unwrap_or(Moment::NEVER)
+        self.fetches.values().map(|fetch| fetch.poll_at).min().unwrap_or(Moment::NEVER)
     }
 
-    fn awaiting(&mut self, blob: &BlobId) -> Option<&mut Fetch> {
-        let fetch = self.fetches.get_mut(&blob.owner)?;
-        (matches!(fetch.step, FetchStep::Asked { .. }) && fetch.missing.last() == Some(blob))
-            .then_some(fetch)
+    fn copying(&mut self, blob: &BlobId) -> Option<&mut Fetch> {
+        self.fetches.get_mut(&blob.owner).filter(|fetch| fetch.missing.last() == Some(blob))
     }
 
-    /// Returns the fetch whose job has just ended, ready to ask for its next chunk.
+    /// Returns the fetch whose job has just ended.
     fn resume(&mut self, owner: PartitionId) -> &mut Fetch {
         let fetch = self.fetches.get_mut(&owner).expect("a fetch outlives its jobs");
-        fetch.step = FetchStep::ToAsk;
+        fetch.is_on_disk = false;
         fetch
     }
 
@@ -331,36 +280,86 @@ fn serve(cx: &mut MemberContext, to: ServerId, blob: BlobId, offset: u64, may_li
         let bytes = source.read_range(offset, CHUNK_BYTES)?.into();
         Ok(TransferMessage::Chunk { blob, offset, bytes })
     };
-    cx.spawn(Lane::Transfer, move || JobResult::Transfer(blob.owner, Done::Read(to, blob, read())));
+    cx.spawn(Lane::Transfer, move || {
+        JobResult::Transfer(blob.owner, Done::Read(to, (blob, offset), read()))
+    });
 }
 
 impl Fetch {
-    fn offset(&self) -> u64 {
-        self.writer.as_ref().map_or(0, |writer| writer.position())
+    /// Writes what has arrived, and asks for more. Returns the outcome, once there is one.
+    fn poll(
+        &mut self,
+        cx: &mut MemberContext,
+        chore: Chore,
+    ) -> Option<Result<(), TransferFailure>> {
+        let Some(&blob) = self.missing.last() else { return Some(Ok(())) };
+        self.chunks.expire(cx.now, |source| cx.liveness.is_up(source));
+        if !self.is_on_disk {
+            match self.chunks.take_next() {
+                next if !next.is_empty() => self.write(cx, blob, next),
+                _ if self.chunks.has_failed() => return Some(Err(TransferFailure::NoSource(blob))),
+                _ => {}
+            }
+        }
+        let paid_at = self.ask(cx, blob, chore).err().unwrap_or(Moment::NEVER);
+        if cx.now >= self.renew_pin_at {
+            self.renew_pin_at = cx.now + RENEW_PIN_AFTER;
+            if let Some(keeper) = self.keeper {
+                // The answer to this is an empty chunk, which is ignored.
+                let want = TransferMessage::Want { blob, offset: blob.len, may_link: false };
+                cx.send(keeper, Message::Transfer(want));
+            }
+        }
+        self.poll_at = paid_at.min(self.renew_pin_at).min(self.chunks.next_timeout());
+        None
     }
 
-    fn turn_to_next_source(&mut self) {
-        self.sources.rotate_left(1);
-        self.failures += 1;
-        self.step = FetchStep::ToAsk;
+    /// Fills the window, or says when the budget will allow the next chunk.
+    fn ask(&mut self, cx: &mut MemberContext, blob: BlobId, chore: Chore) -> Result<(), Moment> {
+        let window = match self.purpose {
+            _ if self.may_link && !self.chunks.has_begun() => 1,
+            TransferPurpose::Move => MOVE_WINDOW_CHUNKS,
+            _ => WINDOW_CHUNKS,
+        };
+        loop {
+            while let Some((source, offset)) = self.chunks.next_request(cx.now) {
+                let may_link = self.may_link && offset == 0;
+                cx.send(
+                    source,
+                    Message::Transfer(TransferMessage::Want { blob, offset, may_link }),
+                );
+                if Some(source) == self.keeper {
+                    self.renew_pin_at = cx.now + RENEW_PIN_AFTER;
+                }
+            }
+            let Some(bytes) = self.chunks.next_in(window) else { return Ok(()) };
+            if self.purpose != TransferPurpose::Start {
+                let cost = upkeep::cost_of_copying(bytes);
+                cx.partitions.upkeep().admit(&mut self.booking, chore, cost, cx.now)?;
+            }
+            self.chunks.want_next();
+        }
+    }
+
+    fn begin_blob(&mut self) {
+        self.chunks.begin(self.missing.last().map_or(0, |blob| blob.len));
     }
 
     fn advance(&mut self, writer: Option<Box<BlobWriter>>) {
         if writer.is_none() {
             self.copied.extend(self.missing.pop());
+            self.begin_blob();
         }
         self.writer = writer;
-        self.failures = 0;
-        self.patience = (self.patience * 7 / 8).max(ANSWER_TIMEOUT);
     }
 
-    fn write(&mut self, cx: &mut MemberContext, blob: BlobId, bytes: Bytes) {
+    fn write(&mut self, cx: &mut MemberContext, blob: BlobId, chunks: Vec<Bytes>) {
         let blobs = cx.blobs(blob.owner);
         let writer = self.writer.take();
-        self.step = FetchStep::OnDisk;
+        self.is_on_disk = true;
         let write = move || {
             let mut writer = writer.map_or_else(|| blobs.receiver(&blob).map(Box::new), Ok)?;
-            writer.write(&bytes)?;
+            chunks.iter().try_for_each(|bytes| writer.write(bytes))?;
             if writer.position() < blob.len {
                 Ok(Some(writer))
             } else {
@@ -372,7 +371,8 @@ impl Fetch {
 
     fn link(&mut self, cx: &mut MemberContext, blob: BlobId, directory: PathBuf) {
         let blobs = cx.blobs(blob.owner);
-        self.step = FetchStep::OnDisk;
+        self.is_on_disk = true;
+        self.chunks.stop();
         let link = move || blobs.link_from(&directory, &blob).is_ok() && blobs.open(&blob).is_ok();
         cx.spawn(Lane::Transfer, move || JobResult::Transfer(blob.owner, Done::Linked(link())));
     }

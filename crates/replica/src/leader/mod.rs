@@ -91,6 +91,7 @@ pub(crate) enum LeaderEvent {
     Listed(ItemTicket, IdPage),
     RangeRead(Result<Vec<(PointKey, DirectoryEntry)>>),
     Inspected(Result<Vec<Misplaced>>),
+    Overdue,
 }
 
 /// What all of a leader's duties work with during a turn.
@@ -226,6 +227,7 @@ impl Leader {
             LeaderEvent::Listed(ticket, page) => owner.handle_page(ticket, page),
             LeaderEvent::RangeRead(dir_entries) => self.donor.handle_read(turn, dir_entries),
             LeaderEvent::Inspected(found) => self.reassigner.handle_inspected(turn, found),
+            LeaderEvent::Overdue => self.reclaim_scheduler.handle_overdue(turn.cx.now),
         }
     }
 

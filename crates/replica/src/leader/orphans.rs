@@ -11,22 +11,25 @@ use trellis_types::Moment;
 
 use super::LeaderTurn;
 use crate::state::{PartitionCommand, PartitionState};
+use crate::upkeep::{Booking, Chore};
 
 /// A search begins after this many edits for each live vertex. An insert makes about twenty.
 const EDITS_PER_SEARCH: u64 = 2;
 /// After fewer edits than that, a search still begins after this long, plus a time for each vertex,
 /// since a larger graph costs more to search.
 const MOP_UP_AFTER: Duration = Duration::from_secs(120);
-const MOP_UP_AFTER_PER_VERTEX: Duration = Duration::from_micros(250);
-/// The length of a slice. It takes about a quarter of a millisecond, during which writes wait.
+const MOP_UP_AFTER_PER_VERTEX: Duration = Duration::from_millis(1);
+/// The length of a slice, during which writes wait.
 const SLICE_STEPS: usize = 512;
-const SLICE_INTERVAL: Duration = Duration::from_millis(20);
+const SLICE_COST: Duration = Duration::from_micros(250);
 /// When `check` is waiting, slices are longer and follow each other at once.
 const HURRIED_SLICE_STEPS: usize = 8192;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Orphans {
     search: Option<OrphanSearch>,
+    booking: Booking,
+    /// When to see again whether a search is due.
     next_visit: Moment,
     /// When the last search began, and the count of edits then.
     began: Moment,
@@ -37,7 +40,8 @@ pub(super) struct Orphans {
 impl Orphans {
     pub fn new(state: &PartitionState, now: Moment) -> Self {
         let edits = state.protocol.totals.edits;
-        Self { search: None, next_visit: now, began: now, edits, found_none: false }
+        let booking = Booking::default();
+        Self { search: None, booking, next_visit: now, began: now, edits, found_none: false }
     }
 
     /// Whether the last search finished without finding an orphan, and the graph has not changed
@@ -51,7 +55,12 @@ impl Orphans {
         let is_ready = || proposals.is_idle() && state.is_at_rest() && !self.are_none(state);
         let is_awaited =
             is_hurried && !proposals.is_backed_up() && (self.search.is_some() || is_ready());
-        if !is_awaited && !cx.due(self.next_visit) {
+        let has_its_turn = is_awaited
+            || match self.search {
+                Some(_) => cx.may_do(&mut self.booking, Chore::Orphans, SLICE_COST),
+                None => cx.due(self.next_visit),
+            };
+        if !has_its_turn {
             return;
         }
         let graph = &state.index.read().graph;
@@ -72,10 +81,9 @@ impl Orphans {
             }
             self.search.take_if(|search| search.is_over());
         }
-        self.next_visit =
-            cx.now + if self.search.is_some() { SLICE_INTERVAL } else { IDLE_INTERVAL };
+        self.next_visit = cx.now + IDLE_INTERVAL;
         cx.wake_at(self.next_visit);
-        if is_awaited {
+        if is_awaited || self.search.is_some() {
             cx.resume_soon();
         }
     }

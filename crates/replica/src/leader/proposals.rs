@@ -60,6 +60,11 @@ impl Proposals {
         self.commands.is_empty() && self.unapplied.is_empty()
     }
 
+    /// Whether such a command has yet to be proposed.
+    pub fn has(&self, is_such: impl Fn(&PartitionCommand) -> bool) -> bool {
+        self.commands.iter().any(is_such)
+    }
+
     /// Whether so many commands are waiting that background work should be put off.
     pub fn is_backed_up(&self) -> bool {
         self.commands.len() >= BACKED_UP_COMMANDS

@@ -23,7 +23,15 @@ pub(super) struct ReassignThrottle {
 }
 
 impl ReassignThrottle {
-    pub fn admits(&mut self, cx: &WriteContext, state: &PartitionState, action: &Action) -> bool {
+    pub fn admits(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        action: &Action,
+    ) -> bool {
+        if matches!(action, Action::Upsert(_)) {
+            cx.upkeep.count_upsert();
+        }
         let Some(upsert) = action.upsert() else { return true };
         let owner = state.layout.owners.get(upsert.cell.0 as usize);
         let Some(&owner) = owner.filter(|&&owner| cx.topology.is_busy(owner, cx.now)) else {

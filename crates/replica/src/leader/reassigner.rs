@@ -22,12 +22,15 @@ use super::{LEADERS, LeaderEvent, LeaderTurn, Proposals};
 use crate::context::WriteContext;
 use crate::job::Lane;
 use crate::state::{Advance, DirectoryEntry, PartitionCommand, PartitionState};
+use crate::upkeep::{Booking, Chore, REASSIGNMENT_COST};
 use crate::{RequestId, WriteLayout};
 
-const BATCH_SIZE: usize = 64;
+/// A batch has what the budget pays for in this long, so that a busy server sends no bursts.
+const BATCH_PERIOD: Duration = Duration::from_millis(50);
+const BATCH_SIZES: Range<usize> = 8..64;
 const MAX_REASSIGN_BATCHES: usize = 8;
 /// Reading this many records and finding their homes costs about as much as one reassignment.
-const INSPECTIONS_PER_REASSIGNMENT: usize = 32;
+const INSPECTIONS_PER_REASSIGNMENT: u32 = 100;
 /// The pauses after a slab could not be read, and after a reassignment was not saved.
 const REREAD_PAUSE: Duration = Duration::from_millis(250);
 const RESEND_PAUSE: Duration = Duration::from_millis(30);
@@ -59,6 +62,9 @@ pub(super) struct Reassigner {
     cursor: Address,
     step: ReassignStep,
     paused_until: Moment,
+    booking: Booking,
+    /// The size of the batch that has been booked.
+    batch_size: Option<usize>,
 }
 
 enum ReassignStep {
@@ -82,6 +88,8 @@ impl Reassigner {
             cursor: Address { cell: CellId(0), slot: 0 },
             step: ReassignStep::ToInspect,
             paused_until: Moment::ZERO,
+            booking: Booking::default(),
+            batch_size: None,
         }
     }
 
@@ -166,7 +174,10 @@ impl Reassigner {
             return;
         }
         match &mut self.step {
-            ReassignStep::ToInspect if cx.due(self.paused_until) && cx.may_reassign() => {
+            ReassignStep::ToInspect
+                if cx.due(self.paused_until)
+                    && cx.may_do(&mut self.booking, Chore::Reassign, Duration::ZERO) =>
+            {
                 self.inspect_next_slots(turn);
             }
             ReassignStep::Sending { rest, awaited } if rest.is_empty() && awaited.is_empty() => {
@@ -176,11 +187,15 @@ impl Reassigner {
             ReassignStep::Sending { rest, awaited }
                 if !rest.is_empty()
                     && awaited.len() < MAX_REASSIGN_BATCHES
-                    && cx.due(self.paused_until)
-                    && cx.may_reassign() =>
+                    && cx.due(self.paused_until) =>
             {
-                let reassignments: Vec<_> = rest.drain(..rest.len().min(BATCH_SIZE)).collect();
-                cx.spend_reassignments(reassignments.len());
+                let size = self.batch_size.get_or_insert_with(|| batch_size(cx).min(rest.len()));
+                let size = *size;
+                if !cx.may_do(&mut self.booking, Chore::Reassign, REASSIGNMENT_COST * size as u32) {
+                    return;
+                }
+                self.batch_size = None;
+                let reassignments: Vec<_> = rest.drain(..size).collect();
                 // The top bit keeps this id apart from those of clients' requests, which count up
                 // from zero.
                 let request = RequestId(cx.number() | 1 << 63);
@@ -223,9 +238,15 @@ impl Reassigner {
         let slots = first..end.min(slab.slots());
         let inspection = Inspection::of(&index, slab, slots, state.layout.clone());
         let records = inspection.in_memory.len() + inspection.on_disk.len();
-        turn.cx.spend_reassignments(records / INSPECTIONS_PER_REASSIGNMENT);
+        let cost = REASSIGNMENT_COST * records as u32 / INSPECTIONS_PER_REASSIGNMENT;
+        turn.cx.upkeep.charge(Chore::Reassign, cost, turn.cx.now);
         turn.spawn(Lane::Slow, move || LeaderEvent::Inspected(inspection.run()));
     }
+}
+
+fn batch_size(cx: &WriteContext) -> usize {
+    let paid = BATCH_PERIOD.mul_f32(cx.upkeep.cores(Chore::Reassign, cx.now));
+    (paid.div_duration_f32(REASSIGNMENT_COST) as usize).clamp(BATCH_SIZES.start, BATCH_SIZES.end)
 }
 
 fn has_reassignments(state: &PartitionState, version: LayoutVersion) -> bool {

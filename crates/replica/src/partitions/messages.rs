@@ -58,6 +58,9 @@ impl Partitions {
                     self.redirect(sender, to);
                 }
             }
+            ReplicaMessage::Overdue { partition } => {
+                self.tell_leader(partition, LeaderEvent::Overdue);
+            }
             ReplicaMessage::Redirect { partition, leader } => {
                 self.cx.topology.redirect(partition, sender, leader);
             }

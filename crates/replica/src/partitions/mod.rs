@@ -21,14 +21,12 @@ use crate::leader::LeaderEvent;
 use crate::long_vectors::PartitionSummary;
 use crate::replica::Replica;
 use crate::salvage::Salvage;
+use crate::upkeep::UpkeepBudget;
 use crate::{
     Done, Error, GrowthProgress, LinkingTicket, Output, ReplicaCapture, ReplicaCheckpoint,
     ReplicaFigures, ReplicaPacket, Stored, Topology, WriteLayout,
 };
 
-/// The lowest rate that [`Partitions::pace_reassignments`] can set, so that a generation ends
-/// however busy the server is.
-const MIN_REASSIGNMENTS_PER_S: u32 = 20;
 /// A server still counts as saving for this long after a checkpoint, since the next begins only at
 /// a tick.
 const SAVING_GAP: Duration = Duration::from_millis(300);
@@ -80,10 +78,9 @@ impl Partitions {
         self.spare_bytes = bytes;
     }
 
-    /// Limits how fast this server's leaders, together, reassign vectors to new homes.
-    pub fn pace_reassignments(&mut self, reassignments_per_s: u32) {
-        self.cx.reassign_interval =
-            Duration::from_secs(1) / reassignments_per_s.max(MIN_REASSIGNMENTS_PER_S);
+    /// The budget that the write path shares with the rest of the server's upkeep.
+    pub fn upkeep(&mut self) -> &mut UpkeepBudget {
+        &mut self.cx.upkeep
     }
 
     /// Makes this server's leaders propose their entries together, on average `spacing` apart or more.

@@ -37,7 +37,7 @@ pub(crate) enum PartitionCommand {
         #[serde(with = "Since::<7>")]
         radius: Radius,
     },
-    /// Begin a round of reclaiming, for all present tombstones.
+    /// As `BeginRound`, but send every partition every slot. Only logs from before format 7 have it.
     Condemn,
     /// Remove the edges to condemned slots from the next few slabs.
     Sweep { slabs: u32 },
@@ -50,7 +50,7 @@ pub(crate) enum PartitionCommand {
     HandOver(IdRange),
     /// Resolve the oldest offers of back-edges, one for each element. `None` declines the offer.
     PlaceBackEdges(Vec<Option<Splice>>),
-    /// Free the next few slots of a round that every partition has answered.
+    /// As `FreeSlots(1024)`. Only logs from before format 7 have it.
     Free,
     /// Change nothing, but have the leader tell a revived partition how far this one has got with
     /// it. Going through the log makes that answer current. This and the next two are since format 4.
@@ -81,6 +81,10 @@ pub(crate) enum PartitionCommand {
     /// Begin a change of the payload alone. `old` is the id's present directory entry, and `record` its
     /// present record with the new payload.
     Amend { ticket: ItemTicket, old: DirectoryEntry, record: WholeRecord },
+    /// Begin a round of reclaiming, for the present tombstones.
+    BeginRound,
+    /// Free so many more slots of a round that every partition has answered.
+    FreeSlots(u32),
 }
 
 impl Format for PartitionCommand {
@@ -125,9 +129,9 @@ impl PartitionCommand {
             Self::Intend { .. } | Self::Deliver { .. } | Self::Acknowledge { .. } => "write",
             Self::Link { .. } | Self::PlaceBackEdges(_) | Self::Adopt(_) => "link",
             Self::Amend { .. } => "write",
-            Self::Condemn => "condemn",
+            Self::Condemn | Self::BeginRound => "condemn",
             Self::Sweep { .. } => "sweep",
-            Self::Free | Self::Pack(_) | Self::Excuse(_) => "free",
+            Self::Free | Self::FreeSlots(_) | Self::Pack(_) | Self::Excuse(_) => "free",
             Self::Advance(_) | Self::HandOver(_) | Self::SetFrame(_) => "growth",
             Self::Misplaced { .. } | Self::Placed => "growth",
             Self::Compare { .. } | Self::Resume { .. } | Self::Seal(_) => "write",

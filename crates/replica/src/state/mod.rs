@@ -42,6 +42,7 @@ use self::handover::Handover;
 pub(crate) use self::handover::{IdRange, InTransit, Ownership};
 use self::outbox::Mailboxes;
 pub(crate) use self::outbox::{Outbox, OutboxAck, OutboxBatch, OutboxMessage, Put};
+pub(crate) use self::reclaim::MAX_ROUND_SLOTS;
 use self::reclaim::Reclaim;
 use self::revival::Revivals;
 pub(crate) use self::revival::{Position, Seal};
@@ -191,9 +192,11 @@ impl PartitionState {
             PartitionCommand::Advance(advance) => self.advance(advance),
             PartitionCommand::HandOver(id_range) => self.hand_over(id_range),
             PartitionCommand::PlaceBackEdges(plan) => self.place_back_edges(plan),
-            PartitionCommand::Condemn => self.condemn(),
+            PartitionCommand::Condemn => self.begin_round(false),
+            PartitionCommand::BeginRound => self.begin_round(true),
             PartitionCommand::SetFrame(frame) => self.set_first_frame(frame),
-            PartitionCommand::Free => self.free(),
+            PartitionCommand::Free => self.free(1024),
+            PartitionCommand::FreeSlots(most) => self.free(most),
             PartitionCommand::Pack(slab) => self.pack(slab),
             PartitionCommand::Excuse(partition) => self.excuse(partition),
             PartitionCommand::Sweep { slabs } => self.sweep(slabs),
@@ -238,6 +241,10 @@ impl PartitionState {
                 }
                 OutboxMessage::OfferBackEdges { from, to } => self.offer(&from, to),
                 OutboxMessage::Condemn { epoch, slots } => self.begin_sweep(sender, epoch, &slots),
+                OutboxMessage::Reclaiming { epoch, cells } => {
+                    self.report_references(sender, epoch, &cells)
+                }
+                OutboxMessage::RefersTo { epoch, cells } => self.condemn_in(sender, epoch, &cells),
                 OutboxMessage::Swept { epoch } => self.count_swept(sender, epoch),
             }
         }

@@ -60,6 +60,11 @@ pub(crate) enum OutboxMessage {
     /// Give this vertex a record with the same vector and another payload. The message has the whole
     /// record, so that no replica need read its disk to apply it.
     Amend { address: Address, record: WholeRecord },
+    /// The sender has condemned slots in these cells, which are ascending. The destination must add no
+    /// edge to a vertex that it last saw before this epoch, and answer with `RefersTo`.
+    Reclaiming { epoch: u64, cells: Arc<[CellId]> },
+    /// Of the cells in the destination's `Reclaiming`, the sender may have edges into these.
+    RefersTo { epoch: u64, cells: Arc<[CellId]> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +118,7 @@ impl OutboxMessage {
             Self::TakeOver { id_range, .. } => size_of_val(id_range.dir_entries.as_slice()),
             Self::OfferBackEdges { from, .. } => size_of_val(from.as_slice()),
             Self::Condemn { slots, .. } => size_of_val::<[Address]>(slots),
+            Self::Reclaiming { cells, .. } | Self::RefersTo { cells, .. } => size_of_val(&**cells),
             Self::Remove { .. } | Self::Confirm { .. } | Self::Swept { .. } => 0,
         }
     }

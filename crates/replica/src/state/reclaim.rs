@@ -1,11 +1,12 @@
 //! Reclaiming the slots of deleted vertices, so that no edge ever points at a reused one.
 //!
-//! A partition reclaims in rounds. It raises its epoch, and sends a `Condemn` that lists its
-//! tombstones to every partition, itself included. From then on, each of those admits an edge into
-//! that partition only if its target was seen alive in the new epoch. Each also sweeps its slabs
-//! once, to remove the edges that it already has to the condemned slots, and answers with `Swept`.
-//! After the last answer the slots are freed, a few at a time. One cursor serves all sweeps, so a
-//! pass costs the same however many partitions are waiting for it.
+//! A partition reclaims in rounds. It condemns its tombstones, raises its epoch, and tells every
+//! partition, itself included (`Reclaiming`). From then on, each of those admits an edge into that
+//! partition only if its target was seen alive in the new epoch. Each answers with the cells that it
+//! has edges into (`RefersTo`), and is sent the condemned slots of just those (`Condemn`). It sweeps its
+//! slabs once, to remove its edges to them, and answers with `Swept`. After the last answer the slots
+//! are freed, a few at a time. One cursor serves all sweeps, so a pass costs the same however many
+//! partitions are waiting for it.
 //!
 //! A partition that has long been unable to answer is *excused*, since tombstones would otherwise
 //! fill the memory. Rounds go on without it, and record the slots that it has missed as its
@@ -13,20 +14,25 @@
 //! edges to them are *revoked*: every replica that frees such a slot first tells its walks that no
 //! edge of that partition leads there. That needs no message, so it holds whoever is up.
 
+mod sweep;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{EdgeRef, SlabId};
+use trellis_graph::SlabId;
 use trellis_store::{RevokedEdges, SlotSet};
 use trellis_types::format::Since;
 use trellis_types::{Address, CellId, PartitionId};
 
-use super::{OutboxMessage, PartitionState, StateEvent};
+use self::sweep::{Sweep, SweepCursor};
+use super::{OutboxMessage, PartitionState};
 
 /// The most slots in one round, which bounds the size of a `Condemn` message.
-const MAX_ROUND_SLOTS: usize = 1 << 15;
-const SLOTS_FREED_AT_ONCE: usize = 1024;
+pub(crate) const MAX_ROUND_SLOTS: usize = 1 << 15;
+/// A round asks only so many partitions at a time that their `Condemn`s have at most this many slots.
+/// Otherwise the answers would come together, and making the messages would hold up writes.
+const MAX_ASKED_SLOTS: usize = 4 * MAX_ROUND_SLOTS;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reclaim {
@@ -70,22 +76,12 @@ struct ReclaimRound {
     slots: Arc<[Address]>,
     unanswered: BTreeSet<PartitionId>,
     freed: usize,
-}
-
-/// A sweep that this partition owes for one `Condemn`. It is done when the cursor reaches `until`,
-/// a full lap after it began.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Sweep {
-    slots: Arc<[Address]>,
-    until: SweepCursor,
-}
-
-/// The next slab to sweep, and how many laps of the partition's slabs came before.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct SweepCursor {
-    lap: u64,
-    cell: CellId,
-    slab: u32,
+    /// Those of the `unanswered` that have yet to be asked which cells they refer to, and those that
+    /// have yet to say.
+    #[serde(with = "Since::<7>")]
+    unasked: BTreeSet<PartitionId>,
+    #[serde(with = "Since::<7>")]
+    asked: BTreeSet<PartitionId>,
 }
 
 impl Reclaim {
@@ -126,7 +122,8 @@ impl Reclaim {
 }
 
 impl PartitionState {
-    pub(super) fn condemn(&mut self) {
+    /// Unless it `asks` first, every partition is sent every slot, as in the logs of formats 3 to 6.
+    pub(super) fn begin_round(&mut self, asks: bool) {
         if self.protocol.reclaim.is_in_round() {
             return;
         }
@@ -136,33 +133,66 @@ impl PartitionState {
             graph.epoch += 1;
             graph.epoch
         };
-        let mut unanswered = BTreeSet::new();
+        let (mut unanswered, mut unasked) = (BTreeSet::new(), BTreeSet::new());
         for partition in BTreeSet::from_iter(self.partitions().iter().copied()) {
             let slots = match self.protocol.reclaim.arrears.get_mut(&partition) {
                 Some(arrears) if arrears.is_excused => {
                     arrears.unsent.add(&slots);
                     continue;
                 }
-                Some(arrears) => arrears.send_with(&slots),
-                None => slots.clone(),
+                Some(arrears) => Some(arrears.send_with(&slots)),
+                None => (!asks).then(|| slots.clone()),
             };
             unanswered.insert(partition);
-            self.enqueue(partition, OutboxMessage::Condemn { epoch, slots });
+            match slots {
+                Some(slots) => self.enqueue(partition, OutboxMessage::Condemn { epoch, slots }),
+                None => _ = unasked.insert(partition),
+            }
         }
-        self.protocol.reclaim.round = Some(ReclaimRound { slots, unanswered, freed: 0 });
+        let round = ReclaimRound { slots, unanswered, freed: 0, unasked, asked: BTreeSet::new() };
+        self.protocol.reclaim.round = Some(round);
+        self.ask_more();
         if self.protocol.reclaim.has_arrears() {
             self.revoke_edges();
         }
     }
 
+    fn ask_more(&mut self) {
+        while let Some(round) = &self.protocol.reclaim.round
+            && round.asked.len() * round.slots.len() < MAX_ASKED_SLOTS
+            && let Some(&next) = round.unasked.first()
+        {
+            self.ask(next);
+        }
+    }
+
+    /// Asks a partition which cells it refers to, if the round has yet to do so.
+    fn ask(&mut self, partition: PartitionId) {
+        if let Some(round) = &mut self.protocol.reclaim.round
+            && round.unasked.remove(&partition)
+        {
+            round.asked.insert(partition);
+            let by_cell = round.slots.chunk_by(|a, b| a.cell == b.cell);
+            let cells = by_cell.map(|slots| slots[0].cell).collect();
+            let epoch = self.index.read().graph.epoch;
+            self.enqueue(partition, OutboxMessage::Reclaiming { epoch, cells });
+        }
+    }
+
     pub(super) fn excuse(&mut self, partition: PartitionId) {
+        // Its answer will show that it is back.
+        self.ask(partition);
         let Reclaim { round, arrears, .. } = &mut self.protocol.reclaim;
         if let Some(round) = round
             && round.unanswered.remove(&partition)
         {
             let arrears = arrears.entry(partition).or_default();
             arrears.is_excused = true;
-            arrears.sent.add(&round.slots);
+            match round.asked.remove(&partition) {
+                true => arrears.unsent.add(&round.slots),
+                false => arrears.sent.add(&round.slots),
+            }
+            self.ask_more();
             self.revoke_edges();
         }
     }
@@ -178,79 +208,22 @@ impl PartitionState {
         self.index.write().graph.pack(SlabId::of(slab).0);
     }
 
-    pub(super) fn begin_sweep(&mut self, owner: PartitionId, epoch: u64, slots: &[Address]) {
-        self.protocol.reclaim.epochs.insert(owner, epoch);
+    /// Sends a partition the round's slots in the `cells` that it refers to, which are ascending.
+    pub(super) fn condemn_in(&mut self, by: PartitionId, epoch: u64, cells: &[CellId]) {
         self.index.open_gate();
-        self.void_offers(slots);
-        // Keep only the slots in cells that this partition has edges into. Most partitions are far
-        // away, and keeping all their slots would take memory in proportion to the whole
-        // collection.
-        let slots: Arc<[_]> = {
-            let (index, cells) = (self.index.read(), self.cell_count());
-            let is_near = |cell: CellId| (cell.0 as usize) < cells && index.graph.refers_to(cell);
-            let by_cell = slots.chunk_by(|a, b| a.cell == b.cell);
-            by_cell.filter(|slots| is_near(slots[0].cell)).flatten().copied().collect()
-        };
-        if slots.is_empty() {
-            return self.enqueue(owner, OutboxMessage::Swept { epoch });
+        let mut slots = Vec::new();
+        // One that was excused meanwhile is sent the slots with its arrears.
+        if let Some(round) = &mut self.protocol.reclaim.round
+            && round.asked.remove(&by)
+        {
+            let by_cell = round.slots.chunk_by(|a, b| a.cell == b.cell);
+            slots.extend(by_cell.filter(|run| cells.binary_search(&run[0].cell).is_ok()).flatten());
         }
-        let cursor = self.protocol.reclaim.cursor;
-        let until = SweepCursor { lap: cursor.lap + 1, ..cursor };
-        self.protocol.reclaim.sweeps.insert(owner, Sweep { slots, until });
-    }
-
-    pub(super) fn sweep(&mut self, slabs: u32) {
-        for _ in 0..slabs {
-            if !self.protocol.reclaim.is_sweeping() {
-                return;
-            }
-            self.index.open_gate();
-            self.sweep_next_slab();
-            let Reclaim { sweeps, epochs, cursor, .. } = &mut self.protocol.reclaim;
-            for (owner, _) in sweeps.extract_if(.., |_, sweep| sweep.until <= *cursor) {
-                let swept = OutboxMessage::Swept { epoch: epochs[&owner] };
-                self.protocol.mailboxes.outbox(owner).enqueue(swept);
-            }
+        match slots.is_empty() {
+            true => self.count_swept(by, epoch),
+            false => self.enqueue(by, OutboxMessage::Condemn { epoch, slots: slots.into() }),
         }
-    }
-
-    fn sweep_next_slab(&mut self) {
-        let SweepCursor { lap, cell, slab: number } = self.protocol.reclaim.cursor;
-        let index = self.index.read();
-        let next = index.graph.all_slabs().find(|slab| slab.id() >= SlabId { cell, number });
-        let Some(slab) = next else {
-            self.protocol.reclaim.cursor = SweepCursor { lap: lap + 1, ..SweepCursor::default() };
-            return;
-        };
-        let edge_refs = slab.edges_to(|target| self.condemned_on(target));
-        let SlabId { cell, number } = slab.id();
-        drop(index);
-        self.protocol.reclaim.cursor = SweepCursor { lap, cell, slab: number + 1 };
-        self.remove_edges(&edge_refs);
-    }
-
-    pub(super) fn remove_edges(&mut self, edge_refs: &[EdgeRef]) {
-        if edge_refs.is_empty() {
-            return;
-        }
-        self.protocol.totals.edits += edge_refs.len() as u64;
-        let under_linked = self.index.write().graph.remove_edges(edge_refs);
-        for vertex in under_linked {
-            if self.protocol.under_linked.insert(vertex) {
-                self.events.push(StateEvent::UnderLinked(vertex));
-            }
-        }
-    }
-
-    pub(super) fn is_condemned(&self, address: Address) -> bool {
-        self.condemned_on(SlabId::of(address).0).contains(&address)
-    }
-
-    fn condemned_on(&self, slab: SlabId) -> &[Address] {
-        let sweep = self.protocol.reclaim.sweeps.get(&self.owner(slab.cell));
-        let slots = sweep.map_or(&[][..], |sweep| &sweep.slots);
-        let slots = &slots[slots.partition_point(|&slot| SlabId::of(slot).0 < slab)..];
-        &slots[..slots.iter().take_while(|&&slot| SlabId::of(slot).0 == slab).count()]
+        self.ask_more();
     }
 
     pub(super) fn count_swept(&mut self, by: PartitionId, epoch: u64) {
@@ -270,13 +243,13 @@ impl PartitionState {
         }
     }
 
-    pub(super) fn free(&mut self) {
+    pub(super) fn free(&mut self, most: u32) {
         let under_way = &mut self.protocol.reclaim.round;
         let Some(round) = under_way.as_mut().filter(|round| round.unanswered.is_empty()) else {
             return;
         };
         let left = &round.slots[round.freed..];
-        let slots = &left[..left.len().min(SLOTS_FREED_AT_ONCE)];
+        let slots = &left[..left.len().min(most as usize)];
         for in_cell in slots.chunk_by(|a, b| a.cell == b.cell) {
             let graph = &mut self.index.write().graph;
             in_cell.iter().for_each(|&slot| graph.free(slot));

@@ -9,6 +9,7 @@ mod keys;
 mod linking;
 mod lost_partitions;
 mod pacing;
+mod reclaiming;
 mod server;
 
 use std::collections::BTreeMap;

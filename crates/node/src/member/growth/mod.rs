@@ -35,11 +35,6 @@ const IDLE_AFTER: Duration = Duration::from_secs(3);
 /// A collection is emptying if within [`IDLE_AFTER`] it has lost one row in this many.
 const ROWS_PER_LOSS: u64 = 32;
 
-/// How many times slower reassignments go on a server that is fully taken up by clients' searches.
-/// Reassignments cost as much as upserts, and can wait. An idle server makes them as fast as they
-/// can be linked.
-const SLOWEST_REASSIGNMENTS: f32 = 300.0;
-
 #[derive(Default)]
 pub struct Grower {
     ask_at: Moment,
@@ -237,12 +232,6 @@ impl Grower {
 fn has_spare_cells(cx: &MemberContext, open: &Open, rows: u64) -> bool {
     let rows = rows * cx.config.growth.unwrap_or_default().magnification;
     open.layout.router.cells_in_use() > Shape::new(rows, cx.liveness.live_servers().len()).cells
-}
-
-pub fn pace_reassignments(cx: &mut MemberContext, search_load: f32) {
-    let most = cx.config.growth.unwrap_or_default().reassignments_per_s;
-    let slowness = 1.0 + SLOWEST_REASSIGNMENTS * search_load.clamp(0.0, 1.0);
-    cx.partitions.pace_reassignments((most as f32 / slowness) as u32);
 }
 
 fn reports(cx: &MemberContext, routers: &Routers) -> BTreeMap<CollectionId, GrowthReport> {

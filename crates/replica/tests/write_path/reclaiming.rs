@@ -1,0 +1,55 @@
+//! What rounds of reclaiming send, and how they are paced.
+
+use std::time::Duration;
+
+use trellis_replica::Write;
+use trellis_types::PartitionId;
+
+use crate::cluster::Cluster;
+use crate::hot_ids::vector_in;
+use crate::lost_partitions::assert_no_edge_dangles;
+use crate::{assert_sound, deletes, insert, save};
+
+fn tombstones(cluster: &Cluster) -> usize {
+    let replicas = cluster.placement.keys().flat_map(|&id| cluster.searchable(id).next());
+    replicas.map(|index| index.read().graph.counts().tombstones).sum()
+}
+
+#[test]
+fn a_slow_linking_search_adds_no_edge_from_a_partition_that_had_nothing_to_sweep() {
+    let mut cluster = Cluster::new(2);
+    let in_partition = |cluster: &mut Cluster, ids: std::ops::Range<u64>, partition| {
+        let writes =
+            ids.map(|id| Write::upsert(id.into(), vector_in(cluster, partition))).collect();
+        save(cluster, writes);
+    };
+    in_partition(&mut cluster, 0..20, 1);
+    assert_sound(&mut cluster, 20);
+    cluster.search_time = Duration::from_secs(20);
+    in_partition(&mut cluster, 20..22, 2);
+    cluster.run_for(Duration::from_millis(50));
+    cluster.search_time = Duration::from_millis(1);
+    save(&mut cluster, deletes(0..20));
+    cluster.run_for(Duration::from_secs(25));
+    assert_eq!(tombstones(&cluster), 0);
+    assert_no_edge_dangles(&cluster);
+    assert_sound(&mut cluster, 2);
+}
+
+#[test]
+fn deletes_in_one_partition_do_not_wait_for_the_others_to_mop_up() {
+    let mut cluster = Cluster::new(3);
+    insert(&mut cluster, 0..300);
+    let writes = (300..500).map(|id: u64| Write::upsert(id.into(), vector_in(&mut cluster, 1)));
+    let writes = writes.collect();
+    save(&mut cluster, writes);
+    assert_sound(&mut cluster, 500);
+    for server in cluster.servers.values_mut() {
+        server.partitions.upkeep().limit(trellis_replica::Chore::MopUp, Duration::from_nanos(100));
+    }
+    save(&mut cluster, deletes(300..500));
+    cluster.run_for(Duration::from_secs(5));
+    assert!(tombstones(&cluster) < 24);
+    assert!(cluster.searchable(PartitionId(1)).all(|index| index.read().graph.counts().free > 0));
+    assert_no_edge_dangles(&cluster);
+}

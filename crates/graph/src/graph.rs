@@ -215,6 +215,15 @@ impl Graph {
         self.set_state(address, SlotState::Free);
     }
 
+    /// As [`Self::free`], and overwrites the code too.
+    #[track_caller]
+    pub fn erase(&mut self, address: Address) {
+        self.free(address);
+        let (id, index) = SlabId::of(address);
+        self.slab_mut(id).erase_code(index);
+        self.note(id, |changes, slab| changes.set_code(slab, index));
+    }
+
     /// Erases a slab's free slots, and gives back their memory. They can still be reused.
     pub fn pack(&mut self, id: SlabId) {
         if self.slab(id).is_some() {

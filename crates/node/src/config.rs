@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{Build, ClusterId, Endpoint, ServerMetadata};
+use trellis_replica::EraseWithin;
 use trellis_store::{Gate, Log, NoGate};
 use trellis_types::ServerId;
 
@@ -38,6 +39,8 @@ pub struct Config {
     pub without_witnesses: Vec<ServerId>,
     /// How fast this server may fetch blobs to rebuild or move replicas, if it is idle.
     pub rebuild_bytes_per_s: u64,
+    /// How soon a deleted point must have left this server's files.
+    pub erase_within: EraseWithin,
     /// Upserts are refused once less than this is free, so that the log has room to go on.
     pub reserved_disk_bytes: u64,
     pub log_file_bytes: usize,
@@ -90,6 +93,7 @@ impl Config {
             trust_old_log: false,
             without_witnesses: Vec::new(),
             rebuild_bytes_per_s: 512 << 20,
+            erase_within: EraseWithin::default(),
             reserved_disk_bytes: 32 << 20,
             log_file_bytes: Log::FILE_BYTES,
             log_bytes: 256 << 20,

@@ -11,7 +11,7 @@ use trellis_store::{
     BlobId, Blobs, CheckpointOptions, Component, Error, Manifest, Result, VectorIndex,
 };
 use trellis_types::format::{self, Format, FormatVersion};
-use trellis_types::{Address, PointKey};
+use trellis_types::{Address, Moment, PointKey};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::WriteLayout;
@@ -114,6 +114,7 @@ pub struct ReplicaCheckpoint {
     captured: Directory,
     written: Directory,
     totals: Totals,
+    has_erased: bool,
 }
 
 impl ReplicaCapture {
@@ -130,7 +131,14 @@ impl ReplicaCapture {
         };
         let totals = protocol.totals;
         index.manifest.components.extend(write_components(blobs, &written, protocol)?);
-        Ok(ReplicaCheckpoint { saver_id, index, captured, written, totals })
+        Ok(ReplicaCheckpoint {
+            saver_id,
+            index,
+            captured,
+            written,
+            totals,
+            has_erased: patience == 0.0,
+        })
     }
 }
 
@@ -153,6 +161,12 @@ pub(crate) struct Saver {
     step: SaveStep,
     /// Whether a salvage has changed what only a checkpoint that is taken afresh would save.
     is_salvaged: bool,
+    /// When to see next whether the files hold anything that was deleted.
+    erase_at: Option<Moment>,
+    /// Whether they may, so that a checkpoint with no patience for garbage is due.
+    must_erase: bool,
+    /// The count of entries at the last such checkpoint.
+    erased_entries: Option<u64>,
 }
 
 enum SaveStep {
@@ -164,7 +178,15 @@ enum SaveStep {
 
 impl Saver {
     pub fn new(saver_id: u64, state: &PartitionState) -> Self {
-        Self { saver_id, saved: state.protocol.totals, step: SaveStep::Idle, is_salvaged: false }
+        Self {
+            saver_id,
+            saved: state.protocol.totals,
+            step: SaveStep::Idle,
+            is_salvaged: false,
+            erase_at: None,
+            must_erase: false,
+            erased_entries: None,
+        }
     }
 
     /// Makes a checkpoint due, and has it taken afresh. None may be under way.
@@ -177,7 +199,9 @@ impl Saver {
         let changes = (now.inserts + now.deletes - then.inserts - then.deletes) as f64;
         let live = state.index.read().graph.counts().live();
         self.is_idle()
-            && (self.is_salvaged || changes >= (CHANGED_SHARE * live as f64).max(MIN_CHANGES))
+            && (self.is_salvaged
+                || self.must_erase
+                || changes >= (CHANGED_SHARE * live as f64).max(MIN_CHANGES))
     }
 
     /// The size of the entries that a restart would apply, plus that of the graph's journal. The
@@ -198,10 +222,7 @@ impl Saver {
         }
         self.step = SaveStep::Writing;
         let afresh = afresh || self.is_salvaged;
-        // Each replica compacts at a slightly different threshold. Replicas that change at the same
-        // rate would otherwise all rewrite their files at once.
-        let seed = [self.saver_id, state.partition.0.into()].map(u64::to_le_bytes);
-        let patience = 1.0 - (xxh3_64(seed.as_flattened()) % 400) as f64 / 1000.0;
+        let patience = if self.must_erase { 0.0 } else { self.patience(state) };
         Some(ReplicaCapture {
             saver_id: self.saver_id,
             patience,
@@ -212,17 +233,43 @@ impl Saver {
         })
     }
 
+    /// Each replica compacts at a slightly different threshold. Replicas that change at the same rate
+    /// would otherwise all rewrite their files at once.
+    fn patience(&self, state: &PartitionState) -> f64 {
+        let seed = [self.saver_id, state.partition.0.into()].map(u64::to_le_bytes);
+        1.0 - (xxh3_64(seed.as_flattened()) % 400) as f64 / 1000.0
+    }
+
+    fn watch_erasure(&mut self, cx: &WriteContext, state: &PartitionState) {
+        if self.erase_at.is_none_or(|at| cx.now >= at) && self.is_idle() {
+            let Totals { deletes, entries, .. } = state.protocol.totals;
+            // A change of payload leaves the old one behind too.
+            let has_had_garbage = deletes > 0 || state.index.read().records.are_extended();
+            self.must_erase |=
+                self.erase_at.is_some() && has_had_garbage && self.erased_entries != Some(entries);
+            let period = cx.erase_within.rewrite_period();
+            let share = if self.erase_at.is_some() { 1.0 } else { self.patience(state) };
+            self.erase_at = Some(cx.now + period.mul_f64(share));
+        }
+    }
+
     pub fn finish(&mut self, state: &mut PartitionState, checkpoint: Option<ReplicaCheckpoint>) {
         self.step = SaveStep::Idle;
         if let Some(checkpoint) = checkpoint.filter(|done| done.saver_id == self.saver_id) {
             state.directory.install(&checkpoint.captured, checkpoint.written);
             (self.saved, self.is_salvaged) = (checkpoint.totals, false);
+            if checkpoint.has_erased {
+                self.must_erase = false;
+                self.erased_entries =
+                    (!checkpoint.index.is_cramped()).then_some(self.saved.entries);
+            }
             let parts = Box::new((checkpoint.index, checkpoint.captured));
             self.step = SaveStep::Installing(parts, Booking::default());
         }
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        self.watch_erasure(cx, state);
         if let SaveStep::Installing(parts, booking) = &mut self.step
             && cx.may_do(booking, Chore::Install, INSTALL_STEP_COST)
         {

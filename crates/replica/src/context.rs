@@ -11,6 +11,7 @@ use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use crate::entry_pace::EntryPace;
+use crate::erasure::EraseWithin;
 use crate::job::{Lane, Product};
 use crate::leader::ReassignBatch;
 use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
@@ -64,6 +65,7 @@ pub(crate) struct WriteContext {
     /// next poll.
     pub reassign_batches: Vec<ReassignBatch>,
     pub upkeep: UpkeepBudget,
+    pub erase_within: EraseWithin,
     next_round: Moment,
     pub entry_pace: EntryPace,
     messages: BTreeMap<ServerId, Vec<ReplicaMessage>>,
@@ -87,6 +89,7 @@ impl WriteContext {
             is_behind_with_saving: false,
             reassign_batches: Vec::new(),
             upkeep: UpkeepBudget::new(1),
+            erase_within: EraseWithin::default(),
             next_round: Moment::ZERO,
             entry_pace: EntryPace::default(),
             messages: BTreeMap::new(),

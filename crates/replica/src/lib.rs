@@ -28,6 +28,7 @@ mod check;
 mod checkpoint;
 mod context;
 mod entry_pace;
+mod erasure;
 mod fetch;
 mod gateway;
 mod job;
@@ -49,6 +50,7 @@ pub use checkpoint::{
     IMPORTED_VERSION, ReplicaCapture, ReplicaCheckpoint, Stored, complete_first_checkpoint,
 };
 pub use context::Output;
+pub use erasure::EraseWithin;
 pub use job::{Done, Lane, ReplicaJob};
 pub use layout::WriteLayout;
 pub use leader::LinkingTicket;

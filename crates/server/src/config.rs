@@ -21,6 +21,8 @@ use crate::transport::Transport;
 
 const MAX_THREADS: usize = 256;
 const DEFAULT_LISTEN: &str = "127.0.0.1:7700";
+/// Erasing takes several steps of a second each.
+const MIN_ERASE_WITHIN_S: u32 = 30;
 
 #[derive(clap::Args, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -95,6 +97,10 @@ pub struct Config {
     #[serde(alias = "move_rate")]
     #[arg(long, alias = "move-rate", env = "TRELLIS_REASSIGN_RATE", value_name = "VECTORS")]
     pub reassign_rate: Option<u32>,
+    /// How soon a deleted point's vector and payload must leave this server's files, which are rewritten
+    /// up to three times in that long [default: 86400]
+    #[arg(long, env = "TRELLIS_ERASE_WITHIN_S", value_name = "SECONDS")]
+    pub erase_within_s: Option<u32>,
     /// Refuse upserts once less than this is free [default: about 2% of the disk, from 16MiB to 512MiB]
     #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
     pub reserve_disk: Option<ByteSize>,
@@ -178,6 +184,11 @@ impl Config {
             .reserve_disk
             .map_or_else(|| default_reserve_bytes(data_dir, log_bytes), |size| Ok(size.0));
         ensure!(self.rebuild_rate != Some(ByteSize(0)), "with --rebuild-rate 0, no copy would end");
+        ensure!(
+            self.erase_within_s.is_none_or(|seconds| seconds >= MIN_ERASE_WITHIN_S),
+            "--erase-within-s must be at least {MIN_ERASE_WITHIN_S}"
+        );
+        let erase_within = self.erase_within_s.map(|seconds| Duration::from_secs(seconds.into()));
         let growth = Growth::default();
         let reassignments_per_s = self.reassign_rate.unwrap_or(growth.reassignments_per_s);
         let reassignments_per_s = reassignments_per_s.saturating_mul(threads as u32);
@@ -205,6 +216,7 @@ impl Config {
             rebuild_bytes_per_s: self
                 .rebuild_rate
                 .map_or(defaults.rebuild_bytes_per_s, |size| size.0),
+            erase_within: erase_within.map(trellis_node::EraseWithin).unwrap_or_default(),
             reserved_disk_bytes: reserve?,
             log_bytes,
             tail_bytes: (memory_bytes / 128).min(64 << 20),

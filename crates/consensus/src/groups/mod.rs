@@ -353,6 +353,12 @@ impl Groups {
         self.groups.values().filter(is_wanted).map(Group::id).collect()
     }
 
+    /// Works towards making the batches before this one obsolete. Call it now and then until they are.
+    pub fn drop_batches_before(&mut self, batch: u64) {
+        let needed = self.groups.values().filter_map(Group::needs_batch).min();
+        self.effects.log.drop_before(batch, needed.unwrap_or(u64::MAX));
+    }
+
     /// Writes those groups' entries again, so that the batches that hold them now can be dropped.
     pub fn relog(&mut self, recovery: Recovery) {
         for (id, fragments) in recovery.groups {

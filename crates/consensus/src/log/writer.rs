@@ -50,6 +50,8 @@ pub(crate) struct LogBatcher {
     restated_at: VecDeque<u64>,
     /// The oldest batch that the last restatement kept.
     kept_from: u64,
+    /// The batches before this one are overdue, however short the log is.
+    unwanted_before: u64,
     /// The open batch must restate, although little has been written since the last one did.
     is_restatement_wanted: bool,
     /// The open batch repeats old entries. Its bytes do not make other entries overdue, or groups
@@ -151,6 +153,12 @@ impl LogBatcher {
         self.is_restatement_wanted |= self.restated_at.iter().any(is_freed);
     }
 
+    /// Makes the batches before `batch` overdue, and asks for a restatement if none of them is `needed`.
+    pub fn drop_before(&mut self, batch: u64, needed: u64) {
+        self.unwanted_before = batch;
+        self.is_restatement_wanted |= self.kept_from < batch && batch <= needed;
+    }
+
     fn count_batch(&mut self, bytes: u64) {
         self.bytes_since_restated += bytes.max(self.target_bytes / BATCHES_PER_LOG);
     }
@@ -165,7 +173,7 @@ impl LogBatcher {
 
     /// Whether keeping `batch` makes the log longer than it should be.
     pub fn is_overdue(&self, batch: u64) -> bool {
-        self.restatements_since(batch) >= RESTATEMENTS_PER_LOG
+        batch < self.unwanted_before || self.restatements_since(batch) >= RESTATEMENTS_PER_LOG
     }
 
     /// Whether keeping `batch` makes the log twice as long as it should be.

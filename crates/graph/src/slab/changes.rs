@@ -12,7 +12,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::edges::DICTIONARY_ENTRIES;
 use super::format::{CUT_SHORT, fill};
 use super::{
-    ANCHOR_AT, BadSlab, DEGREE_LIMIT, Edge, INDEX_BITS, SLAB_SLOTS, Slab, SlabId, SlotState,
+    ANCHOR_AT, BadSlab, CODE_AT, DEGREE_LIMIT, Edge, INDEX_BITS, SLAB_SLOTS, Slab, SlabId,
+    SlotState,
 };
 use crate::radius::Radius;
 
@@ -37,6 +38,8 @@ const SET_ANCHOR: u16 = 9;
 const PACK: u16 = 10;
 /// The vertex's radius. It is since format 7.
 const SET_RADIUS: u16 = 11;
+/// The code that overwrites a deleted vertex's. It is since format 7.
+const SET_CODE: u16 = 12;
 
 /// If more edges than this are added or removed, the whole list is recorded, which is faster to
 /// replay.
@@ -80,6 +83,10 @@ impl SlabChanges {
 
     pub(crate) fn set_radius(&mut self, index: usize, radius: Radius) {
         self.begin(SET_RADIUS, index).put(&radius);
+    }
+
+    pub(crate) fn set_code(&mut self, slab: &Slab, index: usize) {
+        self.begin(SET_CODE, index).put(slab.code(index));
     }
 
     pub(crate) fn extend_dictionary(&mut self, entries: &[SlabId]) {
@@ -197,6 +204,7 @@ impl Slab {
             }
             SET_PLACE => self.set_place(index, take(rest)?),
             SET_RADIUS => self.set_radius(index, take(rest)?),
+            SET_CODE => fill(&mut self.row_mut(index)[CODE_AT..], rest)?,
             SET_EDGES | REMOVE_EDGE | ADD_EDGE => self.redo_edges(kind, index, rest)?,
             _ => return Err(OUT_OF_RANGE),
         }

@@ -8,6 +8,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use trellis_vector::squared_offset;
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::{CacheLine, GROWTH_SLOTS, Slab, SlotState, lines_for};
@@ -25,6 +26,16 @@ impl Slab {
     /// Erases the free slots, and gives back their memory.
     pub(crate) fn pack(&mut self) {
         self.repack(|slab, index| slab.state(index) == SlotState::Free);
+    }
+
+    /// Turns a slot's code in a fixed direction from its anchor. It keeps its length, since zeros would
+    /// stand for the anchor itself, which scans would rank above most vertices.
+    pub(crate) fn erase_code(&mut self, index: usize) {
+        let step =
+            (squared_offset(self.code(index)).min(f32::MAX / 4.0) / self.dim() as f32).sqrt();
+        let anchor = self.anchor_number(index);
+        let point = Vec::from_iter(self.anchor(anchor).iter().map(|component| component + step));
+        self.encode(index, &point, anchor);
     }
 
     /// Packs a slab that has been read, if it was packed when it was written.

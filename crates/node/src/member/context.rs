@@ -74,7 +74,8 @@ impl MemberContext {
             collections: BTreeMap::new(),
             liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
             partitions: Partitions::new(me, seed, config.gate.clone())
-                .with_memory(config.server.memory_bytes),
+                .with_memory(config.server.memory_bytes)
+                .erasing(config.erase_within),
             messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
             known_voters: KnownVoters::default(),
             lone_wait: LoneWait::default(),

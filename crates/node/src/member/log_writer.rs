@@ -39,6 +39,12 @@ pub struct LogWriter {
     paced_until: Moment,
     give_back_at: Moment,
     read_back_at: Moment,
+    /// When to begin next to replace the log's files, which hold the vectors of deleted points.
+    erase_at: Option<Moment>,
+    /// Whether the next sync is to leave the present files.
+    leaves_files: bool,
+    /// The first batch after those in the files that were left, until they have been removed.
+    erasing_before: Option<u64>,
 }
 
 /// What the job that appends to the log gives back.
@@ -46,6 +52,8 @@ pub struct Appended {
     log: Log,
     records: Vec<Vec<u8>>,
     next_position: Result<u64, Error>,
+    /// The position at which the log left its files, if it did.
+    left_at: Option<u64>,
 }
 
 impl LogWriter {
@@ -89,14 +97,35 @@ impl LogWriter {
         let records = std::mem::take(&mut self.waiting);
         log.release_before(self.obsolete_before_batch);
         log.set_marks_every_batch(cx.metadata.servers.len() < REPLICAS);
+        let leaves_files = self.leaves_files && !records.is_empty();
         cx.spawn(Lane::Log, move || {
             if gives_back {
                 log.give_back_room();
             }
+            let has_left = leaves_files && log.leave_all_files().is_ok();
+            let left_at = has_left.then(|| log.next_position());
             let next_position =
                 if records.is_empty() { Ok(log.next_position()) } else { log.append(&records) };
-            JobResult::Appended(Appended { log, records, next_position })
+            JobResult::Appended(Appended { log, records, next_position, left_at })
         });
+    }
+
+    /// Replaces all of the log's files from time to time. Only a sync leaves files or removes them, so
+    /// an idle log is made to sync.
+    pub fn erase_if_due(&mut self, cx: &mut MemberContext) {
+        let period = cx.config.erase_within.rewrite_period();
+        if cx.now >= *self.erase_at.get_or_insert(cx.now + period) && cx.groups.is_admitted() {
+            (self.erase_at, self.leaves_files) = (Some(cx.now + period), true);
+        }
+        let is_released = self
+            .erasing_before
+            .take_if(|batch| *batch <= self.obsolete_before_batch && self.log.is_some());
+        if let Some(batch) = self.erasing_before {
+            cx.groups.drop_batches_before(batch);
+        }
+        if self.leaves_files || is_released.is_some() {
+            cx.groups.probe_disk();
+        }
     }
 
     /// Reads back the entries of any replica that cannot take a checkpoint, and keeps the log long.
@@ -138,7 +167,7 @@ impl LogWriter {
         cx.spawn(Lane::Log, move || {
             let appended = if records.is_empty() { Ok(0) } else { log.append(&records) };
             let next_position = log.mark().and(appended).map(|_| log.next_position());
-            JobResult::Appended(Appended { log, records, next_position })
+            JobResult::Appended(Appended { log, records, next_position, left_at: None })
         });
     }
 
@@ -148,6 +177,9 @@ impl LogWriter {
     /// tell what it holds.
     pub fn handle_appended(&mut self, cx: &mut MemberContext, done: Appended) -> Result<(), Error> {
         self.log = Some(done.log);
+        if done.left_at.is_some() {
+            (self.leaves_files, self.erasing_before) = (false, done.left_at);
+        }
         match done.next_position {
             Ok(next_position) => {
                 self.retry_at = None;

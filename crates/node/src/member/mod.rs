@@ -344,6 +344,7 @@ impl Member {
         let usage = self.usage.take_own(cx, &self.replicas);
         self.resource_monitor.inspect_memory(cx, &usage, self.summaries.memory_bytes());
         self.log.read_back_if_wanted(cx, &self.replicas);
+        self.log.erase_if_due(cx);
         self.scrub.read_on(cx, &self.replicas);
         leadership::return_leaderships(cx);
         self.addresses.seek_silent_peers(cx);

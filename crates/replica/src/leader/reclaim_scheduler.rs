@@ -56,7 +56,9 @@ const HURRY: Duration = Duration::from_secs(1);
 pub(super) struct ReclaimScheduler {
     visit: Moment,
     hurry_until: Moment,
+    /// When the partition was last seen in a round, and when between two.
     last_round: Moment,
+    last_rest: Moment,
     /// Until when another partition's round is overdue, and when to tell others that this one's is.
     overdue_until: Moment,
     remind_at: Moment,
@@ -82,6 +84,7 @@ impl ReclaimScheduler {
             visit: Moment::ZERO,
             hurry_until: Moment::ZERO,
             last_round: now,
+            last_rest: now,
             overdue_until: Moment::ZERO,
             remind_at: Moment::ZERO,
             sweep_credit: 0.0,
@@ -194,15 +197,21 @@ impl ReclaimScheduler {
             Ok(()) => MOP_UP_AFTER + MOP_UP_AFTER_PER_VERTEX * counts.live() as u32,
             Err(_) => MOP_UP_WHEN_FULL_AFTER,
         };
-        let mop_up_at = self.last_round + mop_up_after.mul_f64(stagger);
+        let round_period = turn.cx.erase_within.round_period();
+        let mop_up_at = self.last_round + mop_up_after.mul_f64(stagger).min(round_period);
         let mops_up = counts.tombstones > 0 && now >= mop_up_at || reclaim.has_arrears_to_send();
         if reclaim.is_in_round() {
             self.last_round = now;
-            if counts.tombstones as f64 >= OVERDUE_ROUNDS * round_slots {
+            if counts.tombstones as f64 >= OVERDUE_ROUNDS * round_slots
+                || now >= self.last_rest + round_period
+            {
                 self.remind(turn);
             }
-        } else if counts.tombstones as f64 >= stagger * round_slots || mops_up {
-            turn.propose_lazily(PartitionCommand::BeginRound);
+        } else {
+            self.last_rest = now;
+            if counts.tombstones as f64 >= stagger * round_slots || mops_up {
+                turn.propose_lazily(PartitionCommand::BeginRound);
+            }
         }
 
         let deletes = state.protocol.totals.deletes;

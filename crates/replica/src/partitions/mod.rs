@@ -16,6 +16,7 @@ use trellis_types::{CollectionId, Grantors, LayoutVersion, Moment, PartitionId, 
 
 use crate::check::Check;
 use crate::context::WriteContext;
+use crate::erasure::EraseWithin;
 use crate::gateway::Gateway;
 use crate::leader::LeaderEvent;
 use crate::long_vectors::PartitionSummary;
@@ -70,6 +71,11 @@ impl Partitions {
     /// Limits linking and reassigning to what a server with this much memory can hold.
     pub fn with_memory(mut self, memory_bytes: u64) -> Self {
         self.cx.work_bytes = (memory_bytes / 32).max(4 << 20) as usize;
+        self
+    }
+
+    pub fn erasing(mut self, within: EraseWithin) -> Self {
+        self.cx.erase_within = within;
         self
     }
 

@@ -50,7 +50,7 @@ pub(crate) enum PartitionCommand {
     HandOver(IdRange),
     /// Resolve the oldest offers of back-edges, one for each element. `None` declines the offer.
     PlaceBackEdges(Vec<Option<Splice>>),
-    /// As `FreeSlots(1024)`. Only logs from before format 7 have it.
+    /// As `FreeSlots(1024)`, but leave the codes. Only logs from before format 7 have it.
     Free,
     /// Change nothing, but have the leader tell a revived partition how far this one has got with
     /// it. Going through the log makes that answer current. This and the next two are since format 4.
@@ -83,7 +83,7 @@ pub(crate) enum PartitionCommand {
     Amend { ticket: ItemTicket, old: DirectoryEntry, record: WholeRecord },
     /// Begin a round of reclaiming, for the present tombstones.
     BeginRound,
-    /// Free so many more slots of a round that every partition has answered.
+    /// Free so many more slots of a round that every partition has answered, and overwrite their codes.
     FreeSlots(u32),
 }
 

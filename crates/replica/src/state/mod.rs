@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trellis_graph::Graph;
 use trellis_store::{LogPositions, Provisional, SharedIndex};
 use trellis_types::format::{self, Format, Since, Unreadable};
 use trellis_types::{Address, PartitionId, PointKey};
@@ -195,8 +196,8 @@ impl PartitionState {
             PartitionCommand::Condemn => self.begin_round(false),
             PartitionCommand::BeginRound => self.begin_round(true),
             PartitionCommand::SetFrame(frame) => self.set_first_frame(frame),
-            PartitionCommand::Free => self.free(1024),
-            PartitionCommand::FreeSlots(most) => self.free(most),
+            PartitionCommand::Free => self.free(1024, Graph::free),
+            PartitionCommand::FreeSlots(most) => self.free(most, Graph::erase),
             PartitionCommand::Pack(slab) => self.pack(slab),
             PartitionCommand::Excuse(partition) => self.excuse(partition),
             PartitionCommand::Sweep { slabs } => self.sweep(slabs),

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::SlabId;
+use trellis_graph::{Graph, SlabId};
 use trellis_store::{RevokedEdges, SlotSet};
 use trellis_types::format::Since;
 use trellis_types::{Address, CellId, PartitionId};
@@ -243,7 +243,7 @@ impl PartitionState {
         }
     }
 
-    pub(super) fn free(&mut self, most: u32) {
+    pub(super) fn free(&mut self, most: u32, free: fn(&mut Graph, Address)) {
         let under_way = &mut self.protocol.reclaim.round;
         let Some(round) = under_way.as_mut().filter(|round| round.unanswered.is_empty()) else {
             return;
@@ -252,7 +252,7 @@ impl PartitionState {
         let slots = &left[..left.len().min(most as usize)];
         for in_cell in slots.chunk_by(|a, b| a.cell == b.cell) {
             let graph = &mut self.index.write().graph;
-            in_cell.iter().for_each(|&slot| graph.free(slot));
+            in_cell.iter().for_each(|&slot| free(graph, slot));
             graph.release_if_empty(in_cell[0].cell);
         }
         self.protocol.totals.edits += slots.len() as u64;

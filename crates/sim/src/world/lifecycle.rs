@@ -58,6 +58,10 @@ impl World {
         config.revive = self.is_reviving;
         config.growth = self.scenario.growth;
         config.log_file_bytes = 16 * PAGE_BYTES;
+        // The runs that drop collections also erase, often enough to meet their faults.
+        if self.scenario.life_cycle_gap.is_some() {
+            config.erase_within = trellis_node::EraseWithin(std::time::Duration::from_secs(9));
+        }
         if self.scenario.short_log {
             config.tail_bytes = 8 << 10;
             config.log_bytes = 48 << 10;

@@ -59,7 +59,7 @@ pub struct CheckpointOptions {
     pub afresh: bool,
     /// From 0 to 1: how near to their limits layers and garbage may come before they are compacted.
     /// Replicas that get similar writes should be given different values, or all would compact at
-    /// once.
+    /// once. With 0 the new files hold nothing that has been deleted.
     pub patience: f64,
 }
 

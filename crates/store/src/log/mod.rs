@@ -201,6 +201,14 @@ impl Log {
         Ok(())
     }
 
+    /// Goes on in a new file, and reuses none of the present ones. So all that has been appended leaves
+    /// the disk once it is released.
+    pub fn leave_all_files(&mut self) -> Result<()> {
+        self.spent.extend(self.spares.drain(..));
+        self.sealed.iter_mut().for_each(|file| file.is_reusable = false);
+        self.leave_file()
+    }
+
     /// Creates the reserve file, unless it exists. The log continues in that file when the disk is
     /// full, so writes under way can be committed, and elections held, while new writes are
     /// refused.

@@ -75,16 +75,6 @@ impl CollectionSettings {
         PointSchema { id_type: self.id_type, fields: self.fields.clone() }
     }
 
-    /// The same for a bulk import, whose rows have integer ids.
-    pub fn point_schema_to_import(&self) -> Result<PointSchema> {
-        match self.id_type {
-            IdType::Integer => Ok(self.point_schema()),
-            IdType::String => {
-                Err(Error::invalid("a bulk import needs integer ids; upsert the points"))
-            }
-        }
-    }
-
     pub fn schema(&self) -> Schema {
         Schema { dim: self.dim as usize, metric: self.metric, datatype: self.datatype }
     }

@@ -1,10 +1,12 @@
 //! What a payload may be: a JSON object within the limits, whose declared fields have their types.
 
+use bytes::Bytes;
 use serde_json::Value;
-use trellis_types::{FieldType, Fields};
+use trellis_types::payload::Payload;
+use trellis_types::{FieldType, Fields, PointKey, PointSchema};
 
 use crate::limits::{MAX_FIELDS, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_DEPTH};
-use crate::{Error, Result};
+use crate::{Error, Id, Result};
 
 pub(crate) fn validate_fields(fields: &Fields) -> Result<()> {
     if fields.len() > MAX_FIELDS {
@@ -18,6 +20,17 @@ pub(crate) fn validate_fields(fields: &Fields) -> Result<()> {
     fields.keys().find(is_bad).map_or(Ok(()), |path| {
         Err(Error::invalid(format!("the field `{path:.40}` needs a name of 1 to {MAX_NAME_BYTES} bytes, such as `a` or `a.b`")))
     })
+}
+
+/// Checks a point's id and payload, and gives its key and what is stored beside its vector.
+pub fn to_store(id: &Id, json: Option<&str>, of: &PointSchema) -> Result<(PointKey, Bytes)> {
+    let key = id.key(of.id_type)?;
+    json.iter().try_for_each(|json| validate(json, &of.fields))?;
+    let id_text = match id {
+        Id::String(text) if key.is_hashed() => text,
+        _ => "",
+    };
+    Ok((key, Payload { id_text, json: json.unwrap_or_default() }.encode().into()))
 }
 
 /// Checks a payload, or a change to one. A change replaces whole members, so a valid change to a valid

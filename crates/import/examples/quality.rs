@@ -98,13 +98,15 @@ impl Subject {
         let addresses = listed.iter().map(|&(_, address)| address).collect();
         listed.par_sort_unstable_by_key(|&(_, address)| address);
         let mut rows = vec![Vec::new(); built.plan.owners.len()];
-        listed.iter().for_each(|&(id, address)| rows[address.cell.0 as usize].push(id as usize));
+        listed.iter().for_each(|&(id, address)| {
+            rows[address.cell.0 as usize].push(id.to_integer() as usize)
+        });
         Self { space: built.plan.router.space(schema), built, base, addresses, rows }
     }
 
     /// Where the true neighbours lie: in how many blocks, and on how many servers.
     fn report_layout(&self, truth: &[Vec<Address>]) {
-        let block_rows = SegmentWriter::rows_per_block(&self.space.schema()) as u32;
+        let block_rows = SegmentWriter::rows_per_block(&self.space.schema(), false) as u32;
         let (mut blocks, mut on_best, mut further_servers) = (0, 0, 0);
         let mut best_for = BTreeMap::<ServerId, f64>::new();
         for near in truth {

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Radius, SLAB_SLOTS, Slab, SlabId, build_slab};
 use trellis_store::{Blobs, SegmentEntry, SegmentWriter};
-use trellis_types::Address;
+use trellis_types::{Address, PointKey};
 
 use crate::builder::{BackEdgeOffer, Builder, CellBuild, Payload, split_row};
 use crate::error::{Error, Result, expect};
 use crate::link::{Edges, NO_EDGE};
+use crate::payloads;
 use crate::seal::SealedSlot;
 use crate::spool::Spool;
 
@@ -29,7 +30,7 @@ pub struct Assembled {
     pub graph: Graph,
     pub segment: SegmentEntry,
     /// The ids that this partition's directory lists, ascending.
-    pub directory: Vec<(u64, Address)>,
+    pub directory: Vec<(PointKey, Address)>,
 }
 
 /// A cell that is being assembled. Its rows are read a *piece* of consecutive slots at a time, because
@@ -71,10 +72,10 @@ impl Builder {
         self.codes.lock().take();
 
         let schema = self.space.schema();
-        let row_bytes = self.record_bytes(Payload::Rows);
         let cells = self.cells_of(&build);
         let mut graph = Graph::new(schema.dim, DEFAULT_MAX_DEGREE);
-        let mut writer = SegmentWriter::new(blobs, &schema)?;
+        let mut writer = SegmentWriter::first(blobs, &schema, build.is_extended())?;
+        let ordered = Spool::new(&self.disk, 1)?;
         let memory_bytes = self.memory_bytes.min(spare_bytes).max(MIN_BYTES_PER_CELL);
         let at_once = (memory_bytes / MIN_BYTES_PER_CELL).min(2 * rayon::current_num_threads());
         for cells in cells.chunks(at_once) {
@@ -85,18 +86,46 @@ impl Builder {
                 Ok((slabs.collect::<Result<Vec<_>>>()?, linked))
             };
             for (slabs, linked) in cells.par_iter().map(assemble).collect::<Result<Vec<_>>>()? {
-                for rows in self.pieces(&linked, 0..linked.slots.len()) {
-                    for (id, stored) in rows?.chunks_exact(row_bytes).map(split_row) {
-                        writer.push(id.into(), 0, stored)?;
-                    }
-                }
+                self.write_records(&linked, &mut writer, &ordered, memory_bytes / at_once)?;
                 graph.put_cell(linked.cell.cell, slabs);
             }
+        }
+        if writer.begin_payloads() {
+            ordered.for_each(0, |payloads| writer.push_payload(payloads))?;
         }
         let adopted = graph.adopt_orphans().len();
         let rows: usize = cells.iter().map(|cell| cell.rows).sum();
         tracing::debug!(partition, rows, adopted, "assembled a partition");
         Ok(Assembled { graph, segment: writer.finish()?, directory: self.directory(&build)? })
+    }
+
+    /// Writes a cell's records, and puts their payloads in `ordered` until all records are written.
+    fn write_records(
+        &self,
+        linked: &LinkedCell,
+        writer: &mut SegmentWriter,
+        ordered: &Spool,
+        memory_bytes: usize,
+    ) -> Result<()> {
+        let CellBuild { build, cell, position, rows, .. } = linked.cell;
+        let row_bytes = self.record_bytes(Payload::Rows);
+        let mut lengths = vec![0; rows];
+        if build.payloads.len(position) > 0 {
+            let mut keys = Vec::with_capacity(rows);
+            for piece in self.pieces(linked, 0..rows) {
+                keys.extend(piece?.chunks_exact(row_bytes).map(|row| split_row(row).0));
+            }
+            lengths =
+                payloads::put_in_order((&build.payloads, position), &keys, ordered, memory_bytes)?;
+        }
+        let mut slots = (0..).zip(lengths);
+        for piece in self.pieces(linked, 0..rows) {
+            for (row, (slot, payload_len)) in piece?.chunks_exact(row_bytes).zip(&mut slots) {
+                let (key, stored) = split_row(row);
+                writer.push_imported(key, Address { cell, slot }, stored, payload_len)?;
+            }
+        }
+        Ok(())
     }
 
     fn open_cell<'a>(&self, cell: CellBuild<'a>, memory_bytes: usize) -> Result<LinkedCell<'a>> {
@@ -144,7 +173,7 @@ impl Builder {
             for (row, slot) in some.chunks_exact(row_bytes).zip(&mut by_arrival) {
                 rows[slot * row_bytes..][..row_bytes].copy_from_slice(row);
             }
-            Ok(())
+            Ok::<_, Error>(())
         })?;
         Ok(rows)
     }

@@ -10,13 +10,14 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use trellis_store::{Disk, directory_share};
-use trellis_types::{CellId, Schema, ServerId};
+use trellis_types::{CellId, PointKey, Schema, ServerId};
 use trellis_vector::Space;
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32, U64, Unaligned};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32, U128, Unaligned};
 
 use crate::codes::code_bytes;
 use crate::error::{Error, Result, expect};
 use crate::link::VertexNumbering;
+use crate::payloads;
 use crate::plan::{Plan, ROWS_PER_CELL};
 use crate::spool::Spool;
 
@@ -24,7 +25,7 @@ use crate::spool::Spool;
 /// cell is. The allocator maps each buffer of 1 MiB afresh, and its page faults would cost more than
 /// sending it.
 pub(crate) const MESSAGE_BYTES: usize = 256 << 10;
-pub(crate) const ID_BYTES: usize = 8;
+pub(crate) const KEY_BYTES: usize = size_of::<u128>();
 
 /// How a builder sends requests to the other builders, and to itself. Calls block, and come from
 /// many threads.
@@ -39,16 +40,18 @@ pub trait BuilderPeers: Sync {
 /// What a delivery holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Payload {
-    /// Rows, each an id and a stored vector. They are keyed by cell.
+    /// Rows, each a key and a stored vector. They are keyed by cell.
     Rows,
-    /// Directory entries, each an id and an address. They are keyed by partition.
+    /// Directory entries, each a key and an address. They are keyed by partition.
     DirEntries,
     /// Offers of back-edges, to the targets of the edges that linking chose. They are keyed by
     /// cell.
     Offers,
+    /// The payloads of rows, keyed by cell. A row whose key is wide has one too, if only an empty one.
+    PointPayloads,
 }
 
-/// Fixed-size records for cells or partitions that one server builds.
+/// Records for cells or partitions that one server builds.
 #[derive(Clone, Debug)]
 pub struct Delivery {
     pub payload: Payload,
@@ -69,7 +72,7 @@ pub struct Wanted {
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub(crate) struct DirectoryRow {
-    pub id: U64<LE>,
+    pub key: U128<LE>,
     pub cell: U32<LE>,
     pub slot: U32<LE>,
 }
@@ -89,10 +92,18 @@ pub(crate) struct PartitionBuild {
     pub cells: Vec<CellId>,
     /// The rows, in the order in which they arrived.
     pub rows: Spool,
+    pub payloads: Spool,
     pub slots: Spool,
     pub edges: Spool,
     pub offers: Spool,
     pub directory: Spool,
+}
+
+impl PartitionBuild {
+    /// Whether its records need extended headers.
+    pub fn is_extended(&self) -> bool {
+        !self.payloads.is_empty()
+    }
 }
 
 /// A cell whose rows have all arrived.
@@ -152,6 +163,7 @@ impl Builder {
             let spool = || Spool::new(disk, cells.len());
             let build = PartitionBuild {
                 rows: spool()?,
+                payloads: spool()?,
                 slots: spool()?,
                 edges: spool()?,
                 offers: spool()?,
@@ -201,18 +213,40 @@ impl Builder {
 
     /// Checks rows, and sends each to the builder of its home cell. Any builder can take any rows.
     pub fn route(&self, ids: &[u64], vectors: &[f32], peers: &dyn BuilderPeers) -> Result<()> {
+        self.route_points(ids, vectors, &[], peers)
+    }
+
+    /// As [`Self::route`]. Unless `points` is empty, it has each row's key and stored payload, and
+    /// `ids` only name the rows in errors.
+    pub fn route_points(
+        &self,
+        ids: &[u64],
+        vectors: &[f32],
+        points: &[(PointKey, Bytes)],
+        peers: &dyn BuilderPeers,
+    ) -> Result<()> {
         let dim = self.space.schema().dim;
+        expect(points.is_empty() || points.len() == ids.len(), "the number of payloads")?;
         expect(vectors.len() == ids.len() * dim, "the rows' length")?;
-        let home = |(&id, vector): (&u64, &[f32])| {
+        let home = |(row, (&id, vector)): (usize, (&u64, &[f32]))| {
             let stored =
                 self.space.restore(vector).map_err(|reason| Error::BadRow { id, reason })?;
             let cell = self.plan.router.home(&self.space.point_of_stored(&stored));
-            Ok((cell.0, [&id.to_le_bytes(), &stored[..]].concat()))
+            let key = points.get(row).map_or(id.into(), |&(key, _)| key);
+            Ok((cell.0, [&key.bits().to_le_bytes(), &stored[..]].concat(), row))
         };
-        let rows = ids.par_iter().zip(vectors.par_chunks_exact(dim)).with_min_len(256).map(home);
-        let mut rows: Vec<(u32, Vec<u8>)> = rows.collect::<Result<_>>()?;
-        rows.sort_by_key(|&(cell, _)| cell);
-        self.send(Payload::Rows, rows.iter().map(|(cell, row)| (*cell, &row[..])), peers)
+        let rows = ids.par_iter().zip(vectors.par_chunks_exact(dim)).enumerate();
+        let mut rows: Vec<_> = rows.with_min_len(256).map(home).collect::<Result<_>>()?;
+        rows.sort_by_key(|&(cell, ..)| cell);
+        self.send(Payload::Rows, rows.iter().map(|(cell, row, _)| (*cell, &row[..])), peers)?;
+
+        let framed = Vec::from_iter(rows.iter().filter_map(|&(cell, _, row)| {
+            let (key, payload) = points.get(row)?;
+            let is_plain = key.is_integer() && payload.is_empty();
+            (!is_plain).then(|| (cell, payloads::framed(*key, payload)))
+        }));
+        let framed = framed.iter().map(|(cell, bytes)| (*cell, &bytes[..]));
+        self.send(Payload::PointPayloads, framed, peers)
     }
 
     /// Spools the records that another builder has sent.
@@ -229,7 +263,13 @@ impl Builder {
             }
             let owner = self.plan.owners.get(key as usize).ok_or(Error::Malformed("a cell"))?;
             let build = self.partition_build(*owner)?;
-            let spool = if *payload == Payload::Rows { &build.rows } else { &build.offers };
+            let spool = match payload {
+                Payload::Rows => &build.rows,
+                Payload::PointPayloads => {
+                    payloads::for_each(run, |_, _| ()).map(|()| &build.payloads)?
+                }
+                _ => &build.offers,
+            };
             spool.append(self.positions[key as usize] as usize, run, self.buffer_bytes)?;
         }
         Ok(())
@@ -270,7 +310,7 @@ impl Builder {
         for (key, record) in records {
             let server = match payload {
                 Payload::DirEntries => self.plan.builder(key),
-                Payload::Rows | Payload::Offers => self.plan.builder_of_cell(CellId(key)),
+                _ => self.plan.builder_of_cell(CellId(key)),
             };
             let (runs, bytes) = open.entry(server).or_default();
             match runs.last_mut() {
@@ -293,9 +333,11 @@ impl Builder {
         entries: &[DirectoryRow],
         peers: &dyn BuilderPeers,
     ) -> Result<()> {
-        let share =
-            |id: U64<LE>| directory_share(id.get().into(), self.plan.placement.len()) as u32;
-        let mut keyed: Vec<_> = entries.iter().map(|one| (share(one.id), one.as_bytes())).collect();
+        let share = |key: U128<LE>| {
+            directory_share(PointKey::from_bits(key.get()), self.plan.placement.len()) as u32
+        };
+        let mut keyed: Vec<_> =
+            entries.iter().map(|one| (share(one.key), one.as_bytes())).collect();
         keyed.sort_unstable_by_key(|&(partition, _)| partition);
         self.send(Payload::DirEntries, keyed, peers)
     }
@@ -323,9 +365,10 @@ impl Builder {
 
     pub(crate) fn record_bytes(&self, payload: Payload) -> usize {
         match payload {
-            Payload::Rows => ID_BYTES + self.space.schema().vector_bytes(),
+            Payload::Rows => KEY_BYTES + self.space.schema().vector_bytes(),
             Payload::DirEntries => size_of::<DirectoryRow>(),
             Payload::Offers => size_of::<BackEdgeOffer>(),
+            Payload::PointPayloads => 1,
         }
     }
 
@@ -341,10 +384,10 @@ impl Builder {
     }
 }
 
-/// Splits a spooled row into its id and its stored vector.
-pub(crate) fn split_row(row: &[u8]) -> (u64, &[u8]) {
-    let (id, stored) = row.split_first_chunk::<ID_BYTES>().expect("a row begins with its id");
-    (u64::from_le_bytes(*id), stored)
+/// Splits a spooled row into its key and its stored vector.
+pub(crate) fn split_row(row: &[u8]) -> (PointKey, &[u8]) {
+    let (key, stored) = row.split_first_chunk::<KEY_BYTES>().expect("a row begins with its key");
+    (PointKey::from_bits(u128::from_le_bytes(*key)), stored)
 }
 
 #[cfg(test)]
@@ -353,7 +396,7 @@ mod tests {
 
     #[test]
     fn golden_bytes_are_unchanged() {
-        let entry = DirectoryRow { id: 1.into(), cell: 2.into(), slot: 3.into() };
+        let entry = DirectoryRow { key: 1.into(), cell: 2.into(), slot: 3.into() };
         let offer = BackEdgeOffer { slot: 4.into(), from: 5.into(), rank: 6 };
         let [point, centroid] =
             [1, 2].map(|seed| Vec::from_iter(trellis_golden::floats(seed).take(9)));

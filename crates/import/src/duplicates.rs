@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use trellis_types::PointKey;
 use trellis_vector::squared_distance;
 
 use crate::codes::{code_bytes, encode};
@@ -29,7 +30,7 @@ pub struct DuplicateGroup {
 /// one code and one point are kept for a kind, because any number of equal rows may share a cell.
 #[derive(Default)]
 pub struct CellRows {
-    pub ids: Vec<u64>,
+    pub ids: Vec<PointKey>,
     kind_of_row: Vec<u32>,
     kind_of_code: FxHashMap<Arc<[u8]>, u32>,
     kinds: Vec<Kind>,
@@ -38,12 +39,12 @@ pub struct CellRows {
 struct Kind {
     code: Arc<[u8]>,
     /// The lowest id of the kind, and that row's point.
-    id: u64,
+    id: PointKey,
     point: Vec<f32>,
 }
 
 impl CellRows {
-    pub fn add(&mut self, id: u64, point: Vec<f32>, centroid: &[f32]) {
+    pub fn add(&mut self, id: PointKey, point: Vec<f32>, centroid: &[f32]) {
         let mut code = Vec::with_capacity(code_bytes(centroid.len()));
         encode(&point, centroid, &mut code);
         let (code, next) = (Arc::<[u8]>::from(code), self.kinds.len() as u32);
@@ -134,7 +135,9 @@ mod tests {
         };
         let points: Vec<f32> = (0..DIM + 8).chain([2 * DIM, 0]).flat_map(row).collect();
         let mut cell = CellRows::default();
-        (0..).zip(points.chunks(DIM)).for_each(|(id, at)| cell.add(id, at.to_vec(), &[0.0; DIM]));
+        (0..)
+            .zip(points.chunks(DIM))
+            .for_each(|(id, at)| cell.add(PointKey::integer(id), at.to_vec(), &[0.0; DIM]));
         let groups = group(&cell, &[0.0; DIM]);
         assert!(groups.iter().map(|group| group.original).eq(0..DIM as u32));
         assert_eq!([0, 7, 8].map(|at| &groups[at].duplicates[..]), [&[73, 64, 72][..], &[71], &[]]);

@@ -1,6 +1,6 @@
 //! Why an import fails, in words meant for whoever started it.
 
-use trellis_types::ServerId;
+use trellis_types::{PointKey, ServerId};
 use trellis_vector::BadVector;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -10,7 +10,7 @@ pub enum Error {
     #[error("the row with id {id} is bad: {reason}")]
     BadRow { id: u64, reason: BadVector },
     #[error("more than one row has the id {0}; give each row an id of its own")]
-    RepeatedId(u64),
+    RepeatedId(PointKey),
     #[error("there are no rows to import; create the collection instead")]
     NoRows,
     #[error("one import can hold {} rows at most; upsert the rest", u32::MAX)]

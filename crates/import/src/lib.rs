@@ -22,6 +22,7 @@ mod error;
 mod link;
 mod local;
 mod pack;
+mod payloads;
 mod plan;
 mod seal;
 mod spool;

@@ -5,7 +5,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use trellis_store::SegmentWriter;
 use trellis_types::format::{Format, FormatVersion};
-use trellis_types::{Address, CellId};
+use trellis_types::{Address, CellId, PointKey};
 use trellis_vector::compact_runs;
 use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unaligned};
 
@@ -97,9 +97,9 @@ impl Builder {
     }
 
     /// The ids that a partition's directory lists, ascending. Complete once all builders have sealed.
-    pub(crate) fn directory(&self, build: &PartitionBuild) -> Result<Vec<(u64, Address)>> {
-        let entry = |&DirectoryRow { id, cell, slot }: &DirectoryRow| {
-            (id.get(), Address { cell: CellId(cell.get()), slot: slot.get() })
+    pub(crate) fn directory(&self, build: &PartitionBuild) -> Result<Vec<(PointKey, Address)>> {
+        let entry = |&DirectoryRow { key, cell, slot }: &DirectoryRow| {
+            (PointKey::from_bits(key.get()), Address { cell: CellId(cell.get()), slot: slot.get() })
         };
         let read = |bytes: &[u8]| records(bytes).iter().map(entry).collect();
         let mut entries: Vec<_> = build.directory.with(0, read)?;
@@ -128,7 +128,7 @@ impl Builder {
                     rows.add(id, self.space.point_of_stored(stored), centroid);
                 }
             }
-            Ok(())
+            Ok::<_, Error>(())
         })?;
         if rows.kinds() > most_kinds {
             return Err(Error::CellTooLarge(most_kinds));
@@ -137,7 +137,7 @@ impl Builder {
         let arrivals: Vec<u32> = groups.iter().map(|group| group.original).collect();
         let codes_of =
             |arrivals: &[u32]| arrivals.iter().map(|&a| rows.code(a)).collect::<Vec<_>>().concat();
-        let block_rows = SegmentWriter::rows_per_block(&self.space.schema());
+        let block_rows = SegmentWriter::rows_per_block(&self.space.schema(), build.is_extended());
         let order = pack(&codes_of(&arrivals), centroid, first_row, block_rows);
         let originals: Vec<u32> = order.iter().map(|&at| arrivals[at as usize]).collect();
         let (mut codes, size) = (codes_of(&originals), code_bytes(centroid.len()));
@@ -161,7 +161,7 @@ impl Builder {
         build.slots.append(position, slots.as_bytes(), 0)?;
 
         let entry = |(slot, SealedSlot { arrival, .. }): (u32, &SealedSlot)| DirectoryRow {
-            id: rows.ids[arrival.get() as usize].into(),
+            key: rows.ids[arrival.get() as usize].bits().into(),
             cell: cell.0.into(),
             slot: slot.into(),
         };

@@ -1,7 +1,7 @@
 //! Temporary storage, so that a builder's memory holds only what it is working on.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use trellis_store::{Disk, Error, PAGE_BYTES, Pages, Result, TemporaryFile};
@@ -11,6 +11,7 @@ use zerocopy::{FromBytes, Immutable, Unaligned};
 pub struct Spool {
     temporary: TemporaryFile,
     end: AtomicU64,
+    is_empty: AtomicBool,
     buckets: Vec<Mutex<Bucket>>,
 }
 
@@ -30,12 +31,18 @@ struct Extent {
 impl Spool {
     pub fn new(disk: &Arc<dyn Disk>, buckets: usize) -> Result<Self> {
         let buckets = (0..buckets).map(|_| Mutex::default()).collect();
-        Ok(Self { temporary: TemporaryFile::new(disk)?, end: AtomicU64::new(0), buckets })
+        Ok(Self {
+            temporary: TemporaryFile::new(disk)?,
+            end: AtomicU64::new(0),
+            is_empty: true.into(),
+            buckets,
+        })
     }
 
     /// Adds to a bucket, which keeps up to `buffer_bytes` of its latest bytes in memory.
     pub fn append(&self, bucket: usize, bytes: &[u8], buffer_bytes: usize) -> Result<()> {
         let mut bucket = self.buckets[bucket].lock();
+        self.is_empty.fetch_and(bytes.is_empty(), Ordering::Relaxed);
         let len = bucket.tail.len() + bytes.len();
         if len <= buffer_bytes {
             if len > bucket.tail.capacity() {
@@ -53,6 +60,10 @@ impl Spool {
         bucket.written.push(Extent { offset, len, checksum: crc32fast::hash(&pages[..len]) });
         bucket.tail.clear();
         Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.is_empty.load(Ordering::Relaxed)
     }
 
     pub fn len(&self, bucket: usize) -> usize {
@@ -76,29 +87,33 @@ impl Spool {
         let mut bytes = Vec::with_capacity(bucket.len());
         self.visit_pieces(&bucket, |piece| {
             bytes.extend_from_slice(piece);
-            Ok(())
+            Ok::<_, Error>(())
         })?;
         Ok(visit(&bytes))
     }
 
     /// Calls `visit` with each piece of a bucket in turn, for one that may be too large for memory.
     /// A piece is whole records.
-    pub fn for_each(&self, bucket: usize, visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    pub fn for_each<E: From<Error>>(
+        &self,
+        bucket: usize,
+        visit: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         self.visit_pieces(&self.buckets[bucket].lock(), visit)
     }
 
-    fn visit_pieces(
+    fn visit_pieces<E: From<Error>>(
         &self,
         bucket: &Bucket,
-        mut visit: impl FnMut(&[u8]) -> Result<()>,
-    ) -> Result<()> {
+        mut visit: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         let mut pages = Pages::zeroed(PAGE_BYTES);
         for extent in &bucket.written {
             pages.resize(extent.len);
             self.temporary.file.read_at(&mut pages, extent.offset)?;
             if crc32fast::hash(&pages[..extent.len]) != extent.checksum {
                 let reason = format!("wrong checksum at byte {}", extent.offset);
-                return Err(Error::Damaged { file: self.temporary.name.clone(), reason });
+                return Err(Error::Damaged { file: self.temporary.name.clone(), reason }.into());
             }
             visit(&pages[..extent.len])?;
         }

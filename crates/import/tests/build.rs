@@ -45,7 +45,7 @@ impl Subject {
         for (position, partition) in built.partitions.iter().enumerate() {
             assert!(partition.assembled.directory.is_sorted());
             for &(id, address) in &partition.assembled.directory {
-                assert_eq!(directory_share(id.into(), indexes.len()), position);
+                assert_eq!(directory_share(id, indexes.len()), position);
                 assert_eq!(listed.insert(id, address), None);
             }
         }
@@ -252,7 +252,7 @@ fn a_failed_build_names_the_row_and_leaves_no_file() {
     let options = BuildOptions { memory_bytes: 64 << 10, ..BuildOptions::new(l2(4), 3) };
     let (mut ids, mut vectors): (Vec<u64>, _) = ((0..5000).collect(), uniform(5000 * 4));
     ids[4000] = 7;
-    assert_eq!(build_in_process(&options, &ids, &vectors).err(), Some(Error::RepeatedId(7)));
+    assert_eq!(build_in_process(&options, &ids, &vectors).err(), Some(Error::RepeatedId(7.into())));
     vectors[4999 * 4 + 2] = f32::NAN;
     let bad = Error::BadRow { id: 4999, reason: BadVector::NotFinite { index: 2 } };
     assert_eq!(build_in_process(&options, &ids, &vectors).err(), Some(bad));

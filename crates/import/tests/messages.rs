@@ -60,7 +60,8 @@ fn random_messages_and_stages_out_of_order_give_errors_and_no_panic() {
 }
 
 fn random_delivery(rng: &mut SmallRng) -> Delivery {
-    let payload = [Payload::Rows, Payload::DirEntries, Payload::Offers][rng.random_range(0..3)];
+    let kinds = [Payload::Rows, Payload::DirEntries, Payload::Offers, Payload::PointPayloads];
+    let payload = kinds[rng.random_range(0..kinds.len())];
     let runs = vec![(rng.random_range(0..5), [9, 16, 32, 40][rng.random_range(0..4)])];
     let bytes = (0..32).map(|_| [0, 0, 0, 1, 0x7f, 0xff][rng.random_range(0..6)]).collect();
     Delivery { payload, runs, bytes }

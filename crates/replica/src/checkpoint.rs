@@ -63,9 +63,10 @@ pub fn complete_first_checkpoint(
     mut manifest: Manifest,
     listed: impl IntoIterator<Item = (impl Into<PointKey>, Address)>,
 ) -> Result<Manifest> {
-    let mut writer = TableWriter::new(blobs)?;
+    let listed = Vec::from_iter(listed.into_iter().map(|(id, address)| (id.into(), address)));
+    let mut writer = TableWriter::new(blobs, listed.iter().any(|(id, _)| !id.is_integer()))?;
     for (id, address) in listed {
-        writer.push(id.into(), DirectoryEntry { address, version: IMPORTED_VERSION })?;
+        writer.push(id, DirectoryEntry { address, version: IMPORTED_VERSION })?;
     }
     let directory = Directory::new(writer.finish(blobs)?);
     manifest.components.extend(write_components(blobs, &directory, ProtocolState::default())?);

@@ -17,9 +17,10 @@ use trellis_api::proto::{
     Empty, ImportIntake, ImportStage, ImportStart, RowBatch, SendRowsRequest,
 };
 use trellis_api::{CollectionSettings, Datatype, Error, ErrorCode, Metric, Result, pack_vector};
+pub use trellis_types::PointSchema;
 
 use self::session::ImportSession;
-pub use self::source::{Progress, RowSource, Rows, SourceError};
+pub use self::source::{Progress, RowSource, RowTexts, Rows, SourceError};
 use crate::Client;
 use crate::access::GrpcChannel;
 use crate::call::Failure;
@@ -62,6 +63,8 @@ impl Client {
         progress: impl Fn(Progress) + Send + Sync,
     ) -> Result<ImportSummary> {
         let settings = options.settings(source.dim().try_into().unwrap_or(u32::MAX));
+        let PointSchema { id_type, fields } = source.point_schema();
+        let settings = CollectionSettings { id_type, fields, ..settings };
         settings.validate()?;
         let settings = Some(settings.into());
         let start = ImportStart { collection: name.to_owned(), settings, rows: source.len() };
@@ -87,7 +90,7 @@ async fn run(
 ) -> Result<ImportSummary> {
     let Event::SampleRows(count) = session.next().await? else { return Err(out_of_turn()) };
     progress(Progress { stage: "planning", done: 0, total: 1 });
-    for batch in read(source, move |source| source.sample(count)).await? {
+    for batch in read(source, move |source| Ok((source.sample(count)?, Vec::new()))).await? {
         session.send(Step::Sample(batch)).await?;
     }
     session.send(Step::Finished(Empty {})).await?;
@@ -137,7 +140,7 @@ async fn send_rows(
         let range: Range<u64> = batch * batch_rows..total.min((batch + 1) * batch_rows);
         async move {
             let count = range.end - range.start;
-            for rows in read(source, move |source| source.read(range)).await? {
+            for rows in read(source, move |source| source.read_with_texts(range)).await? {
                 send_batch(&mut server, SendRowsRequest { import, rows: Some(rows) }).await?;
             }
             Ok::<_, Error>(count)
@@ -171,22 +174,48 @@ async fn send_batch(server: &mut ImportStub, batch: SendRowsRequest) -> Result<(
 /// Reads rows on a blocking thread, and splits them into messages.
 async fn read(
     source: &Arc<dyn RowSource>,
-    read: impl FnOnce(&dyn RowSource) -> Result<Rows, SourceError> + Send + 'static,
+    read: impl FnOnce(&dyn RowSource) -> Result<(Rows, Vec<RowTexts>), SourceError> + Send + 'static,
 ) -> Result<Vec<RowBatch>> {
     let source = source.clone();
     let batches = move || {
-        let Rows { ids, vectors } =
-            read(&*source).map_err(|error| Error::invalid(error.to_string()))?;
-        let dim = source.dim();
-        if vectors.len() != ids.len() * dim {
-            return Err(Error::invalid(format!("the source's rows are not all of length {dim}")));
-        }
-        let rows = BATCH_BYTES / (4 * dim + 8);
-        let batch = |(ids, vectors): (&[u64], _)| RowBatch::new(ids.to_vec(), pack_vector(vectors));
-        Ok(ids.chunks(rows).zip(vectors.chunks(rows * dim)).map(batch).collect())
+        let (rows, texts) = read(&*source).map_err(|error| Error::invalid(error.to_string()))?;
+        into_batches(&rows, &texts, source.dim())
     };
     let joined = tokio::task::spawn_blocking(batches).await;
     joined.map_err(|error| Error::internal(format!("the source failed: {error}")))?
+}
+
+fn into_batches(
+    Rows { ids, vectors }: &Rows,
+    texts: &[RowTexts],
+    dim: usize,
+) -> Result<Vec<RowBatch>> {
+    if vectors.len() != ids.len() * dim {
+        return Err(Error::invalid(format!("the source's rows are not all of length {dim}")));
+    }
+    if !texts.is_empty() && texts.len() != ids.len() {
+        return Err(Error::invalid("the source must give texts for every row, or for none"));
+    }
+    let texts = texts
+        .iter()
+        .map(|row| [&row.string_id, &row.payload].map(|text| text.as_deref().unwrap_or("")));
+    let texts = Vec::from_iter(texts);
+    let row_bytes =
+        |row: usize| 4 * dim + 8 + texts.get(row).map_or(0, |[id, json]| 8 + id.len() + json.len());
+    let (mut batches, mut start) = (Vec::new(), 0);
+    while start < ids.len() {
+        let mut bytes = row_bytes(start);
+        let overflows = |&row: &usize| {
+            bytes += row_bytes(row);
+            bytes > BATCH_BYTES
+        };
+        let end = (start + 1..ids.len()).find(overflows).unwrap_or(ids.len());
+        let (vectors, texts) =
+            (pack_vector(&vectors[start * dim..end * dim]), texts.get(start..end));
+        batches.push(RowBatch::with_texts(ids[start..end].to_vec(), vectors, texts.unwrap_or(&[])));
+        start = end;
+    }
+    Ok(batches)
 }
 
 fn describe(stage: ImportStage) -> &'static str {

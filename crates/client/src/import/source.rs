@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use trellis_types::PointSchema;
+
 /// Why a source could not give its rows. The message reaches the user as it is.
 pub type SourceError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -10,6 +12,15 @@ pub type SourceError = Box<dyn std::error::Error + Send + Sync>;
 pub struct Rows {
     pub ids: Vec<u64>,
     pub vectors: Vec<f32>,
+}
+
+/// What a row has beside its vector.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RowTexts {
+    /// Takes the place of the row's entry in [`Rows::ids`].
+    pub string_id: Option<String>,
+    /// A JSON object.
+    pub payload: Option<String>,
 }
 
 /// Numbered rows to import. Several threads read different ranges at once, and may block doing so.
@@ -24,6 +35,16 @@ pub trait RowSource: Send + Sync {
 
     /// The rows of `range`, which lies within `0..len()`. The same range always gives the same rows.
     fn read(&self, range: Range<u64>) -> Result<Rows, SourceError>;
+
+    /// The type of the rows' ids, and the fields to declare.
+    fn point_schema(&self) -> PointSchema {
+        PointSchema::default()
+    }
+
+    /// As [`read`](Self::read), with each row's texts. A source of string ids or payloads overrides it.
+    fn read_with_texts(&self, range: Range<u64>) -> Result<(Rows, Vec<RowTexts>), SourceError> {
+        Ok((self.read(range)?, Vec::new()))
+    }
 
     /// The preferred size of a read. The cheapest ranges have this many rows and start at a
     /// multiple of it.

@@ -109,7 +109,7 @@ impl Experiment {
             assembled().flat_map(|partition| &partition.directory).collect();
         directory.sort_unstable();
         for &&(id, address) in &directory {
-            world.graph_mut(address.cell).set_place(address, row(id) as u32);
+            world.graph_mut(address.cell).set_place(address, row(id.to_integer()) as u32);
         }
         (world, directory.into_iter().map(|&(_, address)| address).collect())
     }

@@ -15,7 +15,7 @@ use trellis_api::{
 use trellis_cluster::CollectionMetadata;
 use trellis_node::{Operation, WritePathReply};
 use trellis_replica::{Refusal, Write, WriteOutcome, Written};
-use trellis_types::payload::{Members, Payload};
+use trellis_types::payload::Members;
 use trellis_types::{CollectionId, IdType, PointKey, PointSchema, Schema};
 use trellis_vector::Space;
 
@@ -148,11 +148,9 @@ fn validate_points(
 ) -> Result<Vec<(PointKey, Bytes)>> {
     let space = Space::new(schema);
     let validate = |point: &Point| {
-        let key = point.id().key(of.id_type)?;
+        let stored = payload::to_store(&point.id(), point.payload.as_deref(), of)?;
         space.store(&point.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
-        point.payload.iter().try_for_each(|json| payload::validate(json, &of.fields))?;
-        let id_text = if key.is_hashed() { point.string_id() } else { "" };
-        Ok((key, Payload { id_text, json: point.payload() }.encode().into()))
+        Ok(stored)
     };
     let placed = |(index, point): (usize, &Point)| {
         validate(point).map_err(|error| at_item("points", index, &point.id(), error))

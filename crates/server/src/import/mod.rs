@@ -20,7 +20,7 @@ use tonic::codegen::BoxStream;
 use tonic::{Request, Response, Streaming};
 use trellis_api::proto::import_server::{Import, ImportServer};
 use trellis_api::proto::{BuildMessage, Empty, ImportEvent, ImportStep, SendRowsRequest};
-use trellis_api::{Error, ErrorCode, Result};
+use trellis_api::{Error, ErrorCode, Result, string_key};
 use trellis_types::CollectionId;
 
 use self::commands::{ImportCommand, MAX_MESSAGE_BYTES};
@@ -104,5 +104,11 @@ fn build_failed(error: trellis_import::Error) -> Error {
         CellTooLarge(_) => ErrorCode::TooLarge,
         Store(_) | Peer { .. } | Cancelled => ErrorCode::Unavailable,
     };
-    Error::new(code, error.to_string())
+    let mut message = error.to_string();
+    if let RepeatedId(key) = error
+        && let Some(text) = string_key::text_of(key)
+    {
+        message = message.replace(&key.to_string(), &text);
+    }
+    Error::new(code, message)
 }

@@ -71,7 +71,7 @@ impl Orchestrator {
             return Err(build_failed(trellis_import::Error::TooManyRows));
         }
         let (name, target_recall) = (start.collection.clone(), settings.target_recall);
-        let point_schema = settings.point_schema_to_import()?;
+        let point_schema = settings.point_schema();
         let reservation =
             self.handle.reserve(Settings { name, schema, target_recall, point_schema }).await?;
         let collection = reservation.collection;

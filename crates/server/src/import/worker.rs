@@ -17,7 +17,7 @@ use trellis_import::{Builder, BuilderPeers, Delivery, Plan, Wanted};
 use trellis_replica::{WriteLayout, complete_first_checkpoint};
 use trellis_store::Manifest;
 use trellis_types::format::encode;
-use trellis_types::{CollectionId, ServerId};
+use trellis_types::{CollectionId, PointSchema, ServerId};
 
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone};
 use super::{build_failed, room};
@@ -44,6 +44,7 @@ pub struct Worker {
     /// How many chunks of their records the worker has read into the cache.
     preloaded: AtomicU64,
     layout: Arc<WriteLayout>,
+    point_schema: PointSchema,
     builders: Arc<RemoteBuilders>,
     pool: ThreadPool,
     requests: Semaphore,
@@ -107,6 +108,10 @@ impl Worker {
         }
         let replicas = spec.placement.iter().filter(|servers| servers.contains(&me)).count();
         let schema = layout.space.schema();
+        let metadata = handle.metadata()?;
+        let ended = || Error::unavailable("the import has ended");
+        let point_schema =
+            metadata.collections.get(&collection).ok_or_else(ended)?.point_schema.clone();
         let memory_bytes = memory_bytes(&handle);
         // Size the pool by the search threads and not by the cores, because servers that share a
         // host all build at the same time.
@@ -140,6 +145,7 @@ impl Worker {
             replicas,
             preloaded: AtomicU64::new(0),
             layout,
+            point_schema,
             builders,
             pool,
             requests,
@@ -153,11 +159,16 @@ impl Worker {
         if rows.vectors.len() != rows.ids.len() * row_bytes {
             return Err(build_failed(trellis_import::Error::Malformed("the rows' length")));
         }
+        let schema = self.point_schema.clone();
+        let (points, rows) = on_pool(&self.pool, move || Ok((rows.points(&schema), rows))).await?;
+        let mut points = points?.into_iter();
         let at_once = (self.route_bytes / row_bytes).max(1);
         for (ids, vectors) in rows.ids.chunks(at_once).zip(rows.vectors.chunks(at_once * row_bytes))
         {
             let (ids, vectors) = (ids.to_vec(), unpack_vector(vectors)?);
-            self.stage(move |builder, peers| builder.route(&ids, &vectors, peers)).await?;
+            let points = Vec::from_iter(points.by_ref().take(ids.len()));
+            self.stage(move |builder, peers| builder.route_points(&ids, &vectors, &points, peers))
+                .await?;
         }
         Ok(())
     }

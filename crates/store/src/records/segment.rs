@@ -10,9 +10,9 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::format::{Since, Unreadable};
-use trellis_types::{PointKey, Schema};
+use trellis_types::{Address, PointKey, Schema};
 
-use super::record::header_bytes;
+use super::record::{PayloadAt, header_bytes};
 use super::{LAST_SEGMENT, OwnedRecord, PayloadWish, ROW_MASK, Record, TAIL, WholeRecord, place};
 use crate::blob::CHECKSUM_BYTES;
 use crate::cache::Slots;
@@ -227,9 +227,14 @@ impl SegmentWriter {
     pub const MAX_ROWS: u32 = ROW_MASK;
     const FIRST_NUMBER: u8 = TAIL + 1;
 
-    /// Starts the one segment of a partition's first checkpoint.
+    /// Starts the one segment of a partition's first checkpoint, with plain headers.
     pub fn new(blobs: &Blobs, schema: &Schema) -> Result<Self> {
-        Self::numbered(blobs, schema, Self::FIRST_NUMBER, false)
+        Self::first(blobs, schema, false)
+    }
+
+    /// As [`Self::new`]. Headers must be extended if any record has a wide key or a payload.
+    pub fn first(blobs: &Blobs, schema: &Schema, is_extended: bool) -> Result<Self> {
+        Self::numbered(blobs, schema, Self::FIRST_NUMBER, is_extended)
     }
 
     /// The place that a writer from [`Self::new`] gives to a row.
@@ -238,8 +243,8 @@ impl SegmentWriter {
     }
 
     /// How many consecutive rows one read fetches.
-    pub fn rows_per_block(schema: &Schema) -> usize {
-        SegmentLayout::of(schema, false).block_rows as usize
+    pub fn rows_per_block(schema: &Schema, is_extended: bool) -> usize {
+        SegmentLayout::of(schema, is_extended).block_rows as usize
     }
 
     /// How much of a segment a record with a plain header takes.
@@ -264,6 +269,18 @@ impl SegmentWriter {
         self.push_record(&Record::new(id, version, vector, &[]))
     }
 
+    /// Adds an imported record. Its payload must be given to [`Self::push_payload`].
+    pub fn push_imported(
+        &mut self,
+        id: PointKey,
+        address: Address,
+        vector: &[u8],
+        payload_len: usize,
+    ) -> Result<u32> {
+        let payload = PayloadAt::Disk { offset: self.payloads_len, len: payload_len as u32 };
+        self.push_record(&Record { address, payload, ..Record::new(id, 0, vector, &[]) })
+    }
+
     /// Adds a record, and returns its place. Its payload must be given to [`Self::push_payload`].
     pub(super) fn push_record(&mut self, record: &Record<'_>) -> Result<u32> {
         assert_eq!(header_bytes(self.is_extended) + record.vector.len(), self.layout.record_bytes);
@@ -285,15 +302,15 @@ impl SegmentWriter {
     }
 
     /// Ends the records. Returns whether any of them has a payload, which must then follow.
-    pub(super) fn begin_payloads(&mut self) -> bool {
+    pub fn begin_payloads(&mut self) -> bool {
         if self.payloads_len > 0 {
             self.writer.end_block();
         }
         self.payloads_len > 0
     }
 
-    /// Adds the next record's payload.
-    pub(super) fn push_payload(&mut self, payload: &[u8]) -> Result<()> {
+    /// Adds the next bytes of the records' payloads.
+    pub fn push_payload(&mut self, payload: &[u8]) -> Result<()> {
         self.writer.write(payload)
     }
 

@@ -137,8 +137,8 @@ pub(crate) struct TableWriter {
 }
 
 impl TableWriter {
-    pub fn new(blobs: &Blobs) -> Result<Self> {
-        Ok(Self { writer: blobs.writer()?, fences: Fences::default() })
+    pub fn new(blobs: &Blobs, is_wide: bool) -> Result<Self> {
+        Ok(Self { writer: blobs.writer()?, fences: Fences { is_wide, ..Fences::default() } })
     }
 
     pub fn push(&mut self, id: PointKey, dir_entry: DirectoryEntry) -> Result<()> {
@@ -309,9 +309,9 @@ fn rewrite(
     table: Option<&DirectoryTable>,
     mut patch: &[DirectoryChange],
 ) -> Result<DirectoryTable> {
-    let mut writer = TableWriter::new(blobs)?;
-    writer.fences.is_wide = table.is_some_and(|table| table.fences.is_wide)
+    let is_wide = table.is_some_and(|table| table.fences.is_wide)
         || patch.iter().any(|(id, _)| !id.is_integer());
+    let mut writer = TableWriter::new(blobs, is_wide)?;
     let mut push =
         |(id, new): DirectoryChange| new.map_or(Ok(()), |dir_entry| writer.push(id, dir_entry));
     if let Some(table) = table {

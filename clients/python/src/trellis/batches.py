@@ -2,7 +2,7 @@
 
 import asyncio
 import operator
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sized
 from typing import Any, TypeVar
 from uuid import UUID
 
@@ -55,11 +55,16 @@ class SearchBatches:
         self._size = max(1, min(int(size * growth), self._most))
 
 
+def as_list(column: Iterable[Item]) -> list[Item]:
+    """An Arrow column yields its own kind of scalar, unless it is asked for Python's values."""
+    return list(column.to_pylist() if hasattr(column, "to_pylist") else column)
+
+
 def as_ids(ids: AnyIds) -> Ids:
     if isinstance(ids, str):
         raise ValueError("ids must be a list of strings, not one string")
     if not isinstance(ids, np.ndarray) or (ids.ndim == 1 and ids.dtype.kind in "OUT"):
-        listed: list[Any] = list(ids)
+        listed: list[Any] = as_list(ids)
         if listed and all(isinstance(id, str | UUID) for id in listed):
             return np.array([str(id) for id in listed], dtype=object)
         # Left to itself, NumPy makes floats of a list that has both small and 64-bit integers.
@@ -72,13 +77,24 @@ def as_ids(ids: AnyIds) -> Ids:
 
 
 def as_floats(vectors: ArrayLike, axes: int) -> Floats:
-    array = np.ascontiguousarray(vectors, dtype=np.float32)
+    array = np.asarray(vectors)
+    if axes == 2 and array.ndim == 1 and array.dtype == object and len(array):
+        array = stacked(array)
+    array = np.ascontiguousarray(array, dtype=np.float32)
     if array.ndim != axes:
         wanted = "one vector" if axes == 1 else "a matrix with a vector in each row"
         raise ValueError(f"expected {wanted}, not an array of shape {array.shape}")
     if not np.isfinite(array).all():
         raise ValueError("a vector has a NaN or an infinity")
     return array
+
+
+def stacked(rows: NDArray[np.object_]) -> Floats:
+    """A column of pandas or Arrow comes as an object for each row."""
+    for number, row in enumerate(rows):
+        if not isinstance(row, Sized) or len(row) != len(rows[0]):
+            raise ValueError(f"the vector in row {number} is missing, or not as long as the first")
+    return np.array(list(rows), dtype=np.float32)
 
 
 async def each(

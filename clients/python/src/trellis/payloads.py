@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from .batches import as_list
 from .results import Ids
 
 AnyPayload = Mapping[str, Any]
@@ -26,7 +27,7 @@ def as_json(payloads: Iterable[AnyPayload | None], count: int) -> list[bytes]:
 
 
 def checked(payloads: Iterable[AnyPayload | None], count: int) -> list[AnyPayload | None]:
-    listed = list(payloads)
+    listed = as_list(payloads)
     if not all(payload is None or isinstance(payload, Mapping) for payload in listed):
         raise ValueError("expected a dict for each id")
     if len(listed) != count:

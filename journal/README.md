@@ -38,6 +38,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 ## Building and placing the graph
 - [bulk-build.md](bulk-build.md): building one graph on many servers.
 - [import-speed.md](import-speed.md): fewer and cheaper comparisons in an import, and why it does not demote hubs.
+- [loading.md](loading.md): files as users have them, bad rows, and payloads in the bulk builder.
 - [partitioning.md](partitioning.md): grouping cells into partitions, and placing their replicas.
 - [growth.md](growth.md): splitting and merging cells while a collection is in use.
 - [rebalancing.md](rebalancing.md): moving replicas when servers join or are drained, and keeping their spread over zones.

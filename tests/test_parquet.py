@@ -37,7 +37,7 @@ MISREAD = {
     "dates": ({"id": pa.array(IDS, pa.date32()), "vector": FLOATS}, "does not hold integers"),
     "times": ({"id": pa.array(IDS, pa.timestamp("ns")), "vector": FLOATS}, "not hold integers"),
     "part-of-ids": ({"id": [{"a": id, "b": 1} for id in IDS], "vector": FLOATS}, "not hold"),
-    "other-column": ({"id": IDS, "vector": BYTES, "box": FLOATS}, "not a plain list"),
+    "other-column": ({"id": IDS, "vector": [[True] * 4] * 3, "box": FLOATS}, "not a plain list"),
     "unnamed-column": ({"id": IDS, "embedding": BYTES, "box": FLOATS}, "--vector-column"),
     "sparse": ({"id": IDS, "vector": SPARSE}, "not a plain list"),
     "unnamed-sparse": ({"id": IDS, "embedding": SPARSE}, "not a plain list"),

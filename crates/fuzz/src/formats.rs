@@ -3,7 +3,8 @@
 
 use std::io::Write;
 
-use trellis::files::{self, Opened, ReadOptions};
+use trellis::files::{self, ReadOptions};
+use trellis_client::RowSource;
 use trellis_graph::Router;
 use trellis_types::format;
 use trellis_vector::Scoring;
@@ -63,7 +64,7 @@ pub fn parquet(bytes: &[u8]) {
 fn read(suffix: &str, bytes: &[u8]) {
     let mut file = tempfile::NamedTempFile::with_suffix(suffix).expect("a temporary file");
     file.write_all(bytes).expect("room for it");
-    let Ok(Opened { rows: source, .. }) = files::open(file.path(), &ReadOptions::default()) else {
+    let Ok((source, _)) = files::open(file.path(), &ReadOptions::default()) else {
         return;
     };
     for range in [0..source.len().min(100), source.len().saturating_sub(3)..source.len()] {

@@ -1,34 +1,47 @@
-//! `trellis import`: creates a collection from a file.
+//! `trellis import`: creates a collection from files, or fills one that exists.
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use trellis::files::{self, Opened, PointExport};
+use trellis::files::{self, GoodRows, Inputs};
 use trellis_client::{
-    Access, Client, CollectionSettings, Datatype, ErrorCode, ImportOptions, ImportSummary, Metric,
-    Progress, RowSource, Rows, SourceError,
+    Access, Client, Collection, CollectionSettings, Datatype, ErrorCode, FieldType, Id,
+    ImportOptions, ImportSummary, Metric, Progress, RowSource,
 };
-use trellis_vector::{BadVector, Space};
 
+use crate::append::append;
 use crate::output::print;
-use crate::restore::restore;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     access: Access,
-    /// The collection to create
+    /// The collection to create or fill
     #[arg(long)]
     collection: String,
-    /// A .fbin, .npy or Parquet file. Ids are row numbers, unless a Parquet file has its own
-    file: PathBuf,
+    /// Files, or folders of them. Rows are numbered through all, unless Parquet files have ids
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    chosen: Chosen,
+    /// Add to a collection that has points, and overwrite those with the same ids
+    #[arg(long)]
+    append: bool,
+    /// Leave out rows that cannot be saved, and of rows with one id all but the last
+    #[arg(long)]
+    skip_bad_rows: bool,
+    #[command(flatten)]
+    reading: files::ReadOptions,
+}
+
+#[derive(clap::Args)]
+struct Chosen {
     /// How nearness is measured [default: as exported, or l2]
     #[arg(long, value_parser = one_of::<Metric>(&["l2", "cosine", "dot"]))]
     metric: Option<Metric>,
@@ -38,8 +51,26 @@ pub struct Args {
     /// The recall that each search aims at [default: as exported, or 0.95]
     #[arg(long, value_name = "RECALL")]
     target_recall: Option<f32>,
-    #[command(flatten)]
-    reading: files::ReadOptions,
+    /// Declare fields of the payload as keyword, integer, float or bool, such as price=float
+    #[arg(long, value_name = "NAME=TYPE", value_delimiter = ',', value_parser = field)]
+    field: Vec<(String, FieldType)>,
+}
+
+impl Chosen {
+    fn over(self, mut settings: CollectionSettings) -> CollectionSettings {
+        settings.fields.extend(self.field);
+        CollectionSettings {
+            metric: self.metric.unwrap_or(settings.metric),
+            datatype: self.datatype.unwrap_or(settings.datatype),
+            target_recall: self.target_recall.unwrap_or(settings.target_recall),
+            ..settings
+        }
+    }
+}
+
+fn field(text: &str) -> Result<(String, FieldType)> {
+    let (name, kind) = text.rsplit_once('=').context("give NAME=TYPE")?;
+    Ok((name.to_owned(), serde_json::from_value(kind.into())?))
 }
 
 /// Parses a flag's value by the name that it has in JSON.
@@ -51,141 +82,149 @@ where
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { access, collection, file, metric, datatype, target_recall, reading } = args;
-    let unreadable = || format!("cannot import {}", file.display());
-    let options = |exported: Option<&CollectionSettings>| ImportOptions {
-        metric: metric.or(exported.map(|settings| settings.metric)).unwrap_or_default(),
-        datatype: datatype.or(exported.map(|settings| settings.datatype)).unwrap_or_default(),
-        target_recall: target_recall.or(exported.map(|settings| settings.target_recall)),
-    };
-    if let Some(export) = PointExport::open(&file, &reading).with_context(unreadable)? {
-        let CollectionSettings { dim, id_type, fields, .. } = export.settings.clone();
-        let settings =
-            CollectionSettings { id_type, fields, ..options(Some(&export.settings)).settings(dim) };
-        let (client, began) = (Client::connect(access).await?, Instant::now());
-        return report(&collection, restore(&client, &collection, settings, export).await?, began);
+    let Args {
+        access,
+        collection: name,
+        files,
+        chosen,
+        append: may_append,
+        skip_bad_rows,
+        reading,
+    } = args;
+    let (began, stages) = (Instant::now(), Stages::default());
+    let mut listed = Vec::new();
+    for path in &files {
+        listed.extend(files::list(path)?);
     }
-    let Opened { rows: source, settings: exported } =
-        files::open(&file, &reading).with_context(unreadable)?;
-    let client = Client::pinned(access).await?;
-    let began = Instant::now();
-    let options = options(exported.as_ref());
-    let summary = match exported {
-        Some(exported) if source.is_empty() => {
-            create_empty(&client, &collection, options.settings(exported.dim)).await?
-        }
-        Some(_) => import(&client, &collection, options, source).await?,
-        None => {
-            let space = Space::new(options.settings(source.dim() as u32).schema());
-            import(&client, &collection, options, Arc::new(NewRows { source, space })).await?
-        }
+    let inputs = Inputs::open(listed, &reading)?;
+    let client = Client::pinned(access.clone()).await?;
+    let existing = match client.collection(&name).await {
+        Err(error) if error.code == ErrorCode::NotFound => None,
+        found => Some(found?).filter(|collection| !collection.deleting),
     };
-    report(&collection, summary, began)
-}
+    let (dim, id_type) = (inputs.dim as u32, inputs.id_type.unwrap_or_default());
+    let implied = existing
+        .as_ref()
+        .map(Collection::settings)
+        .filter(|_| may_append || inputs.exported.is_none());
+    let implied = implied
+        .or(inputs.exported.clone())
+        .unwrap_or(CollectionSettings { id_type, ..CollectionSettings::new(dim) });
+    let settings = chosen.over(CollectionSettings { dim, ..implied });
+    settings.validate()?;
+    if let Some(existing) = &existing {
+        let has_ids = inputs.id_type.is_some() || reading.first_id.is_some();
+        check_fillable(&client, existing, &settings, may_append, has_ids).await?;
+    }
 
-fn report(collection: &str, summary: ImportSummary, began: Instant) -> Result<()> {
+    let is_restore = inputs.exported.is_some() && existing.is_none();
+    let rows =
+        Arc::new(GoodRows::screen(inputs, &settings, is_restore, &stages.enter("checking rows"))?);
+    stages.end();
+    if rows.bad.count() > 0 {
+        let (count, which) = (rows.bad.count(), rows.bad.describe());
+        ensure!(
+            skip_bad_rows,
+            "nothing was imported; mend these rows, or give --skip-bad-rows:{which}"
+        );
+        eprintln!("Bad rows that are left out: {count}{which}");
+    }
+    let summary = if existing.is_some() {
+        append(&Client::connect(access).await?, &name, rows, &stages.enter("saving rows")).await?
+    } else if is_restore && rows.is_empty() {
+        ImportSummary {
+            rows: 0,
+            partitions: client.create_collection(&name, settings).await?.partitions,
+        }
+    } else {
+        let CollectionSettings { metric, datatype, target_recall, .. } = settings;
+        let options = ImportOptions { metric, datatype, target_recall: Some(target_recall) };
+        import(&client, &name, options, rows).await?
+    };
+    stages.end();
     let (seconds, rows) = (began.elapsed().as_secs_f64(), HumanCount(summary.rows));
     let size = format!("vectors: {rows}, partitions: {}", summary.partitions);
-    print(&format!("`{collection}` is searchable after {seconds:.1} s ({size})."))
+    let outcome = if existing.is_some() { "has the new rows" } else { "is searchable" };
+    print(&format!("`{name}` {outcome} after {seconds:.1} s ({size})."))
 }
 
-/// Rows that are no backup, and so must be as long as an upsert's. Servers import shorter ones,
-/// since whatever an older build saved must stay restorable.
-struct NewRows {
-    source: Arc<dyn RowSource>,
-    space: Space,
-}
-
-impl NewRows {
-    fn checked(&self, rows: Rows) -> Result<Rows, SourceError> {
-        match rows.vectors.chunks(self.dim()).position(|row| self.space.is_too_short(row)) {
-            Some(at) => Err(format!("id {}: {}", rows.ids[at], BadVector::TooShort).into()),
-            None => Ok(rows),
-        }
-    }
-}
-
-impl RowSource for NewRows {
-    fn dim(&self) -> usize {
-        self.source.dim()
-    }
-
-    fn len(&self) -> u64 {
-        self.source.len()
-    }
-
-    fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
-        self.checked(self.source.read(range)?)
-    }
-
-    fn batch_rows(&self) -> u64 {
-        self.source.batch_rows()
-    }
-
-    fn sample(&self, count: u64) -> Result<Rows, SourceError> {
-        self.checked(self.source.sample(count)?)
-    }
-}
-
-/// Creates the collection of an export that gives the bulk builder nothing to do.
-pub async fn create_empty(
+async fn check_fillable(
     client: &Client,
-    name: &str,
-    settings: CollectionSettings,
-) -> Result<ImportSummary> {
-    // Check for an existing collection first. If it had the same settings, creating it would
-    // succeed and leave its points in place.
-    match client.collection(name).await {
-        Ok(_) => bail!("a collection `{name}` exists already; delete it, or choose another name"),
-        Err(error) if error.code == ErrorCode::NotFound => {}
-        Err(error) => return Err(error.into()),
+    existing: &Collection,
+    wanted: &CollectionSettings,
+    may_append: bool,
+    has_ids: bool,
+) -> Result<()> {
+    let [own, given] = [&existing.settings(), wanted].map(serde_json::to_value);
+    let (own, given) = (own?, given?);
+    for (setting, own) in own.as_object().into_iter().flatten() {
+        let given = &given[setting];
+        ensure!(
+            own == given,
+            "a collection of that name exists, whose `{setting}` is {own} and not {given}; choose another name"
+        );
     }
-    let created = client.create_collection(name, settings).await?;
-    Ok(ImportSummary { partitions: created.partitions, ..ImportSummary::default() })
+    let mut from = Some(Id::Integer(0)).filter(|_| !(may_append && has_ids));
+    while let Some(first) = from {
+        let page = client.list_ids(&existing.name, first).await?;
+        from = page.next_from();
+        let is_empty = page.into_ids().is_empty();
+        ensure!(
+            is_empty || may_append,
+            "a collection of that name exists, and has points; give --append, or choose another name"
+        );
+        ensure!(
+            is_empty,
+            "the rows have no ids, and their numbers would overwrite other points; give --first-id"
+        );
+    }
+    Ok(())
 }
 
-/// Imports with a progress bar for each stage, or a line for each if standard error is not a
-/// terminal.
+/// Builds a new collection, and shows the stages.
 pub async fn import(
     client: &Client,
-    collection: &str,
+    name: &str,
     options: ImportOptions,
     source: Arc<dyn RowSource>,
 ) -> Result<ImportSummary> {
-    let stages = Mutex::new(ProgressBars::default());
-    let imported = client.import(collection, options, source, |p| stages.lock().show(p)).await;
-    stages.lock().end_stage(imported.is_ok());
-    Ok(imported?)
+    let stages = Stages::default();
+    let summary = client.import(name, options, source, |progress| stages.show(progress)).await?;
+    stages.end();
+    Ok(summary)
 }
 
+/// A progress bar for each stage, or a line for each if standard error is not a terminal.
 #[derive(Default)]
-struct ProgressBars {
-    current: Option<(&'static str, ProgressBar)>,
-}
+struct Stages(Mutex<Option<(&'static str, ProgressBar)>>);
 
-impl ProgressBars {
-    fn show(&mut self, Progress { stage, done, total }: Progress) {
-        if self.current.as_ref().is_some_and(|(current, _)| *current != stage) {
-            self.end_stage(true);
+impl Stages {
+    fn enter(&self, stage: &'static str) -> ProgressBar {
+        if self.0.lock().as_ref().is_some_and(|(current, _)| *current != stage) {
+            self.end();
         }
-        let (_, bar) = self.current.get_or_insert_with(|| {
+        let begin = || {
             let template = "  {prefix:<24} {elapsed:>6} [{bar:30}] {percent:>3}%";
             let style = ProgressStyle::with_template(template).expect("a valid template");
             let bar =
-                ProgressBar::new(total).with_style(style.progress_chars("=> ")).with_prefix(stage);
+                ProgressBar::new(1).with_style(style.progress_chars("=> ")).with_prefix(stage);
             bar.enable_steady_tick(Duration::from_millis(200));
             (stage, bar)
-        });
+        };
+        self.0.lock().get_or_insert_with(begin).1.clone()
+    }
+
+    fn show(&self, Progress { stage, done, total }: Progress) {
+        let bar = self.enter(stage);
         bar.set_length(total);
         bar.set_position(done);
     }
 
-    fn end_stage(&mut self, completed: bool) {
-        if let Some((stage, bar)) = self.current.take() {
+    /// Reports the current stage as completed.
+    fn end(&self) {
+        if let Some((stage, bar)) = self.0.lock().take() {
             bar.finish_and_clear();
-            if completed {
-                eprintln!("  {stage:<24} {:>6.1} s", bar.elapsed().as_secs_f64());
-            }
+            eprintln!("  {stage:<24} {:>6.1} s", bar.elapsed().as_secs_f64());
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The `trellis` program: the server, and the commands that operate it. Each has its own module.
 
+mod append;
 mod check;
 mod cluster;
 mod demo;
@@ -8,7 +9,6 @@ mod export;
 mod import;
 mod init;
 mod output;
-mod restore;
 mod secrets;
 mod serve;
 mod settings;
@@ -43,7 +43,7 @@ enum Command {
     /// Run a cluster of servers on this host
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
-    /// Create a collection from a .fbin, .npy or Parquet file
+    /// Create or fill a collection from files: Parquet, .npy, .fbin, .fvecs and their kin
     Import(import::Args),
     /// Write a collection to a Parquet file, which `import` restores
     Export(export::Args),

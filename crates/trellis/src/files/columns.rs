@@ -1,12 +1,14 @@
 //! Choosing the columns of a Parquet file that hold its vectors and its ids. Any other column is an
-//! error unless a flag says to leave it out, so an import never drops data unnoticed.
+//! error unless a flag says what becomes of it, so an import never drops data unnoticed.
 
 use anyhow::{Context, Result, bail, ensure};
 use parquet::basic::{ConvertedType, LogicalType, Type};
-use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
+use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, TypePtr};
+use trellis_client::IdType;
 
 const DEFAULT_VECTOR_NAME: &str = "vector";
 const DEFAULT_ID_NAMES: [&str; 2] = ["id", "ids"];
+const SPARK_FIELDS: [&str; 4] = ["type", "size", "indices", "values"];
 
 #[derive(clap::Args, Default)]
 pub struct ColumnChoice {
@@ -25,6 +27,28 @@ pub struct ColumnChoice {
     /// Leave out every column of a Parquet file but its vectors and its ids
     #[arg(long)]
     ignore_other_columns: bool,
+    /// Make each row's payload of a Parquet file's other columns
+    #[arg(long, conflicts_with = "ignore_other_columns")]
+    payload: bool,
+}
+
+/// The columns to read.
+pub struct Columns {
+    pub vectors: VectorColumns,
+    /// `None` if rows are to be numbered.
+    pub ids: Option<(TypePtr, IdType)>,
+    /// The members of the payload.
+    pub payload: Vec<TypePtr>,
+    /// Whether the payload is instead the JSON text of one column, as in an export.
+    pub is_json: bool,
+}
+
+/// Indexes of leaf columns.
+#[derive(Clone, Copy)]
+pub enum VectorColumns {
+    List(usize),
+    /// The first of [`SPARK_FIELDS`].
+    Spark(usize),
 }
 
 /// One of Parquet's leaf columns, under the name of the top-level field that it is part of.
@@ -35,66 +59,109 @@ struct Leaf<'a> {
 }
 
 impl ColumnChoice {
-    /// The index of the column of vectors, and of the column of ids unless rows are to be numbered.
-    pub fn choose(&self, schema: &SchemaDescriptor) -> Result<(usize, Option<usize>)> {
+    /// `outside` names the columns that the file's folders give.
+    pub fn choose(
+        &self,
+        schema: &SchemaDescriptor,
+        is_export: bool,
+        outside: &[&str],
+    ) -> Result<Columns> {
         let name = |index| schema.get_column_root(index).name();
         let leaf = |index| Leaf { index, name: name(index), descriptor: &schema.columns()[index] };
         let mut leaves: Vec<_> = (0..schema.num_columns()).map(leaf).collect();
-        for name in &self.ignore_column {
+        for name in self.ignore_column.iter().filter(|name| !outside.contains(&name.as_str())) {
             named(&leaves, name)?;
         }
-        leaves.retain(|leaf| !self.ignore_column.iter().any(|name| name == leaf.name));
+        leaves.retain(|leaf| !self.is_ignored(leaf.name));
 
-        let vectors = self.find_vectors(&leaves)?;
+        let vectors @ (VectorColumns::List(first) | VectorColumns::Spark(first)) =
+            self.find_vectors(&leaves)?;
         let ids = self.find_ids(&leaves)?;
         ensure!(
-            ids.is_some() || self.row_ids || schema.num_columns() == 1,
+            ids.is_some() || self.row_ids || schema.root_schema().get_fields().len() == 1,
             "it has other columns than its vectors, but no `id`; give --id-column to name its ids, \
              or --row-ids to number its rows"
         );
         let is_accounted_for = |leaf: &Leaf| {
-            leaf.index == vectors
-                || Some(leaf.index) == ids
-                || (self.row_ids && DEFAULT_ID_NAMES.contains(&leaf.name))
+            leaf.name == name(first)
+                || ids.is_some_and(|(index, _)| index == leaf.index)
+                || (self.row_ids && !self.payload && DEFAULT_ID_NAMES.contains(&leaf.name))
         };
         leaves.retain(|leaf| !is_accounted_for(leaf));
-        ensure!(
-            leaves.is_empty() || self.ignore_other_columns,
-            "{} would be left out; to accept that, give --ignore-column or --ignore-other-columns",
-            names(&leaves)
-        );
-        Ok((vectors, ids))
+        let is_json = is_export && matches!(leaves[..], [Leaf { name: "payload", .. }]);
+        if !is_json {
+            self.allow_left_out(leaves.iter().map(|leaf| leaf.name))?;
+            leaves.retain(|leaf| self.is_payload(leaf.name));
+        }
+        leaves.dedup_by_key(|leaf| schema.get_column_root_idx(leaf.index));
+        let payload = leaves.iter().map(|leaf| schema.get_column_root_ptr(leaf.index)).collect();
+        let ids = ids.map(|(index, id_type)| (schema.get_column_root_ptr(index), id_type));
+        Ok(Columns { vectors, ids, payload, is_json })
     }
 
-    fn find_vectors(&self, leaves: &[Leaf]) -> Result<usize> {
+    /// Whether a column that holds neither vectors nor ids goes into the payload.
+    pub fn is_payload(&self, name: &str) -> bool {
+        self.payload && !self.is_ignored(name)
+    }
+
+    /// Fails unless a flag says what becomes of each of these columns.
+    pub fn allow_left_out<'a>(&self, others: impl Iterator<Item = &'a str>) -> Result<()> {
+        let left_out = names(others.filter(|name| !self.is_ignored(name)));
+        ensure!(
+            left_out.is_empty() || self.payload || self.ignore_other_columns,
+            "{left_out} would be left out; give --payload to keep that, or else --ignore-column or --ignore-other-columns"
+        );
+        Ok(())
+    }
+
+    fn is_ignored(&self, name: &str) -> bool {
+        self.ignore_column.iter().any(|ignored| ignored == name)
+    }
+
+    fn find_vectors(&self, leaves: &[Leaf]) -> Result<VectorColumns> {
         // Lists that cannot be imported count too, since one of them may be what the user means.
         let lists: Vec<_> = leaves.iter().filter(|leaf| is_number_list(leaf.descriptor)).collect();
         let name = match (self.vector_column.as_deref(), &lists[..]) {
             (Some(wanted), _) => wanted,
             (None, _) if named(leaves, DEFAULT_VECTOR_NAME).is_ok() => DEFAULT_VECTOR_NAME,
-            (None, []) => bail!("none of its columns is a list of floats"),
+            (None, []) => bail!("none of its columns is a list of numbers"),
             (None, [first, ..]) if lists.iter().all(|leaf| leaf.name == first.name) => first.name,
-            (None, _) => bail!("give --vector-column as one of {}", names(lists)),
+            (None, _) => bail!(
+                "give --vector-column as one of {}",
+                names(lists.iter().map(|leaf| leaf.name))
+            ),
         };
         let leaf = named(leaves, name)?;
-        ensure!(
-            is_whole(leaves, leaf) && is_float_list(leaf.descriptor),
-            "`{name}` is not a plain list of floats; convert it, or give --vector-column"
+        let own = Vec::from_iter(
+            leaves.iter().filter(|other| other.name == name).map(|own| own.descriptor),
         );
-        Ok(leaf.index)
+        if is_spark_vector(&own) {
+            return Ok(VectorColumns::Spark(leaf.index));
+        }
+        ensure!(
+            own.len() == 1 && holds_numbers(leaf.descriptor, 1),
+            "`{name}` is not a plain list of numbers, nor a vector of Spark; convert it, or give --vector-column"
+        );
+        Ok(VectorColumns::List(leaf.index))
     }
 
-    fn find_ids(&self, leaves: &[Leaf]) -> Result<Option<usize>> {
+    fn find_ids(&self, leaves: &[Leaf]) -> Result<Option<(usize, IdType)>> {
         let found = match self.id_column.as_deref() {
             _ if self.row_ids => None,
             Some(wanted) => Some(named(leaves, wanted)?),
             None => DEFAULT_ID_NAMES.iter().find_map(|name| named(leaves, name).ok()),
         };
-        let holds_ids = |leaf: &Leaf| is_whole(leaves, leaf) && is_integer(leaf.descriptor);
-        if let Some(Leaf { name, .. }) = found.filter(|leaf| !holds_ids(leaf)) {
-            bail!("`{name}` does not hold integers; give --id-column or --row-ids");
-        }
-        Ok(found.map(|leaf| leaf.index))
+        let typed = |leaf: &Leaf| {
+            let id_type = id_type_of(leaf.descriptor).filter(|_| is_whole(leaves, leaf));
+            let unfit = || {
+                format!(
+                    "`{}` does not hold integers or strings; give --id-column or --row-ids",
+                    leaf.name
+                )
+            };
+            Ok((leaf.index, id_type.with_context(unfit)?))
+        };
+        found.map(typed).transpose()
     }
 }
 
@@ -108,16 +175,33 @@ fn named<'a>(leaves: &'a [Leaf<'a>], name: &str) -> Result<&'a Leaf<'a>> {
     found.with_context(|| format!("it has no column `{name}`"))
 }
 
-fn names<'a>(leaves: impl IntoIterator<Item = &'a Leaf<'a>>) -> String {
-    let mut names: Vec<_> = leaves.into_iter().map(|leaf| format!("`{}`", leaf.name)).collect();
+fn names<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    let mut names: Vec<_> = names.map(|name| format!("`{name}`")).collect();
     names.dedup();
     names.join(", ")
 }
 
-fn is_float_list(column: &ColumnDescriptor) -> bool {
-    let is_float = matches!(column.physical_type(), Type::FLOAT | Type::DOUBLE)
-        || column.logical_type_ref() == Some(&LogicalType::Float16);
-    is_float && column.max_rep_level() == 1
+fn is_spark_vector(leaves: &[&ColumnDescriptor]) -> bool {
+    let fields = leaves.iter().map(|leaf| leaf.path().parts().get(1).map(String::as_str));
+    fields.eq(SPARK_FIELDS.map(Some))
+        && leaves.iter().zip([0, 0, 1, 1]).all(|(leaf, depth)| holds_numbers(leaf, depth))
+}
+
+/// Whether a column holds numbers, in lists that are nested to this depth.
+fn holds_numbers(column: &ColumnDescriptor, depth: i16) -> bool {
+    let is_number = matches!(column.physical_type(), Type::FLOAT | Type::DOUBLE)
+        || column.logical_type_ref() == Some(&LogicalType::Float16)
+        || column.converted_type() == ConvertedType::DECIMAL
+        || is_integer(column);
+    is_number && column.max_rep_level() == depth
+}
+
+fn id_type_of(column: &ColumnDescriptor) -> Option<IdType> {
+    let is_text = column.converted_type() == ConvertedType::UTF8
+        || column.logical_type_ref() == Some(&LogicalType::Uuid);
+    let id_type =
+        if is_text { Some(IdType::String) } else { is_integer(column).then_some(IdType::Integer) };
+    id_type.filter(|_| column.max_rep_level() == 0)
 }
 
 /// Whether a column is a list of anything but strings, or a part of such a list.
@@ -130,13 +214,12 @@ fn is_number_list(column: &ColumnDescriptor) -> bool {
 fn is_integer(column: &ColumnDescriptor) -> bool {
     use ConvertedType::*;
     let is_plain = match (column.logical_type_ref(), column.converted_type()) {
-        (_, DECIMAL) => column.type_scale() == 0,
+        (_, DECIMAL) => return column.type_scale() == 0,
         (Some(logical), _) => matches!(logical, LogicalType::Integer { .. }),
         (None, converted) => matches!(
             converted,
             NONE | INT_8 | INT_16 | INT_32 | INT_64 | UINT_8 | UINT_16 | UINT_32 | UINT_64
         ),
     };
-    let is_flat = column.max_rep_level() == 0;
-    matches!(column.physical_type(), Type::INT32 | Type::INT64) && is_flat && is_plain
+    matches!(column.physical_type(), Type::INT32 | Type::INT64) && is_plain
 }

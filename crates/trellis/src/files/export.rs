@@ -188,7 +188,7 @@ mod tests {
 
     use parquet::file::reader::{FileReader, SerializedFileReader};
     use tempfile::NamedTempFile;
-    use trellis_client::Rows;
+    use trellis_client::{RowSource, Rows};
 
     use super::*;
     use crate::files::open;
@@ -222,8 +222,7 @@ mod tests {
     }
 
     fn is_accepted(file: &NamedTempFile) -> bool {
-        let opened = open(file.path(), &ReadOptions::default());
-        opened.is_ok_and(|opened| opened.rows.read(0..opened.rows.len()).is_ok())
+        open(file.path(), &ReadOptions::default()).is_ok()
     }
 
     /// The offsets at which an export is still accepted after `damage` to the bytes that start there.
@@ -246,10 +245,10 @@ mod tests {
         let record = || [("file".into(), std::fs::read(export(2)).unwrap())].into();
         let file = NamedTempFile::new().unwrap();
         std::fs::write(&file, &trellis_golden::recorded("export", record)["file"]).unwrap();
-        let opened = open(file.path(), &ReadOptions::default()).unwrap();
-        let Rows { ids, vectors } = opened.rows.read(0..opened.rows.len()).unwrap();
+        let (rows, settings) = open(file.path(), &ReadOptions::default()).unwrap();
+        let Rows { ids, vectors } = rows.read(0..rows.len()).unwrap();
         assert_eq!((ids, vectors), (vec![0, 7], vec![0.0, 0.5, -1.0, 1.0, 0.5, -1.0]));
-        assert_eq!(opened.settings, Some(CollectionSettings::new(3)));
+        assert_eq!(settings, CollectionSettings::new(3));
     }
 
     #[test]

@@ -1,30 +1,31 @@
-//! The files that can be imported. Opening one checks its shape, its length and, for an export, its
-//! checksum, so a bad file is refused before anything is sent to the cluster. Rows are decoded only
-//! as they are asked for.
+//! The files that can be imported. They are `listing`'s, are opened as `inputs`, pass `screening`, and
+//! are then read as `good_rows`. So a bad file is refused before anything is sent to the cluster.
 
 mod checksum;
 mod columns;
 mod export;
+mod good_rows;
+mod inputs;
+mod listing;
 mod matrix;
 mod parquet;
-mod point_export;
+mod screening;
+mod values;
+mod vectors;
 
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
-use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
-use trellis_api::limits::MAX_DIM;
-use trellis_client::{CollectionSettings, RowSource};
+use anyhow::{Result, ensure};
+use indicatif::ProgressBar;
+use trellis_client::CollectionSettings;
 
 use self::columns::ColumnChoice;
 pub use self::export::Export;
-use self::matrix::Matrix;
-use self::parquet::Parquet;
-pub use self::point_export::PointExport;
+pub use self::good_rows::{GoodRows, point_bytes};
+pub use self::inputs::Inputs;
+pub use self::listing::list;
 
-/// How to read a Parquet file.
+/// How to read the files.
 #[derive(clap::Args, Default)]
 pub struct ReadOptions {
     #[command(flatten)]
@@ -35,34 +36,17 @@ pub struct ReadOptions {
     /// Import an export of a collection that had lost a partition, which is not a whole backup
     #[arg(long)]
     allow_partial: bool,
+    /// The id of the first row, if the files have no ids [default: 0]
+    #[arg(long, value_name = "ID")]
+    pub first_id: Option<u64>,
 }
 
-pub struct Opened {
-    pub rows: Arc<dyn RowSource>,
-    /// The settings of the collection that the file was exported from, if it was.
-    pub settings: Option<CollectionSettings>,
-}
-
-/// Opens a file to import. Its magic bytes or its extension decide the format. A .fbin file has no
-/// magic bytes, so it must have that extension.
-pub fn open(path: &Path, options: &ReadOptions) -> Result<Opened> {
-    let file = File::open(path)?;
-    let is_regular = file.metadata()?.is_file();
-    ensure!(is_regular, "it is not a regular file, and must be read more than once");
-    let mut start = Vec::new();
-    (&file).take(6).read_to_end(&mut start)?;
-    let extension = path.extension().unwrap_or_default();
-    let opened = if start == b"\x93NUMPY" || extension == "npy" {
-        Opened { rows: Arc::new(Matrix::npy(file)?), settings: None }
-    } else if extension == "fbin" {
-        Opened { rows: Arc::new(Matrix::fbin(file)?), settings: None }
-    } else if start.starts_with(b"PAR1") || extension == "parquet" {
-        let parquet = Parquet::open(file, options)?;
-        Opened { settings: parquet.settings.clone(), rows: Arc::new(parquet) }
-    } else {
-        bail!("its format is unknown; give a .fbin, .npy or Parquet file");
-    };
-    let dim = opened.rows.dim();
-    ensure!((1..=MAX_DIM).contains(&dim), "its vectors have {dim} components; use 1 to {MAX_DIM}");
-    Ok(opened)
+/// Opens one file whose rows are all good for its exported settings, or else for the default ones.
+pub fn open(path: &Path, options: &ReadOptions) -> Result<(GoodRows, CollectionSettings)> {
+    let inputs = Inputs::open(list(path)?, options)?;
+    let is_export = inputs.exported.is_some();
+    let settings = inputs.exported.clone().unwrap_or(CollectionSettings::new(inputs.dim as u32));
+    let rows = GoodRows::screen(inputs, &settings, is_export, &ProgressBar::hidden())?;
+    ensure!(rows.bad.count() == 0, "some rows are bad:{}", rows.bad.describe());
+    Ok((rows, settings))
 }

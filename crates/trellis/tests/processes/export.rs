@@ -9,12 +9,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use trellis::files::{self, ReadOptions};
+use trellis_client::RowSource;
 
 use crate::harness::*;
 
 /// Each id, with the bits of its vector.
 fn contents(file: &Path) -> BTreeMap<u64, Vec<u32>> {
-    let source = files::open(file, &ReadOptions::default()).unwrap().rows;
+    let (source, _) = files::open(file, &ReadOptions::default()).unwrap();
     let rows = source.read(0..source.len()).unwrap();
     assert!(rows.ids.is_sorted_by(|a, b| a < b), "each id comes once, in order");
     rows.ids.into_iter().zip(rows.vectors.chunks(source.dim()).map(bits)).collect()

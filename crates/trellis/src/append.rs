@@ -1,0 +1,86 @@
+//! Imports into a collection that exists, by upserts.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use trellis::files::{GoodRows, point_bytes};
+use trellis_client::{Client, ImportSummary, Outcome, Point, RowSource};
+
+/// Batches are small, since a server takes each in on a thread that also searches.
+const BATCH_BYTES: usize = 64 << 10;
+const BATCHES_AT_ONCE: usize = 16;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// How long a batch may go without any of its points being saved.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub async fn append(
+    client: &Client,
+    name: &str,
+    source: Arc<GoodRows>,
+    progress: &ProgressBar,
+) -> Result<ImportSummary> {
+    let (rows, step) = (source.len(), source.batch_rows());
+    progress.set_length(rows);
+    let read = async |start: u64| {
+        let (source, range) = (source.clone(), start..rows.min(start + step));
+        let mut points =
+            tokio::task::spawn_blocking(move || source.points(range)).await??.into_iter();
+        anyhow::Ok(stream::iter(
+            std::iter::from_fn(move || next_batch(&mut points)).map(anyhow::Ok),
+        ))
+    };
+    let batches =
+        stream::iter((0..rows).step_by(step as usize)).map(read).buffered(2).try_flatten();
+    let saving = batches
+        .try_for_each_concurrent(BATCHES_AT_ONCE, |batch| save(client, name, batch, progress));
+    let saved = tokio::select! {
+        saved = saving => saved,
+        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+    };
+    saved.with_context(|| {
+        format!(
+            "only {} of {rows} rows are known to be saved; run the import again, with --append",
+            progress.position()
+        )
+    })?;
+    Ok(ImportSummary { rows, partitions: client.collection(name).await?.partitions })
+}
+
+fn next_batch(points: &mut impl Iterator<Item = Point>) -> Option<Vec<Point>> {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    while bytes < BATCH_BYTES
+        && let Some(point) = points.next()
+    {
+        bytes += point_bytes(&point);
+        batch.push(point);
+    }
+    Some(batch).filter(|batch| !batch.is_empty())
+}
+
+/// An upsert is idempotent, so a point whose outcome is unknown is sent again like a refused one.
+async fn save(
+    client: &Client,
+    name: &str,
+    mut batch: Vec<Point>,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let mut last_saved_at = Instant::now();
+    loop {
+        let results = client.upsert(name, batch.clone()).await?;
+        let mut outcomes = results.iter().map(|result| result.outcome);
+        batch.retain(|_| outcomes.next() != Some(Outcome::Saved));
+        progress.inc((results.len() - batch.len()) as u64);
+        let Some(unsaved) = results.iter().find(|result| result.outcome != Outcome::Saved) else {
+            return Ok(());
+        };
+        if batch.len() < results.len() {
+            last_saved_at = Instant::now();
+        }
+        let reason = unsaved.reason.as_deref().unwrap_or_default();
+        ensure!(last_saved_at.elapsed() < PATIENCE, "id {} was not saved: {reason}", unsaved.id());
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,142 @@
+//! Checks every row before any is sent, so that a bad one is named by its place, and changes nothing.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use indicatif::ProgressBar;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use trellis_api::payload;
+use trellis_client::{CollectionSettings, Id, IdType, Point, PointSchema};
+use trellis_vector::Space;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::inputs::{Inputs, Row};
+
+/// How many bad rows are described.
+const MOST_NAMED: usize = 10;
+
+#[derive(Default)]
+pub struct BadRows {
+    /// Ascending, once screening has ended.
+    pub(super) rows: Vec<u64>,
+    /// What is wrong with the first few.
+    named: BTreeMap<u64, String>,
+}
+
+impl BadRows {
+    pub fn count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// A line for each of the first few.
+    pub fn describe(&self) -> String {
+        let lines = self.named.values().map(|line| format!("\n  {line}"));
+        let more = self.rows.len() - self.named.len();
+        lines.chain((more > 0).then(|| format!("\n  and {more} more"))).collect()
+    }
+
+    fn add(&mut self, row: u64, description: String) {
+        self.rows.push(row);
+        self.named.insert(row, description);
+        if self.named.len() > MOST_NAMED {
+            self.named.pop_last();
+        }
+    }
+}
+
+/// What a collection takes.
+pub(super) struct Rules {
+    space: Space,
+    points: PointSchema,
+    /// A backup may hold vectors that are too short for a new write.
+    is_restore: bool,
+}
+
+impl Rules {
+    pub fn new(settings: &CollectionSettings, is_restore: bool) -> Self {
+        Self { space: Space::new(settings.schema()), points: settings.point_schema(), is_restore }
+    }
+
+    /// A good row's id and the bits of its key, or else the end of a line that begins with its place.
+    fn check(&self, row: Row) -> Result<(Id, u128), String> {
+        let Point { id, string_id, vector, payload } =
+            conform(row.map_err(|bad| format!(": {bad}"))?, self.points.id_type);
+        let id = Id::of(id, string_id);
+        let bad = |reason: String| format!(", id {id:.80}: {reason}");
+        let store = if self.is_restore { Space::restore } else { Space::store };
+        store(&self.space, &vector).map_err(|reason| bad(reason.to_string()))?;
+        let (key, _) = payload::to_store(&id, payload.as_deref(), &self.points)
+            .map_err(|error| bad(error.message))?;
+        Ok((id, key.bits()))
+    }
+}
+
+/// Spells out a number for a collection of string ids.
+pub(super) fn conform(mut point: Point, id_type: IdType) -> Point {
+    if id_type == IdType::String && point.string_id.is_none() {
+        point.string_id = Some(std::mem::take(&mut point.id).to_string());
+    }
+    point
+}
+
+/// Finds the bad rows. Of several with one id, all but the last are bad.
+///
+/// It keeps only a hash of each id, and reads the files again if two of those are equal.
+pub(super) fn screen(inputs: &Inputs, rules: &Rules, progress: &ProgressBar) -> Result<BadRows> {
+    let hash = |key: u128| xxh3_64(&key.to_le_bytes());
+    let (bad, hashes) = (Mutex::new(BadRows::default()), Mutex::new(Vec::new()));
+    progress.set_length(inputs.row_count());
+    for_each_batch(inputs, |first, rows| {
+        progress.inc(rows.len() as u64);
+        let mut own = Vec::new();
+        for (number, row) in (first..).zip(rows) {
+            match rules.check(row) {
+                Ok((_, key)) => own.extend(inputs.id_type.map(|_| hash(key))),
+                Err(reason) => bad.lock().add(number, inputs.place_of(number) + &reason),
+            }
+        }
+        hashes.lock().extend(own);
+    })?;
+    let (mut bad, mut hashes) = (bad.into_inner(), hashes.into_inner());
+    hashes.par_sort_unstable();
+    let repeated =
+        Vec::from_iter(hashes.chunk_by(u64::eq).filter_map(|equal| equal.get(1).copied()));
+    drop(hashes);
+
+    if !repeated.is_empty() {
+        let suspects = Mutex::new(Vec::new());
+        for_each_batch(inputs, |first, rows| {
+            let good = (first..)
+                .zip(rows)
+                .filter_map(|(number, row)| Some((rules.check(row).ok()?, number)));
+            let own = Vec::from_iter(
+                good.filter(|&((_, key), _)| repeated.binary_search(&hash(key)).is_ok()),
+            );
+            suspects.lock().extend(own);
+        })?;
+        let mut suspects = suspects.into_inner();
+        suspects.par_sort_unstable_by_key(|&((_, key), number)| (key, number));
+        for [((id, key), number), ((_, next_key), next)] in suspects.array_windows() {
+            if key == next_key {
+                let (place, again) = (inputs.place_of(*number), inputs.place_of(*next));
+                bad.add(*number, format!("{place}, id {id:.80}: the id comes again in {again}"));
+            }
+        }
+    }
+    bad.rows.par_sort_unstable();
+    Ok(bad)
+}
+
+/// Visits batches side by side, each with the number of its first row.
+fn for_each_batch(inputs: &Inputs, visit: impl Fn(u64, Vec<Row>) + Sync) -> Result<()> {
+    inputs.parts().into_par_iter().try_for_each(|part| {
+        let mut next = part.start;
+        for rows in inputs.read(part) {
+            let (first, rows) = (next, rows?);
+            next += rows.len() as u64;
+            visit(first, rows);
+        }
+        Ok(())
+    })
+}

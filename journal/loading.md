@@ -1,0 +1,29 @@
+# Loading what users have
+
+## The problem
+Tried as a marketplace's engineer would, the nightly load could not be imported. `import` took one file, in three exact layouts, into a new collection.
+One null, NaN or repeated id ended it, often minutes in, with no file or row in the message. String ids and payloads went by upserts.
+
+## Bad rows
+| Option | Why not, or why |
+|---|---|
+| Servers drop bad rows, and report them | A server knows neither file nor row. A repeated id shows only in the directory, after its rows have slots, so one would have to be torn out of a sealed cell. |
+| The importer checks rows as it sends them | The number of rows must be announced first. Into a live collection, half the rows would be saved before a bad one was met. |
+| **One pass over the files before anything is sent** | It reads them once more, on all cores. The same rules as the server's are called, so there is one copy of them. |
+
+Repeated ids are found by sorting a 64-bit hash of each. Only if two are equal are the files read again, to compare the keys and to find the rows.
+The last row wins, as it would by upserts. Rows that have no ids are numbered, and appending those would silently overwrite points 0, 1, 2 and so on. So that needs `--first-id`.
+
+A collection's length of vector is the median of the first rows. With the first row's, one odd row and `--skip-bad-rows` would have left out all the others.
+
+## Payloads in the bulk builder
+Every stage reads rows of one size by position, so payloads wait in a spool of their own. A segment needs each one's length with its record, and its bytes after all records.
+Assembling therefore copies each cell's payloads, in the order of its slots, to a second spool. A cell whose payloads exceed its share of memory is read once for each part.
+Keys in the spools grew from 8 bytes to 16 for every import, which is 16 bytes of some 480 a row. One layout was worth that.
+
+## A collection that exists
+It is filled by upserts, even if it is empty. Building in bulk and swapping would be faster, but a write that came between the check and the swap would be lost.
+
+## Parquet without Arrow
+The Arrow crates would cast any list and write JSON, but add minutes to a build. Vectors use the column readers, whose levels say which row is null or short.
+Ids and payloads use the record reader, on only their columns. Its own JSON gives decimals as strings, and nanoseconds, which pandas writes, as bare integers. So the conversion is ours.

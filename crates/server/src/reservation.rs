@@ -127,9 +127,11 @@ impl Reservation {
         self.handle.layout(collection).await.map(drop)
     }
 
-    /// Waits until every live server can search the collection by its id.
+    /// Waits until every live server can search the collection by its id. One whose disk is full cannot
+    /// store the router, and so is not waited for.
     pub async fn served(&self) -> Result<()> {
-        let is_served = |server: &ServerStatus| server.served.contains(&self.collection);
+        let is_served =
+            |server: &ServerStatus| server.disk_full || server.served.contains(&self.collection);
         let too_slow = "the new replicas did not all start; see `trellis status`";
         tokio::select! {
             served = self.handle.everywhere(SERVED_TIMEOUT, is_served) => {

@@ -27,6 +27,8 @@ const WINDOW_BYTES: u32 = 4 << 20;
 pub enum ImportCommand {
     Begin(ImportSpec),
     Work(BuildTask),
+    /// Answered with a byte for each of these servers, which is 1 if it could be reached.
+    Probe(Vec<ServerId>),
 }
 
 impl Format for ImportCommand {

@@ -6,6 +6,7 @@
 
 mod commands;
 mod importer;
+mod members;
 mod orchestrator;
 mod room;
 mod worker;
@@ -68,6 +69,9 @@ impl Import for Imports {
                 let worker = Worker::start(self.handle.clone(), collection, spec).await?;
                 self.keep(collection, worker);
                 Vec::new()
+            }
+            ImportCommand::Probe(servers) => {
+                members::probe(&self.handle, collection, &servers).await
             }
             ImportCommand::Work(task) => self.worker(collection)?.perform(task, body).await?,
         };

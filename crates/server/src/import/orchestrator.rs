@@ -12,17 +12,16 @@ use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
 use trellis_api::{CollectionSettings, Error, Result, validate_name};
-use trellis_cluster::{Metadata, REPLICAS, Settings};
+use trellis_cluster::Settings;
 use trellis_import::{Plan, Sealed, Shape, graph_bytes};
-use trellis_types::{CollectionId, ServerId};
+use trellis_types::CollectionId;
 
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone, decode};
 use super::importer::{Events, Importer, RowSample, out_of_turn};
-use super::{build_failed, room, worker};
+use super::{build_failed, members, room, worker};
 use crate::Handle;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
-const LATECOMER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the collection is kept from searches while its records are read into the caches.
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -77,7 +76,7 @@ impl Orchestrator {
         let collection = reservation.collection;
         self.reserved = Some(collection);
 
-        let (metadata, servers) = self.builders().await?;
+        let (metadata, servers) = members::able_servers(&self.handle, collection).await?;
         let bytes = graph_bytes(schema.dim, rows);
         let servers = room::servers_with_room(&self.handle, &metadata, servers, bytes).await?;
         let urls: Vec<_> = servers
@@ -121,26 +120,6 @@ impl Orchestrator {
         reservation.publish().await?;
         tracing::info!(start.collection, rows, "imported");
         Ok(Imported { rows, partitions })
-    }
-
-    /// The servers that are up and not draining. Fails if they are too few to give each partition
-    /// its full number of replicas.
-    async fn builders(&self) -> Result<(Arc<Metadata>, Vec<ServerId>)> {
-        // Wait briefly for silent servers, because a server that is left out gets none of the
-        // collection.
-        let (registered, asked) = (self.handle.metadata()?.servers.len(), Instant::now());
-        while self.handle.view().loads.len() < registered && asked.elapsed() < LATECOMER_TIMEOUT {
-            sleep(REPORT_INTERVAL).await;
-        }
-        let (metadata, view) = (self.handle.metadata()?, self.handle.view());
-        let members: Vec<_> =
-            metadata.staying_servers().filter(|id| view.loads.contains_key(id)).collect();
-        let needed = metadata.servers.len().min(REPLICAS);
-        if members.len() < needed {
-            let message = format!("an import needs {needed} servers up, not {}", members.len());
-            return Err(Error::unavailable(message));
-        }
-        Ok((metadata, members))
     }
 
     /// Makes a graph of the rows that the workers have taken in.

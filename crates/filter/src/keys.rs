@@ -18,7 +18,7 @@ const TYPES: [FieldType; 4] =
 
 /// The keys from `first` to `last`, both included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Span {
+pub struct Span {
     pub first: u64,
     pub last: u64,
 }
@@ -26,7 +26,7 @@ pub(crate) struct Span {
 /// A set of values: for each type, spans that are in order and do not overlap. A number that is both an
 /// integer and a float is in the set as both, or as neither.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct KeySet([Vec<Span>; 4]);
+pub struct KeySet([Vec<Span>; 4]);
 
 /// The type and the key of a value that is not a list, an object or null.
 pub(crate) fn key_of(value: &Value) -> Option<(FieldType, u64)> {
@@ -46,10 +46,34 @@ fn integer_key(integer: i64) -> u64 {
     integer as u64 ^ SIGN
 }
 
-pub(crate) fn float_key(float: f64) -> u64 {
+fn float_key(float: f64) -> u64 {
     // Adding zero turns -0 into 0.
     let bits = (float + 0.0).to_bits();
     if bits & SIGN == 0 { bits | SIGN } else { !bits }
+}
+
+/// A value's key in a column of this type, if that can hold it exactly.
+pub(crate) fn key_as(kind: FieldType, value: &Value) -> Option<u64> {
+    match (kind, value.as_i64()) {
+        (FieldType::Float, Some(whole)) => {
+            (whole as f64 as i128 == whole.into()).then(|| float_key(whole as f64))
+        }
+        _ => key_of(value).filter(|found| found.0 == kind).map(|found| found.1),
+    }
+}
+
+/// Half a key, which keeps the order but may stand for several keys. Only keywords and integers have
+/// one, since only they name things.
+#[inline]
+pub fn coarse_key(kind: FieldType, key: u64) -> Option<u32> {
+    match kind {
+        FieldType::Keyword => Some((key >> 32) as u32),
+        FieldType::Integer => {
+            let bits = ((key ^ SIGN) as i64 as f32).to_bits();
+            Some(if key & SIGN == 0 { !bits } else { bits | 1 << 31 })
+        }
+        FieldType::Float | FieldType::Bool => None,
+    }
 }
 
 impl KeySet {
@@ -116,7 +140,7 @@ impl KeySet {
 }
 
 #[inline]
-pub(crate) fn covers(spans: &[Span], key: u64) -> bool {
+pub fn covers(spans: &[Span], key: u64) -> bool {
     spans.get(spans.partition_point(|span| span.last < key)).is_some_and(|span| span.first <= key)
 }
 

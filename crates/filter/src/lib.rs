@@ -1,12 +1,15 @@
 //! Filters on payloads and ids. They have the shape and the meaning of Qdrant's.
 //!
 //! `parse` turns JSON into a [`Filter`], in which every comparison has become a set of `keys`. A filter
-//! can be put to a `payload`, which is the definition of what matches.
+//! can be put to a `payload`, which is the definition of what matches. For declared fields, the
+//! columns of `trellis_store` give the same answers from RAM.
 
 mod keys;
 mod parse;
 mod payload;
 mod tree;
 
+pub use keys::{KeySet, Span, coarse_key, covers};
 pub use parse::{BadFilter, MAX_BYTES, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES};
-pub use tree::Filter;
+pub use payload::Document;
+pub use tree::{Condition, Conditions, Filter, Test};

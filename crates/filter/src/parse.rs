@@ -91,7 +91,9 @@ impl Parser<'_> {
     }
 
     fn list(&mut self, name: &str, conditions: &[Value], depth: usize) -> Result {
-        conditions.iter().enumerate().try_for_each(|(index, condition)| {
+        let mut conditions = Vec::from_iter(conditions.iter().enumerate());
+        conditions.sort_by_cached_key(|&(_, condition)| likely_breadth(condition));
+        conditions.into_iter().try_for_each(|(index, condition)| {
             let added = self.group(Test::All, |parser| parser.condition(condition, depth));
             added.map_err(inside(format_args!("{name}[{index}]")))
         })
@@ -137,7 +139,10 @@ impl Parser<'_> {
         let key = || path(members(body, ["key"])?[0]);
         let test = match name {
             "is_null" => Test::IsNull(key()?),
-            "is_empty" => Test::Count(key()?, KeySet::of(&[0.into()]).expect("zero has a key")),
+            "is_empty" => {
+                self.nodes.push(Node { test: Test::NoneOf, descendants: 1 });
+                Test::HasValue(key()?)
+            }
             "has_id" => {
                 let ids = self.values(body)?.iter().map(|id| (self.key_of_id)(id).map_err(bad));
                 let mut ids = ids.collect::<Result<Vec<_>>>()?;
@@ -192,6 +197,17 @@ impl Parser<'_> {
         self.values += list.len();
         let advice = || bad(format!("list at most {MAX_VALUES} values and ids in one filter"));
         (self.values <= MAX_VALUES).then_some(&list[..]).ok_or_else(advice)
+    }
+}
+
+/// Conditions are tested in this order, so that the first leaves few points for the others.
+fn likely_breadth(condition: &Value) -> u8 {
+    let wanted = &condition["match"];
+    match &wanted["value"] {
+        Value::String(_) | Value::Number(_) => 0,
+        _ if wanted["any"].is_array() => 1,
+        _ if condition["range"].is_object() => 2,
+        _ => 3,
     }
 }
 

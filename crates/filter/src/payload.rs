@@ -1,25 +1,50 @@
 //! Whether a point matches a filter, judged by its id and its payload. This is what a filter means.
 
 use serde_json::Value;
-use trellis_types::PointKey;
 use trellis_types::payload::Payload;
+use trellis_types::{FieldType, PointKey};
 
-use crate::tree::{Conditions, Filter, Test};
+use crate::keys::key_as;
+use crate::tree::{Condition, Filter, Test};
+
+/// The most keys that a column holds for one point. It bounds the memory and the time of a write.
+const MAX_KEYS: usize = 256;
 
 impl Filter {
     /// `stored` is the payload in its stored form, which is empty if the point has none.
     pub fn matches(&self, id: PointKey, stored: &[u8]) -> bool {
-        holds((&Test::All, self.conditions()), id, &parse(stored))
+        holds(self.root(), id, &Document::parse(stored).0)
     }
 }
 
 /// A stored payload's object, or null if it has none.
-pub(crate) fn parse(stored: &[u8]) -> Value {
-    let json = Payload::decode(stored).map(|payload| payload.json).filter(|json| !json.is_empty());
-    json.and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
+pub struct Document(Value);
+
+impl Document {
+    pub fn parse(stored: &[u8]) -> Self {
+        let json = Payload::decode(stored).map(|payload| payload.json).filter(|it| !it.is_empty());
+        Self(json.and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default())
+    }
+
+    /// The distinct keys of a declared field, in order. `None` if they would not stand for its values: if
+    /// it has one of another type from before it was declared, a list with a null, or a very long list.
+    pub fn keys<'k>(
+        &self,
+        path: &str,
+        kind: FieldType,
+        keys: &'k mut Vec<u64>,
+    ) -> Option<&'k [u64]> {
+        keys.clear();
+        let mut add = |item| key_as(kind, item).map(|key| keys.push(key)).is_some();
+        let is_odd =
+            any_at(&self.0, path, &mut |at| !at.is_null() && !items(at).iter().all(&mut add));
+        keys.sort_unstable();
+        keys.dedup();
+        (!is_odd && keys.len() <= MAX_KEYS).then_some(keys)
+    }
 }
 
-fn holds((test, mut children): (&Test, Conditions), id: PointKey, object: &Value) -> bool {
+fn holds((test, mut children): Condition, id: PointKey, object: &Value) -> bool {
     let child_holds = |child| holds(child, id, object);
     let any = |path: &str, wanted: &mut dyn FnMut(&Value) -> bool| any_at(object, path, wanted);
     match test {
@@ -33,6 +58,9 @@ fn holds((test, mut children): (&Test, Conditions), id: PointKey, object: &Value
         }),
         Test::In(path, set) => {
             any(path, &mut |value| items(value).iter().any(|at| set.contains(at)))
+        }
+        Test::HasValue(path) => {
+            any(path, &mut |value| !value.is_null() && !items(value).is_empty())
         }
         Test::IsNull(path) => any(path, &mut |value| items(value).iter().any(Value::is_null)),
         Test::Contains(path, part) => any(path, &mut |value| {
@@ -51,7 +79,7 @@ fn holds((test, mut children): (&Test, Conditions), id: PointKey, object: &Value
 }
 
 /// Whether any member at `path` is `wanted`. A path leads through every item of a list.
-pub(crate) fn any_at(value: &Value, path: &str, wanted: &mut dyn FnMut(&Value) -> bool) -> bool {
+fn any_at<'v>(value: &'v Value, path: &str, wanted: &mut dyn FnMut(&'v Value) -> bool) -> bool {
     match (value, path.split_once('.')) {
         (Value::Array(items), _) => items.iter().any(|item| any_at(item, path, wanted)),
         (_, Some((name, rest))) => value.get(name).is_some_and(|inner| any_at(inner, rest, wanted)),

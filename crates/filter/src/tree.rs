@@ -26,7 +26,7 @@ pub(crate) struct Node {
 
 /// A string in a test is a path such as `a.b`, unless it says otherwise.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Test {
+pub enum Test {
     All,
     AtLeast(usize),
     NoneOf,
@@ -36,6 +36,8 @@ pub(crate) enum Test {
     In(String, KeySet),
     /// The number of values at the path is in the set.
     Count(String, KeySet),
+    /// The number of values at the path is not zero.
+    HasValue(String),
     IsNull(String),
     /// Some string at the path contains the second string.
     Contains(String, String),
@@ -45,10 +47,12 @@ pub(crate) enum Test {
 
 /// Some conditions side by side, each with the conditions beneath it.
 #[derive(Clone, Copy)]
-pub(crate) struct Conditions<'a>(pub &'a [Node]);
+pub struct Conditions<'a>(&'a [Node]);
+
+pub type Condition<'a> = (&'a Test, Conditions<'a>);
 
 impl<'a> Iterator for Conditions<'a> {
-    type Item = (&'a Test, Self);
+    type Item = Condition<'a>;
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
@@ -61,13 +65,17 @@ impl<'a> Iterator for Conditions<'a> {
 
 impl Filter {
     #[inline]
-    pub(crate) fn conditions(&self) -> Conditions<'_> {
-        Conditions(&self.nodes)
+    pub fn root(&self) -> Condition<'_> {
+        (&Test::All, Conditions(&self.nodes))
+    }
+
+    pub fn tests(&self) -> impl ExactSizeIterator<Item = &Test> {
+        self.nodes.iter().map(|node| &node.test)
     }
 
     /// The only ids that can match, if the filter lists them.
     pub fn listed_ids(&self) -> Option<Vec<PointKey>> {
-        let mut ids = listed_ids((&Test::All, self.conditions()))?;
+        let mut ids = listed_ids(self.root())?;
         ids.sort_unstable();
         ids.dedup();
         Some(ids)
@@ -76,7 +84,7 @@ impl Filter {
     pub fn memory_bytes(&self) -> usize {
         let beside = |node: &Node| match &node.test {
             Test::All | Test::AtLeast(_) | Test::NoneOf => 0,
-            Test::Nested(path) | Test::IsNull(path) => path.len(),
+            Test::Nested(path) | Test::HasValue(path) | Test::IsNull(path) => path.len(),
             Test::In(path, set) | Test::Count(path, set) => path.len() + set.memory_bytes(),
             Test::Contains(path, text) => path.len() + text.len(),
             Test::HasId(ids) => size_of_val(&ids[..]),
@@ -85,7 +93,7 @@ impl Filter {
     }
 }
 
-fn listed_ids((test, children): (&Test, Conditions)) -> Option<Vec<PointKey>> {
+fn listed_ids((test, children): Condition) -> Option<Vec<PointKey>> {
     match test {
         Test::HasId(ids) => Some(ids.clone()),
         Test::All => children.filter_map(listed_ids).min_by_key(Vec::len),

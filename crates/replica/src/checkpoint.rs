@@ -87,13 +87,14 @@ impl Stored {
         let Some(manifest) = manifest else {
             let index = VectorIndex::new(schema, Graph::new(schema.dim, DEFAULT_MAX_DEGREE));
             let (directory, protocol) = Default::default();
-            return Ok(Self { index, directory, protocol });
+            return Ok(Self { index: index.with_columns(&layout.fields), directory, protocol });
         };
         let table = manifest.component(Component::DirectoryTable)?;
         let sidecar = manifest.component(Component::Sidecar)?;
         let Sidecar { protocol, delta } = format::decode(&blobs.read(sidecar)?)?;
         let directory = Directory::open(blobs, table, delta)?;
-        Ok(Self { index: VectorIndex::load(blobs, schema, manifest)?, directory, protocol })
+        let index = VectorIndex::load(blobs, schema, manifest)?.with_columns(&layout.fields);
+        Ok(Self { index, directory, protocol })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Work that reads the disk or the whole graph, and so must not run on the thread that applies writes.
 
-use trellis_store::{Error, Result, WholeRecord};
+use trellis_store::{Columns, Error, Result, WholeRecord};
 use trellis_types::{PartitionId, ServerId};
 
 use crate::check::CheckResponse;
@@ -50,6 +50,8 @@ pub(crate) enum Product {
     Audited(Asker, trellis_store::Result<CheckResponse>),
     /// For the salvage with this number.
     Surveyed(u64, Survey),
+    /// For the build with this number.
+    Columns(u64, Columns),
     /// An answer to send.
     Message(ServerId, ReplicaMessage),
     /// For the custodian whose job has this number.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use trellis_graph::Router;
 use trellis_search::FormerLayout;
 use trellis_store::directory_share;
-use trellis_types::{CellId, CollectionId, LayoutVersion, PartitionId, Phase, PointKey};
+use trellis_types::{CellId, CollectionId, Fields, LayoutVersion, PartitionId, Phase, PointKey};
 use trellis_vector::Space;
 
 /// How a collection is divided into cells and partitions, at one layout version. Later versions
@@ -14,6 +14,8 @@ pub struct WriteLayout {
     pub collection: CollectionId,
     pub space: Arc<Space>,
     pub router: Arc<Router>,
+    /// The declared fields, for which replicas keep columns. They may change within a version.
+    pub fields: Fields,
     /// The partition of each cell.
     pub owners: Vec<PartitionId>,
     /// Every partition, oldest first.

@@ -46,6 +46,10 @@ pub(crate) struct Replica {
     last_removal: Option<u64>,
     fetches: usize,
     auditing: bool,
+    /// The number of the build of columns that is under way.
+    column_build: Option<u64>,
+    /// Whether the columns may be for other fields than the layout's.
+    are_fields_new: bool,
     /// How often the partition's group has been revived.
     revivals: u32,
     /// When the latest turn began.
@@ -88,6 +92,8 @@ impl Replica {
             last_removal: None,
             fetches: 0,
             auditing: false,
+            column_build: None,
+            are_fields_new: true,
             revivals: 0,
             turn_at: cx.now,
         }
@@ -194,6 +200,7 @@ impl Replica {
         self.note_turn(cx.now);
         self.saver.poll(cx, &self.state);
         self.memory_gauge.poll(cx, &self.state);
+        self.follow_fields(cx);
         self.salvage.take_if(|salvage| salvage.poll(cx, &mut self.state, &mut self.saver));
         self.long_vectors.poll(cx, &self.state);
         // A search at any replica may be waiting for a removal to settle. It cannot rely on asking
@@ -207,6 +214,20 @@ impl Replica {
         let released_to = self.long_vectors.released_to();
         if let Some((index, tickets)) = leader.poll(cx, groups, &self.state, released_to) {
             self.in_doubt.extend(tickets.into_iter().map(|ticket| (ticket, index)));
+        }
+    }
+
+    /// Has columns built for the layout's fields. Searches read payloads meanwhile, where they must.
+    fn follow_fields(&mut self, cx: &mut WriteContext) {
+        let PartitionState { partition, index, layout, .. } = &self.state;
+        if self.column_build.is_none()
+            && std::mem::take(&mut self.are_fields_new)
+            && !index.read().columns.are_for(&layout.fields)
+        {
+            let (number, build) = (cx.number(), index.write().begin_columns(&layout.fields));
+            cx.gate.open();
+            self.column_build = Some(number);
+            cx.spawn(*partition, Lane::Slow, move || Product::Columns(number, build.run()));
         }
     }
 
@@ -302,6 +323,12 @@ impl Replica {
                     salvage.handle_surveyed(number, survey);
                 }
             }
+            Product::Columns(number, columns) => {
+                if self.column_build.take_if(|build| *build == number).is_some() {
+                    let _former = self.state.index.write().install_columns(columns);
+                    cx.gate.open();
+                }
+            }
             Product::Message(to, message) => cx.send(to, message),
             Product::Holdings(job, holdings) => {
                 if let Some(custodian) = &mut self.custodian {
@@ -315,6 +342,7 @@ impl Replica {
 
     pub fn set_layout(&mut self, layout: Arc<WriteLayout>) {
         self.state.layout = layout;
+        self.are_fields_new = true;
         if let Some(leader) = &mut self.leader {
             leader.handle_layout(&self.state);
         }

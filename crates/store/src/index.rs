@@ -11,13 +11,16 @@ use trellis_types::{Address, Grantors, Moment, PartitionId, PointKey, Schema};
 use trellis_vector::Space;
 
 use crate::checkpoint::SavedLayers;
-use crate::{ForwardingPointers, Gate, Located, NoGate, Records, RevokedEdges};
+use crate::{Columns, ForwardingPointers, Gate, Located, NoGate, Records, RevokedEdges};
 
 /// One replica's graph and records. A clone is cheap, and is not affected by later changes.
 #[derive(Clone)]
 pub struct VectorIndex {
     pub graph: Graph,
     pub records: Records,
+    pub columns: Arc<Columns>,
+    /// While other columns are being built, the payloads that have changed since that began.
+    pub(crate) changes_since_build: Option<BTreeMap<Address, Arc<[u8]>>>,
     /// The newest generation for which vectors may have been reassigned out of this replica to
     /// their new home cells.
     pub generation: u32,
@@ -35,8 +38,18 @@ impl VectorIndex {
     pub fn new(schema: Schema, mut graph: Graph) -> Self {
         graph.rotate_journal();
         let records = Records::new(schema);
-        let (revoked, misplaced, saved) = Default::default();
-        Self { graph, records, generation: 0, last_removal: 0, revoked, misplaced, saved }
+        let (revoked, misplaced, saved, columns, changes_since_build) = Default::default();
+        Self {
+            graph,
+            records,
+            columns,
+            changes_since_build,
+            generation: 0,
+            last_removal: 0,
+            revoked,
+            misplaced,
+            saved,
+        }
     }
 
     /// Finds the record of the vertex at `address`, if that is live.

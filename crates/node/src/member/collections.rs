@@ -73,7 +73,12 @@ impl Routers {
     pub fn follow_metadata(&mut self, cx: &mut MemberContext) {
         for (&id, collection) in &cx.metadata.clone().collections {
             let Some(layout) = &collection.layout else { continue };
-            if cx.collections.get(&id).is_some_and(|open| open.layout.version == layout.version) {
+            let wanted = (layout.version, &collection.point_schema.fields);
+            if cx
+                .collections
+                .get(&id)
+                .is_some_and(|at| (at.layout.version, &at.layout.fields) == wanted)
+            {
                 continue;
             }
             let importer = collection.importer.map(|ticket| ticket.server);
@@ -177,6 +182,7 @@ impl Routers {
             collection: id,
             space: Arc::new(router.space(schema)),
             router,
+            fields: cx.metadata.collections[&id].point_schema.fields.clone(),
             owners: agreed.owners.clone(),
             partitions: agreed.partitions.clone(),
             first_partitions: agreed.first_partitions,

@@ -227,6 +227,7 @@ impl PartitionState {
             let place = index.records.push(Record::new(id, version, &vector, &payload));
             let address = index.graph.insert(cell, &point, place);
             index.records.set_last_address(address);
+            index.note_payload(address, &payload);
             address
         };
         self.protocol.totals.inserts += 1;
@@ -282,6 +283,7 @@ impl PartitionState {
     pub(super) fn remove_vertex(&mut self, address: Address) {
         let mut index = self.index.write();
         assert!(index.graph.tombstone(address), "the directory lists only live vertices");
+        index.note_payload(address, &[]);
         index.last_removal = self.applied;
         self.protocol.under_linked.remove(&address);
         self.protocol.totals.deletes += 1;

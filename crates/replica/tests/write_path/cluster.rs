@@ -78,6 +78,7 @@ impl Cluster {
         let first_partitions = partitions.len();
         let version = Default::default();
         let layout = Arc::new(WriteLayout {
+            fields: Default::default(),
             collection: COLLECTION,
             space: space.into(),
             router,

@@ -27,7 +27,7 @@ impl Records {
 }
 
 /// Reads all of a replica's segments, and its tail.
-pub(super) struct RecordCursor<'a> {
+pub(crate) struct RecordCursor<'a> {
     records: &'a Records,
     segments: Vec<SegmentCursor<'a>>,
 }

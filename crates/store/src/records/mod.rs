@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use trellis_types::{Address, PointKey, Schema, payload};
 
+pub(crate) use self::cursor::RecordCursor;
 pub use self::digests::Sought;
 pub(crate) use self::digests::has_equal_points;
 pub use self::in_ram::RecordsInRam;
@@ -179,5 +180,6 @@ impl VectorIndex {
         let place = self.records.push(record);
         self.records.set_last_address(address);
         self.graph.set_place(address, place);
+        self.note_payload(address, record.payload().expect("a new record is in memory"));
     }
 }

@@ -1,0 +1,87 @@
+//! Making a replica's columns from its payloads, while it goes on changing.
+
+use std::sync::Arc;
+
+use trellis_filter::{Document, coarse_key};
+use trellis_graph::Graph;
+use trellis_types::Fields;
+
+use super::Columns;
+use super::column::Column;
+use crate::records::RecordCursor;
+use crate::{Records, VectorIndex};
+
+/// A replica as it was when a build began.
+pub struct ColumnBuild {
+    columns: Columns,
+    graph: Graph,
+    records: Records,
+}
+
+impl VectorIndex {
+    /// Begins a build, in place of any that is under way. [`Self::install_columns`] ends it.
+    pub fn begin_columns(&mut self, fields: &Fields) -> ColumnBuild {
+        self.changes_since_build = Some(Default::default());
+        let (graph, records) = (self.graph.clone(), self.records.clone());
+        ColumnBuild { columns: Columns::new(fields), graph, records }
+    }
+
+    /// Returns the former columns, which take a while to free.
+    pub fn install_columns(&mut self, mut columns: Columns) -> Arc<Columns> {
+        for (address, stored) in self.changes_since_build.take().expect("a build has begun") {
+            columns.set(address, &stored);
+        }
+        std::mem::replace(&mut self.columns, Arc::new(columns))
+    }
+
+    /// Builds the columns at once, blocking on the disk.
+    pub fn with_columns(mut self, fields: &Fields) -> Self {
+        if !self.columns.are_for(fields) {
+            let columns = self.begin_columns(fields).run();
+            self.install_columns(columns);
+        }
+        self
+    }
+}
+
+impl ColumnBuild {
+    /// Reads every live payload, blocking. One that cannot be read leaves its slot odd, so that the
+    /// search which needs it meets the damage, and has it repaired.
+    pub fn run(self) -> Columns {
+        let Self { mut columns, graph, records } = self;
+        let has_work = records.are_extended() && !columns.fields.is_empty();
+        // A slab that changes is copied for as long as it is shared, so each is let go once it is read.
+        let slabs = Vec::from_iter(graph.all_slabs().filter(|_| has_work).cloned());
+        drop(graph);
+        let (mut cursor, mut keys) = (RecordCursor::new(&records), Vec::new());
+        let mut found = vec![(Vec::new(), Vec::new()); columns.fields.len()];
+        for slab in slabs {
+            for slot in (0..slab.slots()).filter(|&slot| slab.state(slot).is_live()) {
+                let document = cursor.payload(slab.place(slot)).ok().map(Document::parse);
+                for (field, (entries, odd)) in columns.fields.iter().zip(&mut found) {
+                    match document
+                        .as_ref()
+                        .and_then(|it| it.keys(&field.path, field.kind, &mut keys))
+                    {
+                        Some(keys) => entries.extend(keys.iter().map(|&key| (key, slot as u16))),
+                        None => odd.push(slot as u16),
+                    }
+                }
+            }
+            let number = columns.number(slab.id());
+            for (field, (entries, odd)) in columns.fields.iter_mut().zip(&mut found) {
+                field.columns[number as usize] = Column::of(entries, odd);
+                field.odd_slabs.extend(odd.first().map(|_| number));
+                odd.clear();
+            }
+        }
+        for field in &mut columns.fields {
+            let kind = field.kind;
+            let entries = (0..).zip(&field.columns).flat_map(|(number, column)| {
+                column.all_keys().filter_map(move |key| Some((coarse_key(kind, key)?, number)))
+            });
+            field.holders = entries.collect();
+        }
+        columns
+    }
+}

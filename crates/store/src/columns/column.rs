@@ -1,0 +1,280 @@
+//! One field of one slab: the slab's distinct keys in order, and for each slot the *rank* of its key.
+//!
+//! So any comparison becomes a run of ranks, which is found by one search and tested on two bytes a
+//! slot. An empty run rules the slab out at once. Slots with several keys are listed apart.
+
+use std::ops::Range;
+
+use trellis_filter::{Span, covers};
+use trellis_vector::{prefetch, widest};
+
+use super::mask::SlotMask;
+
+// The ranks that stand for no one key. An odd slot has values that a column cannot hold.
+const ODD: u16 = u16::MAX - 2;
+const SEVERAL: u16 = u16::MAX - 1;
+const NONE: u16 = u16::MAX;
+/// More runs than this are tested through a table, in one pass.
+const FEW_RUNS: usize = 6;
+
+#[derive(Clone, Default)]
+pub(super) struct Column {
+    keys: Vec<u64>,
+    /// Its length is a multiple of 64. Slots beyond it have no key.
+    ranks: Vec<u16>,
+    /// The keys of the slots that have several, in order.
+    listed: Box<Listed>,
+    odd_slots: u32,
+    listed_slots: u32,
+}
+
+#[derive(Clone, Default)]
+struct Listed {
+    keys: Vec<u64>,
+    slots: Vec<u16>,
+}
+
+impl Column {
+    /// Makes a column at once, from each key with its slot.
+    pub fn of(entries: &mut Vec<(u64, u16)>, odd: &[u16]) -> Self {
+        let mut column = Self { odd_slots: odd.len() as u32, ..Self::default() };
+        let last = entries.iter().map(|entry| entry.1).chain(odd.iter().copied()).max();
+        last.inspect(|&last| column.make_room(last.into()));
+        let mut counts = vec![0u16; column.ranks.len()];
+        entries.iter().for_each(|&(_, slot)| counts[usize::from(slot)] += 1);
+        column.listed_slots = counts.iter().filter(|&&count| count > 1).count() as u32;
+        odd.iter().for_each(|&slot| column.ranks[usize::from(slot)] = ODD);
+        entries.sort_unstable();
+        for (key, slot) in entries.drain(..) {
+            column.ranks[usize::from(slot)] = if counts[usize::from(slot)] > 1 {
+                column.listed.keys.push(key);
+                column.listed.slots.push(slot);
+                SEVERAL
+            } else {
+                column.keys.extend((column.keys.last() != Some(&key)).then_some(key));
+                column.keys.len() as u16 - 1
+            };
+        }
+        column.keys.shrink_to_fit();
+        column.listed.keys.shrink_to_fit();
+        column.listed.slots.shrink_to_fit();
+        column
+    }
+
+    fn make_room(&mut self, slot: usize) {
+        let more = (slot + 1).next_multiple_of(64).saturating_sub(self.ranks.len());
+        self.ranks.reserve_exact(more);
+        self.ranks.resize(self.ranks.len() + more, NONE);
+    }
+
+    #[inline]
+    fn rank(&self, slot: usize) -> u16 {
+        self.ranks.get(slot).copied().unwrap_or(NONE)
+    }
+
+    /// Whether a slot has just these keys. It says no for any that has several.
+    pub fn has_exactly(&self, slot: usize, keys: &[u64]) -> bool {
+        let rank = self.rank(slot);
+        match keys {
+            [] => rank == NONE,
+            [key] => self.keys.get(usize::from(rank)) == Some(key),
+            _ => false,
+        }
+    }
+
+    /// Empties a slot, and appends the keys that the slab may thereby have lost.
+    pub fn clear(&mut self, slot: usize, lost: &mut Vec<u64>) {
+        let Some(rank) = self.ranks.get_mut(slot) else { return };
+        match std::mem::replace(rank, NONE) {
+            NONE => {}
+            ODD => self.odd_slots -= 1,
+            SEVERAL => {
+                let (Listed { keys, slots }, slot) = (&mut *self.listed, slot as u16);
+                let mut owners = slots.iter();
+                lost.extend(keys.extract_if(.., |_| owners.next() == Some(&slot)));
+                slots.retain(|&owner| owner != slot);
+                self.listed_slots -= 1;
+            }
+            rank if self.ranks.contains(&rank) => {}
+            rank => {
+                lost.push(self.keys.remove(rank.into()));
+                shift_ranks(&mut self.ranks, rank, -1);
+            }
+        }
+        if self.keys.is_empty() && self.listed_slots + self.odd_slots == 0 {
+            *self = Self::default();
+        }
+    }
+
+    /// Gives an empty slot its distinct keys, in order. `None` makes it odd.
+    pub fn fill(&mut self, slot: usize, keys: Option<&[u64]>) {
+        let rank = match keys {
+            Some([]) => return,
+            Some([key]) => self.keys.binary_search(key).unwrap_or_else(|rank| {
+                shift_ranks(&mut self.ranks, rank as u16, 1);
+                reserve(&mut self.keys, 1);
+                self.keys.insert(rank, *key);
+                rank
+            }) as u16,
+            Some(keys) => {
+                self.listed.add(keys, slot as u16);
+                self.listed_slots += 1;
+                SEVERAL
+            }
+            None => {
+                self.odd_slots += 1;
+                ODD
+            }
+        };
+        self.make_room(slot);
+        self.ranks[slot] = rank;
+    }
+
+    pub fn has_odd_slots(&self) -> bool {
+        self.odd_slots > 0
+    }
+
+    /// Every key of the slab, some of them more than once.
+    pub fn all_keys(&self) -> impl Iterator<Item = u64> {
+        self.keys.iter().chain(&self.listed.keys).copied()
+    }
+
+    /// The keys next to where `key` is or would be.
+    pub fn keys_around(&self, key: u64) -> impl Iterator<Item = u64> {
+        [&self.keys, &self.listed.keys].into_iter().flat_map(move |keys| {
+            keys[keys.partition_point(|&other| other < key).saturating_sub(1)..]
+                .iter()
+                .take(2)
+                .copied()
+        })
+    }
+
+    /// Whether any of a slot's keys is in `spans`, unless the slot is odd.
+    #[inline]
+    pub fn test(&self, slot: usize, spans: &[Span]) -> Option<bool> {
+        match self.rank(slot) {
+            NONE => Some(false),
+            ODD => None,
+            SEVERAL => {
+                let Listed { keys, slots } = &*self.listed;
+                Some(runs(keys, spans).any(|run| slots[run].contains(&(slot as u16))))
+            }
+            rank => Some(covers(spans, self.keys[usize::from(rank)])),
+        }
+    }
+
+    /// Adds the slots that pass [`Self::test`], and the odd ones too if those are wanted.
+    pub fn select(&self, spans: &[Span], with_odd: bool, slots: &mut SlotMask) {
+        prefetch(&self.ranks[..]);
+        let mut found = runs(&self.keys, spans);
+        let odd =
+            (with_odd && self.odd_slots > 0).then_some(usize::from(ODD)..usize::from(ODD) + 1);
+        for run in found.by_ref().take(FEW_RUNS).chain(odd) {
+            select_ranks(&self.ranks, run.start as u16, run.len() as u16, slots.words_mut());
+        }
+        if let Some(run) = found.next() {
+            let mut wanted = vec![false; self.keys.len() + 1];
+            found.chain([run]).for_each(|run| wanted[run].fill(true));
+            for (word, ranks) in slots.words_mut().iter_mut().zip(self.ranks.chunks(64)) {
+                let bit = |&rank: &u16| u64::from(wanted[usize::from(rank).min(self.keys.len())]);
+                *word |= ranks.iter().rev().fold(0, |bits, rank| bits << 1 | bit(rank));
+            }
+        }
+        if self.listed_slots > 0 {
+            let listed = runs(&self.listed.keys, spans).flat_map(|run| &self.listed.slots[run]);
+            listed.for_each(|&slot| slots.insert(slot.into()));
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let (keys, shorts) = (
+            self.keys.capacity() + self.listed.keys.capacity(),
+            self.ranks.capacity() + self.listed.slots.capacity(),
+        );
+        size_of::<(Self, Listed)>() + keys * size_of::<u64>() + shorts * size_of::<u16>()
+    }
+}
+
+impl Listed {
+    /// Merges a slot's keys in, from the back, so that no entry moves twice.
+    fn add(&mut self, keys: &[u64], slot: u16) {
+        let mut end = self.keys.len();
+        reserve(&mut self.keys, keys.len());
+        reserve(&mut self.slots, keys.len());
+        self.keys.resize(end + keys.len(), 0);
+        self.slots.resize(end + keys.len(), 0);
+        for (before, &key) in keys.iter().enumerate().rev() {
+            let at = self.keys[..end].partition_point(|&other| other < key);
+            self.keys.copy_within(at..end, at + before + 1);
+            self.slots.copy_within(at..end, at + before + 1);
+            (self.keys[at + before], self.slots[at + before], end) = (key, slot, at);
+        }
+    }
+}
+
+/// Doubling would waste a third of the columns' memory.
+fn reserve<T>(list: &mut Vec<T>, more: usize) {
+    if list.capacity() - list.len() < more {
+        list.reserve_exact(more + list.len() / 8);
+    }
+}
+
+/// The runs of ordered `keys` that are in `spans`. Each list skips ahead to the other, so a short one
+/// costs little beside a long one.
+fn runs(keys: &[u64], mut spans: &[Span]) -> impl Iterator<Item = Range<usize>> {
+    let mut at = 0;
+    std::iter::from_fn(move || {
+        loop {
+            let &Span { first, last } = spans.split_off_first()?;
+            let start = at + count_below(&keys[at..], first);
+            let key = *keys.get(start)?;
+            at = start;
+            if key > last {
+                spans = &spans[spans.partition_point(|span| span.last < key)..];
+                continue;
+            }
+            at += match keys.get(start + 1) {
+                _ if last == u64::MAX => keys.len() - start,
+                Some(&next) if next <= last => count_below(&keys[start..], last + 1),
+                _ => 1,
+            };
+            return Some(start..at);
+        }
+    })
+}
+
+/// Keys are seldom in the CPU's cache. So each round has seven probes, whose misses overlap.
+fn count_below(mut keys: &[u64], bound: u64) -> usize {
+    let mut count = 0;
+    while keys.len() > 32 && bound > 0 {
+        let step = keys.len().div_ceil(8);
+        let probes = keys[step..].iter().step_by(step);
+        let skipped = step * probes.map(|&key| usize::from(key < bound)).sum::<usize>();
+        (count, keys) = (count + skipped, &keys[skipped..keys.len().min(skipped + step)]);
+    }
+    if bound == 0 { 0 } else { count + keys.iter().filter(|&&key| key < bound).count() }
+}
+
+widest! {
+    fn shift_ranks(ranks: &mut [u16], from: u16, by: i16) {
+        for rank in ranks {
+            *rank = rank.wrapping_add_signed(if (from..ODD).contains(rank) { by } else { 0 });
+        }
+    }
+}
+
+widest! {
+    fn select_ranks(ranks: &[u16], first: u16, count: u16, words: &mut [u64]) {
+        // Multiplying by this gathers the low bits of eight bytes into the top byte.
+        const GATHER: u64 = 0x0102_0408_1020_4080;
+        for (word, ranks) in words.iter_mut().zip(ranks.as_chunks::<64>().0) {
+            let mut flags = [0u8; 64];
+            for (flag, rank) in flags.iter_mut().zip(ranks) {
+                *flag = u8::from(rank.wrapping_sub(first) < count);
+            }
+            for (byte, &eight) in flags.as_chunks().0.iter().enumerate() {
+                *word |= u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56 << (8 * byte);
+            }
+        }
+    }
+}

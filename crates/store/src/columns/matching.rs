@@ -1,0 +1,182 @@
+//! What a replica's columns can say of a filter: for one vertex, for a slab, and for the whole replica.
+//!
+//! They know nothing of ids, undeclared fields or odd slots, so the logic has three values.
+
+use trellis_filter::{Condition, Filter, Span, Test, coarse_key};
+use trellis_graph::{SLAB_SLOTS, SlabId};
+use trellis_types::Address;
+
+use super::column::Column;
+use super::{Columns, Field, SlotMask};
+
+/// So few slots are tested one by one, which touches less memory than a pass over the column.
+const FEW_SLOTS: usize = 12;
+const ALL_KEYS: &[Span] = &[Span { first: 0, last: u64::MAX }];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    No,
+    /// Only the record and its payload can tell.
+    Maybe,
+    Yes,
+}
+
+impl Columns {
+    /// The field of a test, and the keys of which a point needs one, if a column can answer the test.
+    #[inline]
+    fn question<'a>(&self, test: &'a Test) -> Option<(&Field, &'a [Span])> {
+        let (Test::In(path, _) | Test::HasValue(path)) = test else { return None };
+        let field = self.fields.iter().find(|field| field.path == *path)?;
+        Some((field, if let Test::In(_, set) = test { set.spans(field.kind) } else { ALL_KEYS }))
+    }
+
+    #[inline]
+    fn number_of(&self, slab: SlabId) -> usize {
+        self.numbers.get(&slab).map_or(usize::MAX, |&number| number as usize)
+    }
+
+    /// Whether every verdict is yes or no, but for odd slots.
+    pub fn can_decide(&self, filter: &Filter) -> bool {
+        let is_logic = |test: &Test| matches!(test, Test::All | Test::AtLeast(_) | Test::NoneOf);
+        filter.tests().all(|test| is_logic(test) || self.question(test).is_some())
+    }
+
+    /// Whether a live vertex matches.
+    pub fn verdict(&self, filter: &Filter, vertex: Address) -> Verdict {
+        let (slab, slot) = SlabId::of(vertex);
+        self.judge(filter.root(), self.number_of(slab), slot)
+    }
+
+    fn judge(&self, (test, children): Condition, number: usize, slot: usize) -> Verdict {
+        let mut verdicts = children.map(|child| self.judge(child, number, slot));
+        match *test {
+            Test::All => verdicts
+                .try_fold(Verdict::Yes, |all, one| (one != Verdict::No).then(|| all.min(one)))
+                .unwrap_or(Verdict::No),
+            Test::AtLeast(least) => at_least(least, verdicts),
+            Test::NoneOf => {
+                [Verdict::Yes, Verdict::Maybe, Verdict::No][at_least(1, verdicts) as usize]
+            }
+            _ => {
+                let passes = self.question(test).and_then(|(field, spans)| {
+                    field.columns.get(number).map_or(Some(false), |column| column.test(slot, spans))
+                });
+                passes.map_or(
+                    Verdict::Maybe,
+                    |passes| if passes { Verdict::Yes } else { Verdict::No },
+                )
+            }
+        }
+    }
+
+    /// Those of a slab's first `slots` that may match. They need not be live.
+    pub fn select(&self, filter: &Filter, slab: SlabId, slots: usize) -> SlotMask {
+        let mut mask = SlotMask::first(slots);
+        self.narrow(filter.root(), self.number_of(slab), true, &mut mask);
+        mask
+    }
+
+    /// Keeps the slots whose verdict is yes, and if `with_maybe` those in doubt too.
+    fn narrow(
+        &self,
+        (test, children): Condition,
+        number: usize,
+        with_maybe: bool,
+        slots: &mut SlotMask,
+    ) {
+        if slots.is_empty() {
+            return;
+        }
+        let passing = |child, with_maybe, among: &SlotMask| {
+            let mut passing = among.clone();
+            self.narrow(child, number, with_maybe, &mut passing);
+            passing
+        };
+        let drop_passing = |with_maybe, slots: &mut SlotMask| {
+            for child in children {
+                slots.combine(&passing(child, with_maybe, slots), |kept, passing| kept & !passing);
+            }
+        };
+        match *test {
+            Test::All => children.for_each(|child| self.narrow(child, number, with_maybe, slots)),
+            Test::NoneOf => drop_passing(!with_maybe, slots),
+            Test::AtLeast(1) => {
+                let mut failing = slots.clone();
+                drop_passing(with_maybe, &mut failing);
+                slots.combine(&failing, |kept, failing| kept & !failing);
+            }
+            Test::AtLeast(least) => {
+                let mut counts = vec![0u16; SLAB_SLOTS];
+                for child in children {
+                    passing(child, with_maybe, slots).for_each(|slot| counts[slot] += 1);
+                }
+                retain(slots, |slot| usize::from(counts[slot]) >= least);
+            }
+            _ => match self.question(test).map(|(field, spans)| (field.columns.get(number), spans))
+            {
+                Some((Some(column), spans)) => narrow_by(column, spans, with_maybe, slots),
+                None if with_maybe => {}
+                _ => *slots = SlotMask::EMPTY,
+            },
+        }
+    }
+
+    /// The only slabs that can have a match, if some keyword or integer shows them to be at most `most`.
+    /// A slab may be listed more than once.
+    pub fn holders(&self, filter: &Filter, most: usize) -> Option<Vec<SlabId>> {
+        self.holders_of(filter.root(), most)
+    }
+
+    fn holders_of(&self, (test, mut children): Condition, most: usize) -> Option<Vec<SlabId>> {
+        match *test {
+            Test::All => children.fold(None, |fewest: Option<Vec<_>>, child| {
+                self.holders_of(child, fewest.as_ref().map_or(most, Vec::len)).or(fewest)
+            }),
+            Test::AtLeast(1..) => children.try_fold(Vec::new(), |mut all, child| {
+                all.extend(self.holders_of(child, most - all.len())?);
+                Some(all)
+            }),
+            _ => {
+                let (Field { kind, holders, odd_slabs, .. }, spans) = self.question(test)?;
+                let mut numbers = Vec::from_iter(odd_slabs.iter().copied().take(most + 1));
+                for &Span { first, last } in spans.iter().filter(|span| span.first <= span.last) {
+                    let keys =
+                        (coarse_key(*kind, first)?, 0)..=(coarse_key(*kind, last)?, u32::MAX);
+                    let room = most.checked_sub(numbers.len())? + 1;
+                    numbers.extend(holders.range(keys).take(room).map(|entry| entry.1));
+                }
+                let slabs = numbers.iter().map(|&number| self.slabs[number as usize]);
+                (numbers.len() <= most).then(|| slabs.collect())
+            }
+        }
+    }
+}
+
+fn at_least(least: usize, verdicts: impl Iterator<Item = Verdict>) -> Verdict {
+    let mut counts = [0; 3];
+    for verdict in verdicts {
+        counts[verdict as usize] += 1;
+        if counts[Verdict::Yes as usize] >= least {
+            break;
+        }
+    }
+    match counts {
+        [_, _, yes] if yes >= least => Verdict::Yes,
+        [_, maybe, yes] if maybe + yes >= least => Verdict::Maybe,
+        _ => Verdict::No,
+    }
+}
+
+fn narrow_by(column: &Column, spans: &[Span], with_odd: bool, slots: &mut SlotMask) {
+    if slots.len() <= FEW_SLOTS {
+        return retain(slots, |slot| column.test(slot, spans).unwrap_or(with_odd));
+    }
+    let mut passing = SlotMask::EMPTY;
+    column.select(spans, with_odd, &mut passing);
+    slots.combine(&passing, |kept, passing| kept & passing);
+}
+
+fn retain(slots: &mut SlotMask, passes: impl Fn(usize) -> bool) {
+    let all = std::mem::replace(slots, SlotMask::EMPTY);
+    all.for_each(|slot| slots.words_mut()[slot / 64] |= u64::from(passes(slot)) << (slot % 64));
+}

@@ -1,0 +1,125 @@
+//! The declared fields of one replica's payloads, in RAM beside its slabs, so that a filter needs no read.
+//!
+//! Columns are never stored. A replica `build`s them from its payloads when it loads, and when fields
+//! are declared. So they cannot disagree with a checkpoint, and replicas need not agree on them: what a
+//! replica's columns cannot say about a point, its payload is read for. `matching` puts filters to them.
+
+mod build;
+mod column;
+mod mask;
+mod matching;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use trellis_filter::{Document, coarse_key};
+use trellis_graph::SlabId;
+use trellis_types::{Address, FieldType, Fields};
+
+pub use self::build::ColumnBuild;
+use self::column::Column;
+pub use self::mask::SlotMask;
+pub use self::matching::Verdict;
+use crate::VectorIndex;
+
+/// What an entry of a B-tree of eight-byte keys takes, with its share of the half-empty nodes.
+const ENTRY_BYTES: usize = 16;
+
+#[derive(Clone, Default)]
+pub struct Columns {
+    fields: Vec<Field>,
+    /// The slabs that have had a payload. A slab's *number* is its position here.
+    slabs: Vec<SlabId>,
+    numbers: FxHashMap<SlabId, u32>,
+}
+
+#[derive(Clone)]
+struct Field {
+    path: String,
+    kind: FieldType,
+    /// By the slab's number.
+    columns: Vec<Column>,
+    /// Each [coarse key](coarse_key) with the number of each slab that has it. It leads straight to one
+    /// seller's few points.
+    holders: BTreeSet<(u32, u32)>,
+    /// The numbers of the slabs that have odd slots, which may hold any key.
+    odd_slabs: BTreeSet<u32>,
+}
+
+impl Columns {
+    fn new(fields: &Fields) -> Self {
+        let field = |(path, &kind): (&String, _)| Field {
+            path: path.clone(),
+            kind,
+            columns: Vec::new(),
+            holders: BTreeSet::new(),
+            odd_slabs: BTreeSet::new(),
+        };
+        Self { fields: fields.iter().map(field).collect(), ..Self::default() }
+    }
+
+    pub fn are_for(&self, fields: &Fields) -> bool {
+        self.fields.iter().map(|field| (&field.path, &field.kind)).eq(fields)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let of_field = |field: &Field| {
+            let columns = field.columns.iter().map(Column::memory_bytes);
+            columns.sum::<usize>() + ENTRY_BYTES * field.holders.len()
+        };
+        self.fields.iter().map(of_field).sum()
+    }
+
+    fn number(&mut self, slab: SlabId) -> u32 {
+        *self.numbers.entry(slab).or_insert_with(|| {
+            self.fields.iter_mut().for_each(|field| field.columns.push(Column::default()));
+            self.slabs.push(slab);
+            self.slabs.len() as u32 - 1
+        })
+    }
+
+    fn set(&mut self, address: Address, stored: &[u8]) {
+        let (slab, slot) = SlabId::of(address);
+        if stored.is_empty() && !self.numbers.contains_key(&slab) {
+            return;
+        }
+        let (number, document) = (self.number(slab), Document::parse(stored));
+        let (mut keys, mut lost) = (Vec::new(), Vec::new());
+        for Field { path, kind, columns, holders, odd_slabs } in &mut self.fields {
+            let (column, keys) =
+                (&mut columns[number as usize], document.keys(path, *kind, &mut keys));
+            if keys.is_some_and(|keys| column.has_exactly(slot, keys)) {
+                continue;
+            }
+            column.clear(slot, &mut lost);
+            column.fill(slot, keys);
+            _ = if column.has_odd_slots() {
+                odd_slabs.insert(number)
+            } else {
+                odd_slabs.remove(&number)
+            };
+            let entry = |key| Some((coarse_key(*kind, key)?, number));
+            let is_gone =
+                |&key: &u64| column.keys_around(key).all(|other| entry(other) != entry(key));
+            lost.drain(..)
+                .filter(is_gone)
+                .filter_map(entry)
+                .for_each(|old| _ = holders.remove(&old));
+            holders.extend(keys.into_iter().flatten().copied().filter_map(entry));
+        }
+    }
+}
+
+impl VectorIndex {
+    /// Tells the columns a vertex's new payload, which is empty if the vertex has been removed.
+    #[inline]
+    pub fn note_payload(&mut self, address: Address, stored: &[u8]) {
+        if !self.columns.fields.is_empty() {
+            Arc::make_mut(&mut self.columns).set(address, stored);
+        }
+        if let Some(changes) = &mut self.changes_since_build {
+            changes.insert(address, stored.into());
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Columns never contradict the payloads, however they have come about.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use proptest::{collection, option};
+use serde_json::{Value, json};
+use trellis_filter::Filter;
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SlabId};
+use trellis_store::{Record, VectorIndex, Verdict};
+use trellis_types::payload::Payload;
+use trellis_types::{CellId, Datatype, FieldType, Fields, Metric, Schema};
+
+const SCHEMA: Schema = Schema { dim: 2, metric: Metric::L2, datatype: Datatype::F32 };
+const VECTOR: [u8; 8] = [0; 8];
+/// The last is not declared.
+const KEYS: [&str; 5] = ["keyword", "integer", "float", "bool", "other"];
+
+fn scalar(field: usize) -> impl Strategy<Value = Value> {
+    let of = |field, n: i64| match field {
+        0 => json!(format!("w{n}")),
+        1 => json!(n),
+        2 => json!(n as f64 / 2.0),
+        3 => json!(n > 0),
+        4 => json!((1 << 53) + n),
+        _ => [json!(null), json!({}), json!([1])][n.rem_euclid(3) as usize].clone(),
+    };
+    (prop_oneof![30 => Just(field), 1 => 0..6usize], -40..40i64).prop_map(move |(at, n)| of(at, n))
+}
+
+fn payload() -> impl Strategy<Value = Vec<u8>> {
+    let list = |field| collection::vec(scalar(field), 0..4).prop_map(Value::from);
+    let member = |field| option::weighted(0.9, prop_oneof![4 => scalar(field), 1 => list(field)]);
+    [0, 1, 2, 3, 4].map(member).prop_map(|values| {
+        let members = KEYS.into_iter().zip(values).filter_map(|(key, value)| Some((key, value?)));
+        Payload { id_text: "", json: &Value::from_iter(members).to_string() }.encode()
+    })
+}
+
+fn filter() -> impl Strategy<Value = Filter> {
+    let leaf = (0..5usize).prop_flat_map(|field| {
+        (collection::vec(scalar(field), 2..20), 0..5usize).prop_map(move |(values, shape)| {
+            let key = KEYS[field];
+            match shape {
+                0 => json!({"key": key, "match": {"value": values[0]}}),
+                1 => json!({"key": key, "match": {"except": values}}),
+                2 => json!({"is_empty": {"key": key}}),
+                3 if values[0].is_number() => json!({"key": key, "range": {"gt": values[0]}}),
+                _ => json!({"key": key, "match": {"any": values}}),
+            }
+        })
+    });
+    let tree = leaf.prop_recursive(3, 12, 3, |inner| {
+        (collection::vec(inner, 1..4), 0..4usize).prop_map(|(list, shape)| match shape {
+            3 => json!({"min_should": {"conditions": list, "min_count": 2}}),
+            _ => json!({(["must", "should", "must_not"][shape]): list}),
+        })
+    });
+    let parse = |tree| Filter::parse(&json!({"must": tree}).to_string(), &|_| unreachable!()).ok();
+    tree.prop_filter_map("it has a value that cannot be matched", parse)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn columns_agree_with_payloads_through_changes_before_during_and_after_a_build(
+        steps in collection::vec((0..6u8, any::<usize>(), payload()), 300..900),
+        (begins, ends) in (0..150usize, 150..300usize),
+        filters in collection::vec(filter(), 40),
+    ) {
+        let kinds = [FieldType::Keyword, FieldType::Integer, FieldType::Float, FieldType::Bool];
+        let fields = Fields::from_iter(KEYS.map(String::from).into_iter().zip(kinds));
+        let mut index = VectorIndex::new(SCHEMA, Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE));
+        let (mut model, mut build) = (BTreeMap::new(), None);
+        for (step, (action, which, stored)) in steps.into_iter().enumerate() {
+            if step == begins {
+                build = Some(index.begin_columns(&fields));
+            } else if step == ends {
+                index.install_columns(build.take().unwrap().run());
+            }
+            let record = Record::new(1.into(), 1, &VECTOR, &stored);
+            match (action, model.keys().nth(which % model.len().max(1)).copied()) {
+                (0, Some(at)) => {
+                    index.graph.tombstone(at);
+                    index.note_payload(at, &[]);
+                    index.graph.free(at);
+                    model.remove(&at);
+                }
+                (1 | 2, Some(at)) => {
+                    index.replace_record(at, record);
+                    model.insert(at, stored);
+                }
+                _ => {
+                    let (place, cell) = (index.records.push(record), CellId(which.trailing_zeros()));
+                    let at = index.graph.insert(cell, &[0.0; 2], place);
+                    index.note_payload(at, &stored);
+                    model.insert(at, stored);
+                }
+            }
+        }
+        for filter in &filters {
+            let (holders, mut doubts) = (index.columns.holders(filter, 1000), 0);
+            for (&at, stored) in &model {
+                let (verdict, (slab, slot)) = (index.columns.verdict(filter, at), SlabId::of(at));
+                let wrong = if filter.matches(1.into(), stored) { Verdict::No } else { Verdict::Yes };
+                prop_assert_ne!(verdict, wrong);
+                let slots = index.graph.slab(slab).unwrap().slots();
+                let is_selected = index.columns.select(filter, slab, slots).contains(slot);
+                prop_assert_eq!(is_selected, verdict != Verdict::No);
+                prop_assert!(!is_selected || holders.as_ref().is_none_or(|all| all.contains(&slab)));
+                doubts += usize::from(verdict == Verdict::Maybe);
+            }
+            prop_assert!(!index.columns.can_decide(filter) || doubts < model.len() / 3);
+        }
+    }
+}

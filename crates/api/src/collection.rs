@@ -1,5 +1,7 @@
 //! Collections: their names, the settings that their owners choose, and how they are described.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Deserializer, Serialize};
 use trellis_types::{Datatype, FieldType, Fields, IdType, Metric, PointSchema, Schema};
 use utoipa::ToSchema;
@@ -44,7 +46,7 @@ pub struct CollectionSettings {
     #[schema(nullable)]
     #[schema(value_type = proto::IdType)]
     pub id_type: IdType,
-    /// The members of payloads whose types are checked, by path: `a.b` is the member `b` of `a`.
+    /// The members of payloads that filters test quickly, by path: `a.b` is the member `b` of `a`.
     #[serde(default, deserialize_with = "crate::search::or_default")]
     #[schema(nullable)]
     #[schema(value_type = BTreeMap<String, proto::FieldType>)]
@@ -178,13 +180,15 @@ impl TryFrom<proto::CollectionSettings> for CollectionSettings {
         let &id_type = ID_TYPES
             .get(settings.id_type as usize)
             .ok_or_else(|| Error::invalid("`id_type` must be integer or string"))?;
-        let field = |(path, kind)| Some((path, *FIELD_TYPES.get(kind as usize)?));
-        let fields =
-            settings.fields.into_iter().map(field).collect::<Option<_>>().ok_or_else(|| {
-                Error::invalid("a field must be a keyword, integer, float or bool")
-            })?;
+        let fields = fields_of(settings.fields)?;
         Ok(Self { dim: settings.dim, metric, datatype, target_recall, id_type, fields })
     }
+}
+
+pub(crate) fn fields_of(numbered: BTreeMap<String, i32>) -> Result<Fields> {
+    let field = |(path, kind)| Some((path, *FIELD_TYPES.get(kind as usize)?));
+    let fields = numbered.into_iter().map(field).collect::<Option<_>>();
+    fields.ok_or_else(|| Error::invalid("a field must be a keyword, integer, float or bool"))
 }
 
 impl From<Collection> for proto::Collection {

@@ -16,6 +16,7 @@ mod search;
 mod search_batch;
 mod slow_log;
 pub mod string_key;
+mod update;
 
 /// The types and the gRPC stubs that are generated from the `proto` folder.
 pub mod proto {
@@ -36,6 +37,7 @@ pub use proto::{
 pub use search::{SearchRequest, pack_vector, unpack_vector};
 pub use search_batch::{BatchSearchReply, BatchSearchRequest, SearchResult};
 pub use trellis_types::{Datatype, FieldType, Fields, IdType, Metric};
+pub use update::CollectionUpdate;
 
 /// The header, or gRPC metadata key, by which a call names the only cluster that may take it.
 pub const CLUSTER_HEADER: &str = "trellis-cluster";

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::de::{self, Deserialize, Deserializer, SeqAccess, Visitor};
 pub use trellis_types::payload::{MAX_ID_BYTES, MAX_JSON_BYTES as MAX_PAYLOAD_BYTES};
 use trellis_types::timing::REQUEST_TIMEOUT;
-pub use trellis_types::{MAX_DIM, MAX_K};
+pub use trellis_types::{MAX_DIM, MAX_FIELDS, MAX_K};
 
 use crate::{Error, ErrorCode, Point, Result};
 
@@ -25,8 +25,6 @@ pub const MAX_BATCH_HITS: u32 = 100_000;
 pub const MAX_NAME_BYTES: usize = 128;
 /// How many objects and lists of a payload may enclose each other, counting the payload itself.
 pub const MAX_PAYLOAD_DEPTH: usize = 32;
-/// The most fields that a collection may declare.
-pub const MAX_FIELDS: usize = 32;
 
 pub const DIM: RangeInclusive<u32> = 1..=MAX_DIM as u32;
 pub const TARGET_RECALL: RangeInclusive<f32> = 0.5..=1.0;

@@ -38,8 +38,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 pub use trellis_api::{
-    CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings, Datatype,
-    DrainReport, Error, ErrorCode, FieldType, Hit, Id, IdPage, IdType, Metric, Outcome,
+    CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings, CollectionUpdate,
+    Datatype, DrainReport, Error, ErrorCode, FieldType, Hit, Id, IdPage, IdType, Metric, Outcome,
     PartitionStatus, PayloadChange, Point, SearchParts, SearchReply, SearchRequest, ServerStatus,
     SlowLog, Span, Stall, StoredPoint, Trace, WriteResult,
 };
@@ -111,6 +111,18 @@ impl Client {
     /// A collection's settings and count.
     pub async fn collection(&self, name: &str) -> Result<Collection> {
         call!(self, get_collection(named(name)), Always, READ_TIMEOUT)?.try_into()
+    }
+
+    /// Changes a collection's fields or its target recall.
+    pub async fn update_collection(
+        &self,
+        name: &str,
+        update: CollectionUpdate,
+    ) -> Result<Collection> {
+        let request = update.into_request(name);
+        call!(self, update_collection(request), IfNotTaken, CALL_TIMEOUT)
+            .map_err(Failure::of_change)?
+            .try_into()
     }
 
     pub async fn collections(&self) -> Result<Vec<Collection>> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trellis_store::BlobId;
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, LayoutVersion, PartitionId, ServerId};
+use trellis_types::{CollectionId, FieldChanges, LayoutVersion, MAX_FIELDS, PartitionId, ServerId};
 
 use crate::balance::TargetPlacement;
 use crate::planner::{MAX_METADATA_VOTERS, spread_leaders};
@@ -90,6 +90,8 @@ pub enum MetadataCommand {
     Expect(Vec<(PartitionId, u64)>),
     /// Gives a new origin to a partition that has lost all of its replicas. Since format 4.
     Refound(PartitionId, PartitionOrigin),
+    /// Changes a collection's target recall, if one is given, and its fields. Since format 7.
+    Alter(CollectionId, Option<f32>, FieldChanges),
 }
 
 /// The result of a command. On success it names the collection that the command concerned, if any.
@@ -119,6 +121,8 @@ pub enum Rejection {
          its zone, or to a new one, first"
     )]
     TooFewZones,
+    #[error("a collection may declare at most {MAX_FIELDS} `fields`; remove one with null")]
+    TooManyFields,
 }
 
 impl Metadata {
@@ -132,7 +136,7 @@ impl Metadata {
             Drop(id) | Forget(id) | Publish(id) | Abort(id) | Prepare(id, ..) | Advance(id, _) => {
                 Some(id)
             }
-            LayOut { collection, .. } => Some(collection),
+            LayOut { collection, .. } | Alter(collection, ..) => Some(collection),
             _ => None,
         };
         match command {
@@ -194,6 +198,7 @@ impl Metadata {
             Configure(settings) => self.settings = settings,
             Resume(resumption) => self.resume(resumption)?,
             Refound(id, origin) => self.refound(id, origin)?,
+            Alter(id, target_recall, changes) => self.alter(id, target_recall, changes)?,
         }
         self.version += 1;
         Ok(collection)
@@ -249,6 +254,24 @@ impl Metadata {
         let id = self.add(settings, None)?;
         let partitions = self.lay_out(id, None, &[0], vec![placement])?;
         self.attach(partitions[0], origin)
+    }
+
+    fn alter(
+        &mut self,
+        id: CollectionId,
+        target_recall: Option<f32>,
+        changes: FieldChanges,
+    ) -> Result<()> {
+        let collection = self.visible_collection_mut(id)?;
+        let mut fields = collection.point_schema.fields.clone();
+        fields.retain(|path, _| !changes.contains_key(path));
+        fields.extend(changes.into_iter().filter_map(|(path, kind)| Some((path, kind?))));
+        if fields.len() > MAX_FIELDS {
+            return Err(Rejection::TooManyFields);
+        }
+        collection.point_schema.fields = fields;
+        collection.target_recall = target_recall.unwrap_or(collection.target_recall);
+        Ok(())
     }
 
     fn add(

@@ -60,7 +60,8 @@ impl VectorIndex {
 
     /// The RAM that the index uses, without its cached blocks. This visits every slab.
     pub fn memory_bytes(&self) -> usize {
-        self.graph.memory_bytes() + self.journal_bytes() + self.records.memory_bytes()
+        let beside = self.records.memory_bytes() + self.columns.memory_bytes();
+        self.graph.memory_bytes() + self.journal_bytes() + beside
     }
 }
 

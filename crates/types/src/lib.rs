@@ -17,6 +17,7 @@ pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
 pub use layout_version::{LayoutVersion, Phase};
 pub use point_key::PointKey;
 pub use schema::{
-    Datatype, FieldType, Fields, IdType, MAX_DIM, MAX_K, Metric, PointSchema, Schema,
+    Datatype, FieldChanges, FieldType, Fields, IdType, MAX_DIM, MAX_FIELDS, MAX_K, Metric,
+    PointSchema, Schema,
 };
 pub use time::Moment;

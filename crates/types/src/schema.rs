@@ -6,6 +6,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub const MAX_DIM: usize = 4096;
 pub const MAX_K: usize = 1000;
+/// The most fields that a collection may declare.
+pub const MAX_FIELDS: usize = 32;
 
 /// How nearness is measured. Under every metric a smaller distance is nearer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,9 @@ pub enum IdType {
 
 /// The declared members of payloads, by their paths. `a.b` is the member `b` of the member `a`.
 pub type Fields = BTreeMap<String, FieldType>;
+
+/// Fields to declare, or with `None` to declare no longer.
+pub type FieldChanges = BTreeMap<String, Option<FieldType>>;
 
 /// What a declared field holds, singly or in a list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -231,6 +231,7 @@ class Collection:
         self._inner, self._thread = inner, thread
 
     info = blocking(AsyncCollection.info)
+    update = blocking(AsyncCollection.update)
     drop = blocking(AsyncCollection.drop)
     upsert = blocking(AsyncCollection.upsert)
     set_payload = blocking(AsyncCollection.set_payload)

@@ -26,7 +26,7 @@ from .batches import (
     get_points,
 )
 from .errors import PartialResult, TrellisError
-from .payloads import AnyPayload, as_json, batch_payloads, combined
+from .payloads import AnyPayload, as_filter, as_json, batch_payloads, combined
 from .results import (
     NO_ID,
     BatchHits,
@@ -140,6 +140,16 @@ class AsyncCollection:
     async def info(self) -> CollectionInfo:
         reply = await self._client._servers.read(self._path, self._client.timeout, None)
         return from_json(CollectionInfo, reply)
+
+    async def update(
+        self,
+        *,
+        fields: Mapping[str, FieldType | None] | None = None,
+        target_recall: float | None = None,
+    ) -> None:
+        """Declares `fields`, or with `None` no longer. What is left out stays as it is."""
+        body = {"fields": dict(fields or {}), "target_recall": target_recall}
+        await self._client._servers.change("PATCH", self._path, self._client.timeout, body)
 
     async def drop(self, *, force: bool = False) -> None:
         """Deletes the collection with all its points.
@@ -260,6 +270,7 @@ class AsyncCollection:
         vector: ArrayLike,
         k: int = 10,
         *,
+        filter: AnyPayload | None = None,
         deadline: float = 1.0,
         beam: int | None = None,
         exact: bool = False,
@@ -267,7 +278,7 @@ class AsyncCollection:
         trace: bool = False,
         with_payload: bool = False,
     ) -> Hits:
-        """The `k` nearest points.
+        """The `k` nearest points, of those that match `filter`.
 
         It ends within `deadline` seconds, whatever the servers do. If it had to stop early it
         raises `PartialResult`, unless that is allowed. `beam` fixes the width of the walk.
@@ -275,7 +286,7 @@ class AsyncCollection:
         """
         query = as_floats(vector, axes=1)
         request = {"vector": query, "k": k, "beam": beam, "exact": exact, "trace": trace}
-        request["with_payload"] = with_payload
+        request |= {"with_payload": with_payload, "filter": as_filter(filter)}
         reply = await self._client._servers.read(
             f"{self._path}/search",
             deadline,
@@ -300,6 +311,7 @@ class AsyncCollection:
         vectors: ArrayLike,
         k: int = 10,
         *,
+        filter: AnyPayload | None = None,
         deadline: float = 1.0,
         beam: int | None = None,
         exact: bool = False,
@@ -311,7 +323,7 @@ class AsyncCollection:
 
         Each search's `deadline` counts from when its batch is sent.
         """
-        queries = as_floats(vectors, axes=2)
+        queries, wanted = as_floats(vectors, axes=2), as_filter(filter)
         found = BatchHits(
             ids=np.full((len(queries), k), NO_ID),
             distances=np.full((len(queries), k), np.inf, np.float32),
@@ -333,6 +345,7 @@ class AsyncCollection:
             def body(left_s: float) -> Any:
                 rest = {
                     "k": k,
+                    "filter": wanted,
                     "beam": beam,
                     "exact": exact,
                     "with_payload": with_payload,

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
+from orjson import Fragment
 
 from .batches import as_list
 from .results import Ids
@@ -24,6 +25,11 @@ def as_json(payloads: Iterable[AnyPayload | None], count: int) -> list[bytes]:
     if max(map(len, texts), default=0) > MAX_PAYLOAD_BYTES:
         raise ValueError("a payload is larger than 64 KiB as JSON")
     return texts
+
+
+def as_filter(filter: AnyPayload | None) -> Fragment:
+    """Not by orjson either, for which a bound of NaN would be no bound."""
+    return Fragment(json.dumps(filter, allow_nan=False, separators=(",", ":"), default=as_plain))
 
 
 def checked(payloads: Iterable[AnyPayload | None], count: int) -> list[AnyPayload | None]:

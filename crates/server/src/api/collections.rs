@@ -8,8 +8,10 @@
 
 use std::time::Duration;
 
-use trellis_api::{Collection, CollectionList, CollectionSettings, Error, Result, validate_name};
-use trellis_cluster::{CollectionMetadata as Stored, Rejection, Settings};
+use trellis_api::{
+    Collection, CollectionList, CollectionSettings, CollectionUpdate, Error, Result, validate_name,
+};
+use trellis_cluster::{CollectionMetadata as Stored, MetadataCommand, Rejection, Settings};
 use trellis_node::{PartitionStatus, Status};
 use trellis_types::CollectionId;
 use trellis_types::timing::LOOKUP_TIMEOUT;
@@ -33,18 +35,33 @@ impl Service {
             point_schema: settings.point_schema(),
         };
         let id = self.handle.create_collection(settings.clone()).await.map_err(about(name))?;
-        // The creation has succeeded, even if the collection has been dropped since or this server
-        // has begun to stop.
-        let metadata = self.handle.metadata().ok();
-        let stored = metadata.and_then(|metadata| metadata.collections.get(&id).cloned());
-        let status = self.handle.status().await.ok();
-        Ok(self.describe(id, &stored.unwrap_or_else(|| Stored::new(settings)), status.as_ref()))
+        Ok(self.describe_changed(id, Stored::new(settings)).await)
     }
 
     pub async fn collection(&self, name: &str) -> Result<Collection> {
         let (id, stored) = self.look_up(name, LOOKUP_TIMEOUT).await?;
         let status = self.handle.status().await?;
         Ok(self.describe(id, &stored, Some(&status)))
+    }
+
+    pub async fn update_collection(
+        &self,
+        name: &str,
+        update: CollectionUpdate,
+    ) -> Result<Collection> {
+        update.validate()?;
+        let (id, former) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
+        let command = MetadataCommand::Alter(id, update.target_recall, update.fields);
+        self.handle.change_everywhere(command).await.map_err(about(name))?;
+        Ok(self.describe_changed(id, former).await)
+    }
+
+    /// A change has succeeded even if the collection has been dropped since, or this server has begun to
+    /// stop. It is then described as it is `known`.
+    async fn describe_changed(&self, id: CollectionId, known: Stored) -> Collection {
+        let metadata = self.handle.metadata().ok();
+        let stored = metadata.and_then(|metadata| metadata.collections.get(&id).cloned());
+        self.describe(id, &stored.unwrap_or(known), self.handle.status().await.ok().as_ref())
     }
 
     pub async fn collections(&self) -> Result<CollectionList> {

@@ -61,6 +61,14 @@ impl Trellis for Grpc {
         reply(self.0.collection(&request.get_ref().collection).await)
     }
 
+    async fn update_collection(
+        &self,
+        request: Request<UpdateCollectionRequest>,
+    ) -> GrpcResult<Collection> {
+        let name = request.get_ref().collection.clone();
+        reply(self.0.update_collection(&name, request.into_inner().try_into()?).await)
+    }
+
     async fn delete_collection(
         &self,
         request: Request<DeleteCollectionRequest>,

@@ -15,9 +15,9 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use trellis_api::{
     BatchSearchReply, BatchSearchRequest, CheckReport, ClusterSettings, ClusterStatus, Collection,
-    CollectionList, CollectionSettings, DrainReport, Error, ErrorBody, ErrorCode, GetReply, Health,
-    Id, IdPage, IdsRequest, ListIdsRequest, SearchReply, SearchRequest, SetPayloadRequest, SlowLog,
-    UpsertRequest, WriteReply,
+    CollectionList, CollectionSettings, CollectionUpdate, DrainReport, Error, ErrorBody, ErrorCode,
+    GetReply, Health, Id, IdPage, IdsRequest, ListIdsRequest, SearchReply, SearchRequest,
+    SetPayloadRequest, SlowLog, UpsertRequest, WriteReply,
 };
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
@@ -54,7 +54,7 @@ impl Modify for Document {
 pub fn routes(service: Arc<Service>) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(list_collections))
-        .routes(routes!(create_collection, get_collection, delete_collection))
+        .routes(routes!(create_collection, get_collection, update_collection, delete_collection))
         .routes(routes!(upsert))
         .routes(routes!(set_payload))
         .routes(routes!(delete))
@@ -106,6 +106,20 @@ async fn create_collection(
     responses((status = OK, description = "Its settings and count", body = Collection), Failures))]
 async fn get_collection(State(service): ServiceState, name: Name) -> HttpResult<Collection> {
     Ok(Json(service.collection(&name.collection).await?))
+}
+
+/// Change a collection's fields or target recall
+///
+/// A filter on a new field is right at once, and fast once the servers have read the payloads.
+#[utoipa::path(patch, path = "/v1/collections/{collection}", tag = "collections", params(Name),
+    request_body = CollectionUpdate,
+    responses((status = OK, description = "The collection", body = Collection), Failures))]
+async fn update_collection(
+    State(service): ServiceState,
+    name: Name,
+    JsonBody(update): JsonBody<CollectionUpdate>,
+) -> HttpResult<Collection> {
+    Ok(Json(service.update_collection(&name.collection, update).await?))
 }
 
 /// Delete a collection with all its points

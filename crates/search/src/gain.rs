@@ -11,7 +11,6 @@ use trellis_vector::prefetch;
 use crate::baton::Baton;
 use crate::effort::{FEWEST_JUDGED, Rules};
 use crate::visited::Visited;
-use crate::walk::USUAL_STEPS;
 use crate::walk::state::{Candidate, WalkState};
 
 pub(crate) const WORTH_A_HAND_OFF: f32 = 1.0;
@@ -29,6 +28,8 @@ const LONG_DECAY: f32 = 0.05;
 const KEPT_SCALES: f32 = 0.8;
 /// A cell in which a walk should have begun votes as this many candidates do.
 const ENTRY_VOTES: f32 = 16.0;
+/// Votes count for more after so many steps.
+const USUAL_STEPS: f32 = 64.0;
 /// How many cells' penalties a [`Ballot`] remembers.
 const CELLS_REMEMBERED: usize = 1024;
 

@@ -2,8 +2,8 @@
 //!
 //! The walk expands every vertex that scores within a *slack* of the last result. The slack is a
 //! share of the *scale*, which is the last result's squared distance. It shrinks as edges keep
-//! leading back to the same best vertices, and grows while the walk stays long. Edges that lead to
-//! other servers become candidates, which vote for a [hand-off](crate::gain).
+//! leading back to the same best vertices. Edges that lead to other servers become candidates,
+//! which vote for a [hand-off](crate::gain).
 //!
 //! Edges are a poor guide for a query that is unlike the data. A `trigger` tells that from what the
 //! walk has seen, and the search then falls back on scanning `cells` in the router's order.
@@ -39,8 +39,7 @@ use crate::shortlist::Shortlist;
 use crate::view::CollectionView;
 use crate::visited::Visited;
 
-/// The slack is as the rules give it after so many steps, with so many sightings of each leader.
-pub(crate) const USUAL_STEPS: f32 = 64.0;
+/// The slack is as the rules give it with so many sightings of each leader.
 const USUAL_SIGHTINGS: f32 = 4.0;
 /// A walk pauses for the trigger after one part in this many of the steps that it is allowed.
 const EARLY_PARTS: usize = 4;
@@ -238,9 +237,7 @@ impl Walk<'_, '_> {
         if walk.effort.is_fixed || walk.cells.is_falling_back() || self.confinement().is_some() {
             return self.notes.beam.score_at(walk.effort.width);
         }
-        let persistence = (self.steps().max(8) as f32 / USUAL_STEPS).powf(0.2);
-        let doubt = (USUAL_SIGHTINGS / self.sightings()).sqrt();
-        let slack = self.notes.counts.rules.slack * persistence * doubt;
+        let slack = self.notes.counts.rules.slack * USUAL_SIGHTINGS / self.sightings();
         self.notes.beam.score_at(judged) + slack * self.scale()
     }
 

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_cluster::{Endpoint, Metadata};
-use trellis_replica::{LinkingTicket, RequestId, WriteLayout};
+use trellis_replica::{Beat, LinkingTicket, RequestId, WriteLayout};
 use trellis_search::{LinkCandidate, LinkingRequest, View};
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, ServerId};
@@ -30,8 +29,8 @@ pub enum Input {
     /// The part of that load which is for clients' searches, and not for linking or the recall
     /// monitor.
     SearchLoad(f32),
-    /// How far apart to propose log entries, so that writes share them. It is zero at first.
-    EntrySpacing(Duration),
+    /// The beat on which to propose log entries, so that writes share them. There is none at first.
+    Beat(Option<Beat>),
     /// The date has jumped ahead, so searches wait for new leases.
     DateJumped,
     /// Hand over leadership, and then give [`Output::Stopped`].

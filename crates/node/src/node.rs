@@ -171,6 +171,12 @@ impl Node {
         }
     }
 
+    /// Counts an even sample of the cluster's writes. The count starts again when the node rereads
+    /// its disk.
+    pub fn writes_seen(&self) -> u64 {
+        if let NodeState::Member(member) = &self.state { member.writes_seen() } else { 0 }
+    }
+
     /// Ends a turn: runs the timers that are due, and returns all that the inputs so far call for.
     pub fn poll(&mut self, now: Moment) -> Vec<Output> {
         if self.shutting_down && !matches!(self.state, NodeState::Member(_) | NodeState::Stopped) {

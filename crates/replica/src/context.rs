@@ -10,7 +10,7 @@ use trellis_store::Gate;
 use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use crate::entry_pace::EntryPace;
+use crate::beat::EntryPace;
 use crate::erasure::EraseWithin;
 use crate::job::{Lane, Product};
 use crate::leader::ReassignBatch;
@@ -68,6 +68,7 @@ pub(crate) struct WriteContext {
     pub erase_within: EraseWithin,
     next_round: Moment,
     pub entry_pace: EntryPace,
+    pub writes_seen: u64,
     messages: BTreeMap<ServerId, Vec<ReplicaMessage>>,
     outputs: Vec<Output>,
     next_number: u64,
@@ -92,6 +93,7 @@ impl WriteContext {
             erase_within: EraseWithin::default(),
             next_round: Moment::ZERO,
             entry_pace: EntryPace::default(),
+            writes_seen: 0,
             messages: BTreeMap::new(),
             outputs: Vec::new(),
             next_number: seed >> 1,

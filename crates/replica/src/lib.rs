@@ -24,10 +24,10 @@
 //! does I/O, reads a clock or starts a thread: [`Partitions`] is told what has happened, and says
 //! what to do.
 
+mod beat;
 mod check;
 mod checkpoint;
 mod context;
-mod entry_pace;
 mod erasure;
 mod fetch;
 mod gateway;
@@ -46,6 +46,7 @@ mod topology;
 mod upkeep;
 mod window;
 
+pub use beat::Beat;
 pub use checkpoint::{
     IMPORTED_VERSION, ReplicaCapture, ReplicaCheckpoint, Stored, complete_first_checkpoint,
 };

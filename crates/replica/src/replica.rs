@@ -123,7 +123,10 @@ impl Replica {
                     let answer = RevivalMessage::Compared { revivals, position };
                     answer.send(cx, self.state.partition, with);
                 }
-                StateEvent::Intended { ticket, .. } => _ = self.in_doubt.remove(&ticket),
+                StateEvent::Intended { ticket, .. } => {
+                    cx.writes_seen += 1;
+                    self.in_doubt.remove(&ticket);
+                }
                 StateEvent::Inserted(vertex) => {
                     self.long_vectors.handle_inserted(&self.state, vertex)
                 }

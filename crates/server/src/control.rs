@@ -2,17 +2,16 @@
 //! arrived, and carries out what the node asks.
 //!
 //! One pass of that loop is a turn. The thread competes with searches for CPU, and spends most of
-//! its time on wake-ups and system calls, which cost the same for one write as for fifty. So when
-//! it is busy it spaces its turns out, to batch more work into each.
+//! its time on wake-ups and system calls, which cost the same for one write as for fifty. So under a
+//! stream of writes all servers take their turns together, on a beat that is set by the date.
 
 use std::collections::HashMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use mio::{Events, Poll};
-use trellis_node::{Input, Node, Output, RequestId};
+use trellis_node::{Beat, Input, Node, Output, RequestId};
 use trellis_search::WorkCounts;
 use trellis_types::Moment;
 use trellis_types::timing::ticks;
@@ -21,24 +20,17 @@ use crate::Handle;
 use crate::clock::now;
 use crate::inbox::{Caller, InboxEvent};
 use crate::jobs::Jobs;
+use crate::pacer::{self, Pacer};
 use crate::peers::PeerConnections;
 use crate::priority::Priority;
 
 /// The mean time between turns never falls below this. One write passes through about a dozen turns
 /// in sequence.
 const TURN_SPACING: Duration = Duration::from_micros(500);
-/// The server counts as crowded, from not at all to fully, as the load from clients' searches rises
-/// through this range. Turns and log entries are then spaced further apart, so that writes share
-/// them, with their packets and syncs, and leave the CPU to searches. The range is low because the
-/// writes of the main job take more CPU than its searches do.
-const CROWDED_LOAD: Range<f32> = 0.15..0.3;
-/// A fully crowded server adds this much spacing for each peer that it wrote to in the last turn,
-/// clamped to [`CROWDED_WAIT`]. So it sends hardly more packets a second in a large cluster than in
-/// a small one.
-const CROWDED_WAIT_PER_PEER: Duration = Duration::from_micros(250);
-const CROWDED_WAIT: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(4);
-/// The time between a fully crowded server's log entries.
-const CROWDED_ENTRY_SPACING: Duration = Duration::from_millis(10);
+/// While writes are [paced](Pacer), the time between turns, and between log entries. An entry needs
+/// six turns to settle and be acked, which leaves four to spare before the next.
+const PACED_TURNS: Duration = Duration::from_millis(2);
+const PACED_ENTRIES: Duration = Duration::from_millis(20);
 /// The burst allowance: after an idle period, turns run without pauses until they are this far
 /// ahead of their even spacing. So a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);
@@ -58,16 +50,11 @@ pub struct Control {
     /// When the turns so far would have ended, had they all been evenly spaced.
     paced_until: Moment,
     search_load: f32,
-}
-
-/// From 0 to 1. See [`CROWDED_LOAD`].
-fn crowding(search_load: f32) -> f32 {
-    ((search_load - CROWDED_LOAD.start) / (CROWDED_LOAD.end - CROWDED_LOAD.start)).clamp(0.0, 1.0)
-}
-
-fn turn_spacing(search_load: f32, peers_written: usize) -> Duration {
-    let wait = CROWDED_WAIT_PER_PEER * peers_written as u32;
-    TURN_SPACING + wait.clamp(CROWDED_WAIT.start, CROWDED_WAIT.end).mul_f32(crowding(search_load))
+    pacer: Pacer,
+    /// When the pacer's window began, the node's count of writes then, and when the window ends.
+    window: (Moment, u64, Moment),
+    /// The beat of the turns, while writes are paced.
+    turns: Option<Beat>,
 }
 
 impl Control {
@@ -83,6 +70,9 @@ impl Control {
             work: WorkCounts::default(),
             paced_until: Moment::ZERO,
             search_load: 0.0,
+            pacer: Pacer::default(),
+            window: Default::default(),
+            turns: None,
             node,
             poll,
             handle,
@@ -93,9 +83,8 @@ impl Control {
         Priority::Prompt.assume();
         trellis_allocator::keep_spares();
         let mut ready = Events::with_capacity(1024);
-        let mut spacing = TURN_SPACING;
         loop {
-            self.wait(spacing, &mut ready)?;
+            self.wait(&mut ready)?;
             // Read the sockets first and the clock second. In the other order, a pause of the
             // process between the two would make the node date a lease from before the request for
             // it was sent.
@@ -115,11 +104,10 @@ impl Control {
                 self.node.handle(Input::Load(load), turn);
                 self.search_load = load * self.clients_share();
                 self.node.handle(Input::SearchLoad(self.search_load), turn);
-                let between_entries = CROWDED_ENTRY_SPACING.mul_f32(crowding(self.search_load));
-                self.node.handle(Input::EntrySpacing(between_entries), turn);
             }
+            self.revise_pace(turn);
             let goes_on = self.finish_turn();
-            spacing = turn_spacing(self.search_load, self.peers.flush());
+            self.peers.flush();
             if !goes_on {
                 return self.node.failure().cloned().map(io::Error::other).map_or(Ok(()), Err);
             }
@@ -136,9 +124,35 @@ impl Control {
         steps as f32 / (steps + background).max(1) as f32
     }
 
-    fn wait(&mut self, spacing: Duration, ready: &mut Events) -> io::Result<()> {
+    fn revise_pace(&mut self, turn: Moment) {
+        let (began, writes_before, ends) = self.window;
+        if turn < ends {
+            return;
+        }
+        let offset = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(now() - Moment::ZERO);
+        let (beat, writes) = (|period| Beat { period, offset }, self.node.writes_seen());
+        // Windows keep to the date too, so that all servers try the beat at the same time.
+        self.window = (turn, writes, beat(pacer::WINDOW).after(turn + pacer::WINDOW / 2));
+        let rate = writes.saturating_sub(writes_before) as f32 / (turn - began).as_secs_f32();
+        let is_paced = self.pacer.observe(rate, self.search_load);
+        self.turns = is_paced.then(|| beat(PACED_TURNS));
+        self.node.handle(Input::Beat(is_paced.then(|| beat(PACED_ENTRIES))), turn);
+    }
+
+    /// Sleeps until the next turn.
+    fn wait(&mut self, ready: &mut Events) -> io::Result<()> {
+        // On the beat nobody has to wake this thread, which would cost the waker more than its message.
+        while let Some(turns) = self.turns {
+            let start = now();
+            std::thread::sleep(turns.after(start) - start);
+            self.poll_sockets(ready, Duration::ZERO)?;
+            let is_due = self.node.next_timeout() <= now();
+            if is_due || !ready.is_empty() || !self.handle.inbox.is_empty() {
+                return Ok(());
+            }
+        }
         let start = now();
-        self.paced_until = self.paced_until.max(start) + spacing;
+        self.paced_until = self.paced_until.max(start) + TURN_SPACING;
         let pause = self.paced_until - (start + TURN_CREDIT);
         if !pause.is_zero() {
             std::thread::sleep(pause);
@@ -146,6 +160,10 @@ impl Control {
         let is_idle = self.handle.inbox.doze();
         let timeout =
             if is_idle { self.node.next_timeout() - (start + pause) } else { Duration::ZERO };
+        self.poll_sockets(ready, timeout)
+    }
+
+    fn poll_sockets(&mut self, ready: &mut Events, timeout: Duration) -> io::Result<()> {
         match self.poll.poll(ready, Some(timeout)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
             result => result,

@@ -75,6 +75,10 @@ impl ControlInbox {
         queue.asleep
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.0.lock().events.is_empty()
+    }
+
     pub fn take(&self) -> Vec<InboxEvent> {
         let mut queue = self.0.0.lock();
         queue.asleep = false;

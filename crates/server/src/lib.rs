@@ -23,6 +23,7 @@ mod inbox;
 mod jobs;
 mod listener;
 mod memory;
+mod pacer;
 mod peers;
 mod permits;
 #[allow(unsafe_code)]

@@ -33,10 +33,14 @@ impl Member {
             Input::Load(load) => cx.liveness.set_load(load),
             Input::DateJumped => cx.groups.renew_leases(),
             Input::SearchLoad(load) => self.usage.set_search_load(load),
-            Input::EntrySpacing(spacing) => cx.partitions.pace_entries(spacing),
+            Input::Beat(beat) => cx.partitions.set_beat(beat),
             Input::Shutdown => self.departure.begin(cx),
         }
         self.cx.config.gate.open();
+    }
+
+    pub fn writes_seen(&self) -> u64 {
+        self.cx.partitions.writes_seen()
     }
 
     fn handle_request(&mut self, id: RequestId, request: Request) {

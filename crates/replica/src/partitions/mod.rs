@@ -24,7 +24,7 @@ use crate::replica::Replica;
 use crate::salvage::Salvage;
 use crate::upkeep::UpkeepBudget;
 use crate::{
-    Done, Error, GrowthProgress, LinkingTicket, Output, ReplicaCapture, ReplicaCheckpoint,
+    Beat, Done, Error, GrowthProgress, LinkingTicket, Output, ReplicaCapture, ReplicaCheckpoint,
     ReplicaFigures, ReplicaPacket, Stored, Topology, WriteLayout,
 };
 
@@ -89,9 +89,15 @@ impl Partitions {
         &mut self.cx.upkeep
     }
 
-    /// Makes this server's leaders propose their entries together, on average `spacing` apart or more.
-    pub fn pace_entries(&mut self, spacing: Duration) {
-        self.cx.entry_pace.spacing = spacing;
+    /// Makes this server's leaders propose their entries on a beat, or without one at once.
+    pub fn set_beat(&mut self, beat: Option<Beat>) {
+        self.cx.entry_pace.beat = beat;
+        self.cx.resume_soon();
+    }
+
+    /// How many writes this server's replicas have seen begin, as directories, since it started.
+    pub fn writes_seen(&self) -> u64 {
+        self.cx.writes_seen
     }
 
     /// Adds a collection, or takes it to a later layout version. Every server needs every

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_replica::{Write, WriteOutcome, WritePathReply};
+use trellis_replica::{Beat, Write, WriteOutcome, WritePathReply};
 use trellis_types::{PartitionId, ServerId};
 
 use crate::cluster::Cluster;
@@ -27,9 +27,9 @@ fn an_insert_does_not_wait_for_the_directorys_followers_to_apply_its_intent() {
 }
 
 /// How many entries a stream of a thousand inserts in a second takes.
-fn entries_of_stream(spacing: Duration) -> u64 {
+fn entries_of_stream(beat: Option<Beat>) -> u64 {
     let mut cluster = Cluster::new(4);
-    cluster.servers.values_mut().for_each(|server| server.partitions.pace_entries(spacing));
+    cluster.servers.values_mut().for_each(|server| server.partitions.set_beat(beat));
     let mut requests = Vec::new();
     for id in 0..1000 {
         let writes = upserts(&mut cluster, [id]);
@@ -50,6 +50,7 @@ fn entries_of_stream(spacing: Duration) -> u64 {
 
 #[test]
 fn paced_leaders_save_a_stream_of_writes_in_under_half_the_entries() {
-    let [prompt, paced] = [0, 10].map(Duration::from_millis).map(entries_of_stream);
+    let beat = Beat { period: Duration::from_millis(10), offset: Duration::ZERO };
+    let [prompt, paced] = [None, Some(beat)].map(entries_of_stream);
     assert!(2 * paced < prompt, "{paced} and {prompt}");
 }

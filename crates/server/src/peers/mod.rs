@@ -108,15 +108,12 @@ impl PeerConnections {
         self.unflushed.insert(token);
     }
 
-    /// Returns how many connections it wrote to.
-    pub fn flush(&mut self) -> usize {
-        let count = self.unflushed.len();
+    pub fn flush(&mut self) {
         while let Some(token) = self.unflushed.pop_first() {
             if self.links.get_mut(&token).is_some_and(|link| !link.flush()) {
                 self.close(token);
             }
         }
-        count
     }
 
     /// This server's own link to an address. If there is none it dials one, unless the last link

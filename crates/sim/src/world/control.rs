@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{Input, Lane, Output};
+use trellis_node::{Beat, Input, Lane, Output};
 use trellis_search::View;
+use trellis_types::Moment;
 
 use super::event_queue::{ControlEvent, SearchEvent, ServerEvent};
 use super::network::SimConnection;
@@ -13,6 +14,7 @@ use crate::history::Time;
 
 /// The longest that one thread takes to receive what another has sent it.
 pub(super) const HANDOVER: Duration = Duration::from_micros(200);
+const BEAT: Duration = Duration::from_millis(20);
 const MAX_SPINS: u32 = 1000;
 
 impl World {
@@ -33,6 +35,7 @@ impl World {
             ControlEvent::Alarm if now < process.control_alarm => return,
             ControlEvent::Alarm => process.control_alarm = Time::MAX,
         }
+        self.revise_beat(server, moment);
         for output in self.process(server).node.poll(moment) {
             self.carry_out(server, output);
         }
@@ -46,6 +49,15 @@ impl World {
         assert!(process.spins < MAX_SPINS, "the node is spinning");
         let delay = self.machines[server].clock.until(timeout, now);
         self.set_control_alarm(server, delay);
+    }
+
+    /// Now and then a server begins or ceases to pace its entries, on a beat that no other shares.
+    fn revise_beat(&mut self, server: usize, moment: Moment) {
+        if self.rng.chance(0.005) {
+            let beat = Beat { period: BEAT, offset: self.rng.up_to(BEAT) };
+            let beat = self.rng.chance(0.3).then_some(beat);
+            self.process(server).node.handle(Input::Beat(beat), moment);
+        }
     }
 
     pub(super) fn set_control_alarm(&mut self, server: usize, delay: Duration) {

@@ -1,8 +1,12 @@
 //! Adding an edge to a vertex that may have no room for it.
 //!
-//! No edge stores its length, and a length can be computed only for an edge within the partition.
-//! So a vertex keeps its edges roughly in order of length, and the length of an edge to another
-//! partition is inferred from its position among the local edges.
+//! No edge stores its length, and a length can be computed only if the edge's target is at hand. The
+//! other edges are *remote*. So a vertex keeps its edges roughly in order of length, and a remote
+//! edge's length is inferred from its position among the others.
+//!
+//! A linking search plans each back-edge, with all of its server's partitions at hand. A replica
+//! plans one again, from its own partition, if that plan no longer fits. So both sets of rules are
+//! part of a format.
 
 use aligned_vec::{AVec, ConstAlign};
 use arrayvec::ArrayVec;
@@ -46,15 +50,61 @@ enum Rules {
     Present,
 }
 
+/// A vertex's slab, and its index there.
+pub(crate) type Slot<'a> = (&'a Slab, usize);
+
+/// Room for decoded points.
+pub(crate) struct Points(AVec<f32, ConstAlign<POINTS_ALIGN>>);
+
+impl Default for Points {
+    fn default() -> Self {
+        Self(AVec::new(POINTS_ALIGN))
+    }
+}
+
+impl Points {
+    pub fn room(&mut self, floats: usize) -> &mut [f32] {
+        self.0.resize(self.0.len().max(floats), 0.0);
+        &mut self.0[..floats]
+    }
+}
+
+/// The vertex that a back-edge leads to.
+#[derive(Clone, Copy)]
+pub(crate) struct Newcomer<'a> {
+    pub neighbour: Neighbour,
+    /// Its point and radius, if they are not to be looked up as those of other targets are.
+    pub given: Option<(&'a [f32], f32)>,
+}
+
+impl Splice {
+    /// Works out where an edge from a live vertex goes, or returns `None` if it should not be added.
+    /// `locate` finds the targets that are at hand.
+    pub(crate) fn plan<'a>(
+        from: Slot,
+        to: Newcomer,
+        locate: impl Fn(Address) -> Option<Slot<'a>>,
+        points: &mut Points,
+    ) -> Option<Self> {
+        let Neighbour { address, distance } = to.neighbour;
+        // A copy has its edge from the ring.
+        if distance <= 0.0 || from.0.position_of_edge(from.1, address).is_some() {
+            return None;
+        }
+        let measured = MeasuredEdges::new(from, to, locate, Rules::Present, points);
+        measured.plan(|target| measured.edges.iter().all(|edge| edge.target != *target))
+    }
+}
+
 impl Graph {
-    /// Offers one more edge to the vertex at `from`, if that vertex is live. If its list is full,
-    /// the least useful edge is dropped, which may be the new one.
-    ///
-    /// Replicas do this for themselves, so it keeps to the rules of format 3, which know nothing of
-    /// radii and copies.
+    /// Offers one more edge to the vertex at `from`, if that vertex is live, by the rules of formats
+    /// 3 to 6, which know nothing of radii and copies.
     pub fn add_back_edge(&mut self, from: Address, to: Neighbour) {
-        if let Some(splice) = self.plan(from, to, Rules::OfFormat3) {
-            self.splice(from, to.address, splice);
+        let Some(slot) = self.slab_for_back_edge(from, to.address) else { return };
+        let (new, points) = (Newcomer { neighbour: to, given: None }, &mut Points::default());
+        let measured = MeasuredEdges::new(slot, new, |at| self.slot(at), Rules::OfFormat3, points);
+        if let Some(splice) = measured.plan(|target| !self.holds(target.cell)) {
+            self.place_back_edge(from, to, Some(splice));
         }
     }
 
@@ -74,54 +124,36 @@ impl Graph {
         }
     }
 
-    /// Works out where a back-edge goes, without changing the graph.
-    /// Returns `None` if the edge should not be added.
-    pub fn plan_back_edge(&self, from: Address, to: Neighbour) -> Option<Splice> {
-        // A copy has its edge from the ring.
-        (to.distance > 0.0).then(|| self.plan(from, to, Rules::Present))?
-    }
-
-    fn plan(&self, from: Address, to: Neighbour, rules: Rules) -> Option<Splice> {
-        let (slab, index) = self.slab_for_back_edge(from, to.address)?;
-        let mut targets: Overfull<Address> = slab.neighbours(index).chain([to.address]).collect();
-        let is_remote = |target: &Address| !self.holds(target.cell);
-        let measured = MeasuredEdges::new(self, (slab, index), &targets, rules);
-        measured.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
-        let is_full = targets.len() > self.max_degree();
-        if is_full && measured.is_covered(to.address, REFUSAL_FACTOR) {
-            return None;
-        }
-        let evicted = is_full.then(|| {
-            // A pseudo-random draw among the edges decides whether a local or a remote edge is
-            // evicted. Only local edges can be shown to be covered, so if only covered edges were
-            // evicted, remote edges would slowly crowd out the local ones.
-            let drawn = targets[(from.slot ^ to.address.slot) as usize % targets.len()];
-            let evicted = match is_remote(&drawn) {
-                true => targets.iter().copied().rfind(is_remote),
-                false => measured.least_useful(),
-            };
-            evicted.unwrap_or(drawn)
-        });
-        targets.retain(|&mut target| Some(target) != evicted);
-        let position = targets.iter().position(|&target| target == to.address)? as u8;
-        let radius = if rules == Rules::Present {
-            measured.radius(evicted, targets.len())
-        } else {
-            Radius::UNKNOWN
+    /// Offers one more edge to the vertex at `from`, if that vertex is live. If its list is full, the
+    /// least useful edge is dropped, which may be the new one. A `planned` splice is followed, unless
+    /// the vertex is full and lacks the edge that was to make room.
+    pub fn place_back_edge(&mut self, from: Address, to: Neighbour, planned: Option<Splice>) {
+        let Some((slab, index)) = self.slab_for_back_edge(from, to.address) else { return };
+        let fitted = |splice: Splice| match slab.each_edge(index).len() == self.max_degree() {
+            true => Some((splice, Some(slab.position_of_edge(index, splice.evicted?)?))),
+            false => Some((splice, None)),
         };
-        Some(Splice { position, evicted, radius })
+        let plan = || {
+            let new = Newcomer { neighbour: to, given: None };
+            fitted(Splice::plan((slab, index), new, |at| self.slot(at), &mut Points::default())?)
+        };
+        if let Some((splice, evicted)) = planned.and_then(fitted).or_else(plan) {
+            self.set_radius(from, splice.radius);
+            self.add_edge(from, to.address, evicted, splice.position.into());
+        }
     }
 
-    /// Adds a back-edge as [`Self::plan_back_edge`] planned it. If the vertex is full and the
-    /// planned eviction no longer applies, because its edges have changed since, its last edge is
-    /// evicted.
-    pub fn splice(&mut self, from: Address, to: Address, splice: Splice) {
-        let Some((slab, index)) = self.slab_for_back_edge(from, to) else { return };
-        let degree = slab.each_edge(index).len();
-        let planned = || splice.evicted.and_then(|evicted| slab.position_of_edge(index, evicted));
-        let evicted = (degree == self.max_degree()).then(|| planned().unwrap_or(degree - 1));
-        self.set_radius(from, splice.radius);
-        self.add_edge(from, to, evicted, splice.position.into());
+    /// Follows a plan as formats 3 to 6 did: if the edge that was to make room is gone, the last goes.
+    pub fn splice_or_evict_last(&mut self, from: Address, to: Neighbour, splice: Splice) {
+        let planned = self.neighbours(from).find(|&target| Some(target) == splice.evicted);
+        let evicted = planned.or_else(|| self.neighbours(from).last());
+        self.place_back_edge(from, to, Some(Splice { evicted, ..splice }));
+    }
+
+    /// As [`Self::find`], but the slot may be free.
+    fn slot(&self, address: Address) -> Option<Slot<'_>> {
+        let (id, index) = SlabId::of(address);
+        self.slab(id).filter(|slab| index < slab.slots()).map(|slab| (slab, index))
     }
 
     /// The slab and index of the vertex at `from`, if it is live, is not `to`, and has no edge to
@@ -133,12 +165,18 @@ impl Graph {
     }
 }
 
-/// Those of a vertex's edges that stay within the partition, with their lengths.
-struct MeasuredEdges {
+/// A vertex's edges and a new one, with the lengths of those that are not remote.
+struct MeasuredEdges<'p> {
+    from: Address,
+    to: Neighbour,
+    /// The new edge is last.
+    targets: Overfull<Address>,
+    max_degree: usize,
+    rules: Rules,
     /// In the order of the vertex's list, as are `lengths` and `points`.
     edges: Overfull<Measured>,
     lengths: Overfull<f32>,
-    points: AVec<f32, ConstAlign<POINTS_ALIGN>>,
+    points: &'p [f32],
     dim: usize,
     /// The numbers of those that may cover or be evicted, the best first.
     ranked: Overfull<Ranked>,
@@ -151,29 +189,35 @@ struct Measured {
     is_live: bool,
 }
 
-impl MeasuredEdges {
-    fn new(graph: &Graph, from: (&Slab, usize), targets: &[Address], rules: Rules) -> Self {
-        let mut slots = Overfull::<(usize, &Slab, usize)>::new();
-        for (position, &target) in targets.iter().enumerate() {
-            let (id, index) = SlabId::of(target);
-            if let Some(slab) = graph.slab(id).filter(|slab| index < slab.slots()) {
-                slab.prefetch_row(index);
-                slab.prefetch_details(index);
-                slots.push((position, slab, index));
-            }
-        }
-        let dim = graph.dim();
-        let mut points = AVec::with_capacity(POINTS_ALIGN, dim * (slots.len() + 1));
-        points.resize(dim * (slots.len() + 1), 0.0);
-        let (ends, centre) = points.split_at_mut(dim * slots.len());
-        from.0.decode(from.1, centre);
+impl<'p> MeasuredEdges<'p> {
+    fn new<'a>(
+        (own, own_index): Slot,
+        Newcomer { neighbour: to, given }: Newcomer,
+        locate: impl Fn(Address) -> Option<Slot<'a>>,
+        rules: Rules,
+        points: &'p mut Points,
+    ) -> Self {
+        let targets: Overfull<Address> = own.neighbours(own_index).chain([to.address]).collect();
+        let (dim, max_degree) = (own.dim(), own.max_degree());
+        let (centre, ends) = points.room(dim * (targets.len() + 1)).split_at_mut(dim);
+        own.decode(own_index, centre);
         let (mut edges, mut radii) = (Overfull::new(), Overfull::new());
-        for (&(position, slab, index), end) in slots.iter().zip(ends.chunks_exact_mut(dim)) {
-            slab.decode(index, end);
-            let is_live = slab.state(index).is_live();
-            edges.push(Measured { target: targets[position], position, is_live });
-            radii.push(slab.radius(index).get().filter(|_| rules == Rules::Present).unwrap_or(0.0));
+        for (position, &target) in targets.iter().enumerate() {
+            let end = &mut ends[edges.len() * dim..][..dim];
+            let (is_live, radius) =
+                if let Some((point, radius)) = given.filter(|_| target == to.address) {
+                    end.copy_from_slice(point);
+                    (true, radius)
+                } else if let Some((slab, index)) = locate(target) {
+                    slab.decode(index, end);
+                    (slab.state(index).is_live(), slab.radius(index).get().unwrap_or(0.0))
+                } else {
+                    continue;
+                };
+            edges.push(Measured { target, position, is_live });
+            radii.push(if rules == Rules::Present { radius } else { 0.0 });
         }
+        let ends = &ends[..edges.len() * dim];
         let mut lengths = radii.clone();
         squared_distances(centre, &Overfull::from_iter(ends.chunks_exact(dim)), &mut lengths);
         let mut ranked = Overfull::from_iter(demoted(&lengths, &radii));
@@ -182,7 +226,36 @@ impl MeasuredEdges {
             ranked.retain(|edge| lengths[edge.number() as usize] > 0.0);
         }
         ranked.sort_unstable();
-        Self { edges, lengths, points, dim, ranked }
+        let from = own.id().address(own_index);
+        Self { from, to, targets, max_degree, rules, edges, lengths, points: ends, dim, ranked }
+    }
+
+    fn plan(&self, is_remote: impl Fn(&Address) -> bool) -> Option<Splice> {
+        let (from, to) = (self.from, self.to);
+        let is_full = self.targets.len() > self.max_degree;
+        if is_full && self.is_covered(to.address, REFUSAL_FACTOR) {
+            return None;
+        }
+        let mut targets = self.targets.clone();
+        self.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
+        let evicted = is_full.then(|| {
+            // A pseudo-random draw among the edges decides whether a local or a remote edge is
+            // evicted. Only local edges can be shown to be covered, so if only covered edges were
+            // evicted, remote edges would slowly crowd out the local ones.
+            let drawn = targets[(from.slot ^ to.address.slot) as usize % targets.len()];
+            let evicted = match is_remote(&drawn) {
+                true => targets.iter().copied().rfind(&is_remote),
+                false => self.least_useful(),
+            };
+            evicted.unwrap_or(drawn)
+        });
+        targets.retain(|&mut target| Some(target) != evicted);
+        let position = targets.iter().position(|&target| target == to.address)? as u8;
+        let radius = match self.rules {
+            Rules::Present => self.radius(evicted, targets.len()),
+            Rules::OfFormat3 => Radius::UNKNOWN,
+        };
+        Some(Splice { position, evicted, radius })
     }
 
     /// Sorts the measured edges by length, within the positions that they occupy in `targets`. If

@@ -11,6 +11,7 @@ mod access;
 mod anchor;
 mod back_edge;
 mod cell_refs;
+mod edge_choice;
 mod far_groups;
 mod graph;
 mod journal;
@@ -25,6 +26,7 @@ mod sweep;
 
 pub use access::{AccessScratch, Accessor, Hit, Scored};
 pub use back_edge::Splice;
+pub use edge_choice::{EdgeChoice, LinkCandidate};
 pub use far_groups::{FarGroups, GroupSurvey};
 pub use graph::Graph;
 pub use journal::Journal;

@@ -221,30 +221,17 @@ impl Collection {
         for (vertex, edges, _) in &links {
             for &Neighbour { address: from, distance } in edges {
                 let owner = self.owners[from.cell.0 as usize];
-                offers[owner as usize].push((from, Neighbour { address: *vertex, distance }, None));
+                offers[owner as usize].push((from, Neighbour { address: *vertex, distance }));
             }
         }
-        let began = Instant::now();
-        for (graph, offers) in self.graphs.iter().zip(&mut offers) {
-            for batch in offers.chunks_mut(OFFERS_AT_ONCE) {
-                graph.prefetch_back_edges(batch.iter().map(|offer| offer.0));
-                batch
-                    .iter_mut()
-                    .for_each(|(from, to, plan)| *plan = graph.plan_back_edge(*from, *to));
-            }
-        }
-        report("plan back-edges", began.elapsed());
-
         let began = Instant::now();
         for (graph, offers) in self.graphs.iter_mut().zip(&offers) {
             for batch in offers.chunks(OFFERS_AT_ONCE) {
-                let planned =
-                    batch.iter().filter_map(|&(from, to, plan)| Some((from, to.address, plan?)));
-                graph.prefetch_back_edges(planned.clone().map(|offer| offer.0));
-                planned.for_each(|(from, to, splice)| graph.splice(from, to, splice));
+                graph.prefetch_back_edges(batch.iter().map(|offer| offer.0));
+                batch.iter().for_each(|&(from, to)| graph.place_back_edge(from, to, None));
             }
         }
-        report("splice back-edges", began.elapsed());
+        report("plan and splice back-edges", began.elapsed());
     }
 
     fn record_walk(&self, point: &[f32]) -> Vec<Round> {

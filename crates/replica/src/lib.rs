@@ -10,7 +10,7 @@
 //!    old vector's partition, if that is another, and a `Confirm` to the new one's. A delete sends
 //!    only a `Remove`. The last ack shows that every search sees the write, and the client is told.
 //! 4. The vertex is fresh, and searches find it by scanning. Its leader links it, with a search of
-//!    its own. Outbox messages offer back-edges to other partitions, whose leaders place them
+//!    its own. The search also plans the edges back, which the leader sends to their partitions
 //!    (`back_edges`).
 //! 5. A removed vertex is a tombstone until every partition has swept its edges to it (`reclaim`).
 //!

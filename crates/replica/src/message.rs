@@ -12,7 +12,7 @@ use crate::Refusal;
 use crate::check::{CheckRequest, CheckResponse};
 use crate::leader::RevivalMessage;
 use crate::salvage::{Found, Wanted};
-use crate::state::{DirectoryEntry, IdPage, OutboxAck, OutboxBatch};
+use crate::state::{BackEdge, DirectoryEntry, IdPage, OutboxAck, OutboxBatch};
 
 /// The messages for one server. A packet may be lost or late, but the host must not deliver it
 /// twice, since a repeated request would be a second write.
@@ -50,6 +50,8 @@ pub(crate) enum ReplicaMessage {
     Revival { from: PartitionId, to: PartitionId, message: RevivalMessage },
     /// To a partition's leader: tombstones pile up elsewhere, while a round waits for its sweep.
     Overdue { partition: PartitionId },
+    /// To the leader of `to`, from one that has linked a vertex. It gets no answer.
+    BackEdge { to: PartitionId, back_edge: BackEdge },
 }
 
 impl ReplicaMessage {

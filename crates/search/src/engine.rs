@@ -377,8 +377,7 @@ impl Engine {
                 Output::Answer { ticket, result: outcome.map(|found| found.into_answer(query.k)) }
             }
             Purpose::Linking => {
-                let neighbours =
-                    outcome.ok().and_then(|found| found.into_neighbours(&query.vector));
+                let neighbours = outcome.ok().and_then(|found| found.into_neighbours());
                 Output::Neighbours { ticket, neighbours }
             }
         });

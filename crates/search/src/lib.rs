@@ -38,7 +38,6 @@ mod io;
 mod lease_checks;
 mod local_graph;
 mod message;
-mod neighbours;
 mod payloads;
 mod probes;
 mod provisional;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
+pub use trellis_graph::LinkCandidate;
 use trellis_store::PayloadWish;
 use trellis_types::{Address, CollectionId, PartitionId, PointKey, ServerId};
 
@@ -64,7 +65,7 @@ pub struct LinkingRequest {
     /// The vertex that is being linked. It is left out of the answer.
     pub vertex: Address,
     pub point: Vec<f32>,
-    /// How many neighbours to bring back.
+    /// How many of its nearest neighbours are candidates for its edges.
     pub count: usize,
 }
 
@@ -86,18 +87,6 @@ pub struct EngineHit {
     pub distance: f32,
     /// Where to read the payload, if there is one.
     pub payload: Option<trellis_types::payload::PayloadRef>,
-}
-
-/// A live vertex near the one being linked.
-#[derive(Clone, Debug, PartialEq)]
-pub struct LinkCandidate {
-    pub address: Address,
-    /// Decoded from its code, so only approximate.
-    pub point: Vec<f32>,
-    /// The reclaim epoch of its partition when it was seen alive.
-    pub epoch: u64,
-    /// Its [radius](trellis_graph::Graph::radius), or zero if it has none yet.
-    pub radius: f32,
 }
 
 /// The work that a search did.

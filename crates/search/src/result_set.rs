@@ -2,11 +2,11 @@
 //! ends.
 
 use serde::{Deserialize, Serialize};
+use trellis_graph::EdgeChoice;
 use trellis_routing::RoutingLayout;
 use trellis_types::{CellId, PartitionId, PointKey};
 
 use crate::lease_checks::CheckId;
-use crate::neighbours::PackedNeighbours;
 use crate::payloads::CarriedPayload;
 use crate::request::{Answer, EngineHit, LinkCandidate, Reason, Trace};
 use crate::view::View;
@@ -27,7 +27,7 @@ pub(crate) struct ResultSet {
     #[serde(skip)]
     pub ranked_between: Option<(f64, f64)>,
     /// What a linking search brings back instead of hits.
-    pub neighbours: PackedNeighbours,
+    pub neighbours: EdgeChoice,
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,
     /// The checks of leases that were undecided when the baton left their holders.
@@ -100,10 +100,10 @@ impl ResultSet {
         Answer { hits, payloads, partial, missing_partitions, trace }
     }
 
-    /// The result of a linking search for `point`. A search that is partial and found nothing has
+    /// The result of a linking search. A search that is partial and found nothing has
     /// failed, and gives `None`.
-    pub fn into_neighbours(self, point: &[f32]) -> Option<Vec<LinkCandidate>> {
-        Some(self.neighbours.unpack(point)).filter(|found| !(self.is_partial() && found.is_empty()))
+    pub fn into_neighbours(self) -> Option<Vec<LinkCandidate>> {
+        Some(self.neighbours.edges()).filter(|found| !(self.is_partial() && found.is_empty()))
     }
 
     pub fn add_ranked(&mut self, k: usize) {

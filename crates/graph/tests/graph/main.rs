@@ -31,9 +31,7 @@ fn link(graph: &mut Graph, address: Address) {
     let (chosen, radius) = nearest_first(&chosen, |position| others[position].0);
     graph.link_with_radius(address, &chosen, radius);
     for Neighbour { address: from, distance } in chosen {
-        if let Some(splice) = graph.plan_back_edge(from, Neighbour { address, distance }) {
-            graph.splice(from, address, splice);
-        }
+        graph.place_back_edge(from, Neighbour { address, distance }, None);
     }
 }
 

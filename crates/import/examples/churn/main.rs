@@ -203,9 +203,7 @@ impl Experiment {
             100.0 * crossing,
             bytes as f64 / self.live as f64
         );
-        let [pruning, planning, adding] = world.spent.map(|spent| spent / self.live as u32);
-        println!(
-            "  for each live vector: pruning {pruning:.1?}, planning {planning:.1?}, adding {adding:.1?}"
-        );
+        let [choosing, adding] = world.spent.map(|spent| spent / self.live as u32);
+        println!("  for each live vector: choosing {choosing:.1?}, adding {adding:.1?}");
     }
 }

@@ -6,21 +6,23 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use trellis_graph::{
-    AccessScratch, Accessor, Graph, LINKING_CANDIDATES, Neighbour, Router, Scored, SlabId,
-    SlotState, nearest_first, prune,
+    AccessScratch, Accessor, EdgeChoice, Graph, LINKING_CANDIDATES, Neighbour, Radius, Router,
+    Scored, SlabId, SlotState,
 };
 use trellis_types::{Address, CellId};
 use trellis_vector::{Cut, Ranked, Scoring};
 
 const ENTRY_CELLS: usize = 4;
+/// Edges are chosen as if the partitions were dealt out to so many servers.
+const SERVERS: u32 = 3;
 const STRIDE: usize = 4;
 
 pub struct World {
     pub router: Router,
     pub partitions: Vec<Graph>,
     pub partition_of_cell: Vec<u32>,
-    /// The time spent on pruning, on planning back-edges, and on adding edges.
-    pub spent: [Duration; 3],
+    /// The time spent on choosing edges, and on adding them.
+    pub spent: [Duration; 2],
 }
 
 pub struct Walk {
@@ -88,35 +90,29 @@ impl World {
     pub fn link(&mut self, address: Address, scoring: Scoring) {
         let point = self.graph(address.cell).point(address).expect("a vertex");
         let found = self.walk(Scoring::L2, &point, LINKING_CANDIDATES, 0.0).found;
-        let others = found.iter().map(|found| found.1).filter(|&other| other != address);
-        let others = Vec::from_iter(others.take(LINKING_CANDIDATES));
-        let describe = |&other: &Address| {
-            let graph = self.graph(other.cell);
-            (graph.point(other).expect("a vertex"), graph.radius(other))
-        };
-        let candidates = Vec::from_iter(others.iter().map(describe));
-
         let mut began = Instant::now();
         let mut lap = |spent: &mut Duration| {
             *spent += std::mem::replace(&mut began, Instant::now()).elapsed()
         };
-        let borrowed = candidates.iter().map(|(point, radius)| (&point[..], *radius));
-        let chosen = prune(&point, borrowed, self.graph(address.cell).max_degree(), scoring);
-        let (edges, radius) = nearest_first(&chosen, |position| others[position]);
+        let mut choice = EdgeChoice::default();
+        for visit in 0..SERVERS {
+            let server = |at: Address| self.partition_of_cell[at.cell.0 as usize] % SERVERS;
+            let is_here = |at| server(at) == (server(address) + visit) % SERVERS;
+            let graph_of = |at: Address| is_here(at).then(|| self.graph(at.cell));
+            let nearby = found.iter().take(LINKING_CANDIDATES).map(|found| found.1);
+            choice
+                .revise((address, &point, scoring), nearby, graph_of, |at| graph_of(at)?.find(at));
+        }
+        let edges = choice.edges();
         lap(&mut self.spent[0]);
-        self.graph_mut(address.cell).link_with_radius(address, &edges, radius);
-        lap(&mut self.spent[2]);
-        let plan = |&Neighbour { address: from, distance }: &Neighbour| {
-            Some((
-                from,
-                self.graph(from.cell).plan_back_edge(from, Neighbour { address, distance })?,
-            ))
-        };
-        let plan = Vec::from_iter(edges.iter().filter_map(plan));
+        let chosen = Vec::from_iter(edges.iter().map(|edge| edge.neighbour));
+        let radius = Radius::of(chosen.iter().map(|chosen| chosen.distance));
+        self.graph_mut(address.cell).link_with_radius(address, &chosen, radius);
+        for edge in edges.iter().filter(|edge| edge.back_edge != Some(None)) {
+            let (from, back) = (edge.neighbour.address, Neighbour { address, ..edge.neighbour });
+            self.graph_mut(from.cell).place_back_edge(from, back, edge.back_edge.flatten());
+        }
         lap(&mut self.spent[1]);
-        plan.into_iter()
-            .for_each(|(from, splice)| self.graph_mut(from.cell).splice(from, address, splice));
-        lap(&mut self.spent[2]);
     }
 
     /// Sweeps and frees all tombstones. Returns the vertices that should be linked again.

@@ -4,31 +4,28 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use trellis_graph::{LINKING_CANDIDATES, SlotState as Slot, nearest_first, prune};
+use trellis_graph::{LINKING_CANDIDATES, SlotState as Slot};
 use trellis_search::{LinkCandidate, LinkingRequest};
 use trellis_types::{Address, Moment, PartitionId};
 
-use super::{LEADERS, LeaderTurn};
+use super::{LEADERS, LeaderTurn, back_edges};
 use crate::Output;
 use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ReplicaMessage};
-use crate::state::{ObservedNeighbour, PartitionCommand, PartitionState};
+use crate::state::{PartitionCommand, PartitionState};
 
 /// About how many linking searches a server runs at once. They are divided among its leaders in
 /// proportion to their backlogs, because writers wait for the partition that is furthest behind.
 const MAX_SEARCHES: usize = 192;
 const MIN_SEARCHES: usize = 4;
-/// A search returns about this many candidates, each with a whole point. So a server with little
+/// A search takes about as much memory as this many points. So a server with little
 /// memory runs fewer searches for long vectors.
-const CANDIDATES: usize = 64;
+const SEARCH_POINTS: usize = 16;
 /// A search that takes this long, which is half the time that it is allowed, has been queueing.
 /// While cells are changing, the searches of all servers may start on the same three.
 const SLOW_SEARCH: Duration = Duration::from_millis(500);
-/// How many vertices may be between the start of their search and their `Link` command's effect.
+/// How many vertices may be between the start of their search and their `Connect` command's effect.
 const MAX_UNDER_WAY: usize = 512;
-/// Linking pauses while this many back-edges wait to be placed. Otherwise it would search a graph
-/// that lacks them.
-const MAX_WAITING_OFFERS: usize = 2048;
 /// How long linking pauses after a search has failed, which usually means that it was shed.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// Upserts are held back once this many vertices wait to be linked for the first time, until half
@@ -123,24 +120,16 @@ impl Linking {
         // Candidates in unknown cells are left out: applying an edge into a cell that does not
         // exist would crash every replica, and again at every restart.
         let cells = state.layout.owners.len();
-        let is_known = |found: &&LinkCandidate| (found.address.cell.0 as usize) < cells;
+        let is_known = |edge: &LinkCandidate| (edge.neighbour.address.cell.0 as usize) < cells;
         // Only a vertex that is alone in its collection may be linked with no edges.
-        let is_usable = |found: &Vec<_>| found.is_empty() || found.iter().any(|n| is_known(&n));
-        let Some(found) = found.filter(is_usable) else {
+        let is_usable = |found: &Vec<_>| found.is_empty() || found.iter().any(is_known);
+        let Some(mut edges) = found.filter(is_usable) else {
             self.paused_until = turn.cx.now + PAUSE_AFTER_FAILURE;
             return self.fresh.push_back(vertex);
         };
-        let found = Vec::from_iter(found.iter().filter(is_known));
-        let candidates = found.iter().map(|found| (&found.point[..], found.radius));
-        let chosen = prune(&point, candidates, graph.max_degree(), state.layout.space.scoring());
-        let (chosen, radius) = nearest_first(&chosen, |position| found[position].address);
-        let mut edges = Vec::from_iter(chosen.into_iter().map(|neighbour| {
-            let seen = found.iter().find(|found| found.address == neighbour.address);
-            let epoch = seen.expect("pruning only chooses").epoch;
-            ObservedNeighbour { neighbour, epoch, back_edge: None }
-        }));
-        ObservedNeighbour::plan_back_edges(&mut edges, graph, vertex);
-        turn.propose_lazily(PartitionCommand::Link { vertex, edges, radius });
+        edges.retain(is_known);
+        back_edges::send(turn, vertex, graph.epoch, &mut edges);
+        turn.propose_lazily(PartitionCommand::Connect { vertex, edges });
         self.proposed.insert(vertex);
         if self.proposed.len() >= MAX_UNDER_WAY / 16 {
             turn.proposals.hurry();
@@ -152,13 +141,12 @@ impl Linking {
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
-        let search_bytes = CANDIDATES * size_of::<f32>() * state.layout.space.schema().dim;
+        let search_bytes = SEARCH_POINTS * size_of::<f32>() * state.layout.space.schema().dim;
         let most = (cx.work_bytes / search_bytes).min(MAX_SEARCHES);
         let least = (most / LEADERS).clamp(1, MIN_SEARCHES);
         let share = most * self.backlog() / cx.linking_backlog.max(1);
         while self.searches.len() < share.max(least).min(self.window.size as usize)
             && self.searches.len() + self.proposed.len() < MAX_UNDER_WAY
-            && state.protocol.offers.len() < MAX_WAITING_OFFERS
             && cx.due(self.paused_until)
             && let Some(vertex) = self.next_vertex()
         {

@@ -5,7 +5,7 @@
 //!
 //! - **Writes.** The `directory_owner` takes the requests for its ids, and the `outbox_sender`
 //!   sends the outbox messages.
-//! - **Edges.** `linking` finds a new vertex's edges, `back_edges` places the edges that lead back
+//! - **Edges.** `linking` finds a new vertex's edges, `back_edges` passes on the edges that lead back
 //!   to it, and `orphans` looks for vertices that nothing leads to.
 //! - **Deletes.** `reclaim_scheduler` paces the rounds that free the slots of tombstones.
 //! - **Growth.** The `donor` hands ids to new partitions, the `reassigner` sends vectors to new
@@ -37,7 +37,6 @@ use trellis_search::LinkCandidate;
 use trellis_store::{Error, Result, WholeRecord};
 use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey};
 
-use self::back_edges::BackEdgePlanner;
 pub(crate) use self::custodian::{Custodian, RevivalMessage};
 use self::directory_owner::{DirectoryOwner, LookedUp};
 use self::donor::Donor;
@@ -55,7 +54,7 @@ use crate::context::WriteContext;
 use crate::job::{Lane, Product};
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket};
 use crate::state::{
-    DirectoryEntry, OutboxAck, OutboxBatch, PartitionCommand, PartitionState, StateEvent,
+    BackEdge, DirectoryEntry, OutboxAck, OutboxBatch, PartitionCommand, PartitionState, StateEvent,
 };
 use crate::{IdPage, Output, Refusal, RequestId};
 
@@ -71,7 +70,6 @@ pub(crate) struct Leader {
     directory_owner: DirectoryOwner,
     outbox_sender: OutboxSender,
     linking: Linking,
-    back_edges: BackEdgePlanner,
     reclaim_scheduler: ReclaimScheduler,
     orphans: Orphans,
     reassigner: Reassigner,
@@ -86,6 +84,7 @@ pub(crate) enum LeaderEvent {
     Ack(PartitionId, OutboxAck),
     Readable(ReadId),
     Neighbours(LinkingTicket, Option<Vec<LinkCandidate>>),
+    BackEdge(BackEdge),
     LookedUp(Vec<LookedUp>),
     Fetched(WholeRecord),
     Listed(ItemTicket, IdPage),
@@ -129,7 +128,6 @@ impl Leader {
             directory_owner: DirectoryOwner::default(),
             outbox_sender: OutboxSender::default(),
             linking: Linking::new(state),
-            back_edges: BackEdgePlanner::default(),
             reclaim_scheduler: ReclaimScheduler::new(state, cx.now),
             orphans: Orphans::new(state, cx.now),
             reassigner: Reassigner::new(state),
@@ -165,7 +163,6 @@ impl Leader {
                 StateEvent::Inserted(vertex) => self.linking.handle_inserted(vertex),
                 StateEvent::UnderLinked(vertex) => self.linking.handle_under_linked(vertex),
                 StateEvent::Linked(vertex) => self.linking.handle_linked(vertex),
-                StateEvent::BackEdgesPlaced => self.back_edges.handle_placed(),
                 StateEvent::Compared { .. } => {}
             }
         }
@@ -222,6 +219,7 @@ impl Leader {
             LeaderEvent::Neighbours(ticket, found) => {
                 self.linking.handle_neighbours(turn, ticket, found)
             }
+            LeaderEvent::BackEdge(back_edge) => back_edges::receive(turn, back_edge),
             LeaderEvent::LookedUp(found) => owner.handle_looked_up(turn, found),
             LeaderEvent::Fetched(record) => owner.handle_fetched(turn, record),
             LeaderEvent::Listed(ticket, page) => owner.handle_page(ticket, page),
@@ -259,7 +257,7 @@ impl Leader {
             groups.settle_promptly(state.partition);
         }
         self.linking.poll(turn.cx, state);
-        self.back_edges.poll(turn);
+        back_edges::decline_old_offers(turn);
         self.reclaim_scheduler.poll(turn);
         self.orphans.poll(turn, self.reclaim_scheduler.is_hurried(turn.cx.now));
         self.reassigner.poll(turn);

@@ -8,7 +8,7 @@ use trellis_types::{Moment, PartitionId};
 
 use crate::context::WriteContext;
 use crate::message::ItemTicket;
-use crate::state::PartitionCommand;
+use crate::state::{BackEdge, PartitionCommand};
 
 /// How long a command that no client waits for is held, in the hope of sharing an entry with
 /// others.
@@ -19,6 +19,11 @@ const MAX_UNAPPLIED_ENTRIES: usize = 2;
 /// An entry is applied in one go, so its size bounds a pause of the control thread.
 const MAX_ENTRY_BYTES: usize = 256 << 10;
 const BACKED_UP_COMMANDS: usize = 1024;
+/// Walks wait while one command's back-edges are added.
+const BACK_EDGES_PER_COMMAND: usize = 64;
+const BACK_EDGE_COMMANDS_PER_ENTRY: usize = 64;
+/// Further back-edges are dropped while this many wait, which takes a log that has stopped.
+const MAX_BACK_EDGES: usize = 1 << 15;
 /// The pause before proposing an entry again, after the Raft group has refused it.
 const BUSY_PAUSE: Duration = Duration::from_millis(5);
 
@@ -27,11 +32,15 @@ pub(crate) struct Proposals {
     /// The commands that have not been proposed. This needs no bound of its own, since each source
     /// of commands limits how many it has outstanding.
     commands: VecDeque<PartitionCommand>,
+    /// Back-edges that have yet to be put in commands.
+    back_edges: Vec<BackEdge>,
     /// When the commands must be proposed. `None` if there are none.
     due: Option<Moment>,
     unapplied: VecDeque<u64>,
     paused_until: Moment,
     has_begun_epoch: bool,
+    /// The last entry had no room for all commands. The rest do not wait for a beat.
+    has_overflowed: bool,
 }
 
 impl Proposals {
@@ -47,17 +56,28 @@ impl Proposals {
         self.due.get_or_insert(now + LINGER);
     }
 
+    pub fn push_back_edge(&mut self, back_edge: BackEdge, now: Moment) {
+        if self.back_edges.len() < MAX_BACK_EDGES {
+            self.back_edges.push(back_edge);
+            self.due.get_or_insert(now + LINGER);
+        }
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.commands.is_empty() || !self.back_edges.is_empty()
+    }
+
     #[cfg(test)]
     pub fn pop(&mut self) -> Option<PartitionCommand> {
         self.commands.pop_front()
     }
 
     pub fn hurry(&mut self) {
-        self.due = (!self.commands.is_empty()).then_some(Moment::ZERO);
+        self.due = self.has_waiting().then_some(Moment::ZERO);
     }
 
     pub fn is_idle(&self) -> bool {
-        self.commands.is_empty() && self.unapplied.is_empty()
+        !self.has_waiting() && self.unapplied.is_empty()
     }
 
     /// Whether such a command has yet to be proposed.
@@ -87,13 +107,23 @@ impl Proposals {
         partition: PartitionId,
     ) -> Option<(u64, Vec<ItemTicket>)> {
         let due = self.due?.max(self.paused_until);
-        if self.unapplied.len() >= MAX_UNAPPLIED_ENTRIES || !cx.due(due) || !cx.may_propose() {
+        if self.unapplied.len() >= MAX_UNAPPLIED_ENTRIES
+            || !cx.due(due)
+            || !(self.has_overflowed || cx.may_propose())
+        {
             return None;
         }
         let (mut entry, mut count, mut urgency) = (Vec::new(), 0, Urgency::Lazy);
         let begins_epoch = !self.has_begun_epoch;
         if begins_epoch {
             PartitionCommand::BeginEpoch(cx.number()).encode(&mut entry);
+        }
+        let mut back_edges = 0;
+        for some in
+            self.back_edges.chunks(BACK_EDGES_PER_COMMAND).take(BACK_EDGE_COMMANDS_PER_ENTRY)
+        {
+            PartitionCommand::AddBackEdges(some.to_vec()).encode(&mut entry);
+            back_edges += some.len();
         }
         while let Some(command) = self.commands.get(count).filter(|_| entry.len() < MAX_ENTRY_BYTES)
         {
@@ -111,7 +141,9 @@ impl Proposals {
         self.has_begun_epoch |= begins_epoch;
         self.unapplied.push_back(index);
         let tickets = self.commands.drain(..count).filter_map(|command| command.ticket()).collect();
-        if self.commands.is_empty() {
+        self.back_edges.drain(..back_edges);
+        self.has_overflowed = self.has_waiting();
+        if !self.has_overflowed {
             self.due = None;
         }
         Some((index, tickets))

@@ -52,6 +52,9 @@ impl Partitions {
             ReplicaMessage::Ack { from, to, ack } => {
                 self.tell_leader(to, LeaderEvent::Ack(from, ack));
             }
+            ReplicaMessage::BackEdge { to, back_edge } => {
+                self.tell_leader(to, LeaderEvent::BackEdge(back_edge));
+            }
             ReplicaMessage::Revival { from, to, message } => {
                 let replica = self.replicas.get_mut(&to);
                 if !replica.is_some_and(|local| local.handle_revival(&mut self.cx, from, message)) {

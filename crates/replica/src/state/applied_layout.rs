@@ -81,7 +81,7 @@ impl PartitionState {
     }
 
     /// The number of cells in the applied layout or in the server's, whichever has more.
-    pub(super) fn cell_count(&self) -> usize {
+    pub fn cell_count(&self) -> usize {
         self.protocol.applied_layout.owners.len().max(self.layout.owners.len())
     }
 

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Adoption, Neighbour, Radius, Splice};
+use trellis_graph::{Adoption, LinkCandidate, Radius, Splice};
 use trellis_store::WholeRecord;
 use trellis_types::format::{self, Format, FormatVersion, Since, Unreadable};
 use trellis_types::{Address, PartitionId, PointKey};
 use trellis_vector::Frame;
 
-use super::{Advance, DirectoryEntry, IdRange, OutboxAck, OutboxBatch, Seal};
+use super::{Advance, BackEdge, DirectoryEntry, IdRange, OutboxAck, OutboxBatch, Seal};
 use crate::message::{ItemTicket, Upsert};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,10 +30,10 @@ pub(crate) enum PartitionCommand {
     /// Record an ack: remove the messages that it covers from the outbox, and take the next step of
     /// their writes.
     Acknowledge { from: PartitionId, ack: OutboxAck },
-    /// Give a vertex these edges, and ask their targets for edges back.
+    /// Give a vertex these edges, and offer their targets edges back. Only older logs have this.
     Link {
         vertex: Address,
-        edges: Vec<ObservedNeighbour>,
+        edges: Vec<LinkCandidate>,
         #[serde(with = "Since::<7>")]
         radius: Radius,
     },
@@ -85,6 +85,10 @@ pub(crate) enum PartitionCommand {
     BeginRound,
     /// Free so many more slots of a round that every partition has answered, and overwrite their codes.
     FreeSlots(u32),
+    /// Give a vertex these edges, and edges back from those of their targets that are in this partition.
+    Connect { vertex: Address, edges: Vec<LinkCandidate> },
+    /// Add edges to vertices that other partitions have linked.
+    AddBackEdges(Vec<BackEdge>),
 }
 
 impl Format for PartitionCommand {
@@ -97,16 +101,6 @@ impl Format for PartitionCommand {
 pub fn may_begin_a_write(entry: &[u8]) -> bool {
     let Ok(commands) = PartitionCommand::decode_entry(entry) else { return true };
     commands.iter().any(|command| command.ticket().is_some())
-}
-
-/// A vertex that was seen alive while its partition was in reclaim epoch `epoch`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ObservedNeighbour {
-    pub neighbour: Neighbour,
-    pub epoch: u64,
-    /// What becomes of the edge back, if the leader has planned that already.
-    #[serde(with = "Since::<7>")]
-    pub back_edge: Option<Option<Splice>>,
 }
 
 impl PartitionCommand {
@@ -128,6 +122,7 @@ impl PartitionCommand {
         match self {
             Self::Intend { .. } | Self::Deliver { .. } | Self::Acknowledge { .. } => "write",
             Self::Link { .. } | Self::PlaceBackEdges(_) | Self::Adopt(_) => "link",
+            Self::Connect { .. } | Self::AddBackEdges(_) => "link",
             Self::Amend { .. } => "write",
             Self::Condemn | Self::BeginRound => "condemn",
             Self::Sweep { .. } => "sweep",

@@ -1,134 +1,90 @@
 //! The commands that add edges. None may add one to a slot that is being reclaimed.
 
-use std::collections::BTreeMap;
+mod offers;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Adoption, EdgeRef, Graph, Neighbour, Radius, Splice};
-use trellis_types::{Address, PartitionId};
+use trellis_graph::{Adoption, EdgeRef, Graph, LinkCandidate, Neighbour, Radius, Splice};
+use trellis_types::Address;
 
-use super::{ObservedNeighbour, OutboxMessage, PartitionState, StateEvent};
+pub(super) use self::offers::Offer;
+use super::{PartitionState, StateEvent};
 
-/// Back-edges are not offered to a partition that has this many unacked messages. They only improve
-/// the graph, and a partition that is down must not fill the memory of those that are up.
-const MAX_UNACKED_MESSAGES: usize = 8192;
-/// The most offers that may wait for the leader's planning, which linking can outrun. Beyond this,
-/// each replica works out a back-edge's place for itself. That slows writes, whereas dropping the
-/// edge would cost recall for good.
-const MAX_OFFERS: usize = 4096;
-/// How many of a new vertex's nearest local neighbours get a back-edge in the same command.
-const BACK_EDGES_AT_ONCE: usize = 2;
-
-/// A back-edge that waits for the leader to plan its place among the edges of `from`.
+/// An edge to a vertex that has just been linked, and that was alive in its partition's reclaim
+/// epoch `epoch`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Offer {
+pub(crate) struct BackEdge {
     pub from: Address,
     pub to: Neighbour,
+    epoch: u64,
+    planned: Option<Splice>,
 }
 
-impl ObservedNeighbour {
-    /// Plans the back-edges that the `Link` of these edges adds at once, so that no replica has to.
-    pub fn plan_back_edges(edges: &mut [Self], graph: &Graph, vertex: Address) {
-        let local = edges.iter_mut().filter(|edge| graph.state(edge.neighbour.address).is_live());
-        for edge in local.take(BACK_EDGES_AT_ONCE) {
-            let back = Neighbour { address: vertex, ..edge.neighbour };
-            edge.back_edge = Some(graph.plan_back_edge(edge.neighbour.address, back));
-        }
+impl BackEdge {
+    /// The edge back along one of a vertex's own, unless its target has declined that.
+    pub fn along(edge: &LinkCandidate, vertex: Address, epoch: u64) -> Option<Self> {
+        let (from, to) = (edge.neighbour.address, Neighbour { address: vertex, ..edge.neighbour });
+        let planned = edge.back_edge.flatten();
+        (edge.back_edge != Some(None)).then_some(Self { from, to, epoch, planned })
     }
 }
 
 impl PartitionState {
-    /// Gives a vertex its edges, and offers each of their targets a back-edge.
-    pub(super) fn link(&mut self, vertex: Address, edges: Vec<ObservedNeighbour>, radius: Radius) {
-        self.events.push(StateEvent::Linked(vertex));
+    /// Gives a vertex its edges. It is then no longer fresh, so scans will not find it, and it gets
+    /// its edges from within the partition at once.
+    pub(super) fn connect(&mut self, vertex: Address, mut edges: Vec<LinkCandidate>) {
         self.index.read().graph.prefetch_back_edges(edges.iter().map(|to| to.neighbour.address));
-        let admitted = edges.iter().filter(|observed| self.admits(observed));
-        let chosen: Vec<_> = admitted.map(|observed| observed.neighbour).collect();
-        if chosen.is_empty() && !edges.is_empty() {
-            // Every neighbour may have gone since the search. The vertex stays fresh or
-            // under-linked, and the leader searches again.
-            return self.events.push(StateEvent::UnderLinked(vertex));
-        }
-        self.protocol.under_linked.remove(&vertex);
-        if !self.index.write().graph.link_with_radius(vertex, &chosen, radius) {
-            return;
-        }
-        self.protocol.totals.edits += 1;
-        let mut by_owner = BTreeMap::<PartitionId, Vec<Neighbour>>::new();
-        for neighbour in chosen {
-            by_owner.entry(self.owner(neighbour.address.cell)).or_default().push(neighbour);
-        }
-        for (owner, from) in by_owner {
-            if owner == self.partition {
-                // The vertex is no longer fresh, so scans will not find it. Its nearest neighbours
-                // get their back-edges at once, so that it stays reachable.
-                let (nearest, others) = from.split_at(from.len().min(BACK_EDGES_AT_ONCE));
-                for near in nearest {
-                    let observed = edges.iter().find(|observed| observed.neighbour == *near);
-                    match observed.and_then(|observed| observed.back_edge) {
-                        Some(Some(splice)) => {
-                            self.index.write().graph.splice(near.address, vertex, splice)
-                        }
-                        Some(None) => {}
-                        None => self.add_back_edges_at_once(&[*near], vertex),
-                    }
-                }
-                self.offer(others, vertex);
-            } else if self.protocol.mailboxes.outbox(owner).len() < MAX_UNACKED_MESSAGES {
-                // The vertex is live, so this message is ahead of any `Condemn` of its slot.
-                self.enqueue(owner, OutboxMessage::OfferBackEdges { from, to: vertex });
-            }
-        }
-    }
-
-    /// Whether an edge to an observed neighbour may be added: it must not be in any `Condemn` that
-    /// this partition has applied. If it is condemned later, the sweep will remove the edge.
-    fn admits(&self, &ObservedNeighbour { neighbour, epoch, .. }: &ObservedNeighbour) -> bool {
-        match self.owner(neighbour.address.cell) {
-            owner if owner == self.partition => {
-                self.index.read().graph.state(neighbour.address).is_live()
-            }
-            owner => epoch >= self.protocol.reclaim.epoch_of(owner),
-        }
-    }
-
-    /// Queues back-edges for the leader to plan.
-    pub(super) fn offer(&mut self, from: &[Neighbour], to: Address) {
-        let room = MAX_OFFERS.saturating_sub(self.protocol.offers.len());
-        let (queued, overflow) = from.split_at(from.len().min(room));
-        self.add_back_edges_at_once(overflow, to);
-        self.protocol.offers.extend(queued.iter().map(|&Neighbour { address, distance }| {
-            Some(Offer { from: address, to: Neighbour { address: to, distance } })
-        }));
-    }
-
-    fn add_back_edges_at_once(&mut self, from: &[Neighbour], to: Address) {
-        for &Neighbour { address, distance } in from {
-            self.index.write().graph.add_back_edge(address, Neighbour { address: to, distance });
-        }
-        self.protocol.totals.edits += from.len() as u64;
-    }
-
-    /// Carries out the leader's plan for the oldest offers.
-    pub(super) fn place_back_edges(&mut self, plan: Vec<Option<Splice>>) {
-        self.events.push(StateEvent::BackEdgesPlaced);
-        let mut index = self.index.write();
-        let planned = self.protocol.offers.iter().zip(&plan).filter(|(_, splice)| splice.is_some());
-        let offers = planned.filter_map(|(offer, _)| *offer);
-        index.graph.prefetch_back_edges(offers.map(|offer| offer.from));
-        for splice in plan {
-            if let Some((offer, splice)) = self.protocol.offers.pop_front().flatten().zip(splice) {
-                index.graph.splice(offer.from, offer.to.address, splice);
+        let radius = Radius::of(edges.iter().map(|edge| edge.neighbour.distance));
+        if self.set_edges(vertex, &mut edges, radius) {
+            let graph = &mut self.index.write().graph;
+            edges.retain(|edge| graph.holds(edge.neighbour.address.cell));
+            for back in edges.iter().filter_map(|edge| BackEdge::along(edge, vertex, 0)) {
+                graph.place_back_edge(back.from, back.to, back.planned);
                 self.protocol.totals.edits += 1;
             }
         }
     }
 
-    /// Cancels the waiting offers of edges to these condemned slots, which must be ascending. No
-    /// more such offers can arrive: a vertex is offered only while it is live, and so ahead of the
-    /// message that condemns it.
-    pub(super) fn void_offers(&mut self, condemned: &[Address]) {
-        for offer in &mut self.protocol.offers {
-            offer.take_if(|offer| condemned.binary_search(&offer.to.address).is_ok());
+    pub(super) fn add_back_edges(&mut self, mut edges: Vec<BackEdge>) {
+        {
+            let graph = &self.index.read().graph;
+            edges.retain(|back| self.admits(graph, back.to.address, back.epoch));
+            graph.prefetch_back_edges(edges.iter().map(|back| back.from));
+        }
+        self.protocol.totals.edits += edges.len() as u64;
+        let graph = &mut self.index.write().graph;
+        edges.iter().for_each(|back| graph.place_back_edge(back.from, back.to, back.planned));
+    }
+
+    /// Drops the edges that are not admitted, and gives the vertex the rest. Returns whether it did.
+    fn set_edges(
+        &mut self,
+        vertex: Address,
+        edges: &mut Vec<LinkCandidate>,
+        radius: Radius,
+    ) -> bool {
+        self.events.push(StateEvent::Linked(vertex));
+        let (index, is_alone) = (self.index.read(), edges.is_empty());
+        edges.retain(|edge| self.admits(&index.graph, edge.neighbour.address, edge.epoch));
+        drop(index);
+        if edges.is_empty() && !is_alone {
+            // Every neighbour may have gone since the search. The vertex stays fresh or
+            // under-linked, and the leader searches again.
+            self.events.push(StateEvent::UnderLinked(vertex));
+            return false;
+        }
+        self.protocol.under_linked.remove(&vertex);
+        let chosen = Vec::from_iter(edges.iter().map(|edge| edge.neighbour));
+        let is_live = self.index.write().graph.link_with_radius(vertex, &chosen, radius);
+        self.protocol.totals.edits += u64::from(is_live);
+        is_live
+    }
+
+    /// Whether an edge may be added to a vertex that was seen alive in `epoch`: it must not be in any
+    /// `Condemn` that this partition has applied. If it is condemned later, the sweep will remove the edge.
+    fn admits(&self, graph: &Graph, target: Address, epoch: u64) -> bool {
+        match self.owner(target.cell) {
+            owner if owner == self.partition => graph.state(target).is_live(),
+            owner => epoch >= self.protocol.reclaim.epoch_of(owner),
         }
     }
 

@@ -29,13 +29,14 @@ use trellis_vector::Frame;
 
 pub(crate) use self::applied_layout::Advance;
 use self::applied_layout::AppliedLayout;
+pub(crate) use self::command::PartitionCommand;
 pub use self::command::may_begin_a_write;
-pub(crate) use self::command::{ObservedNeighbour, PartitionCommand};
 pub use self::directory::IdPage;
 pub(crate) use self::directory::{
     Directory, DirectoryDelta, DirectoryEntry, DirectoryLookup, DirectorySummary, DirectoryTable,
     LostRows, TableWriter,
 };
+pub(crate) use self::edges::BackEdge;
 use self::edges::Offer;
 use self::epochs::Epochs;
 pub(crate) use self::epochs::LogPoint;
@@ -77,8 +78,8 @@ pub(crate) struct ProtocolState {
     pub reclaim: Reclaim,
     /// Vertices that sweeps have left with too few edges, and that are to be linked again.
     pub under_linked: BTreeSet<Address>,
-    /// Back-edges for the leader to plan, oldest first. A cancelled offer becomes `None` and keeps
-    /// its position, because plans refer to offers by position.
+    /// Back-edges that formats 3 to 6 left to be planned, oldest first. A cancelled offer becomes `None`
+    /// and keeps its position, because plans refer to offers by position.
     pub offers: VecDeque<Option<Offer>>,
     pub totals: Totals,
     applied_layout: AppliedLayout,
@@ -130,10 +131,8 @@ pub(crate) enum StateEvent {
     Inserted(Address),
     /// A vertex has too few edges, and must be linked again.
     UnderLinked(Address),
-    /// A `Link` command was applied, whether or not the vertex was still there.
+    /// A `Connect` command was applied, whether or not the vertex was still there.
     Linked(Address),
-    /// A `PlaceBackEdges` command was applied, so the leader has one plan fewer under way.
-    BackEdgesPlaced,
     /// A `Compare` command was applied, and is owed an answer.
     Compared { with: PartitionId, revivals: u32 },
 }
@@ -190,6 +189,8 @@ impl PartitionState {
                 self.acknowledge(from, &ack)
             }
             PartitionCommand::Link { vertex, edges, radius } => self.link(vertex, edges, radius),
+            PartitionCommand::Connect { vertex, edges } => self.connect(vertex, edges),
+            PartitionCommand::AddBackEdges(edges) => self.add_back_edges(edges),
             PartitionCommand::Advance(advance) => self.advance(advance),
             PartitionCommand::HandOver(id_range) => self.hand_over(id_range),
             PartitionCommand::PlaceBackEdges(plan) => self.place_back_edges(plan),

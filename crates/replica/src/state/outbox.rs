@@ -30,7 +30,8 @@ pub(crate) enum OutboxMessage {
     /// The destination now owns its share of this range of ids. No write of any of them has had a
     /// version above `last_version`.
     TakeOver { id_range: IdRange, last_version: u64 },
-    /// Offers each of the destination's vertices `from` a back-edge to the sender's vertex `to`.
+    /// Offers each of the destination's vertices `from` a back-edge to the sender's vertex `to`. Only
+    /// older logs enqueue this.
     OfferBackEdges { from: Vec<Neighbour>, to: Address },
     /// The sender wants to free these slots, which are ascending. The destination must remove its
     /// edges to them, and add no more.

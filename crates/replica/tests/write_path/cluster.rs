@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use trellis_graph::{Router, SlotState};
+use trellis_graph::{EdgeChoice, Router, SlotState};
 use trellis_replica::{
     CheckSummary, Done, Error, LinkingTicket, Operation, Output, RequestId, StoredVector, Write,
     WriteLayout, WritePathReply, Written,
@@ -17,7 +17,7 @@ use trellis_store::{MemoryDisk, SharedIndex};
 use trellis_types::{
     CollectionId, Datatype, Metric, Moment, PartitionId, PointKey, Schema, ServerId,
 };
-use trellis_vector::{Space, squared_distance};
+use trellis_vector::{Scoring, Space, squared_distance};
 
 use crate::server::{Item, Server, Traffic};
 
@@ -347,23 +347,27 @@ impl Cluster {
     }
 
     fn nearest(&self, request: &LinkingRequest) -> Vec<LinkCandidate> {
+        let &LinkingRequest { vertex, ref point, count, .. } = request;
+        let indexes = self.placement.keys().filter_map(|&p| self.searchable(p).next());
+        let indexes = Vec::from_iter(indexes.map(|index| index.read()));
         let mut found = Vec::new();
-        for index in self.placement.keys().filter_map(|&p| self.searchable(p).next()) {
-            let graph = &index.read().graph;
+        for graph in indexes.iter().map(|index| &index.graph) {
             let fresh = graph.addresses(SlotState::Fresh).filter(|_| !self.searches_miss_fresh);
             let live = graph.addresses(SlotState::Linked).chain(fresh);
-            found.extend(live.filter(|&address| address != request.vertex).map(|address| {
-                LinkCandidate {
-                    address,
-                    point: graph.point(address).unwrap(),
-                    epoch: graph.epoch,
-                    radius: graph.radius(address),
-                }
-            }));
+            found.extend(live.map(|at| (squared_distance(&graph.point(at).unwrap(), point), at)));
         }
-        found.sort_by_cached_key(|found| squared_distance(&found.point, &request.point).to_bits());
-        found.truncate(request.count);
-        found
+        found.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut choice = EdgeChoice::default();
+        for graph in indexes.iter().map(|index| &index.graph) {
+            let nearby = found.iter().take(count).map(|found| found.1);
+            choice.revise(
+                (vertex, point, Scoring::L2),
+                nearby,
+                |_| Some(graph),
+                |at| graph.find(at),
+            );
+        }
+        choice.edges()
     }
 
     fn schedule(&mut self, to: ServerId, at_most: Duration, arrival: Arrival) {

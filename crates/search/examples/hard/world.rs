@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Slab, SlabId, SlotState};
-use trellis_graph::{FarGroups, LINKING_CANDIDATES, LongVectors, Longest, prune};
+use trellis_graph::{FarGroups, LINKING_CANDIDATES, LongVectors, Longest};
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
 use trellis_search::LinkingRequest;
 use trellis_store::{
@@ -179,32 +179,31 @@ impl World {
     }
 
     fn link(&self, vertices: &[Address]) {
-        let scoring = Space::new(self.schema).scoring();
         let choose = |rig: &mut Rig, &vertex: &Address| {
             let point = self.replica(vertex.cell).read().graph.point(vertex).expect("a vertex");
             let leader = self.plan.builder(self.plan.owners[vertex.cell.0 as usize]);
             let (collection, count) = (COLLECTION, LINKING_CANDIDATES);
-            let request = LinkingRequest { collection, vertex, point: point.clone(), count };
-            let found = rig.link_via(leader, request).expect("all servers are up");
-            let candidates = found.iter().map(|found| (&found.point[..], found.radius));
-            let chosen = prune(&point, candidates, DEFAULT_MAX_DEGREE, scoring);
-            trellis_graph::nearest_first(&chosen, |position| found[position].address)
+            let request = LinkingRequest { collection, vertex, point, count };
+            rig.link_via(leader, request).expect("all servers are up")
         };
         for vertices in vertices.chunks(LINKED_TOGETHER) {
             let each = vertices.par_iter().with_min_len(32);
             let chosen: Vec<_> = each.map_init(|| self.rig(), choose).collect();
             let mut offers = vec![Vec::new(); self.replicas.len()];
-            for (&address, (chosen, radius)) in vertices.iter().zip(chosen) {
+            for (&address, edges) in vertices.iter().zip(chosen) {
+                let chosen = Vec::from_iter(edges.iter().map(|edge| edge.neighbour));
+                let radius = trellis_graph::Radius::of(chosen.iter().map(|edge| edge.distance));
                 self.replica(address.cell).write().graph.link_with_radius(address, &chosen, radius);
-                for Neighbour { address: from, distance } in chosen {
+                for edge in edges.iter().filter(|edge| edge.back_edge != Some(None)) {
+                    let Neighbour { address: from, distance } = edge.neighbour;
                     let owner = self.plan.owners[from.cell.0 as usize] as usize;
-                    offers[owner].push((from, Neighbour { address, distance }));
+                    offers[owner].push((from, Neighbour { address, distance }, edge.back_edge));
                 }
             }
             self.replicas.par_iter().zip(offers).for_each(|(replica, offers)| {
-                offers
-                    .into_iter()
-                    .for_each(|(from, to)| replica.write().graph.add_back_edge(from, to));
+                for (from, to, plan) in offers {
+                    replica.write().graph.place_back_edge(from, to, plan.flatten());
+                }
             });
         }
     }

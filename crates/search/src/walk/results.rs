@@ -13,7 +13,6 @@ use trellis_vector::{Scoring, blur_sigma};
 use super::{Notes, Walk};
 use crate::baton::Purpose;
 use crate::gain::{self, Standing};
-use crate::neighbours::PackedNeighbours;
 use crate::request::Reason;
 use crate::shortlist::{MAX_LISTED, usual_length};
 
@@ -122,25 +121,16 @@ impl Walk<'_, '_> {
         self.notes.beam.contenders = wanted;
     }
 
-    /// Keeps the decoded points of the best `k` vertices, wherever they were found.
+    /// Lets those of the best `k` vertices that are here compete for the linked vertex's edges.
     fn gather_neighbours(&mut self) {
-        let (k, graph, results) =
-            (self.baton.query.k, &self.graph, &mut self.baton.progress.results);
-        let mut nearby = PackedNeighbours::with_capacity(k, self.point.len());
-        let mut decoded = vec![0.0; self.point.len()];
-        let best = self.notes.beam.best.iter().take(k).map(|found| found.address);
-        graph.access.prefetch_details(best.clone());
-        for vertex in best {
-            match graph.live(vertex).zip(graph.index_of(vertex.cell)) {
-                Some(((slab, at), index)) => {
-                    slab.decode(at, &mut decoded);
-                    let radius = graph.access.radius(vertex);
-                    nearby.push(vertex, index.graph.epoch, radius, &decoded, self.point);
-                }
-                None => nearby.carry(vertex, &results.neighbours, self.point.len()),
-            }
-        }
-        results.neighbours = nearby;
+        let (query, graph) = (&self.baton.query, &self.graph);
+        let Some(vertex) = query.ignore else { return };
+        self.baton.progress.results.neighbours.revise(
+            (vertex, self.point, graph.layout.space.scoring()),
+            self.notes.beam.best.iter().take(query.k).map(|found| found.address),
+            |at| Some(&graph.index_of(at.cell)?.graph),
+            |at| graph.access.locate(at),
+        );
     }
 
     /// Puts the best vertices, the candidates and the gains into the baton, for the next holder.

@@ -93,20 +93,22 @@ fn asking_for_more_than_there_is_returns_everything() {
 }
 
 #[test]
-fn linking_brings_back_near_points_from_several_partitions_but_not_the_vertex_itself() {
+fn linking_chooses_edges_to_near_points_in_several_partitions_and_plans_the_edges_back() {
     let mut rig = rig_of(&BUILT);
     let query = &QUERIES[..DIM];
     let (vertex, point) = (insert(&rig, ROWS, 1, query), rig.layout.space.point(query));
     let linking =
         LinkingRequest { collection: COLLECTION, vertex, point: point.clone(), count: 64 };
-    let neighbours = rig.link_via(ServerId(1), linking).unwrap();
+    let edges = rig.link_via(ServerId(1), linking).unwrap();
+    let neighbours = Vec::from_iter(edges.iter().map(|edge| edge.neighbour));
 
-    assert_eq!(neighbours.len(), 64);
+    assert!(edges.iter().filter_map(|edge| edge.back_edge?).count() > 5, "{edges:?}");
+    assert_eq!(neighbours.len(), trellis_graph::DEFAULT_MAX_DEGREE);
     assert!(neighbours.iter().all(|neighbour| neighbour.address != vertex));
     let partition = |address: Address| rig.layout.cells[address.cell.0 as usize];
     assert!(neighbours.iter().any(|neighbour| partition(neighbour.address) != partition(vertex)));
     let nearest = exact_neighbours(Metric::L2, DIM, &BASE, query, 1)[0][0].distance;
-    let found = squared_distance(&neighbours[0].point, &point);
+    let found = neighbours[0].distance;
     assert!((found / nearest - 1.0).abs() < 0.1, "{found} against {nearest}");
 }
 
@@ -167,7 +169,10 @@ fn a_revoked_edge_is_followed_neither_on_its_own_server_nor_after_a_hand_off() {
             }
             let linking =
                 LinkingRequest { collection: COLLECTION, vertex, point: point.clone(), count: 64 };
-            rig.link_via(via, linking).unwrap().iter().any(|found| found.address == tenant)
+            rig.link_via(via, linking)
+                .unwrap()
+                .iter()
+                .any(|found| found.neighbour.address == tenant)
         };
         assert!(is_found_if_revoked_for(&mut rig, PartitionId(u32::MAX)), "{shares_server}");
         assert!(!is_found_if_revoked_for(&mut rig, from), "shares a server: {shares_server}");

@@ -127,6 +127,7 @@ pub struct Searchers {
     threads: Vec<Searcher>,
     runtimes: Vec<runtime::Handle>,
     next_for_api: AtomicUsize,
+    next_for_links: AtomicUsize,
     next_for_others: AtomicUsize,
     load: Mutex<LoadMeter>,
     write_quotas: Mutex<BTreeMap<KeyTag, WriteQuota>>,
@@ -187,7 +188,10 @@ impl Searchers {
         request: LinkingRequest,
         reply: impl FnOnce(Option<Vec<LinkCandidate>>) + Send + 'static,
     ) {
-        self.any().send(SearcherEvent::Link(request, Box::new(reply)));
+        // A few in a row go to one thread, and share its wake-up and the packets of their hand-offs.
+        const TOGETHER: usize = 8;
+        let run = self.next_for_links.fetch_add(1, Ordering::Relaxed) / TOGETHER;
+        self.threads[run % self.threads.len()].send(SearcherEvent::Link(request, Box::new(reply)));
     }
 
     fn any(&self) -> &Searcher {

@@ -1,4 +1,4 @@
-//! Measures the codes and the router on stand-in vectors: how fast they are, and how accurate.
+//! Measures the cells' sizes and the codes on stand-in vectors: how fast they are, and how accurate.
 //!
 //!     cargo run --release -p trellis-graph --example speed -- CELLS
 
@@ -13,7 +13,6 @@ use trellis_types::{CellId, Datatype, Metric, Schema};
 use trellis_vector::{Scorer, Scoring, Space, code_bytes, encode, squared_distance};
 
 const SAMPLE_PER_CELL: usize = 40;
-const COLD_CELLS: usize = 2_000_000;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let cells: usize = std::env::args().nth(1).ok_or("usage: speed CELLS")?.parse()?;
@@ -30,37 +29,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let router = Router::train(DIM, &sample, cells);
     println!("trained in {:.1?} on {} threads", started.elapsed(), rayon::current_num_threads());
     let homes: Vec<CellId> = points.par_iter().map(|point| router.home(point)).collect();
-    measure_router(&router, &points, &homes);
+    measure_sizes(&router, &homes);
 
     let cell = points.iter().zip(&homes).filter(|&(_, &home)| home == homes[0]);
     measure_codes(&cell.map(|(point, _)| point.clone()).collect::<Vec<_>>());
     Ok(())
 }
 
-fn measure_router(router: &Router, points: &[Vec<f32>], homes: &[CellId]) {
-    time("home", points, |point| router.home(point));
-    time("16 nearest cells", points, |point| router.nearest(Scoring::L2, point, 16));
-    time("256 nearest cells", points, |point| router.nearest_widely(Scoring::L2, point, 256));
-    // Between two lookups, a server's walks push its router out of the caches. So do these copies.
-    let copies = vec![router.clone(); COLD_CELLS.div_ceil(router.cell_count())];
-    let mut cold = copies.iter().cycle();
-    time("16 nearest cells, from memory", points, |point| {
-        cold.next().map(|router| router.nearest(Scoring::L2, point, 16))
-    });
-
-    let cells = || (0..router.cell_count() as u32).map(CellId);
-    let is_nearest = |&(point, &home): &(&Vec<f32>, &CellId)| {
-        let distance = |cell| squared_distance(point, router.centroid(cell));
-        let to_home = distance(home);
-        cells().all(|cell| distance(cell) >= to_home)
-    };
-    let exact = points.par_iter().zip(homes).take(2000).filter(is_nearest).count();
-    println!("home is the nearest centroid for {exact} of 2000 points");
-
-    let to_home = |(point, &home): (&Vec<f32>, _)| squared_distance(point, router.centroid(home));
-    let total: f64 = points.iter().zip(homes).map(to_home).map(f64::from).sum();
-    println!("the mean squared distance to home is {:.4}", total / points.len() as f64);
-
+fn measure_sizes(router: &Router, homes: &[CellId]) {
     let mut sizes = vec![0; router.cell_count()];
     homes.iter().for_each(|home| sizes[home.0 as usize] += 1);
     sizes.sort_unstable();

@@ -34,7 +34,7 @@ pub use linking::{Chosen, LINKING_CANDIDATES, Neighbour, nearest_first, prune};
 pub use longest::{LongVectors, Longest};
 pub use radius::Radius;
 pub use reach::{Adoption, OrphanSearch};
-pub use router::Router;
+pub use router::{CellOrder, NEAR_CELLS, NearCells, Router};
 pub use slab::{
     BadSlab, BuiltVertex, Edge, SLAB_SLOTS, Slab, SlabChanges, SlabId, SlotCounts, SlotState,
     build_cell, build_slab,

@@ -12,6 +12,7 @@
 mod apart;
 mod code;
 mod columns;
+mod cut;
 mod distance;
 mod frame;
 mod kernel;
@@ -22,15 +23,20 @@ mod scorer;
 mod select;
 mod simd;
 mod space;
+mod table;
 
 pub use apart::Apart;
 pub use code::{code_bytes, code_signs, decode, encode, squared_offset};
 pub use columns::{COLUMNS, ColumnTable, Columns};
+pub use cut::lowest_positions;
 pub use distance::{Scoring, dot, squared_distance};
 pub use frame::Frame;
 pub use kmeans::{Clustering, compact_runs, kmeans, mean};
 pub use one_to_many::squared_distances;
-pub use scorer::{CodeTable, Cut, Estimates, ROW_PREFIX_BYTES, Scorer, ScorerSet, blur_sigma};
-pub use select::{Ranked, likely_cut, lowest, lowest_below, positions_below, set_bits};
+pub use scorer::{Cut, Estimates, ROW_PREFIX_BYTES, Scorer, ScorerSet, blur_sigma};
+pub use select::{
+    Ranked, likely_cut, lowest, lowest_below, positions_below, set_bits, sort_ranked,
+};
 pub use simd::{prefetch, prefetch_all, prefetch_beyond};
 pub use space::{BadVector, Space, fingerprint, narrowed};
+pub use table::{CodeTable, TableBlock, TableQuery};

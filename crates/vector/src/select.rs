@@ -56,7 +56,7 @@ pub fn lowest_below(scores: &[f32], count: usize, limit: f32) -> Vec<Ranked> {
 fn first_of(scores: &[f32], positions: Vec<u32>, count: usize) -> Vec<Ranked> {
     let mut ranked =
         Vec::from_iter(positions.into_iter().map(|at| Ranked::new(scores[at as usize], at)));
-    sort(&mut ranked);
+    sort_ranked(&mut ranked);
     ranked.truncate(count);
     ranked
 }
@@ -64,7 +64,7 @@ fn first_of(scores: &[f32], positions: Vec<u32>, count: usize) -> Vec<Ranked> {
 widest! {
     /// Sorts values whose numbers are distinct. A short list is sorted with no branch that depends on
     /// it, by counting how many values are below each.
-    fn sort(ranked: &mut [Ranked]) {
+    pub fn sort_ranked(ranked: &mut [Ranked]) {
         match ranked.len() {
             0..=16 => sort_by_counting::<16>(ranked),
             17..=32 => sort_by_counting::<32>(ranked),

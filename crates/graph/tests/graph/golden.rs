@@ -3,6 +3,7 @@
 use trellis_golden::{floats, pin, recorded};
 use trellis_graph::{Graph, Neighbour, Radius, Router, Slab, SlabChanges};
 use trellis_types::{Address, CellId, format};
+use trellis_vector::{Frame, Scoring};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{CELL, reclaim};
@@ -94,6 +95,36 @@ fn golden_router_chooses_the_same_homes() {
     let homes =
         points(4, 1000).chunks(DIM).map(|point| router.home(point).0 as u16).collect::<Vec<_>>();
     pin("router-homes", [("homes", homes.into_iter().flat_map(u16::to_le_bytes).collect())]);
+}
+
+/// The same for a router in levels. It is put together by hand, because training is free to change.
+/// Its groups overlap, so that small differences show, and some are tight or have a clump.
+#[test]
+fn golden_router_in_levels_finds_the_same_cells() {
+    const DIM: usize = 40;
+    let around = |seed: u32, centres: &[f32], count: usize, spread: fn(usize) -> f32| {
+        let rows = centres.iter().cycle().take(count * DIM).enumerate();
+        let noise = |at: usize| {
+            (xxh3_64(&[seed, at as u32].map(u32::to_le_bytes).concat()) as i16) as f32 / 32768.0
+        };
+        let rows = Vec::from_iter(rows.map(|(at, x)| x + spread(at / DIM) * noise(at)));
+        let group_of = Vec::from_iter((0..count).map(|at| (at % (centres.len() / DIM)) as u32));
+        (rows, (group_of, centres.to_vec(), 16u16))
+    };
+    let (upper, root) = around(1, &[0.5; DIM], 20, |_| 0.5);
+    let (lower, second) = around(2, &upper, 200, |_| 1.0);
+    let (cells, first) = around(3, &lower, 5000, |at| match at % 10 {
+        0 => 0.05,
+        1 if at < 3000 => 0.0001,
+        _ => 1.0,
+    });
+    let unused = (Vec::<f32>::new(), Vec::<u32>::new(), Frame::default());
+    let stored = (7u16, DIM, cells, unused, vec![first, second, root], 5000usize);
+    let router: Router = format::decode(&postcard::to_stdvec(&stored).unwrap()).unwrap();
+    let (points, _) = around(4, &lower, 2000, |_| 2.0);
+    let near = points.chunks(DIM).flat_map(|point| router.near_cells(Scoring::L2, point));
+    let near = Vec::from_iter(near.flat_map(|(cell, _)| cell.0.to_le_bytes()));
+    pin("router-near-cells", [("hash", xxh3_64(&near).to_le_bytes().to_vec())]);
 }
 
 #[test]

@@ -5,9 +5,7 @@ use rayon::prelude::*;
 use trellis_graph::Router;
 use trellis_vector::Scoring;
 
-/// How many cells a neighbourhood spans.
-const CELLS: usize = 16;
-/// The last of those cells gets `exp(-DECAY)` times the share of the first.
+/// The last of a neighbourhood's cells gets `exp(-DECAY)` times the share of the first.
 const DECAY: f32 = 2.5;
 /// The most that a neighbourhood's shares add up to. The rest of a byte's range is left for the
 /// bonus that `Coverage` adds.
@@ -77,7 +75,7 @@ impl Neighbourhoods {
 /// of its neighbours lie beyond it, so a cell's share decays with how much farther its centroid is
 /// than the nearest. The decay is scaled to the spread of this query's own distances.
 fn shares(router: &Router, point: &[f32]) -> Vec<(u32, u8)> {
-    let near = router.nearest(Scoring::L2, point, CELLS);
+    let near = router.near_cells(Scoring::L2, point);
     let first = near[0].1;
     let span = (near[near.len() - 1].1 - first).max(f32::MIN_POSITIVE);
     let odds = |distance: f32| (-DECAY * (distance - first) / span).exp();

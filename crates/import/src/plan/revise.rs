@@ -94,7 +94,7 @@ impl Plan {
     ) -> Self {
         let dim = self.router.dim();
         let mut cells = self.recut(shape, sizes, &points.chunks_exact(dim).collect::<Vec<_>>());
-        let neighbourhoods = Neighbourhoods::of_points(&router_of(&cells), points);
+        let neighbourhoods = Neighbourhoods::of_points(&router_of(&self.router, &cells), points);
 
         let mut names: Vec<ServerId> = servers.iter().map(|&(server, _)| server).collect();
         let mut number = |&server: &ServerId| {
@@ -120,7 +120,7 @@ impl Plan {
         }
         tracing::info!(shape.cells, opened = cells.len() - existing, coverage, "revised a plan");
         Self {
-            router: Arc::new(router_of(&cells).in_frame(self.router.frame().clone())),
+            router: Arc::new(router_of(&self.router, &cells)),
             owners: cells.iter().map(|cell| cell.owner).collect(),
             placement: place::named(placement, |at| names[at as usize]),
         }
@@ -139,7 +139,7 @@ impl Plan {
 
         let sampled =
             |members: &[u32]| members.len() as f64 * shape.cells as f64 / points.len() as f64;
-        let members = cluster(&cells, points).members;
+        let members = cluster(&self.router, &cells, points).members;
         // `sizes` does not count the rows that a cell inherits from retired neighbours. The sample
         // does, but only roughly, so its estimate is discounted.
         let size = |at: usize| (sizes[at] as f64 / unit).max(sampled(&members[at]) / SPLIT_ABOVE);
@@ -157,7 +157,7 @@ impl Plan {
         // The pieces of a split cell also attract rows from the cells around them, so some need to
         // be split again.
         for round in 0..REFINING_ROUNDS {
-            let Clustering { centroids, members } = cluster(&cells, points);
+            let Clustering { centroids, members } = cluster(&self.router, &cells, points);
             let centroids = centroids.chunks_exact(self.router.dim());
             for (at, (centroid, members)) in centroids.zip(&members).enumerate() {
                 if cells[at].is_recut {
@@ -219,14 +219,13 @@ fn centroids_of(cells: &[Cell]) -> Vec<f32> {
     cells.iter().flat_map(|cell| &cell.centroid).copied().collect()
 }
 
-fn router_of(cells: &[Cell]) -> Router {
-    let is_retired = |cell: CellId| cells[cell.0 as usize].is_retired;
-    Router::of_cells(cells[0].centroid.len(), centroids_of(cells), is_retired)
+fn router_of(former: &Router, cells: &[Cell]) -> Router {
+    former.with_cells(centroids_of(cells), |cell| cells[cell.0 as usize].is_retired)
 }
 
 /// Assigns the points to their home cells, and computes each cell's mean.
-fn cluster(cells: &[Cell], points: &[&[f32]]) -> Clustering {
-    let router = router_of(cells);
+fn cluster(former: &Router, cells: &[Cell], points: &[&[f32]]) -> Clustering {
+    let router = router_of(former, cells);
     let homes: Vec<u32> = points.par_iter().map(|point| router.home(point).0).collect();
     Clustering::new(points, centroids_of(cells), &homes)
 }

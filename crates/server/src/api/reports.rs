@@ -168,9 +168,8 @@ impl Service {
         // The map's version changes with the router, and also when a collection is recreated under
         // the same name.
         let version = u64::from(generation) << 32 | u64::from(id.0);
-        // A client that is too old for frames does without the map, and starts searches anywhere.
-        let is_readable = layout.starting_router().frame().is_empty()
-            || request.format >= format::FormatVersion::SAFEGUARDS.0.into();
+        // A client that is too old for the router does without the map, and starts searches anywhere.
+        let is_readable = request.format >= format::FormatVersion::FLOOR.0.into();
         routes.map_version = Some(version);
         if request.map_version != Some(version) && is_readable && !request.omit_map {
             let trellis_types::Schema { dim, metric, datatype } = layout.space.schema();

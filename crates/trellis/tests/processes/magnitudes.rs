@@ -103,7 +103,9 @@ async fn a_client_is_sent_no_router_that_it_is_too_old_to_read() {
     vectors.values.iter_mut().step_by(DIM).for_each(|x| *x = 1.7e9);
     cluster.import("timed", &vectors, &[]);
     let mut stub = TrellisClient::connect(cluster.url(0).to_owned()).await.unwrap();
-    for (name, format, has_map) in [("plain", 0, true), ("timed", 0, false), ("timed", 4, true)] {
+    for (name, format, has_map) in
+        [("plain", 6, false), ("plain", 7, true), ("timed", 0, false), ("timed", 7, true)]
+    {
         let request = RoutesRequest { collection: name.into(), format, ..Default::default() };
         let routes = stub.get_routes(request).await.unwrap().into_inner();
         assert_eq!(routes.map.is_some(), has_map, "{name} in format {format}");

@@ -7,7 +7,6 @@
 mod at_once;
 mod set;
 mod sigma;
-mod table;
 
 use std::array::from_fn;
 
@@ -15,7 +14,6 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub use self::set::{Cut, Estimates, ROW_PREFIX_BYTES, ScorerSet};
 pub use self::sigma::blur_sigma;
-pub use self::table::CodeTable;
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
 use crate::distance::{Scoring, dot, precise_dot};
 use crate::kernel::{Kernel, TOGETHER, with_kernel};

@@ -81,6 +81,19 @@ impl Router {
         self
     }
 
+    /// Records each cell's partition, as a position among the collection's partitions.
+    pub fn with_owners(mut self, owners: Vec<u32>) -> Self {
+        assert_eq!(owners.len(), self.cell_count());
+        self.stored.owners = owners;
+        self
+    }
+
+    /// What [`Self::with_owners`] was given. It is empty for [`Self::single`] and for a router from
+    /// before format 7, whose owners are in the cluster's metadata.
+    pub fn owners(&self) -> &[u32] {
+        &self.stored.owners
+    }
+
     pub fn frame(&self) -> &Frame {
         &self.stored.frame
     }

@@ -29,6 +29,9 @@ pub(super) struct Stored {
     /// How many cells were in use when the levels were last made afresh.
     #[serde(with = "Since::<7>")]
     pub grouped_cells: usize,
+    /// See [`super::Router::owners`].
+    #[serde(with = "Since::<7>")]
+    pub owners: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,6 +99,9 @@ impl Stored {
             let (width, root) =
                 (NEAR_CELLS as u16, Level::root(dim, &centroids, NEAR_CELLS as u16));
             self.levels = vec![Level { group_of, centroids, width }, root];
+        }
+        if ![0, self.of_cells.len() / dim].contains(&self.owners.len()) {
+            return None;
         }
         let is_finite = |rows: &[f32]| rows.iter().all(|x| x.is_finite());
         let mut rows = &self.of_cells;

@@ -119,7 +119,8 @@ fn golden_router_in_levels_finds_the_same_cells() {
         _ => 1.0,
     });
     let unused = (Vec::<f32>::new(), Vec::<u32>::new(), Frame::default());
-    let stored = (7u16, DIM, cells, unused, vec![first, second, root], 5000usize);
+    let stored =
+        (7u16, DIM, cells, unused, vec![first, second, root], 5000usize, Vec::<u32>::new());
     let router: Router = format::decode(&postcard::to_stdvec(&stored).unwrap()).unwrap();
     let (points, _) = around(4, &lower, 2000, |_| 2.0);
     let near = points.chunks(DIM).flat_map(|point| router.near_cells(Scoring::L2, point));

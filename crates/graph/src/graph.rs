@@ -3,17 +3,19 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use trellis_types::{Address, CellId};
 use trellis_vector::squared_distance;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::anchor;
+use crate::cell_map::CellMap;
 use crate::cell_refs::CellRefCounts;
 use crate::journal::Journal;
 use crate::radius::Radius;
 use crate::slab::{DEGREE_LIMIT, Slab, SlabChanges, SlabId, SlotCounts, SlotState};
+
+type Cells = CellMap<SmallVec<[Arc<Slab>; 2]>>;
 
 /// The part of a collection's graph that one partition holds.
 ///
@@ -25,7 +27,7 @@ pub struct Graph {
     pub epoch: u64,
     dim: usize,
     max_degree: usize,
-    cells: FxHashMap<CellId, SmallVec<[Arc<Slab>; 2]>>,
+    cells: Cells,
     counts: SlotCounts,
     cell_refs: CellRefCounts,
     /// The changes since the journal was last turned, if one is kept. Every change to a slab is
@@ -44,7 +46,7 @@ impl Graph {
             epoch: 0,
             dim,
             max_degree,
-            cells: FxHashMap::default(),
+            cells: CellMap::new(),
             counts: SlotCounts::default(),
             cell_refs: CellRefCounts::default(),
             journal: None,
@@ -53,6 +55,7 @@ impl Graph {
 
     /// Adds a cell, which may have no slabs yet.
     pub fn put_cell(&mut self, cell: CellId, slabs: Vec<Arc<Slab>>) {
+        assert!(!self.holds(cell), "cell {cell} is already here");
         for (number, slab) in (0..).zip(&slabs) {
             assert_eq!(slab.id(), SlabId { cell, number });
             assert_eq!((slab.dim(), slab.max_degree()), (self.dim, self.max_degree));
@@ -60,8 +63,7 @@ impl Graph {
         }
         self.counts = slabs.iter().map(|slab| slab.counts()).chain([self.counts]).sum();
         // `into` would keep the vector's allocation, and every lookup would pay a cache miss for it.
-        let slabs = SmallVec::from_iter(slabs);
-        assert!(self.cells.insert(cell, slabs).is_none(), "cell {cell} is already here");
+        *self.cells.get_or_default(cell) = SmallVec::from_iter(slabs);
         for number in 0..self.slabs(cell).len() as u32 {
             self.note(SlabId { cell, number }, SlabChanges::image);
         }
@@ -75,7 +77,7 @@ impl Graph {
 
     /// Gives back the memory of a cell, if all of its slots are free.
     pub fn release_if_empty(&mut self, cell: CellId) {
-        let Some(slabs) = self.cells.get_mut(&cell) else { return };
+        let Some(slabs) = self.cells.get_mut(cell) else { return };
         if slabs.iter().all(|slab| slab.counts().free == slab.slots()) {
             for slab in slabs.drain(..) {
                 self.counts.free -= slab.slots();
@@ -98,14 +100,20 @@ impl Graph {
 
     /// The partition's cells, in ascending order.
     pub fn cells(&self) -> Vec<CellId> {
-        let mut cells: Vec<CellId> = self.cells.keys().copied().collect();
+        let mut cells: Vec<CellId> = self.cells.iter().map(|&(cell, _)| cell).collect();
         cells.sort_unstable();
         cells
     }
 
     #[inline]
     pub fn holds(&self, cell: CellId) -> bool {
-        self.cells.contains_key(&cell)
+        self.cells.get(cell).is_some()
+    }
+
+    /// Prefetches what [`Self::slabs`] reads.
+    #[inline]
+    pub fn prefetch_cell(&self, cell: CellId) {
+        self.cells.prefetch(cell);
     }
 
     /// Whether any dictionary names a slab of `cell`. If none does, no edge leads there.
@@ -116,7 +124,7 @@ impl Graph {
     /// A cell's slabs. The slice is empty for a cell of another partition.
     #[inline]
     pub fn slabs(&self, cell: CellId) -> &[Arc<Slab>] {
-        self.cells.get(&cell).map_or(&[], SmallVec::as_slice)
+        self.cells.get(cell).map_or(&[], SmallVec::as_slice)
     }
 
     /// Every slab, in order of address.
@@ -241,7 +249,7 @@ impl Graph {
 
     /// The bytes that the slabs have allocated.
     pub fn memory_bytes(&self) -> usize {
-        self.cells.values().flatten().map(|slab| slab.memory_bytes()).sum()
+        self.cells.iter().flat_map(|(_, slabs)| slabs).map(|slab| slab.memory_bytes()).sum()
     }
 
     pub(crate) fn set_state(&mut self, address: Address, state: SlotState) {
@@ -300,14 +308,14 @@ impl Graph {
     }
 
     pub(crate) fn compact_dictionary(&mut self, id: SlabId) {
-        self.cell_refs.remove(self.cells[&id.cell][id.number as usize].dictionary());
+        self.cell_refs.remove(slab_in(&self.cells, id).dictionary());
         self.slab_mut(id).compact_dictionary();
-        self.cell_refs.add(self.cells[&id.cell][id.number as usize].dictionary());
+        self.cell_refs.add(slab_in(&self.cells, id).dictionary());
         self.note(id, |changes, _| changes.compact_dictionary());
     }
 
     fn note_new_entries(&mut self, id: SlabId, old_entries: usize) {
-        self.cell_refs.add(&self.cells[&id.cell][id.number as usize].dictionary()[old_entries..]);
+        self.cell_refs.add(&slab_in(&self.cells, id).dictionary()[old_entries..]);
         self.note(id, |changes, slab| changes.extend_dictionary(&slab.dictionary()[old_entries..]));
     }
 
@@ -315,7 +323,7 @@ impl Graph {
     /// the change.
     fn note(&mut self, id: SlabId, write: impl FnOnce(&mut SlabChanges, &Slab)) {
         if let Some(journal) = &mut self.journal {
-            journal.note(id, |changes| write(changes, &self.cells[&id.cell][id.number as usize]));
+            journal.note(id, |changes| write(changes, slab_in(&self.cells, id)));
         }
     }
 
@@ -328,14 +336,14 @@ impl Graph {
     }
 
     fn slab_mut(&mut self, id: SlabId) -> &mut Slab {
-        let slabs = self.cells.get_mut(&id.cell).expect("a cell of this partition");
+        let slabs = self.cells.get_mut(id.cell).expect("a cell of this partition");
         Arc::make_mut(&mut slabs[id.number as usize])
     }
 
     /// Chooses a slab for a new point. Free slots are reused first, so that memory levels off under
     /// churn.
     fn slab_for(&mut self, cell: CellId, point: &[f32]) -> SlabId {
-        let slabs = self.cells.entry(cell).or_default();
+        let slabs = self.cells.get_or_default(cell);
         let reusable = (slabs.iter().filter(|slab| slab.has_free_slot()))
             .map(|slab| (squared_distance(point, slab.main_anchor()), slab))
             .min_by(|a, b| a.0.total_cmp(&b.0));
@@ -352,4 +360,8 @@ impl Graph {
         self.note(id, SlabChanges::image);
         id
     }
+}
+
+fn slab_in(cells: &Cells, id: SlabId) -> &Slab {
+    &cells.get(id.cell).expect("a cell of this partition")[id.number as usize]
 }

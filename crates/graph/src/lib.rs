@@ -10,6 +10,7 @@
 mod access;
 mod anchor;
 mod back_edge;
+mod cell_map;
 mod cell_refs;
 mod edge_choice;
 mod far_groups;
@@ -37,7 +38,7 @@ pub use reach::{Adoption, OrphanSearch};
 pub use router::{CellOrder, NEAR_CELLS, NearCells, Router};
 pub use slab::{
     BadSlab, BuiltVertex, Edge, SLAB_SLOTS, Slab, SlabChanges, SlabId, SlotCounts, SlotState,
-    build_cell, build_slab,
+    VertexKey, build_cell, build_slab,
 };
 pub use sweep::EdgeRef;
 

@@ -98,12 +98,12 @@ fn main() -> Result<(), Box<dyn Error>> {
             accessor.scan(slab.id(), 0.0, 2.0, hits);
         }
     });
-    time("walk", &walks, |query, (scratch, scored, edges, ends): &mut (_, _, _, _)| {
+    time("walk", &walks, |query, (scratch, scored): &mut (_, _)| {
         let graph_of = |cell| collection.graph_of(cell);
         let mut accessor = Accessor::new(Scoring::L2, &points[query], &graph_of, scratch);
         for (targets, sources) in &walks[query] {
-            accessor.score_targets(targets, Cut::on_floor(0.0, 2.0), scored);
-            accessor.expand(sources, edges, ends);
+            accessor.score(targets, Cut::on_floor(0.0, 2.0), scored);
+            black_box(accessor.expand(sources));
         }
     });
     // The least that those batches can cost: one line for each row and each list, and nothing else.
@@ -254,7 +254,7 @@ impl Collection {
             let sources = Vec::from_iter(sources.take(16.min(2 + steps / 2)));
             steps += sources.len();
             rounds.push((targets.clone(), sources.clone()));
-            accessor.expand(&sources, &mut targets, &mut Vec::new());
+            targets = accessor.expand(&sources);
         }
         rounds
     }

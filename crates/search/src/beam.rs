@@ -6,12 +6,10 @@
 //! - The *contenders*: the live vertices on this server that may be results. Each is judged by the
 //!   error of its own code, so a coarse code neither loses its place nor takes another's.
 
-use std::collections::BinaryHeap;
-
 use serde::{Deserialize, Serialize};
 use trellis_graph::Hit;
 use trellis_types::Address;
-use trellis_vector::{Ranked, lowest_below};
+use trellis_vector::{Ranked, lowest_below, sort_ranked};
 
 use crate::shortlist::MAX_LISTED;
 
@@ -36,8 +34,6 @@ pub(crate) struct Beam {
     depth: usize,
     /// Every vertex that was admitted. `arrivals` and `frontier` name them by position.
     admitted: Vec<Address>,
-    /// The vertices that have yet to be merged into `best`.
-    arrivals: Vec<Ranked>,
     /// The score of each vertex that may yet be expanded, and infinity for any other.
     frontier: Vec<f32>,
     pub contenders: Vec<Hit>,
@@ -45,8 +41,11 @@ pub(crate) struct Beam {
     pub least_dropped: f32,
     /// A true score is taken to be within so many standard deviations of its estimate.
     pub sigmas: f32,
-    /// The `k` least upper bounds on true scores.
-    ceilings: BinaryHeap<Ranked>,
+    /// The `k` least upper bounds on true scores, in order.
+    ceilings: Vec<f32>,
+    /// How many of the last contenders have yet to be merged into those and the best.
+    unmerged: usize,
+    arrivals: Vec<Ranked>,
 }
 
 impl Beam {
@@ -64,7 +63,8 @@ impl Beam {
         self.contenders.clear();
         self.ceilings.clear();
         let scores = hits.chain(std::iter::repeat(f32::INFINITY)).take(k);
-        self.ceilings.extend(scores.map(|score| Ranked::new(score, 0)));
+        self.ceilings.extend(scores);
+        self.unmerged = 0;
     }
 
     /// The score at a rank that counts from 1, or infinity if there are fewer vertices.
@@ -82,7 +82,7 @@ impl Beam {
     /// The most that the true score of the last result can be.
     #[inline]
     pub fn ceiling(&self) -> f32 {
-        self.ceilings.peek().map_or(f32::INFINITY, |ceiling| ceiling.score())
+        self.ceilings.last().copied().unwrap_or(f32::INFINITY)
     }
 
     /// The least that a vertex's true score can be.
@@ -95,45 +95,36 @@ impl Beam {
     /// result is also ranked by the next [`Self::merge`].
     #[inline]
     pub fn admit(&mut self, hit: Hit, may_be_result: bool, reach: f32) {
-        let key = Ranked::new(hit.score, self.admitted.len() as u32);
-        self.admitted.push(hit.address);
-        self.frontier.push(if hit.score < reach { hit.score } else { f32::INFINITY });
-        if !may_be_result {
-            return;
-        }
-        if hit.score < self.worst() {
-            self.arrivals.push(key);
-        }
-        self.contenders.push(hit);
-        let ceiling = hit.score + self.sigmas * hit.sigma;
-        if let Some(mut highest) = self.ceilings.peek_mut().filter(|old| ceiling < old.score()) {
-            *highest = Ranked::new(ceiling, 0);
+        self.admit_all(&[hit], may_be_result, reach);
+    }
+
+    #[inline]
+    pub fn admit_all(&mut self, hits: &[Hit], may_be_results: bool, reach: f32) {
+        let open = |hit: &Hit| if hit.score < reach { hit.score } else { f32::INFINITY };
+        self.admitted.extend(hits.iter().map(|hit| hit.address));
+        self.frontier.extend(hits.iter().map(open));
+        if may_be_results {
+            self.contenders.extend_from_slice(hits);
+            self.unmerged += hits.len();
         }
     }
 
     /// Merges the new vertices into the best. That costs far less than inserting each in turn.
     pub fn merge(&mut self) {
-        self.arrivals.sort_unstable();
-        self.arrivals.truncate(self.depth);
+        let (worst, ceiling, sigmas) = (self.worst(), self.ceiling(), self.sigmas);
+        let new = &self.contenders[self.contenders.len() - std::mem::take(&mut self.unmerged)..];
+        least(new.iter().map(|hit| hit.score), worst, self.depth, &mut self.arrivals);
         let found = |key: &Ranked| Found {
-            address: self.admitted[key.number() as usize],
+            address: new[key.number() as usize].address,
             score: key.score(),
             radius: UNMEASURED,
             length: UNMEASURED,
             sightings: 0,
         };
-        // Merge in place from the back, where the free space is.
-        let mut older = self.best.len();
-        self.best.extend(self.arrivals.iter().map(found));
-        for (ahead, arrival) in self.arrivals.iter().map(found).enumerate().rev() {
-            while older > 0 && self.best[older - 1].score > arrival.score {
-                older -= 1;
-                self.best[older + ahead + 1] = self.best[older];
-            }
-            self.best[older + ahead] = arrival;
-        }
-        self.arrivals.clear();
-        self.best.truncate(self.depth);
+        merge(&mut self.best, self.arrivals.iter().map(found), self.depth, |found| found.score);
+        let k = self.ceilings.len();
+        least(new.iter().map(|hit| hit.score + sigmas * hit.sigma), ceiling, k, &mut self.arrivals);
+        merge(&mut self.ceilings, self.arrivals.iter().map(|key| key.score()), k, |&score| score);
         if self.contenders.len() > 2 * MAX_LISTED {
             let mut all = std::mem::take(&mut self.contenders);
             all.select_nth_unstable_by(MAX_LISTED, |a, b| self.floor(a).total_cmp(&self.floor(b)));
@@ -154,6 +145,43 @@ impl Beam {
         self.frontier[next.number() as usize] = f32::INFINITY;
         self.admitted[next.number() as usize]
     }
+}
+
+/// Sets `least` to the first `count` of the scores that are under `limit`, with their positions.
+#[inline]
+fn least(
+    scores: impl ExactSizeIterator<Item = f32>,
+    limit: f32,
+    count: usize,
+    least: &mut Vec<Ranked>,
+) {
+    least.resize(scores.len(), Ranked::new(0.0, 0));
+    let (slots, mut kept) = (&mut least[..], 0);
+    for (position, score) in (0..).zip(scores) {
+        slots[kept] = Ranked::new(score, position);
+        kept += usize::from(score < limit);
+    }
+    sort_ranked(&mut slots[..kept]);
+    least.truncate(kept.min(count));
+}
+
+/// Merges two sorted lists, and keeps the first `count`. It works from the back, where the room is.
+#[inline]
+fn merge<T: Copy>(
+    kept: &mut Vec<T>,
+    new: impl DoubleEndedIterator<Item = T> + ExactSizeIterator + Clone,
+    count: usize,
+    score: impl Fn(&T) -> f32,
+) {
+    let (known, mut end) = (kept.len(), kept.len());
+    kept.extend(new.clone());
+    for (ahead, item) in new.enumerate().rev() {
+        // What has been moved scores no less than the item, so every search can be as long as the first.
+        let start = kept[..known].partition_point(|old| score(old) <= score(&item)).min(end);
+        kept.copy_within(start..end, start + ahead + 1);
+        (kept[start + ahead], end) = (item, start);
+    }
+    kept.truncate(count);
 }
 
 #[cfg(test)]

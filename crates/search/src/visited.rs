@@ -3,11 +3,14 @@
 //! The set is exact, because a reply with fewer than `k` hits claims to hold the whole collection.
 //! It is a hash table that is kept so empty that its one branch, on a collision, is seldom taken.
 
+use trellis_graph::VertexKey;
 use trellis_types::Address;
 
 /// The table's first size, which an ordinary walk never outgrows.
 const FIRST_BUCKETS: usize = 1 << 13;
-/// The words of two addresses that no vertex has. The second takes the place of a forgotten vertex.
+/// A slab's vertices lie side by side, so a collision moves on by more than a slab.
+const PROBE_STEP: usize = 5063;
+/// Two keys that no vertex has. The second takes the place of a forgotten vertex.
 const EMPTY: u64 = u64::MAX;
 const FORGOTTEN: u64 = EMPTY - 1;
 
@@ -35,39 +38,44 @@ impl Visited {
 
     /// Marks `vertices` as met, with so many more `sightings` each. Copies those that are new to the
     /// front of `new`, which must be as long, and returns their number.
-    #[inline]
-    pub fn meet(&mut self, vertices: &[Address], sightings: u8, new: &mut [Address]) -> usize {
+    #[inline(always)]
+    fn meet(&mut self, vertices: &[VertexKey], sightings: u8, new: &mut [VertexKey]) -> usize {
         while 2 * (self.len + vertices.len()) > self.buckets.len() {
             self.grow();
         }
         let (mut count, buckets) = (0, &mut self.buckets[..]);
         let seen = &mut self.sightings[..buckets.len()];
-        for vertex in vertices {
-            let word = vertex.word();
+        for &VertexKey(word) in vertices {
             let (at, before) = find(buckets, word);
             (buckets[at], seen[at]) = (word, seen[at].wrapping_add(sightings));
-            new[count] = *vertex;
+            new[count] = VertexKey(word);
             count += usize::from(before == EMPTY);
         }
         self.len += count;
         count
     }
 
+    /// As [`Self::meet`], for the targets of edges.
+    #[inline(never)]
+    pub fn follow(&mut self, edges: &[VertexKey], new: &mut [VertexKey]) -> usize {
+        self.meet(edges, 1, new)
+    }
+
     /// As [`Self::meet`], for one vertex. Returns whether it is new.
     #[inline]
     pub fn insert(&mut self, vertex: Address, sightings: u8) -> bool {
-        self.meet(&[vertex], sightings, &mut [vertex]) == 1
+        self.meet(&[vertex.into()], sightings, &mut [VertexKey(0)]) == 1
     }
 
     pub fn forget(&mut self, vertex: Address) {
-        if let (at, ..FORGOTTEN) = find(&self.buckets, vertex.word()) {
+        if let (at, ..FORGOTTEN) = find(&self.buckets, VertexKey::from(vertex).0) {
             self.buckets[at] = FORGOTTEN;
         }
     }
 
     #[inline]
     pub fn sightings(&self, vertex: Address) -> u8 {
-        self.sightings[find(&self.buckets, vertex.word()).0]
+        self.sightings[find(&self.buckets, VertexKey::from(vertex).0).0]
     }
 
     /// Grows within the memory that earlier walks have left, so that no page is faulted in.
@@ -89,14 +97,18 @@ impl Visited {
 /// The bucket that has `word`, or else the empty one where it would go, and what that holds.
 #[inline]
 fn find(buckets: &[u64], word: u64) -> (usize, u64) {
+    // The compiler would make two branches of a comparison with a known zero.
+    let zero = buckets.len() as u64 % 2;
     let mask = buckets.len().checked_sub(1).expect("it has been cleared");
-    let mut at =
-        (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (mask as u64).leading_zeros()) as usize;
-    // One comparison covers both ways to stop, so that no branch depends on which it is.
-    while (buckets[at & mask] ^ word).min(!buckets[at & mask]) > std::hint::black_box(0) {
-        at += 1;
+    let mut at = VertexKey(word).hash() & mask;
+    loop {
+        // One comparison covers both ways to stop, so that no branch depends on which it is.
+        let found = buckets[at];
+        if (found ^ word).min(found ^ EMPTY) <= zero {
+            return (at, found);
+        }
+        at = (at + PROBE_STEP) & mask;
     }
-    (at & mask, buckets[at & mask])
 }
 
 #[cfg(test)]

@@ -23,7 +23,7 @@ mod trigger;
 use std::mem::take;
 use std::time::Duration;
 
-use trellis_graph::{AccessScratch, Accessor, Hit, Scored, SlabId};
+use trellis_graph::{AccessScratch, Accessor, Hit, Scored, SlabId, VertexKey};
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, dot};
 
@@ -70,7 +70,8 @@ struct Notes {
     // The rest carries nothing from one call to the next.
     edges: Vec<Address>,
     ends: Vec<u32>,
-    batch: Vec<Address>,
+    targets: Vec<VertexKey>,
+    batch: Vec<VertexKey>,
     scored: Scored,
     hits: Vec<Hit>,
     ballot: Ballot,

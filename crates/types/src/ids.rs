@@ -53,15 +53,4 @@ impl Address {
     pub fn packed(self) -> u64 {
         u64::from(self.cell.0) << 32 | u64::from(self.slot)
     }
-
-    /// The address as one integer, which one load reads. It is for hashing and comparing.
-    #[inline]
-    pub fn word(self) -> u64 {
-        u64::from(self.slot) << 32 | u64::from(self.cell.0)
-    }
-
-    #[inline]
-    pub fn from_word(word: u64) -> Self {
-        Self { cell: CellId(word as u32), slot: (word >> 32) as u32 }
-    }
 }

@@ -99,9 +99,12 @@ impl Kernel {
     #[inline(always)]
     pub fn transpose(self, heads: &Heads) -> [[u32; LANES]; 4] {
         #[cfg(target_arch = "x86_64")]
-        if matches!(self.instructions, Instructions::Avx512) {
+        match self.instructions {
             // SAFETY: the CPU has the instructions.
-            return unsafe { x86::transpose_avx512(heads) };
+            Instructions::Avx512 => return unsafe { x86::transpose_avx512(heads) },
+            // SAFETY: the CPU has the instructions.
+            Instructions::Avx2 => return unsafe { x86::transpose_avx2(heads) },
+            Instructions::Portable => {}
         }
         let heads: [[u32; 4]; LANES] = zerocopy::transmute!(*heads);
         let mut words = [[0; LANES]; 4];
@@ -384,6 +387,28 @@ mod x86 {
         }
     }
 
+    #[inline(always)]
+    pub unsafe fn transpose_avx2(heads: &Heads) -> [[u32; LANES]; 4] {
+        let halves: [[__m128i; 8]; 2] = transmute!(*heads);
+        // SAFETY: nothing is loaded through a pointer.
+        unsafe {
+            let mut words = [[_mm256_setzero_si256(); 2]; 4];
+            for (half, heads) in halves.into_iter().enumerate() {
+                let (a, b) =
+                    (_mm256_set_m128i(heads[4], heads[0]), _mm256_set_m128i(heads[5], heads[1]));
+                let (c, d) =
+                    (_mm256_set_m128i(heads[6], heads[2]), _mm256_set_m128i(heads[7], heads[3]));
+                let (e, f) = (_mm256_unpacklo_epi32(a, b), _mm256_unpacklo_epi32(c, d));
+                let (g, h) = (_mm256_unpackhi_epi32(a, b), _mm256_unpackhi_epi32(c, d));
+                words[0][half] = _mm256_unpacklo_epi64(e, f);
+                words[1][half] = _mm256_unpackhi_epi64(e, f);
+                words[2][half] = _mm256_unpacklo_epi64(g, h);
+                words[3][half] = _mm256_unpackhi_epi64(g, h);
+            }
+            transmute!(words)
+        }
+    }
+
     /// Each register works on two products, one in either half.
     #[inline(always)]
     pub unsafe fn weigh_avx2(pairs: [Pair; TOGETHER], bytes: usize) -> [i32; TOGETHER] {
@@ -492,6 +517,13 @@ mod tests {
         let portable = Kernel { instructions: Instructions::Portable, bytes: 16 };
         assert_eq!(portable.transpose(&heads), words);
         with_kernel(16, |best| assert_eq!(best.transpose(&heads), words));
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            assert_eq!(
+                Kernel { instructions: Instructions::Avx2, bytes: 16 }.transpose(&heads),
+                words
+            );
+        }
     }
 
     #[test]

@@ -66,7 +66,8 @@ widest! {
     /// it, by counting how many values are below each.
     pub fn sort_ranked(ranked: &mut [Ranked]) {
         match ranked.len() {
-            0..=16 => sort_by_counting::<16>(ranked),
+            0..=1 => {}
+            2..=16 => sort_by_counting::<16>(ranked),
             17..=32 => sort_by_counting::<32>(ranked),
             33..=MOST_COUNTED => sort_by_counting::<MOST_COUNTED>(ranked),
             _ => ranked.sort_unstable(),

@@ -1,6 +1,8 @@
 //! All that a search sees of the graph: a few calls, each on a batch of addresses. They hide how
 //! slabs lay out their rows and edges.
 
+mod expanding;
+mod queue;
 mod scan;
 mod scoring;
 mod table;
@@ -12,10 +14,10 @@ use rustc_hash::FxHashMap;
 use trellis_types::{Address, CellId};
 use trellis_vector::{Estimates, ScorerSet, Scoring, dot};
 
-use self::scoring::Pending;
+use self::queue::{RowQueue, Tag};
 use self::table::SlabTable;
 use crate::graph::Graph;
-use crate::slab::{Row, Slab, SlabId, SlotState};
+use crate::slab::{Row, Slab, SlabId, SlotState, VertexKey};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
 const ENTRIES: usize = 16;
@@ -35,7 +37,9 @@ pub struct Scored {
 }
 
 impl Scored {
-    fn clear(&mut self) {
+    pub fn clear(&mut self) {
+        self.codes = 0;
+        self.elsewhere.clear();
         self.live.clear();
         self.tombstones.clear();
         self.reached.clear();
@@ -61,29 +65,33 @@ struct Buffers<'a> {
     scorers: ScorerSet,
     /// The numbers of clumps' scorers, by the numbers of their slabs and anchors.
     clumps: FxHashMap<(u32, u8), u32>,
-    pending: Vec<Pending<'a>>,
-    /// Positions in a batch, each with its slab's number.
-    late: Vec<(u32, u32)>,
-    estimates: Estimates,
+    early: RowQueue<'a>,
+    late: RowQueue<'a>,
+    /// The vertices of a batch that are not early.
+    others: Vec<Tag>,
+    keys: Vec<VertexKey>,
+    estimates: Box<Estimates>,
     graphs: Vec<Option<&'a Graph>>,
-    slabs: Vec<Option<&'a Slab>>,
+    sources: Vec<(Option<&'a Slab>, usize)>,
     indexes: Vec<u16>,
     point: RefCell<Vec<f32>>,
 }
 
 impl Buffers<'_> {
     /// Moves the memory to buffers of another lifetime.
-    fn recycled<'b>(&mut self) -> Buffers<'b> {
+    fn recycled<'b>(&mut self, row_bytes: usize) -> Buffers<'b> {
         let old = std::mem::take(self);
         Buffers {
             table: old.table.recycled(),
             scorers: old.scorers,
-            pending: recycled(old.pending),
+            early: old.early.recycled(row_bytes),
+            late: old.late.recycled(row_bytes),
             clumps: old.clumps,
-            late: old.late,
+            others: old.others,
+            keys: old.keys,
             estimates: old.estimates,
             graphs: recycled(old.graphs),
-            slabs: recycled(old.slabs),
+            sources: recycled(old.sources),
             indexes: old.indexes,
             point: old.point,
         }
@@ -102,7 +110,8 @@ type GraphOf<'a> = &'a dyn Fn(CellId) -> Option<&'a Graph>;
 /// One query's view of the graphs on a server, for as long as they are locked.
 pub struct Accessor<'a> {
     point: &'a [f32],
-    row_bytes: usize,
+    /// The slabs with lower numbers have their scorers.
+    prepared: usize,
     graph_of: GraphOf<'a>,
     buffers: Buffers<'a>,
     scratch: &'a mut AccessScratch,
@@ -110,7 +119,7 @@ pub struct Accessor<'a> {
 
 impl Drop for Accessor<'_> {
     fn drop(&mut self) {
-        self.scratch.0 = self.buffers.recycled();
+        self.scratch.0 = self.buffers.recycled(0);
     }
 }
 
@@ -121,11 +130,11 @@ impl<'a> Accessor<'a> {
         graph_of: GraphOf<'a>,
         scratch: &'a mut AccessScratch,
     ) -> Self {
-        let mut buffers = scratch.0.recycled();
+        let mut buffers = scratch.0.recycled(Row::bytes(point.len()));
         buffers.scorers.begin(scoring, point);
         buffers.table.clear();
         buffers.clumps.clear();
-        Self { point, row_bytes: Row::bytes(point.len()), graph_of, buffers, scratch }
+        Self { point, prepared: 0, graph_of, buffers, scratch }
     }
 
     pub fn is_here(&self, cell: CellId) -> bool {
@@ -161,32 +170,9 @@ impl<'a> Accessor<'a> {
         }
     }
 
-    /// Sets `edges` to the targets of all edges of `sources`, and `ends` to where each source's end
-    /// in it. A source that is absent or elsewhere has none.
-    pub fn expand(&mut self, sources: &[Address], edges: &mut Vec<Address>, ends: &mut Vec<u32>) {
-        let mut slabs = std::mem::take(&mut self.buffers.slabs);
-        slabs.clear();
-        slabs.extend(sources.iter().map(|&source| {
-            let index = SlabId::of(source).1;
-            let slab = self.slab_of(source).filter(|slab| index < slab.slots());
-            slab.inspect(|slab| slab.prefetch_edges(index))
-        }));
-        let each = slabs.iter().zip(sources.iter().map(|&source| SlabId::of(source).1));
-        for (slab, index) in each.clone() {
-            slab.inspect(|slab| slab.prefetch_entries(index));
-        }
-        edges.clear();
-        ends.clear();
-        for (slab, index) in each {
-            slab.inspect(|slab| slab.append_neighbours(index, edges));
-            ends.push(edges.len() as u32);
-        }
-        self.buffers.slabs = slabs;
-    }
-
     #[inline]
     fn slab_of(&self, address: Address) -> Option<&'a Slab> {
-        match self.buffers.table.find(address) {
+        match self.buffers.table.find(address.into()) {
             Ok(number) => self.buffers.table.met[number as usize].slab,
             Err(_) => (self.graph_of)(address.cell)?.slab(SlabId::of(address).0),
         }

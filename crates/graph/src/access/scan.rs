@@ -20,20 +20,18 @@ impl<'a> Accessor<'a> {
             return self.scan_indexes(number, slab, Cut::on_floor(below, z), hits);
         }
         let Buffers { scorers, estimates, .. } = &mut self.buffers;
-        for (first, rows) in (0..).step_by(RUN).zip(slab.plain_rows().chunks(RUN * self.row_bytes))
+        for (first, rows) in
+            (0..).step_by(RUN).zip(slab.plain_rows().chunks(RUN * Row::bytes(slab.dim())))
         {
-            let row = move |at: usize, bytes: usize| {
-                let row = &rows[at * bytes..(at + 1) * bytes];
-                (0..bytes.div_ceil(64))
-                    .for_each(|line| prefetch_beyond(row, AHEAD_BYTES + 64 * line));
-                (number, row)
+            let count = RUN.min(slab.slots() - first);
+            let rows = move |first: usize, bytes: usize| {
+                let start = first * bytes;
+                let lines = 0..Estimates::GROUP * bytes / 64;
+                lines.for_each(|line| prefetch_beyond(rows, start + AHEAD_BYTES + 64 * line));
+                let last = rows.len().checked_sub(bytes).expect("a row");
+                move |nth: usize| (number, &rows[last.min(start + nth * bytes)..])
             };
-            scorers.estimate(
-                RUN.min(slab.slots() - first),
-                row,
-                Cut::on_floor(below, z),
-                estimates,
-            );
+            scorers.estimate(count, rows, Cut::on_floor(below, z), estimates);
             append_live(slab, estimates, |at| first + at, hits);
         }
         slab.slots()
@@ -61,9 +59,10 @@ impl<'a> Accessor<'a> {
     /// A slab and its number, with its scorer prepared.
     fn open(&mut self, id: SlabId) -> Option<(u32, &'a Slab)> {
         let known = self.buffers.table.met.len();
-        let number = self.buffers.table.meet(id.address(0));
-        self.look_up(known);
-        self.prepare(known);
+        let number = self.buffers.table.meet(id.address(0).into());
+        self.find_graphs(known);
+        self.find_slabs(known);
+        self.prepare();
         Some((number, self.buffers.table.met[number as usize].slab?))
     }
 
@@ -84,9 +83,11 @@ impl<'a> Accessor<'a> {
         let mut next = ahead.next();
         for run in indexes.chunks(RUN) {
             let rows = &std::mem::replace(&mut next, ahead.next()).expect("one for each run");
-            let row =
-                |at: usize, _| (numbers[usize::from(Row(rows[at]).anchor_number())], rows[at]);
-            scorers.estimate(run.len(), row, cut, estimates);
+            let rows = |first: usize, _| {
+                let (rows, numbers) = (Estimates::padded(&rows[..run.len()], first), &numbers);
+                move |nth: usize| (numbers[usize::from(Row(rows[nth]).anchor_number())], rows[nth])
+            };
+            scorers.estimate(run.len(), rows, cut, estimates);
             append_live(slab, estimates, |at| run[at].into(), hits);
         }
         indexes.len()

@@ -1,158 +1,154 @@
-//! Scoring a batch of addresses.
+//! Scoring a batch of vertices.
 //!
 //! Nearly every row is a cache miss. A row of a slab that the query has not met waits for three in
-//! turn: the graph's entry, the slab's header, and then the row with its anchor. So such rows are put
-//! last, and the others are fetched and scored during those waits.
+//! turn: the graph's entry, the slab's header, and then the row with its anchor. Such rows are *late*.
+//! The others are fetched and scored during the first two waits, and the caller may fill the third.
 
-use std::ops::Range;
+use std::mem::take;
 
 use trellis_types::Address;
-use trellis_vector::{Cut, Estimates, prefetch, prefetch_all, prefetch_beyond};
+use trellis_vector::{Cut, Estimates, prefetch};
 
-use super::table::{Met, UNMET};
+use super::queue::Tag;
 use super::{Accessor, Buffers, Hit, Scored};
-use crate::slab::{Row, SlabId, SlotState};
-
-/// A row that is about to be scored, with its scorer's number and its position in the batch.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Pending<'a> {
-    /// It may run on into the next rows.
-    row: &'a [u8],
-    number: u32,
-    position: u32,
-}
+use crate::slab::{SlotState, VertexKey};
 
 impl Accessor<'_> {
     /// Estimates the query's score at each address, and gives the vertices that pass `cut`.
     pub fn score(&mut self, addresses: &[Address], cut: Cut, scored: &mut Scored) {
-        self.score_batch(addresses, false, cut, scored);
-    }
-
-    /// As [`Self::score`], for the targets of edges. It also tells which cells they have reached.
-    pub fn score_targets(&mut self, targets: &[Address], cut: Cut, scored: &mut Scored) {
-        self.score_batch(targets, true, cut, scored);
-    }
-
-    fn score_batch(&mut self, batch: &[Address], are_targets: bool, cut: Cut, scored: &mut Scored) {
+        let mut batch = take(&mut self.buffers.keys);
+        batch.clear();
+        batch.extend(addresses.iter().map(|&address| VertexKey::from(address)));
         scored.clear();
-        let known = self.buffers.table.met.len();
-        let (plain, late) = self.sort_out(batch, scored);
-        let third = |nth: usize| (nth * plain / 3).next_multiple_of(16).min(plain);
-        let [first, second, last] = [0, 1, 2].map(|nth| third(nth)..third(nth + 1));
-
-        self.prefetch_rows(first.clone());
-        self.meet_late(batch, late);
-        self.look_up(known);
-        self.prefetch_rows(second.clone());
-        self.estimate(batch, first, cut, scored);
-        self.prefetch_anchors(known);
-        let all = self.find_late_rows(batch, (plain, late), are_targets, scored);
-        self.prefetch_rows(last.start..all);
-        self.estimate(batch, second, cut, scored);
-        self.prepare(known);
-        self.choose_scorers_of_clumps(plain..all);
-        self.estimate(batch, last.start..all, cut, scored);
-        scored.codes = all;
+        self.score_early(&batch, false, cut, scored);
+        self.score_late(&batch, cut, scored);
+        self.buffers.keys = batch;
     }
 
-    /// Sorts the addresses into those with plain rows, those elsewhere, and the *late* ones, of which
-    /// neither is known yet. Returns how many are plain and how many late.
-    #[inline(never)]
-    fn sort_out(&mut self, batch: &[Address], scored: &mut Scored) -> (usize, usize) {
-        let Buffers { table, pending, late, .. } = &mut self.buffers;
-        if pending.len() < batch.len() {
-            pending.resize(batch.len(), Pending::default());
-            late.resize(batch.len(), (0, UNMET));
+    /// As [`Self::score`], for the targets of edges. It adds to `scored`, also tells which cells they
+    /// have reached, and leaves the late rows to [`Self::score_late`].
+    pub fn score_targets(&mut self, batch: &[VertexKey], cut: Cut, scored: &mut Scored) {
+        self.score_early(batch, true, cut, scored);
+    }
+
+    fn score_early(
+        &mut self,
+        batch: &[VertexKey],
+        are_targets: bool,
+        cut: Cut,
+        scored: &mut Scored,
+    ) {
+        let Buffers { table, early, late, others, .. } = &mut self.buffers;
+        assert_eq!(late.len(), 0, "the last batch is unfinished");
+        early.fill(batch, table, others);
+        let (known, count) = (table.met.len(), early.len());
+        early.prefetch(0..count / 4);
+        self.meet_others(batch, scored);
+        self.find_graphs(known);
+        self.buffers.early.prefetch(count / 4..count);
+        self.find_slabs(known);
+        self.estimate(batch, false, cut, scored);
+        self.fetch_late(batch, known, are_targets, scored);
+    }
+
+    /// How many of the last batch's rows have yet to be scored.
+    pub fn late_rows(&self) -> usize {
+        self.buffers.late.len()
+    }
+
+    /// Adds the rest of the last `batch` to `scored`.
+    pub fn score_late(&mut self, batch: &[VertexKey], cut: Cut, scored: &mut Scored) {
+        self.prepare();
+        for at in 0..self.late_rows() {
+            if let anchor @ 1.. = self.buffers.late.row(at).anchor_number() {
+                let tag = self.buffers.late.tags[at];
+                let scorer = self.scorer_of_clump(tag.number(), anchor);
+                self.buffers.late.tags[at] = Tag::new(tag.position(), scorer);
+            }
         }
-        scored.elsewhere.resize(batch.len(), 0);
-        let slabs = (table.guesser(), &table.met[..], self.row_bytes);
-        let [plain, late] = sort_out(batch, slabs, pending, late, &mut scored.elsewhere);
-        scored.elsewhere.truncate(batch.len() - plain - late);
-        (plain, late)
+        self.estimate(batch, true, cut, scored);
+        self.buffers.late.clear();
     }
 
+    /// Sets aside the vertices that are known to be elsewhere, and numbers the slabs of the rest.
     #[inline(never)]
-    fn prefetch_rows(&self, range: Range<usize>) {
-        let rows = self.buffers.pending[range].iter().map(|pending| pending.row);
-        match self.row_bytes {
-            32 | 64 => rows.for_each(|row| prefetch_beyond(row, 0)),
-            bytes => rows.for_each(|row| prefetch_all(&row[..bytes])),
+    fn meet_others(&mut self, batch: &[VertexKey], scored: &mut Scored) {
+        let Buffers { table, others, .. } = &mut self.buffers;
+        let (known, mut count) = (scored.elsewhere.len(), 0);
+        scored.elsewhere.resize(known + others.len(), 0);
+        let (tags, elsewhere, slabs) =
+            (&mut others[..], &mut scored.elsewhere[known..], &table.met[..]);
+        for at in 0..tags.len() {
+            let (tag, met) = (tags[at], &slabs[tags[at].number() as usize]);
+            (tags[at - count], elsewhere[count]) = (tag, tag.position() as u32);
+            count +=
+                usize::from(met.is_elsewhere & met.is_reached & met.has(batch[tag.position()]));
+        }
+        scored.elsewhere.truncate(known + count);
+        others.truncate(others.len() - count);
+        for tag in others {
+            *tag = Tag::new(tag.position(), table.meet(batch[tag.position()]));
         }
     }
 
+    /// Locks the graphs of the slabs that have numbers from `first` on, and prefetches their entries.
     #[inline(never)]
-    fn meet_late(&mut self, batch: &[Address], count: usize) {
-        let Buffers { table, late, .. } = &mut self.buffers;
-        for (position, number) in &mut late[..count] {
-            *number = table.meet(batch[*position as usize]);
-        }
-    }
-
-    /// Finds the slabs that have numbers from `first` on, and prefetches their headers.
-    #[inline(never)]
-    pub(super) fn look_up(&mut self, first: usize) {
+    pub(super) fn find_graphs(&mut self, first: usize) {
         let Buffers { table, graphs, .. } = &mut self.buffers;
+        let cells = table.met[first..].iter().map(|met| met.first.slab().cell);
         graphs.clear();
-        graphs.extend(table.met[first..].iter().map(|met| (self.graph_of)(met.id().cell)));
-        // In a short loop of their own, the misses in the graphs' tables overlap.
+        graphs.extend(cells.map(|cell| (self.graph_of)(cell).inspect(|at| at.prefetch_cell(cell))));
+    }
+
+    /// Finds those slabs, and prefetches their headers.
+    #[inline(never)]
+    pub(super) fn find_slabs(&mut self, first: usize) {
+        let Buffers { table, graphs, .. } = &mut self.buffers;
         for (met, graph) in table.met[first..].iter_mut().zip(&*graphs) {
             met.is_elsewhere = graph.is_none();
-            met.slab = graph.and_then(|graph| graph.slab(met.id()));
+            met.slab = graph.and_then(|graph| graph.slab(met.first.slab()));
             met.slab.inspect(|slab| slab.prefetch_header());
         }
     }
 
+    /// Prefetches those slabs' anchors, and queues and prefetches the late rows.
     #[inline(never)]
-    fn prefetch_anchors(&self, first: usize) {
-        let slabs = self.buffers.table.met[first..].iter().filter_map(|met| met.slab);
-        slabs.for_each(|slab| prefetch(slab.main_anchor()));
-    }
-
-    /// Prepares the scorers of the slabs that have numbers from `first` on.
-    #[inline(never)]
-    pub(super) fn prepare(&mut self, first: usize) {
-        let Buffers { table, scorers, .. } = &mut self.buffers;
-        for (number, met) in (first as u32..).zip(&table.met[first..]) {
-            met.slab.inspect(|slab| scorers.prepare(number, self.point, slab.main_anchor()));
-        }
-    }
-
-    /// Puts the rows of the late addresses after the plain ones, and returns how many there then are.
-    #[inline(never)]
-    fn find_late_rows(
+    fn fetch_late(
         &mut self,
-        batch: &[Address],
-        (mut count, late_count): (usize, usize),
+        batch: &[VertexKey],
+        first: usize,
         are_targets: bool,
         scored: &mut Scored,
-    ) -> usize {
-        let Buffers { table, pending, late, .. } = &mut self.buffers;
-        for &(position, number) in &late[..late_count] {
-            let (id, index) = SlabId::of(batch[position as usize]);
-            let met = &mut table.met[number as usize];
-            // A slab's rows stay late until an edge has led to one, so that only this loop need tell.
-            if are_targets && !std::mem::replace(&mut met.is_reached, true) {
-                met.plain_rows = met.slab.map_or(&[], |slab| slab.plain_rows());
-                scored.reached.push(id.cell);
-            }
-            match met.slab {
-                Some(slab) if index < slab.slots() => {
-                    pending[count] = Pending { row: slab.row(index).0, number, position };
-                    count += 1;
-                }
-                _ => scored.elsewhere.extend(met.is_elsewhere.then_some(position)),
+    ) {
+        let Buffers { table, late, others, .. } = &mut self.buffers;
+        for met in &mut table.met[first..] {
+            met.slab.inspect(|slab| prefetch(slab.main_anchor()));
+            if are_targets {
+                met.reach(late, &mut scored.reached);
             }
         }
-        count
+        for &tag in &*others {
+            let (met, index) =
+                (&mut table.met[tag.number() as usize], batch[tag.position()].index());
+            if are_targets && !met.is_reached {
+                met.reach(late, &mut scored.reached);
+            }
+            match met.slab {
+                Some(slab) if index < slab.slots() => late.push(slab.row(index), tag),
+                _ if met.is_elsewhere => scored.elsewhere.push(tag.position() as u32),
+                _ => {}
+            }
+        }
+        late.prefetch(0..late.len());
     }
 
+    /// Prepares the scorers of the slabs that have none. It needs no call, but can fill a wait.
     #[inline(never)]
-    fn choose_scorers_of_clumps(&mut self, range: Range<usize>) {
-        for at in range {
-            let Pending { row, number, .. } = self.buffers.pending[at];
-            if let anchor @ 1.. = Row(row).anchor_number() {
-                self.buffers.pending[at].number = self.scorer_of_clump(number, anchor);
-            }
+    pub fn prepare(&mut self) {
+        let Buffers { table, scorers, .. } = &mut self.buffers;
+        let first = std::mem::replace(&mut self.prepared, table.met.len());
+        for (number, met) in (first as u32..).zip(&table.met[first..]) {
+            met.slab.inspect(|slab| scorers.prepare(number, self.point, slab.main_anchor()));
         }
     }
 
@@ -168,13 +164,17 @@ impl Accessor<'_> {
     }
 
     #[inline(never)]
-    fn estimate(&mut self, batch: &[Address], range: Range<usize>, cut: Cut, scored: &mut Scored) {
-        let Buffers { pending, scorers, estimates, .. } = &mut self.buffers;
-        for run in pending[range].chunks(Estimates::RUN) {
-            scorers.estimate(run.len(), move |at, _| (run[at].number, run[at].row), cut, estimates);
+    fn estimate(&mut self, batch: &[VertexKey], is_late: bool, cut: Cut, scored: &mut Scored) {
+        let Buffers { table, early, late, scorers, estimates, .. } = &mut self.buffers;
+        let rows = if is_late { late } else { early };
+        scored.codes += rows.len();
+        for first in (0..rows.len()).step_by(Estimates::RUN) {
+            rows.estimate(first..rows.len().min(first + Estimates::RUN), scorers, cut, estimates);
             for (at, score, sigma) in estimates.passed() {
-                let hit = Hit { address: batch[run[at].position as usize], score, sigma };
-                match Row(run[at].row).state() {
+                let tag = rows.tags[first + at];
+                table.met[tag.number() as usize].slab.inspect(|slab| slab.prefetch_for_expanding());
+                let hit = Hit { address: batch[tag.position()].address(), score, sigma };
+                match rows.row(first + at).state() {
                     SlotState::Fresh | SlotState::Linked => scored.live.push(hit),
                     SlotState::Tombstone => scored.tombstones.push(hit),
                     SlotState::Free => {}
@@ -182,31 +182,4 @@ impl Accessor<'_> {
             }
         }
     }
-}
-
-/// Which kind an address is of is too random for the branch predictor, so each is written to all
-/// three lists. As arguments, those are known not to overlap.
-#[inline(never)]
-fn sort_out<'a>(
-    batch: &[Address],
-    (guess, slabs, row_bytes): (impl Fn(Address) -> u32, &[Met<'a>], usize),
-    pending: &mut [Pending<'a>],
-    late: &mut [(u32, u32)],
-    elsewhere: &mut [u32],
-) -> [usize; 2] {
-    let length = batch.len();
-    let (pending, late, elsewhere) =
-        (&mut pending[..length], &mut late[..length], &mut elsewhere[..length]);
-    let (mut plain, mut away) = (0, 0);
-    for (at, &address) in batch.iter().enumerate() {
-        let (number, position) = (guess(address), at as u32);
-        let met = &slabs[number as usize];
-        let start = SlabId::of(address).1 * row_bytes;
-        let row = &met.plain_rows[start.min(met.plain_rows.len())..];
-        pending[plain] = Pending { row, number, position };
-        (late[at - plain - away].0, elsewhere[away]) = (position, position);
-        plain += usize::from(met.is_of(address) & !row.is_empty());
-        away += usize::from(met.is_of(address) & met.is_elsewhere);
-    }
-    [plain, length - plain - away]
 }

@@ -3,52 +3,56 @@
 //! A walk follows some 2,000 edges into a tenth as many slabs. So a slab's partition, lock and rows
 //! are looked up once. The table's size depends on the walk alone, and so it stays in the L1 cache.
 
-use trellis_types::Address;
+use trellis_types::CellId;
 
-use crate::slab::{SLAB_SLOTS, Slab, SlabId};
+use super::queue::{Plane, RowQueue};
+use crate::slab::{SLAB_SLOTS, Slab, VertexKey};
 
-const CHAIN_BITS: u32 = 11;
+pub(super) const CHAIN_BITS: u32 = 11;
 /// The number that stands for no slab.
-pub(super) const UNMET: u32 = 0;
+const UNMET: u32 = 0;
 
 #[derive(Clone, Copy)]
 pub(super) struct Met<'a> {
-    key: u64,
-    /// The rows that can be found by their index alone, and all have the main anchor.
-    pub plain_rows: &'a [u8],
+    /// The key of its first slot.
+    pub first: VertexKey,
+    /// Empty until an edge has led into the slab.
+    pub plane: Plane<'a>,
     pub slab: Option<&'a Slab>,
     /// The next slab in its chain.
     next: u32,
     pub is_elsewhere: bool,
-    /// Whether an edge has led into it.
     pub is_reached: bool,
 }
 
-impl Met<'_> {
-    fn new(key: u64) -> Self {
-        let (plain_rows, is_elsewhere, is_reached) = Default::default();
-        Self { key, plain_rows, slab: None, next: UNMET, is_elsewhere, is_reached }
+impl<'a> Met<'a> {
+    fn new(first: VertexKey) -> Self {
+        let (plane, is_elsewhere, is_reached) = (Plane::EMPTY, false, false);
+        Self { first, plane, slab: None, next: UNMET, is_elsewhere, is_reached }
+    }
+
+    /// Notes that an edge has led here for the first time.
+    #[inline]
+    pub fn reach(&mut self, rows: &RowQueue<'a>, reached: &mut Vec<CellId>) {
+        self.is_reached = true;
+        self.plane = self.slab.map_or(Plane::EMPTY, |slab| rows.plane_of(slab));
+        reached.push(self.first.slab().cell);
     }
 
     #[inline]
-    pub fn is_of(&self, address: Address) -> bool {
-        self.key == key(address)
-    }
-
-    #[inline]
-    pub fn id(&self) -> SlabId {
-        SlabId::of(Address::from_word(self.key)).0
+    pub fn has(&self, key: VertexKey) -> bool {
+        key.index_from(self.first) < SLAB_SLOTS as u64
     }
 }
 
 #[derive(Default)]
 pub(super) struct SlabTable<'a> {
     /// The first slab of each chain. That is the first to be met, which is the likeliest to be near.
-    chains: Vec<u32>,
+    pub chains: Vec<u32>,
     pub met: Vec<Met<'a>>,
 }
 
-impl<'a> SlabTable<'a> {
+impl SlabTable<'_> {
     /// A table in the same memory. It must be cleared before it is used.
     pub fn recycled<'b>(self) -> SlabTable<'b> {
         SlabTable { chains: self.chains, met: super::recycled(self.met) }
@@ -63,24 +67,17 @@ impl<'a> SlabTable<'a> {
 
     /// Takes a number that no slab will have.
     pub fn take_number(&mut self) -> u32 {
-        self.met.push(Met::new(u64::MAX));
+        self.met.push(Met::new(VertexKey(u64::MAX)));
         self.met.len() as u32 - 1
     }
 
-    /// Gives the number that an address's slab most likely has, with no branch.
+    /// The number of a vertex's slab, or else the last number in its chain.
     #[inline]
-    pub fn guesser(&self) -> impl Fn(Address) -> u32 {
-        let chains = &self.chains[..1 << CHAIN_BITS];
-        move |address| chains[chain(address)]
-    }
-
-    /// The number of an address's slab, or else the last number in its chain.
-    #[inline]
-    pub fn find(&self, address: Address) -> Result<u32, u32> {
-        let (mut last, mut number) = (UNMET, self.chains[chain(address)]);
+    pub fn find(&self, key: VertexKey) -> Result<u32, u32> {
+        let (mut last, mut number) = (UNMET, self.chains[key.slab_hash(CHAIN_BITS)]);
         while number != UNMET {
             let met = &self.met[number as usize];
-            if met.is_of(address) {
+            if met.has(key) {
                 return Ok(number);
             }
             (last, number) = (number, met.next);
@@ -88,27 +85,17 @@ impl<'a> SlabTable<'a> {
         Err(last)
     }
 
-    /// The number of an address's slab, which is the next one if the slab is new.
+    /// The number of a vertex's slab, which is the next one if the slab is new.
     #[inline]
-    pub fn meet(&mut self, address: Address) -> u32 {
-        self.find(address).unwrap_or_else(|last| {
+    pub fn meet(&mut self, key: VertexKey) -> u32 {
+        self.find(key).unwrap_or_else(|last| {
             let number = self.met.len() as u32;
             match last {
-                UNMET => self.chains[chain(address)] = number,
+                UNMET => self.chains[key.slab_hash(CHAIN_BITS)] = number,
                 _ => self.met[last as usize].next = number,
             }
-            self.met.push(Met::new(key(address)));
+            self.met.push(Met::new(VertexKey::new(key.slab(), 0)));
             number
         })
     }
-}
-
-#[inline]
-fn key(address: Address) -> u64 {
-    address.word() & !((SLAB_SLOTS as u64 - 1) << u32::BITS)
-}
-
-#[inline]
-fn chain(address: Address) -> usize {
-    (key(address).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - CHAIN_BITS)) as usize
 }

@@ -7,7 +7,7 @@ use trellis_types::Address;
 use trellis_vector::{prefetch, prefetch_beyond};
 use zerocopy::IntoBytes;
 
-use super::{Aligned, DEGREE_LIMIT, INDEX_BITS, LINE_BYTES, SLAB_SLOTS, Slab, SlabId};
+use super::{Aligned, DEGREE_LIMIT, INDEX_BITS, LINE_BYTES, SLAB_SLOTS, Slab, SlabId, VertexKey};
 
 /// The most entries that a dictionary may have. It is compacted before it gets there, which leaves
 /// at most one entry for each edge.
@@ -136,11 +136,17 @@ impl Slab {
 
     /// Appends a vertex's [neighbours](Self::neighbours).
     #[inline]
-    pub(crate) fn append_neighbours(&self, index: usize, targets: &mut Vec<Address>) {
-        let Some(line) = self.line(index) else { return targets.extend(self.neighbours(index)) };
-        let (end, dictionary) = (targets.len() + usize::from(line[0]), self.dictionary());
-        let target = move |at| Edge::read(line, NARROW_BITS, at).target(dictionary);
-        targets.extend((0..LINE_EDGES).map(target));
+    pub(crate) fn append_neighbours(&self, index: usize, targets: &mut Vec<VertexKey>) {
+        let dictionary = self.dictionary();
+        let key = move |edge: Edge| VertexKey::new(dictionary[edge.entry()], edge.0 as usize);
+        let Some(line) = self.line(index) else {
+            return targets.extend(self.each_edge(index).map(key));
+        };
+        let (end, mut keys) = (targets.len() + usize::from(line[0]), [VertexKey(0); LINE_EDGES]);
+        for (at, target) in keys.iter_mut().enumerate() {
+            *target = key(Edge::read(line, NARROW_BITS, at));
+        }
+        targets.extend_from_slice(&keys);
         targets.truncate(end);
     }
 

@@ -10,6 +10,7 @@ mod build;
 mod changes;
 mod edges;
 mod format;
+mod key;
 mod packing;
 mod row;
 
@@ -27,6 +28,7 @@ pub use build::{BuiltVertex, build_cell, build_slab};
 pub use changes::SlabChanges;
 pub use edges::Edge;
 pub use format::BadSlab;
+pub use key::VertexKey;
 pub(crate) use row::Row;
 use row::{ANCHOR_AT, CODE_AT, STATE_AT};
 
@@ -43,6 +45,7 @@ const KEPT_LIST_ROOM: usize = 16;
 
 /// Identifies a slab within a collection, whichever partition holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(C)]
 pub struct SlabId {
     pub cell: CellId,
     pub number: u32,
@@ -261,6 +264,12 @@ impl Slab {
     #[inline]
     pub fn prefetch_header(&self) {
         prefetch(&self.slots);
+    }
+
+    /// Prefetches its second cache line.
+    #[inline]
+    pub(crate) fn prefetch_for_expanding(&self) {
+        prefetch(&self.max_degree);
     }
 
     /// Prefetches the vertex's code, state and place.

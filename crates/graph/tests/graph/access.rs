@@ -77,7 +77,10 @@ fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
         accessor.score(&all[..9], Cut::NONE, &mut scored);
         assert_eq!(scored.reached, []);
         for batch in [&all[..0], &all[..1], &all[1..18], &all[18..], all] {
-            accessor.score_targets(batch, Cut::NONE, &mut scored);
+            let keys = Vec::from_iter(batch.iter().map(|&address| address.into()));
+            scored.clear();
+            accessor.score_targets(&keys, Cut::NONE, &mut scored);
+            accessor.score_late(&keys, Cut::NONE, &mut scored);
             let Scored { live, tombstones, elsewhere, .. } = &scored;
             for (position, &address) in (0..).zip(batch) {
                 let times = [live, tombstones]
@@ -131,13 +134,19 @@ fn a_scan_finds_just_the_live_vertices_that_may_be_below_its_bound() {
 fn edges_entries_and_details_are_those_of_the_slabs() {
     for_each_case(|graph, all, _, _, accessor| {
         assert!(all.iter().all(|&at| accessor.locate(at).is_some() == graph.find(at).is_some()));
-        let (mut edges, mut ends) = (all.to_vec(), vec![7]);
-        accessor.expand(all, &mut edges, &mut ends);
+        let (mut edges, mut ends) = (vec![all[0].into()], vec![7]);
+        accessor.fetch_lists(all);
+        accessor.fetch_entries();
+        accessor.read_edges(&mut edges, &mut ends);
         accessor.prefetch_details(all.iter().copied());
         assert_eq!(ends.len(), all.len());
         let mut start = 0;
         for (&address, end) in all.iter().zip(ends) {
-            assert!(graph.neighbours(address).eq(edges[start..end as usize].iter().copied()));
+            assert!(
+                graph
+                    .neighbours(address)
+                    .eq(edges[start..end as usize].iter().map(|key| key.address()))
+            );
             start = end as usize;
             let place = accessor.locate(address).map(|(slab, index)| slab.place(index));
             assert_eq!(place, graph.place(address));

@@ -50,7 +50,7 @@ impl World {
     pub fn walk(&self, scoring: Scoring, query: &[f32], width: usize, slack: f32) -> Walk {
         let (graph_of, mut scratch) = (|cell| Some(self.graph(cell)), AccessScratch::default());
         let mut accessor = Accessor::new(scoring, query, &graph_of, &mut scratch);
-        let (mut targets, mut scored, mut ends) = (Vec::new(), Scored::default(), Vec::new());
+        let (mut targets, mut scored) = (Vec::new(), Scored::default());
         for (cell, _) in self.router.nearest(scoring, query, ENTRY_CELLS) {
             accessor.entries(cell, &mut targets);
         }
@@ -78,7 +78,7 @@ impl World {
                 next.take(STRIDE).map(|next| candidates[next.0.number() as usize].1),
             );
             steps += sources.len();
-            accessor.expand(&sources, &mut targets, &mut ends);
+            targets = accessor.expand(&sources);
         }
         let live = candidates.into_iter().filter(|candidate| candidate.2);
         let mut found = Vec::from_iter(live.map(|(score, address, _)| (score, address)));

@@ -3,7 +3,7 @@
 //! A row begins with 16 bytes that hold its code's scalars, and an anchor's block with 16 that hold
 //! its terms. Both are transposed in registers, so that each lane finishes one score and its sigma.
 
-use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, transmute};
 
 use super::at_once::prepare_l2;
 use super::{AnchorTerms, Scorer};
@@ -38,7 +38,13 @@ impl Cut {
 }
 
 /// The scores of one run of rows, and their [errors](Scorer::sigma).
+#[derive(FromZeros)]
+#[repr(C, align(64))]
 pub struct Estimates {
+    /// The heads of the rows and of their scorers, and their products.
+    codes: [[u8; HEAD_BYTES]; Self::RUN],
+    anchors: [[u8; HEAD_BYTES]; Self::RUN],
+    sums: [i32; Self::RUN],
     scores: [f32; Self::RUN],
     sigmas: [f32; Self::RUN],
     passed: u64,
@@ -46,13 +52,24 @@ pub struct Estimates {
 
 impl Default for Estimates {
     fn default() -> Self {
-        Self { scores: [0.0; _], sigmas: [0.0; _], passed: 0 }
+        Self::new_zeroed()
     }
 }
 
 impl Estimates {
     /// The most rows in a run.
     pub const RUN: usize = 4 * LANES;
+    /// How many of them are asked for at once.
+    pub const GROUP: usize = TOGETHER;
+
+    /// The group of items from `first` on. A short one repeats its last.
+    #[inline(always)]
+    pub fn padded<T: Copy>(items: &[T], first: usize) -> [T; Self::GROUP] {
+        match items[first..].first_chunk() {
+            Some(&whole) => whole,
+            None => unrolled(|nth| items[(first + nth).min(items.len() - 1)]),
+        }
+    }
 
     /// The position, score and sigma of each row that passed the cut.
     #[inline]
@@ -98,15 +115,16 @@ impl ScorerSet {
         head.copy_from_slice(terms.as_bytes());
     }
 
-    /// Scores a run of `count` rows. Given a position and a row's length, `row` returns the number of
-    /// a scorer and bytes that begin with the row. It may be asked for the last many times.
+    /// Scores a run of `count` rows. Given a group's first position and a row's length, `rows` returns
+    /// a function that gives each of the group: its scorer's number, and bytes that begin with the
+    /// row. The last group must be padded with any rows.
     #[inline(always)]
-    pub fn estimate<'a>(
+    pub fn estimate<'a, Group: Fn(usize) -> (u32, &'a [u8])>(
         &self,
         count: usize,
-        row: impl Fn(usize, usize) -> (u32, &'a [u8]),
+        rows: impl Fn(usize, usize) -> Group,
         cut: Cut,
-        Estimates { scores, sigmas, passed }: &mut Estimates,
+        Estimates { scores, sigmas, passed, codes, anchors, sums }: &mut Estimates,
     ) {
         assert!((1..=Estimates::RUN).contains(&count));
         // A closure that is not inlined would be compiled without the kernel's CPU features.
@@ -116,15 +134,13 @@ impl ScorerSet {
             move |kernel| {
                 let (bytes, blocks) = (kernel.bytes(), self.blocks.as_bytes());
                 let block_bytes = (HEAD_BYTES + 2 * bytes).next_multiple_of(size_of::<CacheLine>());
-                let mut codes = [[0; HEAD_BYTES]; Estimates::RUN];
-                let mut anchors = [[0; HEAD_BYTES]; Estimates::RUN];
-                let mut sums = [0; Estimates::RUN];
-                for batch in 0..count.div_ceil(TOGETHER) {
+                for batch in 0..count.min(Estimates::RUN).div_ceil(TOGETHER) {
+                    let row = rows(batch * TOGETHER, HEAD_BYTES + bytes);
                     let pairs = unrolled(
                         #[inline(always)]
                         |nth| {
                             let at = batch * TOGETHER + nth;
-                            let (number, row) = row(at.min(count - 1), HEAD_BYTES + bytes);
+                            let (number, row) = row(nth);
                             let (code, levels) = row[..HEAD_BYTES + bytes].split_at(HEAD_BYTES);
                             let start = number as usize * block_bytes;
                             let block = &blocks[start..start + HEAD_BYTES + 2 * bytes];

@@ -1,0 +1,66 @@
+//! An address in the form that a walk's inner loops use.
+
+use trellis_types::{Address, CellId};
+
+use super::{INDEX_BITS, SlabId};
+
+const INDEX_AT: u32 = u64::BITS - INDEX_BITS;
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// A slab's id as a dictionary holds it, with an index in the top bits. One instruction makes it from
+/// the two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct VertexKey(pub u64);
+
+impl VertexKey {
+    /// Only the low bits of `index` count.
+    #[inline]
+    pub(crate) fn new(slab: SlabId, index: usize) -> Self {
+        let slab = u64::from(slab.number) << 32 | u64::from(slab.cell.0);
+        Self(slab ^ (index as u64) << INDEX_AT)
+    }
+
+    #[inline]
+    pub(crate) fn slab(self) -> SlabId {
+        SlabId {
+            cell: CellId(self.0 as u32),
+            number: (self.0 << INDEX_BITS >> (32 + INDEX_BITS)) as u32,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn index(self) -> usize {
+        (self.0 >> INDEX_AT) as usize
+    }
+
+    /// Its index if it is on the slab that begins at `first`, and otherwise more than any index.
+    #[inline]
+    pub(crate) fn index_from(self, first: Self) -> u64 {
+        (self.0 ^ first.0).rotate_left(INDEX_BITS)
+    }
+
+    /// A hash of its slab, of so many bits.
+    #[inline]
+    pub(crate) fn slab_hash(self, bits: u32) -> usize {
+        (self.0.wrapping_mul(GOLDEN >> INDEX_BITS << INDEX_BITS) >> (u64::BITS - bits)) as usize
+    }
+
+    /// A hash, of which the low 24 bits are good. The vertices of one slab never collide.
+    #[inline]
+    pub fn hash(self) -> usize {
+        (self.0.wrapping_mul(GOLDEN << INDEX_BITS) >> 40) as usize + self.index()
+    }
+
+    #[inline]
+    pub fn address(self) -> Address {
+        self.slab().address(self.index())
+    }
+}
+
+impl From<Address> for VertexKey {
+    #[inline]
+    fn from(address: Address) -> Self {
+        let (slab, index) = SlabId::of(address);
+        Self::new(slab, index)
+    }
+}

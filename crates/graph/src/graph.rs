@@ -9,13 +9,12 @@ use trellis_vector::squared_distance;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::anchor;
-use crate::cell_map::CellMap;
 use crate::cell_refs::CellRefCounts;
+use crate::cells::cards::Cards;
+use crate::cells::{Cells, SlabMut};
 use crate::journal::Journal;
 use crate::radius::Radius;
 use crate::slab::{DEGREE_LIMIT, Slab, SlabChanges, SlabId, SlotCounts, SlotState};
-
-type Cells = CellMap<SmallVec<[Arc<Slab>; 2]>>;
 
 /// The part of a collection's graph that one partition holds.
 ///
@@ -46,7 +45,7 @@ impl Graph {
             epoch: 0,
             dim,
             max_degree,
-            cells: CellMap::new(),
+            cells: Cells::new(dim),
             counts: SlotCounts::default(),
             cell_refs: CellRefCounts::default(),
             journal: None,
@@ -55,15 +54,15 @@ impl Graph {
 
     /// Adds a cell, which may have no slabs yet.
     pub fn put_cell(&mut self, cell: CellId, slabs: Vec<Arc<Slab>>) {
-        assert!(!self.holds(cell), "cell {cell} is already here");
         for (number, slab) in (0..).zip(&slabs) {
             assert_eq!(slab.id(), SlabId { cell, number });
             assert_eq!((slab.dim(), slab.max_degree()), (self.dim, self.max_degree));
             self.cell_refs.add(slab.dictionary());
         }
         self.counts = slabs.iter().map(|slab| slab.counts()).chain([self.counts]).sum();
-        // `into` would keep the vector's allocation, and every lookup would pay a cache miss for it.
-        *self.cells.get_or_default(cell) = SmallVec::from_iter(slabs);
+        assert!(!self.holds(cell), "cell {cell} is already here");
+        self.cells.open(cell);
+        slabs.into_iter().for_each(|slab| self.cells.push(slab));
         for number in 0..self.slabs(cell).len() as u32 {
             self.note(SlabId { cell, number }, SlabChanges::image);
         }
@@ -77,9 +76,8 @@ impl Graph {
 
     /// Gives back the memory of a cell, if all of its slots are free.
     pub fn release_if_empty(&mut self, cell: CellId) {
-        let Some(slabs) = self.cells.get_mut(cell) else { return };
-        if slabs.iter().all(|slab| slab.counts().free == slab.slots()) {
-            for slab in slabs.drain(..) {
+        if self.slabs(cell).iter().all(|slab| slab.counts().free == slab.slots()) {
+            for slab in self.cells.take(cell) {
                 self.counts.free -= slab.slots();
                 self.cell_refs.remove(slab.dictionary());
             }
@@ -100,7 +98,7 @@ impl Graph {
 
     /// The partition's cells, in ascending order.
     pub fn cells(&self) -> Vec<CellId> {
-        let mut cells: Vec<CellId> = self.cells.iter().map(|&(cell, _)| cell).collect();
+        let mut cells: Vec<CellId> = self.cells.ids().collect();
         cells.sort_unstable();
         cells
     }
@@ -110,10 +108,8 @@ impl Graph {
         self.cells.get(cell).is_some()
     }
 
-    /// Prefetches what [`Self::slabs`] reads.
-    #[inline]
-    pub fn prefetch_cell(&self, cell: CellId) {
-        self.cells.prefetch(cell);
+    pub(crate) fn cards(&self) -> &Cards {
+        self.cells.cards()
     }
 
     /// Whether any dictionary names a slab of `cell`. If none does, no edge leads there.
@@ -124,7 +120,7 @@ impl Graph {
     /// A cell's slabs. The slice is empty for a cell of another partition.
     #[inline]
     pub fn slabs(&self, cell: CellId) -> &[Arc<Slab>] {
-        self.cells.get(cell).map_or(&[], SmallVec::as_slice)
+        self.cells.get(cell).unwrap_or_default()
     }
 
     /// Every slab, in order of address.
@@ -181,9 +177,9 @@ impl Graph {
     /// Stores a fresh vertex in `cell`, which must be the router's home for `point`.
     pub fn insert(&mut self, cell: CellId, point: &[f32], place: u32) -> Address {
         let id = self.slab_for(cell, point);
-        let slab = self.slab_mut(id);
-        let reused = slab.has_free_slot();
-        let (index, is_new_anchor) = slab.insert(point, place);
+        let reused = self.cells.slab(id).has_free_slot();
+        let (index, is_new_anchor) = self.slab_mut(id).insert(point, place);
+        self.cells.note_code(id, index);
         self.counts.free -= usize::from(reused);
         self.counts.fresh += 1;
         self.note(id, |changes, slab| changes.insert(slab, index, is_new_anchor));
@@ -249,7 +245,7 @@ impl Graph {
 
     /// The bytes that the slabs have allocated.
     pub fn memory_bytes(&self) -> usize {
-        self.cells.iter().flat_map(|(_, slabs)| slabs).map(|slab| slab.memory_bytes()).sum()
+        self.cells.memory_bytes()
     }
 
     pub(crate) fn set_state(&mut self, address: Address, state: SlotState) {
@@ -262,10 +258,11 @@ impl Graph {
 
     pub(crate) fn set_neighbours(&mut self, address: Address, targets: &[Address]) {
         let (id, index) = SlabId::of(address);
-        let slab = self.slab_for_edges(id);
+        let mut slab = self.slab_for_edges(id);
         let old = slab.edges(index);
         let old_entries = slab.dictionary().len();
         slab.set_neighbours(index, targets);
+        drop(slab);
         self.note_new_entries(id, old_entries);
         self.note(id, |changes, slab| changes.set_edges(slab, index, &old));
     }
@@ -280,10 +277,12 @@ impl Graph {
         position: usize,
     ) {
         let (id, index) = SlabId::of(from);
-        let slab = self.slab_for_edges(id);
+        let mut slab = self.slab_for_edges(id);
         let old_entries = slab.dictionary().len();
         let Some((edge, position)) = slab.add_edge(index, to, evicted, position) else { return };
-        if slab.dictionary().len() > old_entries {
+        let has_new_entry = slab.dictionary().len() > old_entries;
+        drop(slab);
+        if has_new_entry {
             self.note_new_entries(id, old_entries);
         }
         self.note(id, |changes, slab| {
@@ -299,23 +298,24 @@ impl Graph {
         targets: impl DoubleEndedIterator<Item = Address>,
     ) -> usize {
         let (id, index) = SlabId::of(from);
-        let slab = self.slab_for_edges(id);
+        let mut slab = self.slab_for_edges(id);
         let removed: SmallVec<[_; 8]> =
             targets.rev().filter_map(|to| slab.remove_edge(index, to)).collect();
         let kept = slab.each_edge(index).len();
+        drop(slab);
         self.note(id, |changes, _| removed.iter().for_each(|&at| changes.remove_edge(index, at)));
         kept
     }
 
     pub(crate) fn compact_dictionary(&mut self, id: SlabId) {
-        self.cell_refs.remove(slab_in(&self.cells, id).dictionary());
+        self.cell_refs.remove(self.cells.slab(id).dictionary());
         self.slab_mut(id).compact_dictionary();
-        self.cell_refs.add(slab_in(&self.cells, id).dictionary());
+        self.cell_refs.add(self.cells.slab(id).dictionary());
         self.note(id, |changes, _| changes.compact_dictionary());
     }
 
     fn note_new_entries(&mut self, id: SlabId, old_entries: usize) {
-        self.cell_refs.add(&slab_in(&self.cells, id).dictionary()[old_entries..]);
+        self.cell_refs.add(&self.cells.slab(id).dictionary()[old_entries..]);
         self.note(id, |changes, slab| changes.extend_dictionary(&slab.dictionary()[old_entries..]));
     }
 
@@ -323,27 +323,26 @@ impl Graph {
     /// the change.
     fn note(&mut self, id: SlabId, write: impl FnOnce(&mut SlabChanges, &Slab)) {
         if let Some(journal) = &mut self.journal {
-            journal.note(id, |changes| write(changes, slab_in(&self.cells, id)));
+            journal.note(id, |changes| write(changes, self.cells.slab(id)));
         }
     }
 
     /// A slab, with room in its dictionary for one vertex's edges.
-    fn slab_for_edges(&mut self, id: SlabId) -> &mut Slab {
+    fn slab_for_edges(&mut self, id: SlabId) -> SlabMut<'_> {
         if self.slab(id).is_some_and(Slab::is_dictionary_full) {
             self.compact_dictionary(id);
         }
         self.slab_mut(id)
     }
 
-    fn slab_mut(&mut self, id: SlabId) -> &mut Slab {
-        let slabs = self.cells.get_mut(id.cell).expect("a cell of this partition");
-        Arc::make_mut(&mut slabs[id.number as usize])
+    fn slab_mut(&mut self, id: SlabId) -> SlabMut<'_> {
+        self.cells.slab_mut(id)
     }
 
     /// Chooses a slab for a new point. Free slots are reused first, so that memory levels off under
     /// churn.
     fn slab_for(&mut self, cell: CellId, point: &[f32]) -> SlabId {
-        let slabs = self.cells.get_or_default(cell);
+        let slabs = self.cells.open(cell);
         let reusable = (slabs.iter().filter(|slab| slab.has_free_slot()))
             .map(|slab| (squared_distance(point, slab.main_anchor()), slab))
             .min_by(|a, b| a.0.total_cmp(&b.0));
@@ -356,12 +355,8 @@ impl Graph {
             None => point.to_vec(),
         };
         let id = SlabId { cell, number: slabs.len() as u32 };
-        slabs.push(Arc::new(Slab::new(id, anchor, self.max_degree)));
+        self.cells.push(Arc::new(Slab::new(id, anchor, self.max_degree)));
         self.note(id, SlabChanges::image);
         id
     }
-}
-
-fn slab_in(cells: &Cells, id: SlabId) -> &Slab {
-    &cells.get(id.cell).expect("a cell of this partition")[id.number as usize]
 }

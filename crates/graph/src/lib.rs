@@ -10,8 +10,8 @@
 mod access;
 mod anchor;
 mod back_edge;
-mod cell_map;
 mod cell_refs;
+mod cells;
 mod edge_choice;
 mod far_groups;
 mod graph;
@@ -25,7 +25,7 @@ mod router;
 mod slab;
 mod sweep;
 
-pub use access::{AccessScratch, Accessor, Hit, Scored};
+pub use access::{AccessScratch, Accessor, Graphs, Hit, Scored};
 pub use back_edge::Splice;
 pub use edge_choice::{EdgeChoice, LinkCandidate};
 pub use far_groups::{FarGroups, GroupSurvey};

@@ -46,6 +46,7 @@ pub(crate) struct Beam {
     /// How many of the last contenders have yet to be merged into those and the best.
     unmerged: usize,
     arrivals: Vec<Ranked>,
+    places: Vec<usize>,
 }
 
 impl Beam {
@@ -121,10 +122,22 @@ impl Beam {
             length: UNMEASURED,
             sightings: 0,
         };
-        merge(&mut self.best, self.arrivals.iter().map(found), self.depth, |found| found.score);
+        merge(
+            &mut self.best,
+            self.arrivals.iter().map(found),
+            self.depth,
+            &mut self.places,
+            |found| found.score,
+        );
         let k = self.ceilings.len();
         least(new.iter().map(|hit| hit.score + sigmas * hit.sigma), ceiling, k, &mut self.arrivals);
-        merge(&mut self.ceilings, self.arrivals.iter().map(|key| key.score()), k, |&score| score);
+        merge(
+            &mut self.ceilings,
+            self.arrivals.iter().map(|key| key.score()),
+            k,
+            &mut self.places,
+            |&score| score,
+        );
         if self.contenders.len() > 2 * MAX_LISTED {
             let mut all = std::mem::take(&mut self.contenders);
             all.select_nth_unstable_by(MAX_LISTED, |a, b| self.floor(a).total_cmp(&self.floor(b)));
@@ -169,18 +182,22 @@ fn least(
 #[inline]
 fn merge<T: Copy>(
     kept: &mut Vec<T>,
-    new: impl DoubleEndedIterator<Item = T> + ExactSizeIterator + Clone,
+    new: impl ExactSizeIterator<Item = T> + Clone,
     count: usize,
+    places: &mut Vec<usize>,
     score: impl Fn(&T) -> f32,
 ) {
-    let (known, mut end) = (kept.len(), kept.len());
+    places.clear();
+    places.extend(new.clone().map(|item| kept.partition_point(|old| score(old) <= score(&item))));
+    let (mut old, mut ahead) = (kept.len(), new.len());
     kept.extend(new.clone());
-    for (ahead, item) in new.enumerate().rev() {
-        // What has been moved scores no less than the item, so every search can be as long as the first.
-        let start = kept[..known].partition_point(|old| score(old) <= score(&item)).min(end);
-        kept.copy_within(start..end, start + ahead + 1);
-        (kept[start + ahead], end) = (item, start);
+    while ahead > 0 {
+        // This also copies where a new item will go, which saves a branch.
+        kept[old + ahead - 1] = kept[old.saturating_sub(1)];
+        let is_new = places[ahead - 1] == old;
+        (old, ahead) = (old - usize::from(!is_new), ahead - usize::from(is_new));
     }
+    new.zip(&*places).enumerate().for_each(|(ahead, (item, place))| kept[place + ahead] = item);
     kept.truncate(count);
 }
 

@@ -1,113 +1,149 @@
-//! The vertices that a walk has met, and how many edges have led to each.
+//! The vertices that a walk has met, and about how many edges have led to each.
 //!
-//! The set is exact, because a reply with fewer than `k` hits claims to hold the whole collection.
-//! It is a hash table that is kept so empty that its one branch, on a collision, is seldom taken.
+//! Edges pass through a Bloom filter, which fits in the L1 cache and needs no branch. It takes a few
+//! new vertices in ten thousand for old ones, and to the walk those edges are as good as missing. No
+//! promise rests on an edge. Seeds and scans, on which promises do rest, get an exact answer.
 
+use rustc_hash::FxHashSet;
 use trellis_graph::VertexKey;
 use trellis_types::Address;
+use trellis_vector::widest;
 
-/// The table's first size, which an ordinary walk never outgrows.
-const FIRST_BUCKETS: usize = 1 << 13;
-/// A slab's vertices lie side by side, so a collision moves on by more than a slab.
-const PROBE_STEP: usize = 5063;
-/// Two keys that no vertex has. The second takes the place of a forgotten vertex.
-const EMPTY: u64 = u64::MAX;
-const FORGOTTEN: u64 = EMPTY - 1;
+/// The filter's first size, which an ordinary walk never outgrows. It has a word for each vertex.
+const FIRST_WORDS: usize = 1 << 12;
 
 #[derive(Default)]
 pub(crate) struct Visited {
-    buckets: Vec<u64>,
-    /// By bucket. The counts only tune the walk's slack, so they may wrap.
-    sightings: Vec<u8>,
+    words: Vec<u32>,
+    /// By word, how many edges have led to a vertex again. That only tunes the walk, so it may wrap.
+    repeats: Vec<u8>,
     len: usize,
+    /// The vertices that must never be new again. They move to `indexed` only when a seed or a scan asks.
+    kept: Vec<Address>,
+    indexed: FxHashSet<Address>,
+    /// The word and the bits of each edge of a batch.
+    probes: Vec<[u32; 2]>,
 }
 
 impl Visited {
     /// Call this before each walk.
     pub fn clear(&mut self) {
-        self.empty(FIRST_BUCKETS);
-        self.len = 0;
+        self.kept.clear();
+        self.indexed.clear();
+        self.indexed.shrink_to(FIRST_WORDS);
+        self.rebuild(FIRST_WORDS);
     }
 
-    fn empty(&mut self, buckets: usize) {
-        self.buckets.clear();
-        self.buckets.resize(buckets, EMPTY);
-        self.sightings.clear();
-        self.sightings.resize(buckets, 0);
-    }
-
-    /// Marks `vertices` as met, with so many more `sightings` each. Copies those that are new to the
-    /// front of `new`, which must be as long, and returns their number.
-    #[inline(always)]
-    fn meet(&mut self, vertices: &[VertexKey], sightings: u8, new: &mut [VertexKey]) -> usize {
-        while 2 * (self.len + vertices.len()) > self.buckets.len() {
-            self.grow();
-        }
-        let (mut count, buckets) = (0, &mut self.buckets[..]);
-        let seen = &mut self.sightings[..buckets.len()];
-        for &VertexKey(word) in vertices {
-            let (at, before) = find(buckets, word);
-            (buckets[at], seen[at]) = (word, seen[at].wrapping_add(sightings));
-            new[count] = VertexKey(word);
-            count += usize::from(before == EMPTY);
-        }
+    /// Marks the targets of `edges` as met, and removes those that were. `ends` says where each source's
+    /// edges end, both before and after.
+    pub fn sift(&mut self, edges: &mut Vec<VertexKey>, ends: &mut [u32]) {
+        self.make_room(edges.len());
+        self.probes.resize(self.probes.len().max(edges.len()), [0; 2]);
+        probe_all(edges, &mut self.probes);
+        let count = sift(edges, ends, &self.probes, &mut self.words, &mut self.repeats);
+        edges.truncate(count);
         self.len += count;
-        count
     }
 
-    /// As [`Self::meet`], for the targets of edges.
-    #[inline(never)]
-    pub fn follow(&mut self, edges: &[VertexKey], new: &mut [VertexKey]) -> usize {
-        self.meet(edges, 1, new)
-    }
-
-    /// As [`Self::meet`], for one vertex. Returns whether it is new.
+    /// Notes which of the new targets the walk has taken up. Any other may be forgotten.
     #[inline]
+    pub fn keep(&mut self, vertices: impl Iterator<Item = Address>) {
+        self.kept.extend(vertices);
+    }
+
+    pub fn forget_all_but_kept(&mut self) {
+        self.rebuild(self.words.len());
+    }
+
+    /// Keeps a vertex, to which so many edges have led elsewhere. Returns whether it was not yet kept.
     pub fn insert(&mut self, vertex: Address, sightings: u8) -> bool {
-        self.meet(&[vertex.into()], sightings, &mut [VertexKey(0)]) == 1
-    }
-
-    pub fn forget(&mut self, vertex: Address) {
-        if let (at, ..FORGOTTEN) = find(&self.buckets, VertexKey::from(vertex).0) {
-            self.buckets[at] = FORGOTTEN;
+        self.make_room(1);
+        if self.mark(vertex, sightings.saturating_sub(1)) {
+            self.kept.push(vertex);
+            return true;
         }
+        self.indexed.extend(self.kept.drain(..));
+        self.indexed.insert(vertex)
     }
 
+    /// About how many edges have led to a vertex that has been met, counting at least one.
     #[inline]
     pub fn sightings(&self, vertex: Address) -> u8 {
-        self.sightings[find(&self.buckets, VertexKey::from(vertex).0).0]
+        self.repeats[probe(vertex.into())[0] as usize & (self.words.len() - 1)].saturating_add(1)
     }
 
-    /// Grows within the memory that earlier walks have left, so that no page is faulted in.
+    /// Returns whether the vertex is new to the filter.
+    #[inline]
+    fn mark(&mut self, vertex: Address, repeats: u8) -> bool {
+        let [at, bits] = probe(vertex.into());
+        let at = at as usize & (self.words.len() - 1);
+        let is_new = self.words[at] & bits != bits;
+        (self.words[at], self.repeats[at]) = (self.words[at] | bits, self.repeats[at].max(repeats));
+        self.len += usize::from(is_new);
+        is_new
+    }
+
+    #[inline]
+    fn make_room(&mut self, count: usize) {
+        if self.len + count > self.words.len() {
+            self.rebuild(4 * self.words.len());
+        }
+    }
+
     #[cold]
-    fn grow(&mut self) {
-        let (mut kept, mut count) = (vec![(EMPTY, 0); self.len + 1], 0);
-        for (&word, &seen) in self.buckets.iter().zip(&self.sightings) {
-            kept[count] = (word, seen);
-            count += usize::from(word < FORGOTTEN);
-        }
-        self.empty(4 * self.buckets.len());
-        for &(word, seen) in &kept[..count] {
-            let (at, _) = find(&self.buckets, word);
-            (self.buckets[at], self.sightings[at]) = (word, seen);
-        }
+    fn rebuild(&mut self, words: usize) {
+        let kept = self.kept.iter().chain(&self.indexed);
+        let kept = Vec::from_iter(kept.map(|&vertex| (vertex, self.sightings(vertex) - 1)));
+        self.words.clear();
+        self.words.resize(words, 0);
+        self.repeats.clear();
+        self.repeats.resize(words, 0);
+        self.len = 0;
+        kept.into_iter().for_each(|(vertex, repeats)| _ = self.mark(vertex, repeats));
     }
 }
 
-/// The bucket that has `word`, or else the empty one where it would go, and what that holds.
-#[inline]
-fn find(buckets: &[u64], word: u64) -> (usize, u64) {
-    // The compiler would make two branches of a comparison with a known zero.
-    let zero = buckets.len() as u64 % 2;
-    let mask = buckets.len().checked_sub(1).expect("it has been cleared");
-    let mut at = VertexKey(word).hash() & mask;
-    loop {
-        // One comparison covers both ways to stop, so that no branch depends on which it is.
-        let found = buckets[at];
-        if (found ^ word).min(found ^ EMPTY) <= zero {
-            return (at, found);
+/// As arguments, the slices are known not to overlap.
+#[inline(never)]
+fn sift(
+    edges: &mut [VertexKey],
+    ends: &mut [u32],
+    probes: &[[u32; 2]],
+    words: &mut [u32],
+    repeats: &mut [u8],
+) -> usize {
+    let mask = words.len().checked_sub(1).expect("it has been cleared");
+    let (repeats, mut start, mut count) = (&mut repeats[..=mask], 0, 0);
+    for end in ends {
+        let own = start..*end as usize;
+        for (edge, &[at, bits]) in own.clone().zip(&probes[own]) {
+            let at = at as usize & mask;
+            let is_old = words[at] & bits == bits;
+            words[at] |= bits;
+            repeats[at] = repeats[at].wrapping_add(is_old.into());
+            edges[count] = edges[edge];
+            count += usize::from(!is_old);
         }
-        at = (at + PROBE_STEP) & mask;
+        (start, *end) = (*end as usize, count as u32);
+    }
+    count
+}
+
+/// A vertex's word, before it is cut to the filter's size, and its four bits there.
+#[inline(always)]
+fn probe(VertexKey(key): VertexKey) -> [u32; 2] {
+    let mixed =
+        (key as u32).wrapping_mul(0x9e37_79b9).wrapping_add(((key >> 32) as u32).rotate_left(12));
+    let first = (mixed ^ mixed >> 16).wrapping_mul(0x85eb_ca6b);
+    let word = first ^ first >> 15;
+    let second = word.wrapping_mul(0xc2b2_ae35);
+    let bit = |shift: u32| 1 << (second >> shift & 31);
+    [word, bit(12) | bit(17) | bit(22) | bit(27)]
+}
+
+widest! {
+    fn probe_all(keys: &[VertexKey], probes: &mut [[u32; 2]]) {
+        probes.iter_mut().zip(keys).for_each(|(both, &key)| *both = probe(key));
     }
 }
 
@@ -117,16 +153,38 @@ mod tests {
 
     use super::*;
 
+    fn vertex(n: u32) -> Address {
+        Address { cell: CellId(n / 300), slot: n % 300 }
+    }
+
+    fn follow(visited: &mut Visited, targets: impl Iterator<Item = u32>) -> Vec<Address> {
+        let mut edges = Vec::from_iter(targets.map(|n| vertex(n).into()));
+        let ends = &mut [edges.len() as u32];
+        visited.sift(&mut edges, ends);
+        edges.into_iter().map(VertexKey::address).collect()
+    }
+
     #[test]
-    fn each_vertex_is_new_once_and_keeps_its_sightings_as_the_table_grows() {
-        let vertex = |n: u32| Address { cell: CellId(n / 300), slot: n % 300 };
+    fn edges_miss_few_vertices_and_a_scan_finds_exactly_those() {
+        let (mut visited, mut found) = (Visited::default(), FxHashSet::default());
+        visited.clear();
+        for first in (0..100_000).step_by(200) {
+            let new = follow(&mut visited, (first..first + 200).chain([first / 2]));
+            visited.keep(new.iter().copied());
+            assert!(new.into_iter().all(|vertex| found.insert(vertex)));
+        }
+        assert!((99_800..100_000).contains(&found.len()), "{}", found.len());
+        assert!((0..100_000).map(vertex).all(|at| visited.insert(at, 0) != found.contains(&at)));
+    }
+
+    #[test]
+    fn only_kept_vertices_and_their_sightings_outlast_forgetting() {
         let mut visited = Visited::default();
         visited.clear();
-        for n in 0..100_000 {
-            assert!(visited.insert(vertex(n), 0) && !visited.insert(vertex(n / 2), 1));
-        }
-        assert_eq!([0, 49_999, 50_000].map(|n| visited.sightings(vertex(n))), [2, 2, 0]);
-        visited.forget(vertex(7));
-        assert!((0..100_000).all(|n| visited.insert(vertex(n), 255) == (n == 7)));
+        assert_eq!(follow(&mut visited, [1, 2, 1, 1].into_iter()), [1, 2].map(vertex));
+        visited.keep([vertex(1)].into_iter());
+        visited.forget_all_but_kept();
+        assert_eq!(follow(&mut visited, 1..3), [vertex(2)]);
+        assert_eq!(visited.sightings(vertex(1)), 4);
     }
 }

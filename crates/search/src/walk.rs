@@ -23,7 +23,7 @@ mod trigger;
 use std::mem::take;
 use std::time::Duration;
 
-use trellis_graph::{AccessScratch, Accessor, Hit, Scored, SlabId, VertexKey};
+use trellis_graph::{AccessScratch, Accessor, Graphs, Hit, Scored, SlabId, VertexKey};
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, dot};
 
@@ -70,7 +70,6 @@ struct Notes {
     // The rest carries nothing from one call to the next.
     edges: Vec<Address>,
     ends: Vec<u32>,
-    targets: Vec<VertexKey>,
     batch: Vec<VertexKey>,
     scored: Scored,
     hits: Vec<Hit>,
@@ -157,7 +156,8 @@ fn walk_over(
     }
     let scoring = baton.scoring(layout);
     let graph_of = |cell| Some(&replicas.get(layout.partition_of(cell)?)?.graph);
-    let access = Accessor::new(scoring, point, &graph_of, access);
+    let access =
+        Accessor::new(scoring, point, Graphs { owners: &layout.cells, of: &graph_of }, access);
     let mut walk = Walk {
         baton,
         graph: LocalGraph { layout, replicas, access },

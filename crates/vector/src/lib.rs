@@ -33,7 +33,9 @@ pub use distance::{Scoring, dot, squared_distance};
 pub use frame::Frame;
 pub use kmeans::{Clustering, compact_runs, kmeans, mean};
 pub use one_to_many::squared_distances;
-pub use scorer::{Cut, Estimates, ROW_PREFIX_BYTES, Scorer, ScorerSet, blur_sigma};
+pub use scorer::{
+    Cut, Estimates, ROW_HEAD_BYTES, ROW_PREFIX_BYTES, RoundedAnchor, Scorer, ScorerSet, blur_sigma,
+};
 pub use select::{
     Ranked, likely_cut, lowest, lowest_below, positions_below, set_bits, sort_ranked,
 };

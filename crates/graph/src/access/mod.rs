@@ -1,22 +1,22 @@
 //! All that a search sees of the graph: a few calls, each on a batch of addresses. They hide how
 //! slabs lay out their rows and edges.
 
-mod expanding;
+mod partitions;
 mod queue;
 mod scan;
+mod scorers;
 mod scoring;
-mod table;
 
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
 use trellis_types::{Address, CellId};
-use trellis_vector::{Estimates, ScorerSet, Scoring, dot};
+use trellis_vector::{Estimates, Scoring, dot};
 
-use self::queue::{RowQueue, Tag};
-use self::table::SlabTable;
-use crate::graph::Graph;
+pub use self::partitions::Graphs;
+use self::partitions::{Partitions, Sought};
+use self::queue::RowQueue;
+use self::scorers::Scorers;
 use crate::slab::{Row, Slab, SlabId, SlotState, VertexKey};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
@@ -30,16 +30,14 @@ pub struct Scored {
     pub tombstones: Vec<Hit>,
     /// The positions of the addresses whose cells are in no graph that the accessor can see.
     pub elsewhere: Vec<u32>,
-    /// The cell of each slab that an edge has led into for the first time.
+    /// The cell of each slab here that an edge has led into for the first time.
     pub reached: Vec<CellId>,
     /// How many codes were scored.
     pub codes: usize,
 }
 
 impl Scored {
-    pub fn clear(&mut self) {
-        self.codes = 0;
-        self.elsewhere.clear();
+    fn clear(&mut self) {
         self.live.clear();
         self.tombstones.clear();
         self.reached.clear();
@@ -56,23 +54,18 @@ pub struct Hit {
 
 /// Buffers that a thread reuses from one [`Accessor`] to the next. They carry no state over.
 #[derive(Default)]
-pub struct AccessScratch(Buffers<'static>);
+pub struct AccessScratch(Buffers<'static>, Box<Estimates>);
 
 #[derive(Default)]
 struct Buffers<'a> {
-    table: SlabTable<'a>,
-    /// Each slab's scorer has the slab's number.
-    scorers: ScorerSet,
-    /// The numbers of clumps' scorers, by the numbers of their slabs and anchors.
-    clumps: FxHashMap<(u32, u8), u32>,
-    early: RowQueue<'a>,
-    late: RowQueue<'a>,
-    /// The vertices of a batch that are not early.
-    others: Vec<Tag>,
+    partitions: Partitions<'a>,
+    scorers: Scorers<'a>,
+    sought: Vec<Sought<'a>>,
+    rows: RowQueue<'a>,
+    /// The rows of a batch that are not plain: slab, index, the main anchor's scorer, and position.
+    odd: Vec<(&'a Slab, usize, u32, u32)>,
     keys: Vec<VertexKey>,
-    estimates: Box<Estimates>,
-    graphs: Vec<Option<&'a Graph>>,
-    sources: Vec<(Option<&'a Slab>, usize)>,
+    sources: Vec<Option<(&'a Slab, usize)>>,
     indexes: Vec<u16>,
     point: RefCell<Vec<f32>>,
 }
@@ -82,15 +75,12 @@ impl Buffers<'_> {
     fn recycled<'b>(&mut self, row_bytes: usize) -> Buffers<'b> {
         let old = std::mem::take(self);
         Buffers {
-            table: old.table.recycled(),
-            scorers: old.scorers,
-            early: old.early.recycled(row_bytes),
-            late: old.late.recycled(row_bytes),
-            clumps: old.clumps,
-            others: old.others,
+            partitions: old.partitions.recycled(),
+            scorers: old.scorers.recycled(),
+            sought: recycled(old.sought),
+            rows: old.rows.recycled(row_bytes),
+            odd: recycled(old.odd),
             keys: old.keys,
-            estimates: old.estimates,
-            graphs: recycled(old.graphs),
             sources: recycled(old.sources),
             indexes: old.indexes,
             point: old.point,
@@ -104,15 +94,10 @@ fn recycled<T, U>(mut vector: Vec<T>) -> Vec<U> {
     vector.into_iter().map(|_| unreachable!("it is empty")).collect()
 }
 
-/// Gives the graph of a cell's partition, if that is here.
-type GraphOf<'a> = &'a dyn Fn(CellId) -> Option<&'a Graph>;
-
 /// One query's view of the graphs on a server, for as long as they are locked.
 pub struct Accessor<'a> {
     point: &'a [f32],
-    /// The slabs with lower numbers have their scorers.
-    prepared: usize,
-    graph_of: GraphOf<'a>,
+    graphs: Graphs<'a>,
     buffers: Buffers<'a>,
     scratch: &'a mut AccessScratch,
 }
@@ -127,23 +112,21 @@ impl<'a> Accessor<'a> {
     pub fn new(
         scoring: Scoring,
         point: &'a [f32],
-        graph_of: GraphOf<'a>,
+        graphs: Graphs<'a>,
         scratch: &'a mut AccessScratch,
     ) -> Self {
         let mut buffers = scratch.0.recycled(Row::bytes(point.len()));
-        buffers.scorers.begin(scoring, point);
-        buffers.table.clear();
-        buffers.clumps.clear();
-        Self { point, prepared: 0, graph_of, buffers, scratch }
+        buffers.scorers.set.begin(scoring, point);
+        Self { point, graphs, buffers, scratch }
     }
 
     pub fn is_here(&self, cell: CellId) -> bool {
-        (self.graph_of)(cell).is_some()
+        (self.graphs.of)(cell).is_some()
     }
 
     /// A cell's slabs, or none if it is elsewhere.
     pub fn slabs(&self, cell: CellId) -> &'a [Arc<Slab>] {
-        (self.graph_of)(cell).map_or(&[], |graph| graph.slabs(cell))
+        (self.graphs.of)(cell).map_or(&[], |graph| graph.slabs(cell))
     }
 
     /// Appends a few vertices from which to start a walk in a cell. They are spread over its slots.
@@ -170,11 +153,31 @@ impl<'a> Accessor<'a> {
         }
     }
 
+    /// Sets `edges` to the targets of all edges of `sources`, and `ends` to where each source's end
+    /// in it. A source that is absent or elsewhere has none.
+    pub fn expand(&mut self, sources: &[Address], edges: &mut Vec<VertexKey>, ends: &mut Vec<u32>) {
+        self.buffers.sources.clear();
+        for &source in sources {
+            let index = SlabId::of(source).1;
+            let slab = self.slab_of(source).filter(|slab| index < slab.slots());
+            slab.inspect(|slab| slab.prefetch_edges(index));
+            self.buffers.sources.push(slab.zip(Some(index)));
+        }
+        let sources = &self.buffers.sources;
+        sources.iter().flatten().for_each(|&(slab, index)| slab.prefetch_entries(index));
+        edges.clear();
+        ends.clear();
+        for source in sources {
+            source.inspect(|&(slab, index)| slab.append_neighbours(index, edges));
+            ends.push(edges.len() as u32);
+        }
+    }
+
     #[inline]
     fn slab_of(&self, address: Address) -> Option<&'a Slab> {
-        match self.buffers.table.find(address.into()) {
-            Ok(number) => self.buffers.table.met[number as usize].slab,
-            Err(_) => (self.graph_of)(address.cell)?.slab(SlabId::of(address).0),
+        match self.buffers.partitions.card(self.graphs, address.into()) {
+            Some(card) => card.slab(address.into()),
+            None => (self.graphs.of)(address.cell)?.slab(SlabId::of(address).0),
         }
     }
 
@@ -192,9 +195,9 @@ impl<'a> Accessor<'a> {
         }
     }
 
-    /// A vertex's [radius](Graph::radius), or zero if there is none.
+    /// A vertex's [radius](crate::Graph::radius), or zero if there is none.
     pub fn radius(&self, address: Address) -> f32 {
-        let measure = || Some((self.graph_of)(address.cell)?.radius(address));
+        let measure = || Some((self.graphs.of)(address.cell)?.radius(address));
         let stored = self.locate(address).and_then(|(slab, index)| slab.radius(index).get());
         stored.or_else(measure).unwrap_or(0.0)
     }

@@ -19,7 +19,7 @@ impl<'a> Accessor<'a> {
             self.buffers.indexes.extend(0..slab.slots() as u16);
             return self.scan_indexes(number, slab, Cut::on_floor(below, z), hits);
         }
-        let Buffers { scorers, estimates, .. } = &mut self.buffers;
+        let (scorers, estimates) = (&self.buffers.scorers, &mut *self.scratch.1);
         for (first, rows) in
             (0..).step_by(RUN).zip(slab.plain_rows().chunks(RUN * Row::bytes(slab.dim())))
         {
@@ -31,7 +31,7 @@ impl<'a> Accessor<'a> {
                 let last = rows.len().checked_sub(bytes).expect("a row");
                 move |nth: usize| (number, &rows[last.min(start + nth * bytes)..])
             };
-            scorers.estimate(count, rows, Cut::on_floor(below, z), estimates);
+            scorers.set.estimate(count, rows, Cut::on_floor(below, z), estimates);
             append_live(slab, estimates, |at| first + at, hits);
         }
         slab.slots()
@@ -56,22 +56,26 @@ impl<'a> Accessor<'a> {
         self.scan_indexes(number, slab, Cut::on_floor(below, z), hits)
     }
 
-    /// A slab and its number, with its scorer prepared.
+    /// The number of a slab's main scorer, and the slab.
     fn open(&mut self, id: SlabId) -> Option<(u32, &'a Slab)> {
-        let known = self.buffers.table.met.len();
-        let number = self.buffers.table.meet(id.address(0).into());
-        self.find_graphs(known);
-        self.find_slabs(known);
-        self.prepare();
-        Some((number, self.buffers.table.met[number as usize].slab?))
+        let (Buffers { partitions, sought, scorers, .. }, key) =
+            (&mut self.buffers, id.address(0).into());
+        let sought = *partitions.seek(self.graphs, &[key], sought, &mut Vec::new()).first()?;
+        let slab = sought.card.slab(key)?;
+        scorers.allow_for(partitions.cards);
+        let scorer = scorers.open(sought.number, sought.card, slab, false);
+        scorers.finish();
+        Some((scorer, slab))
     }
 
     fn scan_indexes(&mut self, number: u32, slab: &Slab, cut: Cut, hits: &mut Vec<Hit>) -> usize {
         let mut numbers = [number; 1 << u8::BITS];
         for (anchor, scorer) in (1..=u8::MAX).zip(&mut numbers[1..slab.anchors().len()]) {
-            *scorer = self.scorer_of_clump(number, anchor);
+            *scorer = self.buffers.scorers.of_anchor(number, anchor);
         }
-        let Buffers { scorers, estimates, indexes, .. } = &mut self.buffers;
+        let (Buffers { scorers, indexes, .. }, estimates) =
+            (&mut self.buffers, &mut *self.scratch.1);
+        scorers.finish();
         let mut ahead = indexes.chunks(RUN).map(|run| {
             let mut rows = [&[][..]; RUN];
             for (row, &index) in rows.iter_mut().zip(run) {
@@ -87,7 +91,7 @@ impl<'a> Accessor<'a> {
                 let (rows, numbers) = (Estimates::padded(&rows[..run.len()], first), &numbers);
                 move |nth: usize| (numbers[usize::from(Row(rows[nth]).anchor_number())], rows[nth])
             };
-            scorers.estimate(run.len(), rows, cut, estimates);
+            scorers.set.estimate(run.len(), rows, cut, estimates);
             append_live(slab, estimates, |at| run[at].into(), hits);
         }
         indexes.len()

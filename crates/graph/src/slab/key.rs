@@ -5,7 +5,7 @@ use trellis_types::{Address, CellId};
 use super::{INDEX_BITS, SlabId};
 
 const INDEX_AT: u32 = u64::BITS - INDEX_BITS;
-const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+const GOLDEN: u64 = 0x9_e377_9b97_f4a7;
 
 /// A slab's id as a dictionary holds it, with an index in the top bits. One instruction makes it from
 /// the two.
@@ -39,16 +39,10 @@ impl VertexKey {
         (self.0 ^ first.0).rotate_left(INDEX_BITS)
     }
 
-    /// A hash of its slab, of so many bits.
+    /// A hash that no other slab has. Its high bits are the good ones.
     #[inline]
-    pub(crate) fn slab_hash(self, bits: u32) -> usize {
-        (self.0.wrapping_mul(GOLDEN >> INDEX_BITS << INDEX_BITS) >> (u64::BITS - bits)) as usize
-    }
-
-    /// A hash, of which the low 24 bits are good. The vertices of one slab never collide.
-    #[inline]
-    pub fn hash(self) -> usize {
-        (self.0.wrapping_mul(GOLDEN << INDEX_BITS) >> 40) as usize + self.index()
+    pub(crate) fn slab_hash(self) -> u64 {
+        self.0.wrapping_mul(GOLDEN << INDEX_BITS)
     }
 
     #[inline]

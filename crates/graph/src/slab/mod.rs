@@ -124,14 +124,14 @@ impl Sum for SlotCounts {
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(64))]
-struct CacheLine([u8; 64]);
+pub(crate) struct CacheLine(pub [u8; 64]);
 
 /// A vector that is aligned to a cache line, as is every part of a slab that a walk reads. A
 /// server's allocator also takes that alignment as the signal to put an allocation on huge pages.
 type Aligned<T> = AVec<T, ConstAlign<LINE_BYTES>>;
 const LINE_BYTES: usize = size_of::<CacheLine>();
 
-fn lines_for(bytes: usize) -> usize {
+pub(crate) fn lines_for(bytes: usize) -> usize {
     bytes.div_ceil(LINE_BYTES)
 }
 
@@ -259,16 +259,10 @@ impl Slab {
         self.row(index).code()
     }
 
-    /// Prefetches the slab's first cache line, whose fields [`Self::main_anchor`], [`Self::slots`]
-    /// and [`Self::code`] read.
+    /// Prefetches the fields that finding a vertex's row and its edges reads.
     #[inline]
-    pub fn prefetch_header(&self) {
+    pub(crate) fn prefetch_header(&self) {
         prefetch(&self.slots);
-    }
-
-    /// Prefetches its second cache line.
-    #[inline]
-    pub(crate) fn prefetch_for_expanding(&self) {
         prefetch(&self.max_degree);
     }
 

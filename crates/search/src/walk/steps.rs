@@ -1,9 +1,5 @@
 //! The walk's inner loop: choose the best vertices, follow their edges, and score what is new.
-//!
-//! A round waits for memory at each stage. So the few rows that come late in one round are scored
-//! while the next waits for its edges, and join the beam with that round's.
 
-use trellis_graph::VertexKey;
 use trellis_vector::{Cut, Ranked};
 
 use super::state::Candidate;
@@ -16,30 +12,16 @@ const STRIDE: usize = 16;
 /// The most steps that a search may take. Only a fixed beam among almost nothing but tombstones
 /// takes this many.
 const MAX_STEPS: usize = 100_000;
-/// At most one row in this many is left to the next round.
-const MOST_LATE: usize = 3;
 const SEEDS_AT_ONCE: usize = 512;
 
 impl Walk<'_, '_> {
     /// Expands vertices, best first, until none within reach is left.
     pub(super) fn expand_frontier(&mut self) -> Result<(), OutOfSlice> {
-        loop {
+        while !self.is_out_of_steps() {
             let (reach, steps) = (self.reach(), self.steps());
             // The first strides are short, because each of them finds far better vertices.
             let stride = self.notes.beam.next(STRIDE.min(2 + steps / 2), reach);
-            let is_over = stride.is_empty() || self.is_out_of_steps();
-            let stops = is_over || steps >= MAX_STEPS || self.check_slice().is_err();
-            if stops && self.graph.access.late_rows() > 0 {
-                self.notes.scored.clear();
-                self.graph.access.score_late(
-                    &self.notes.batch,
-                    self.cut(reach),
-                    &mut self.notes.scored,
-                );
-                self.admit_scored(reach);
-                continue;
-            }
-            if is_over {
+            if stride.is_empty() {
                 break;
             }
             if steps >= MAX_STEPS {
@@ -61,47 +43,34 @@ impl Walk<'_, '_> {
     /// Scores the new neighbours of the vertices that have just been taken from the frontier.
     fn follow_edges(&mut self, stride: &[Ranked], reach: f32) {
         let (cut, first) = (self.cut(reach), self.steps() - stride.len());
-        let Notes { visited, reached, remote, targets: edges, ends, batch, scored, .. } =
-            &mut *self.notes;
+        let Notes { visited, reached, remote, ends, batch, scored, .. } = &mut *self.notes;
         self.baton.progress.results.trace.steps += stride.len() as u32;
-        let access = &mut self.graph.access;
-        access.fetch_lists(&self.baton.progress.walk.expanded[first..]);
-        access.prepare();
-        access.fetch_entries();
-        scored.clear();
-        access.score_late(batch, cut, scored);
-        access.read_edges(edges, ends);
-        self.slice_edges = self.slice_edges.saturating_sub(edges.len().max(1));
-
-        // From here on, `ends` says where each source's edges end in the batch.
-        batch.resize(edges.len(), VertexKey::default());
-        let (mut start, mut new) = (0, 0);
-        for end in ends.iter_mut() {
-            new += visited.follow(&edges[start..*end as usize], &mut batch[new..]);
-            (start, *end) = (*end as usize, new as u32);
-        }
-        batch.truncate(new);
-        access.score_targets(batch, cut, scored);
-        reached.extend(&scored.reached);
+        self.graph.access.expand(&self.baton.progress.walk.expanded[first..], batch, ends);
+        self.slice_edges = self.slice_edges.saturating_sub(batch.len().max(1));
+        visited.sift(batch, ends);
+        self.graph.access.score_targets(batch, cut, scored);
+        let known = remote.len();
         remote.extend(scored.elsewhere.iter().map(|&at| {
             let source = stride[ends.partition_point(|&end| end <= at)];
             Candidate { address: batch[at as usize].address(), score: source.score() }
         }));
-        // Where many rows are late, the next vertices cannot be chosen without them.
-        let may_be_revoked = self.graph.replicas.has_revoked_edges();
-        if may_be_revoked || access.late_rows() * MOST_LATE > batch.len() {
-            access.score_late(batch, cut, scored);
-        }
-        if may_be_revoked {
-            self.undo_revoked_edges(first);
+        let leaving = remote[known..].iter().map(|candidate| candidate.address);
+        reached.extend(scored.reached.iter().copied());
+        reached.extend(leaving.clone().map(|vertex| vertex.cell));
+        visited.keep(leaving);
+        let has_revoked = self.graph.replicas.has_revoked_edges() && self.drop_revoked(first);
+        let Notes { visited, scored, .. } = &mut *self.notes;
+        visited.keep(scored.live.iter().chain(&scored.tombstones).map(|hit| hit.address));
+        if has_revoked {
+            visited.forget_all_but_kept();
         }
         self.admit_scored(reach);
     }
 
-    /// Forgets the vertices to which revoked edges have led, from the steps since the `first`.
+    /// Drops the vertices to which revoked edges have led since step `first`. Returns whether any has.
     #[cold]
-    fn undo_revoked_edges(&mut self, first: usize) {
-        let Notes { visited, ends, batch, scored, counts, .. } = &mut *self.notes;
+    fn drop_revoked(&mut self, first: usize) -> bool {
+        let Notes { ends, batch, scored, counts, .. } = &mut *self.notes;
         let (mut start, mut revoked) = (0, Vec::new());
         for (source, &end) in self.baton.progress.walk.expanded[first..].iter().zip(&*ends) {
             let own = &batch[std::mem::replace(&mut start, end as usize)..end as usize];
@@ -113,11 +82,11 @@ impl Walk<'_, '_> {
                 );
             }
         }
-        revoked.iter().for_each(|&vertex| visited.forget(vertex));
         counts.revoked += revoked.len();
         for hits in [&mut scored.live, &mut scored.tombstones] {
             hits.retain(|hit| !revoked.contains(&hit.address));
         }
+        !revoked.is_empty()
     }
 
     /// Scores the seeds, a slice's worth at a time.

@@ -35,8 +35,8 @@ pub(super) struct ReachedCells {
 }
 
 impl ReachedCells {
-    pub fn extend(&mut self, cells: &[CellId]) {
-        for &cell in cells {
+    pub fn extend(&mut self, cells: impl Iterator<Item = CellId>) {
+        for cell in cells {
             self.first[self.count % FEW_CELLS] = cell.0;
             self.count += usize::from(!self.contains(cell));
             self.flags[cell.0 as usize / 32 % 32][cell.0 as usize % 32] = true;

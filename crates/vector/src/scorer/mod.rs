@@ -5,6 +5,7 @@
 //! term of each is estimated, from the code's levels and the query rounded to 8-bit weights.
 
 mod at_once;
+mod rounded;
 mod set;
 mod sigma;
 
@@ -12,7 +13,8 @@ use std::array::from_fn;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-pub use self::set::{Cut, Estimates, ROW_PREFIX_BYTES, ScorerSet};
+pub use self::rounded::RoundedAnchor;
+pub use self::set::{Cut, Estimates, ROW_HEAD_BYTES, ROW_PREFIX_BYTES, ScorerSet};
 pub use self::sigma::blur_sigma;
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
 use crate::distance::{Scoring, dot, precise_dot};

@@ -5,7 +5,9 @@
 
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, transmute};
 
-use super::at_once::prepare_l2;
+use super::at_once::{Anchor, prepare_l2};
+use super::rounded::{RoundedAnchor, widen};
+use super::sigma::QuickSigma;
 use super::{AnchorTerms, Scorer};
 use crate::code::{SCALAR_BYTES, Scalars};
 use crate::distance::Scoring;
@@ -14,6 +16,8 @@ use crate::select::set_bits;
 
 /// How many bytes of a row come before its code. They are the caller's.
 pub const ROW_PREFIX_BYTES: usize = HEAD_BYTES - SCALAR_BYTES;
+/// How many come before its levels.
+pub const ROW_HEAD_BYTES: usize = HEAD_BYTES;
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(64))]
@@ -78,7 +82,7 @@ impl Estimates {
     }
 }
 
-/// Its estimates and sigmas are, to the bit, those of a [`Scorer`] for each anchor.
+/// Its estimates are, to the bit, those of a [`Scorer`] for each anchor.
 #[derive(Clone, Debug, Default)]
 pub struct ScorerSet {
     /// Has what does not depend on the anchor, which under the dot product includes the weights.
@@ -86,6 +90,10 @@ pub struct ScorerSet {
     /// For each anchor, its terms and then its weights.
     blocks: Vec<CacheLine>,
     block_lines: usize,
+    sigma: QuickSigma,
+    /// The query, with a zero for each spare level of a code.
+    padded: Vec<f32>,
+    widened: Vec<f32>,
 }
 
 impl ScorerSet {
@@ -93,23 +101,52 @@ impl ScorerSet {
     pub fn begin(&mut self, scoring: Scoring, query: &[f32]) {
         self.any.prepare(scoring, query, query);
         self.block_lines = (HEAD_BYTES + self.any.weights.len()).div_ceil(size_of::<CacheLine>());
+        self.sigma = QuickSigma::new(&self.any);
+        query.clone_into(&mut self.padded);
+        self.padded.resize(self.any.weights.len(), 0.0);
     }
 
-    /// Prepares the scorer with this number, for the same query. Numbers should be small.
+    /// Prepares the scorer with this number. Numbers should be small.
+    pub fn prepare(&mut self, number: u32, anchor: &[f32]) {
+        self.prepare_for(number, Anchor::Exact(anchor));
+    }
+
     #[inline]
-    pub fn prepare(&mut self, number: u32, query: &[f32], anchor: &[f32]) {
+    pub fn prepare_rounded(&mut self, number: u32, anchor: RoundedAnchor) {
+        self.prepare_for(number, Anchor::Rounded(anchor));
+    }
+
+    #[inline(always)]
+    fn prepare_for(&mut self, number: u32, anchor: Anchor) {
         let (any, start) = (&self.any, number as usize * self.block_lines);
         if self.blocks.len() < start + self.block_lines {
             self.blocks.resize(start + self.block_lines, CacheLine([0; _]));
         }
         let (head, rest) = self.blocks[start..].as_mut_bytes().split_at_mut(HEAD_BYTES);
         let weights = <[i8]>::mut_from_bytes(&mut rest[..any.weights.len()]).expect("any bytes");
+        let is_whole = any.dim == weights.len() || matches!(anchor, Anchor::Rounded(_));
+        if any.scoring == Scoring::L2
+            && is_whole
+            && let Some(terms) = prepare_l2(&self.padded, anchor, weights)
+        {
+            return head.copy_from_slice(terms.as_bytes());
+        }
+        let anchor = match anchor {
+            Anchor::Exact(anchor) => anchor,
+            Anchor::Rounded(anchor) => {
+                self.widened.resize(weights.len(), 0.0);
+                widen(anchor, &mut self.widened);
+                &self.widened[..any.dim]
+            }
+        };
+        let query = &self.padded[..any.dim];
         let terms = match any.scoring {
-            Scoring::L2 => prepare_l2(query, anchor, weights)
-                .unwrap_or_else(|| any.measure(any.round(query, anchor, weights), query, anchor)),
+            Scoring::L2 => any.measure(any.round(query, anchor, weights), query, anchor),
             Scoring::Dot => {
                 weights.copy_from_slice(&any.weights);
-                any.measure(any.terms, query, anchor)
+                let terms = any.measure(any.terms, query, anchor);
+                // Only the sigma needs the anchor's length, so its part of that takes its place.
+                AnchorTerms { anchor_square: self.sigma.of_points(terms.anchor_square), ..terms }
             }
         };
         head.copy_from_slice(terms.as_bytes());
@@ -189,7 +226,8 @@ impl ScorerSet {
                 transmute!([anchors[0][at], anchors[1][at], anchors[2][at], anchors[3][at]]);
             let code = Scalars::at_end_of([codes[1][at], codes[2][at], codes[3][at]]);
             scores[at] = self.any.finish(anchor, code, sums[at]);
-            sigmas[at] = self.any.sigma_from(scoring, anchor, code, scores[at]);
+            sigmas[at] =
+                self.sigma.of(scoring, (anchor.unit, anchor.anchor_square), code, scores[at]);
         }
         (scores, sigmas)
     }

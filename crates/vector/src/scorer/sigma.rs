@@ -47,7 +47,7 @@ impl Scorer {
 
     /// The sigma of a code of any anchor.
     #[inline(always)]
-    pub(super) fn sigma_from(
+    fn sigma_from(
         &self,
         scoring: Scoring,
         anchor: AnchorTerms,
@@ -77,6 +77,61 @@ impl Scorer {
             }
         };
         (from_code * from_code + from_weights + from_points).sqrt() as f32
+    }
+}
+
+/// [`Scorer::sigma`] for one query, in single precision and with one square root. In double precision
+/// it is a third of the time that a code takes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct QuickSigma {
+    /// The query's share of the lever, over the root of the dimension.
+    factor: f32,
+    inverse_root_dim: f32,
+    /// Turns a unit of weight into its error, over that factor.
+    per_unit: f32,
+    query_length: f32,
+}
+
+impl QuickSigma {
+    pub fn new(scorer: &Scorer) -> Self {
+        let &Scorer { inverse_root_dim, query_length, .. } = scorer;
+        let factor =
+            inverse_root_dim * if scorer.scoring == Scoring::L2 { 2.0 } else { query_length };
+        let per_unit = (12f32.sqrt() * factor).max(f32::MIN_POSITIVE).recip();
+        Self { factor, inverse_root_dim, per_unit, query_length }
+    }
+
+    /// Under the dot product, the error that the rounding of points adds to an anchor's codes.
+    #[inline]
+    pub fn of_points(&self, anchor_square: f32) -> f32 {
+        self.query_length * (DOT_ROUNDING as f32 * anchor_square.sqrt()).max(LOST_RESIDUAL as f32)
+    }
+
+    #[inline(always)]
+    pub fn of(
+        &self,
+        scoring: Scoring,
+        (unit, of_points): (f32, f32),
+        code: Scalars,
+        estimate: f32,
+    ) -> f32 {
+        let Scalars { squared_length, error, .. } = code;
+        // Lengths are taken over a power of two near the residual's, so that no square overflows.
+        let half_exponent = squared_length.to_bits() >> 24 << 23;
+        let size = f32::from_bits(half_exponent + (64 << 23));
+        let shrink = f32::from_bits((190u32 << 23).wrapping_sub(half_exponent));
+        let (length, missed) = (squared_length * shrink * shrink, (error * shrink).powi(2));
+        let missed =
+            if missed > CLIPPED * length { CLIPPED_FACTOR.powi(2) * missed } else { missed };
+        let least = error * error * self.inverse_root_dim;
+        let from_code = match scoring {
+            Scoring::L2 => missed * if estimate > least { estimate } else { least },
+            Scoring::Dot => missed,
+        };
+        let sigma =
+            size * (from_code + (unit * self.per_unit).powi(2) * length).sqrt() * self.factor;
+        let counts = scoring == Scoring::Dot && of_points >= DOT_TIE as f32 * estimate.abs();
+        if counts { sigma + of_points } else { sigma }
     }
 }
 

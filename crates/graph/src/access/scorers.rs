@@ -1,0 +1,91 @@
+//! One query's scorers: one for each anchor that it has met, numbered in that order.
+
+use rustc_hash::FxHashMap;
+use trellis_vector::{ScorerSet, prefetch};
+
+use crate::cells::cards::Card;
+use crate::slab::Slab;
+
+/// Marks the scorer of a slab that no edge has led into.
+const UNREACHED: u32 = 1 << 31;
+const NONE: u32 = u32::MAX;
+
+#[derive(Default)]
+pub(super) struct Scorers<'a> {
+    pub set: ScorerSet,
+    /// By card, the scorer of its slab's main anchor.
+    of_cards: Vec<u32>,
+    /// By that scorer and an anchor's number, the scorer of a clump.
+    of_clumps: FxHashMap<(u32, u8), u32>,
+    /// By scorer.
+    slabs: Vec<&'a Slab>,
+    /// The scorers whose anchors must come from their slabs, with those anchors' numbers.
+    unfinished: Vec<(u32, u8)>,
+}
+
+impl<'a> Scorers<'a> {
+    /// None, in the same memory.
+    pub fn recycled<'b>(self) -> Scorers<'b> {
+        let Self { set, mut of_cards, mut of_clumps, slabs, mut unfinished } = self;
+        of_cards.clear();
+        of_clumps.clear();
+        unfinished.clear();
+        Scorers { set, of_cards, of_clumps, slabs: super::recycled(slabs), unfinished }
+    }
+
+    pub fn allow_for(&mut self, cards: usize) {
+        self.of_cards.resize(cards, NONE);
+    }
+
+    #[inline]
+    pub fn slab(&self, scorer: u32) -> &'a Slab {
+        self.slabs[scorer as usize]
+    }
+
+    /// The scorer of the card with this number, if an edge has led into its slab.
+    #[inline]
+    pub fn of_reached(&self, number: u32) -> Option<u32> {
+        Some(self.of_cards[number as usize]).filter(|scorer| scorer & UNREACHED == 0)
+    }
+
+    /// The scorer of a card, which is added if there is none. Call [`Self::finish`] before using it.
+    #[inline(never)]
+    pub fn open(&mut self, number: u32, card: Card, slab: &'a Slab, by_edge: bool) -> u32 {
+        let known = &mut self.of_cards[number as usize];
+        if *known == NONE {
+            let scorer = self.slabs.len() as u32;
+            *known = scorer | UNREACHED;
+            self.slabs.push(slab);
+            match card.anchor() {
+                Some(anchor) => self.set.prepare_rounded(scorer, anchor),
+                None => {
+                    slab.prefetch_header();
+                    self.unfinished.push((scorer, 0));
+                }
+            }
+        }
+        *known &= if by_edge { !UNREACHED } else { u32::MAX };
+        *known & !UNREACHED
+    }
+
+    /// As [`Self::open`], for any anchor of the slab whose main one has this scorer.
+    #[inline]
+    pub fn of_anchor(&mut self, main: u32, anchor: u8) -> u32 {
+        if anchor == 0 {
+            return main;
+        }
+        *self.of_clumps.entry((main, anchor)).or_insert_with(|| {
+            let scorer = self.slabs.len() as u32;
+            self.slabs.push(self.slabs[main as usize]);
+            self.unfinished.push((scorer, anchor));
+            scorer
+        })
+    }
+
+    #[inline(never)]
+    pub fn finish(&mut self) {
+        let anchor = |(scorer, anchor): (u32, u8)| self.slabs[scorer as usize].anchor(anchor);
+        self.unfinished.iter().for_each(|&one| prefetch(anchor(one)));
+        self.unfinished.drain(..).for_each(|one| self.set.prepare(one.0, anchor(one)));
+    }
+}

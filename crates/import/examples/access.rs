@@ -16,8 +16,8 @@ use clap::Parser;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use trellis_graph::{
-    AccessScratch, Accessor, DEFAULT_MAX_DEGREE, Graph, LINKING_CANDIDATES, Neighbour, Router,
-    Scored, Slab, nearest_first, prune,
+    AccessScratch, Accessor, DEFAULT_MAX_DEGREE, Graph, Graphs, LINKING_CANDIDATES, Neighbour,
+    Router, Scored, Slab, nearest_first, prune,
 };
 use trellis_import::{BuildOptions, build_in_process};
 use trellis_standin::{DIM, RowStream, Standin};
@@ -93,17 +93,27 @@ fn main() -> Result<(), Box<dyn Error>> {
     });
     time("scan a cell", &walks, |query, (scratch, hits): &mut (_, Vec<_>)| {
         let graph_of = |cell| collection.graph_of(cell);
-        let mut accessor = Accessor::new(Scoring::L2, &points[query], &graph_of, scratch);
+        let mut accessor = Accessor::new(
+            Scoring::L2,
+            &points[query],
+            Graphs { owners: &collection.owners, of: &graph_of },
+            scratch,
+        );
         for slab in accessor.slabs(CellId((query % router.cell_count()) as u32)) {
             accessor.scan(slab.id(), 0.0, 2.0, hits);
         }
     });
     time("walk", &walks, |query, (scratch, scored): &mut (_, _)| {
         let graph_of = |cell| collection.graph_of(cell);
-        let mut accessor = Accessor::new(Scoring::L2, &points[query], &graph_of, scratch);
+        let mut accessor = Accessor::new(
+            Scoring::L2,
+            &points[query],
+            Graphs { owners: &collection.owners, of: &graph_of },
+            scratch,
+        );
         for (targets, sources) in &walks[query] {
             accessor.score(targets, Cut::on_floor(0.0, 2.0), scored);
-            black_box(accessor.expand(sources));
+            black_box(accessor.neighbours(sources));
         }
     });
     // The least that those batches can cost: one line for each row and each list, and nothing else.
@@ -236,7 +246,12 @@ impl Collection {
 
     fn record_walk(&self, point: &[f32]) -> Vec<Round> {
         let (graph_of, mut scratch) = (|cell| self.graph_of(cell), AccessScratch::default());
-        let mut accessor = Accessor::new(Scoring::L2, point, &graph_of, &mut scratch);
+        let mut accessor = Accessor::new(
+            Scoring::L2,
+            point,
+            Graphs { owners: &self.owners, of: &graph_of },
+            &mut scratch,
+        );
         let (mut targets, mut scored) = (Vec::new(), Scored::default());
         for (cell, _) in self.router.nearest(Scoring::L2, point, 4) {
             accessor.entries(cell, &mut targets);
@@ -254,7 +269,7 @@ impl Collection {
             let sources = Vec::from_iter(sources.take(16.min(2 + steps / 2)));
             steps += sources.len();
             rounds.push((targets.clone(), sources.clone()));
-            targets = accessor.expand(&sources);
+            targets = accessor.neighbours(&sources);
         }
         rounds
     }

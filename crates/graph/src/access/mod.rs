@@ -17,7 +17,7 @@ pub use self::partitions::Graphs;
 use self::partitions::{Partitions, Sought};
 use self::queue::RowQueue;
 use self::scorers::Scorers;
-use crate::slab::{Row, Slab, SlabId, SlotState, VertexKey};
+use crate::slab::{Row, Slab, SlabId, SlotState, StoredEdges, VertexKey};
 
 /// How many vertices of a cell [`Accessor::entries`] gives.
 const ENTRIES: usize = 16;
@@ -65,7 +65,7 @@ struct Buffers<'a> {
     /// The rows of a batch that are not plain: slab, index, the main anchor's scorer, and position.
     odd: Vec<(&'a Slab, usize, u32, u32)>,
     keys: Vec<VertexKey>,
-    sources: Vec<Option<(&'a Slab, usize)>>,
+    lists: Vec<StoredEdges<'a>>,
     indexes: Vec<u16>,
     point: RefCell<Vec<f32>>,
 }
@@ -81,7 +81,7 @@ impl Buffers<'_> {
             rows: old.rows.recycled(row_bytes),
             odd: recycled(old.odd),
             keys: old.keys,
-            sources: recycled(old.sources),
+            lists: recycled(old.lists),
             indexes: old.indexes,
             point: old.point,
         }
@@ -156,21 +156,29 @@ impl<'a> Accessor<'a> {
     /// Sets `edges` to the targets of all edges of `sources`, and `ends` to where each source's end
     /// in it. A source that is absent or elsewhere has none.
     pub fn expand(&mut self, sources: &[Address], edges: &mut Vec<VertexKey>, ends: &mut Vec<u32>) {
-        self.buffers.sources.clear();
-        for &source in sources {
+        let mut lists = std::mem::take(&mut self.buffers.lists);
+        lists.clear();
+        lists.extend(sources.iter().map(|&source| {
             let index = SlabId::of(source).1;
             let slab = self.slab_of(source).filter(|slab| index < slab.slots());
-            slab.inspect(|slab| slab.prefetch_edges(index));
-            self.buffers.sources.push(slab.zip(Some(index)));
-        }
-        let sources = &self.buffers.sources;
-        sources.iter().flatten().for_each(|&(slab, index)| slab.prefetch_entries(index));
+            slab.map_or(StoredEdges::NONE, |slab| slab.stored_edges(index))
+        }));
+        lists.iter().for_each(StoredEdges::prefetch);
+        lists.iter().for_each(StoredEdges::prefetch_entries);
         edges.clear();
         ends.clear();
-        for source in sources {
-            source.inspect(|&(slab, index)| slab.append_neighbours(index, edges));
+        for list in &lists {
+            list.append_targets(edges);
             ends.push(edges.len() as u32);
         }
+        self.buffers.lists = lists;
+    }
+
+    /// The same targets, as addresses.
+    pub fn neighbours(&mut self, sources: &[Address]) -> Vec<Address> {
+        let mut edges = Vec::new();
+        self.expand(sources, &mut edges, &mut Vec::new());
+        edges.into_iter().map(VertexKey::address).collect()
     }
 
     #[inline]

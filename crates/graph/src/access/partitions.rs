@@ -9,6 +9,10 @@ use crate::slab::VertexKey;
 /// A partition that is elsewhere is not remembered if its number is higher, which costs only time.
 const LIKELY_PARTITIONS: usize = 1 << 16;
 
+/// The position that stands for all partitions that are elsewhere.
+const ELSEWHERE: u16 = 0;
+const UNREACHED: u16 = u16::MAX;
+
 /// The graphs that an accessor can see.
 #[derive(Clone, Copy)]
 pub struct Graphs<'a> {
@@ -23,7 +27,6 @@ struct Partition<'a> {
     cards: CardFinder<'a>,
     /// The cards of all partitions are numbered together. This is its first number.
     first: u32,
-    is_here: bool,
 }
 
 /// A vertex of a batch, with the card that it would be on.
@@ -36,9 +39,8 @@ pub(super) struct Sought<'a> {
 
 #[derive(Default)]
 pub(super) struct Partitions<'a> {
-    /// By owner, a position in `reached`, or else one beyond it.
+    /// By owner, a position in `reached`.
     positions: Vec<u16>,
-    /// The first stands for all that are elsewhere.
     reached: Vec<Partition<'a>>,
     /// How many cards they have.
     pub cards: usize,
@@ -49,93 +51,71 @@ impl<'a> Partitions<'a> {
     pub fn recycled<'b>(mut self) -> Partitions<'b> {
         self.positions.clear();
         let mut reached = super::recycled(self.reached);
-        reached.push(Partition { cards: CardFinder::empty(), first: 0, is_here: false });
+        reached.push(Partition { cards: CardFinder::empty(), first: 0 });
         Partitions { positions: self.positions, reached, cards: 0 }
     }
 
     /// The card that a vertex would be on, if its partition has been reached.
     #[inline]
     pub fn card(&self, graphs: Graphs, key: VertexKey) -> Option<Card<'a>> {
-        Some(get(graphs.owners, &self.positions, &self.reached, key)?.cards.find(key).0)
+        Some(self.reached[usize::from(self.position(graphs, key.slab().cell)?)].cards.find(key).0)
     }
 
-    /// Finds and prefetches the cards of a batch. Returns those of the vertices that are here, and sets
-    /// `elsewhere` to the positions of the others.
+    /// Finds and prefetches the cards of the vertices at these `positions`. Returns those that are here,
+    /// and leaves the positions of those that are elsewhere.
+    #[inline(never)]
     pub fn seek<'s>(
         &mut self,
         graphs: Graphs<'a>,
         batch: &[VertexKey],
+        positions: &mut Vec<u32>,
         sought: &'s mut Vec<Sought<'a>>,
-        elsewhere: &mut Vec<u32>,
     ) -> &'s [Sought<'a>] {
         let blank =
             Sought { card: CardFinder::empty().find(VertexKey(0)).0, number: 0, position: 0 };
         sought.resize(sought.len().max(batch.len()), blank);
-        elsewhere.resize(batch.len(), 0);
-        let (mut done, mut here) = (0, 0);
-        loop {
-            (done, here) = self.seek_known(graphs.owners, batch, (done, here), sought, elsewhere);
-            let Some(key) = batch.get(done) else { break };
-            if !self.reach(graphs, key.slab().cell) {
-                elsewhere[done - here] = done as u32;
-                done += 1;
-            }
+        // Whether a vertex is here is too random for the branch predictor, so it is written to both lists.
+        let (sought, elsewhere, mut here) = (&mut sought[..], &mut positions[..], 0);
+        for at in 0..elsewhere.len() {
+            let (position, cell) = (elsewhere[at], batch[elsewhere[at] as usize].slab().cell);
+            let partition = self.position(graphs, cell).unwrap_or_else(|| self.reach(graphs, cell));
+            (sought[here].number, sought[here].position) = (partition.into(), position);
+            elsewhere[at - here] = position;
+            here += usize::from(partition != ELSEWHERE);
         }
-        elsewhere.truncate(done - here);
+        positions.truncate(positions.len() - here);
+        for Sought { card, number, position } in &mut sought[..here] {
+            let Partition { cards, first } = self.reached[*number as usize];
+            let (own, at) = cards.find(batch[*position as usize]);
+            (*card, *number) = (own, first + at as u32);
+        }
+        sought[..here].iter().for_each(|sought| sought.card.prefetch());
         &sought[..here]
     }
 
-    /// Goes on until a vertex's partition is new. Whether one is here is too random for the branch
-    /// predictor, so it is written to both lists.
-    #[inline(never)]
-    fn seek_known(
-        &self,
-        owners: &[u32],
-        batch: &[VertexKey],
-        (mut done, mut here): (usize, usize),
-        sought: &mut [Sought<'a>],
-        elsewhere: &mut [u32],
-    ) -> (usize, usize) {
-        while let Some(&key) = batch.get(done)
-            && let Some(partition) = get(owners, &self.positions, &self.reached, key)
-        {
-            let ((card, at), position) = (partition.cards.find(key), done as u32);
-            card.prefetch();
-            sought[here] = Sought { card, number: partition.first + at as u32, position };
-            elsewhere[done - here] = position;
-            (done, here) = (done + 1, here + usize::from(partition.is_here));
-        }
-        (done, here)
+    #[inline]
+    fn position(&self, graphs: Graphs, cell: CellId) -> Option<u16> {
+        let owner = *graphs.owners.get(cell.0 as usize)?;
+        self.positions.get(owner as usize).copied().filter(|&position| position != UNREACHED)
     }
 
-    /// Asks for a cell's partition, and returns whether it is now remembered.
-    fn reach(&mut self, graphs: Graphs<'a>, cell: CellId) -> bool {
+    #[cold]
+    fn reach(&mut self, graphs: Graphs<'a>, cell: CellId) -> u16 {
         let Some(owner) = graphs.owners.get(cell.0 as usize).map(|&owner| owner as usize) else {
-            return false;
+            return ELSEWHERE;
         };
         let position = match (graphs.of)(cell) {
             Some(graph) => {
                 let cards = graph.cards().finder();
-                self.reached.push(Partition { cards, first: self.cards as u32, is_here: true });
+                self.reached.push(Partition { cards, first: self.cards as u32 });
                 self.cards += cards.positions();
                 u16::try_from(self.reached.len()).expect("a server has few partitions") - 1
             }
-            None if owner < LIKELY_PARTITIONS => 0,
-            None => return false,
+            None if owner < LIKELY_PARTITIONS => ELSEWHERE,
+            None => return ELSEWHERE,
         };
-        self.positions.resize(self.positions.len().max(owner + 1), u16::MAX);
+        self.positions.resize(self.positions.len().max(owner + 1), UNREACHED);
         self.positions[owner] = position;
-        true
+        position
     }
-}
-
-#[inline(always)]
-fn get<'p, 'a>(
-    owners: &[u32],
-    positions: &[u16],
-    reached: &'p [Partition<'a>],
-    key: VertexKey,
-) -> Option<&'p Partition<'a>> {
-    let owner = *owners.get(key.slab().cell.0 as usize)?;
-    reached.get(usize::from(*positions.get(owner as usize)?))
 }

@@ -60,10 +60,10 @@ impl<'a> Accessor<'a> {
     fn open(&mut self, id: SlabId) -> Option<(u32, &'a Slab)> {
         let (Buffers { partitions, sought, scorers, .. }, key) =
             (&mut self.buffers, id.address(0).into());
-        let sought = *partitions.seek(self.graphs, &[key], sought, &mut Vec::new()).first()?;
+        let sought = *partitions.seek(self.graphs, &[key], &mut vec![0], sought).first()?;
         let slab = sought.card.slab(key)?;
         scorers.allow_for(partitions.cards);
-        let scorer = scorers.open(sought.number, sought.card, slab, false);
+        let (scorer, _) = scorers.open(sought.number, sought.card, slab, false);
         scorers.finish();
         Some((scorer, slab))
     }

@@ -19,18 +19,27 @@ pub(super) struct Scorers<'a> {
     of_clumps: FxHashMap<(u32, u8), u32>,
     /// By scorer.
     slabs: Vec<&'a Slab>,
-    /// The scorers whose anchors must come from their slabs, with those anchors' numbers.
+    /// The scorers that have yet to be prepared.
+    opened: Vec<(u32, Card<'a>)>,
+    /// Those whose anchors must come from their slabs, with those anchors' numbers.
     unfinished: Vec<(u32, u8)>,
 }
 
 impl<'a> Scorers<'a> {
     /// None, in the same memory.
     pub fn recycled<'b>(self) -> Scorers<'b> {
-        let Self { set, mut of_cards, mut of_clumps, slabs, mut unfinished } = self;
+        let Self { set, mut of_cards, mut of_clumps, slabs, opened, mut unfinished } = self;
         of_cards.clear();
         of_clumps.clear();
         unfinished.clear();
-        Scorers { set, of_cards, of_clumps, slabs: super::recycled(slabs), unfinished }
+        Scorers {
+            set,
+            of_cards,
+            of_clumps,
+            slabs: super::recycled(slabs),
+            opened: super::recycled(opened),
+            unfinished,
+        }
     }
 
     pub fn allow_for(&mut self, cards: usize) {
@@ -42,30 +51,25 @@ impl<'a> Scorers<'a> {
         self.slabs[scorer as usize]
     }
 
-    /// The scorer of the card with this number, if an edge has led into its slab.
+    /// The scorer of a card, and whether an edge had led into its slab before. Call [`Self::finish`]
+    /// before using the scorer.
     #[inline]
-    pub fn of_reached(&self, number: u32) -> Option<u32> {
-        Some(self.of_cards[number as usize]).filter(|scorer| scorer & UNREACHED == 0)
-    }
-
-    /// The scorer of a card, which is added if there is none. Call [`Self::finish`] before using it.
-    #[inline(never)]
-    pub fn open(&mut self, number: u32, card: Card, slab: &'a Slab, by_edge: bool) -> u32 {
+    pub fn open(
+        &mut self,
+        number: u32,
+        card: Card<'a>,
+        slab: &'a Slab,
+        by_edge: bool,
+    ) -> (u32, bool) {
         let known = &mut self.of_cards[number as usize];
         if *known == NONE {
-            let scorer = self.slabs.len() as u32;
-            *known = scorer | UNREACHED;
+            *known = self.slabs.len() as u32 | UNREACHED;
+            self.opened.push((self.slabs.len() as u32, card));
             self.slabs.push(slab);
-            match card.anchor() {
-                Some(anchor) => self.set.prepare_rounded(scorer, anchor),
-                None => {
-                    slab.prefetch_header();
-                    self.unfinished.push((scorer, 0));
-                }
-            }
         }
+        let was_reached = *known & UNREACHED == 0;
         *known &= if by_edge { !UNREACHED } else { u32::MAX };
-        *known & !UNREACHED
+        (*known & !UNREACHED, was_reached)
     }
 
     /// As [`Self::open`], for any anchor of the slab whose main one has this scorer.
@@ -84,6 +88,13 @@ impl<'a> Scorers<'a> {
 
     #[inline(never)]
     pub fn finish(&mut self) {
+        for (scorer, card) in self.opened.drain(..) {
+            match card.anchor() {
+                Some(anchor) => self.set.prepare_rounded(scorer, anchor),
+                None => self.unfinished.push((scorer, 0)),
+            }
+        }
+        self.unfinished.iter().for_each(|&(scorer, _)| self.slab(scorer).prefetch_header());
         let anchor = |(scorer, anchor): (u32, u8)| self.slabs[scorer as usize].anchor(anchor);
         self.unfinished.iter().for_each(|&one| prefetch(anchor(one)));
         self.unfinished.drain(..).for_each(|one| self.set.prepare(one.0, anchor(one)));

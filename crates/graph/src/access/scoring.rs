@@ -1,13 +1,15 @@
 //! Scoring a batch of vertices.
 //!
-//! Nearly every row is a cache miss, and so is the card of every new slab. The first loop prefetches
-//! the cards. The second prefetches the rows, and prepares scorers while memory is busy. The third
-//! scores.
+//! Nearly every row is a cache miss, and so is the card of every new slab. The cards come while the
+//! other slabs' rows do, and the new slabs' rows while their scorers are prepared.
+//!
+//! Prefetches are always in loops of their own. One that misses the TLB holds up all that follows it,
+//! so only those that are a few instructions apart overlap.
 
 use std::mem::take;
 
 use trellis_types::Address;
-use trellis_vector::{Cut, Estimates, prefetch_all, prefetch_beyond};
+use trellis_vector::{Cut, Estimates, prefetch_all};
 
 use super::partitions::Sought;
 use super::{Accessor, Buffers, Hit, Scored};
@@ -30,44 +32,36 @@ impl Accessor<'_> {
 
     fn score_batch(&mut self, batch: &[VertexKey], by_edges: bool, cut: Cut, scored: &mut Scored) {
         scored.clear();
-        match Row::bytes(self.point.len()) {
-            32 | 64 => self.fetch_rows(batch, by_edges, |row| prefetch_beyond(row, 0), scored),
-            _ => self.fetch_rows(batch, by_edges, prefetch_all, scored),
-        }
+        self.fetch_rows(batch, by_edges, scored);
         self.queue_odd_rows();
         self.buffers.scorers.finish();
         self.estimate(batch, cut, scored);
     }
 
     #[inline(never)]
-    fn fetch_rows(
-        &mut self,
-        batch: &[VertexKey],
-        by_edges: bool,
-        fetch: impl Fn(&[u8]),
-        scored: &mut Scored,
-    ) {
+    fn fetch_rows(&mut self, batch: &[VertexKey], by_edges: bool, scored: &mut Scored) {
         let Buffers { partitions, sought, scorers, rows, odd, .. } = &mut self.buffers;
-        let sought = partitions.seek(self.graphs, batch, sought, &mut scored.elsewhere);
+        rows.fill(batch, &mut scored.elsewhere);
+        let sought = partitions.seek(self.graphs, batch, &mut scored.elsewhere, sought);
+        let (early, row_bytes) = (rows.len(), Row::bytes(self.point.len()));
+        rows.prefetch(0..early);
         scorers.allow_for(partitions.cards);
-        rows.clear();
         for &Sought { card, number, position } in sought {
             let key = batch[position as usize];
-            let row = card.row(key).inspect(|row| fetch(row.0));
-            let Some(scorer) = scorers.of_reached(number).or_else(|| {
-                let slab = card.slab(key)?;
-                scored.reached.extend(by_edges.then_some(key.slab().cell));
-                Some(scorers.open(number, card, slab, by_edges))
-            }) else {
-                continue;
-            };
-            match row {
-                Some(row) => rows.push(row, scorer, position),
-                None => {
-                    odd.extend(card.slab(key).map(|slab| (slab, key.index(), scorer, position)))
-                }
+            let Some(slab) = card.slab(key) else { continue };
+            let ((scorer, was_reached), plain) =
+                (scorers.open(number, card, slab, by_edges), card.plain_rows());
+            // A slab is remembered only once an edge has led into it, so that this loop sees that edge.
+            if by_edges {
+                rows.remember(key, plain, scorer);
+                scored.reached.extend((!was_reached).then_some(key.slab().cell));
+            }
+            match key.index() < plain.1 {
+                true => rows.push(Row(&plain.0[key.index() * row_bytes..]), scorer, position),
+                false => odd.push((slab, key.index(), scorer, position)),
             }
         }
+        rows.prefetch(early..rows.len());
     }
 
     /// Queues the rows that are not plain. Only their slabs know where they are, and only they know

@@ -251,16 +251,15 @@ impl<'a> Card<'a> {
         prefetch_beyond(self.head().as_bytes(), size_of::<CacheLine>());
     }
 
-    /// A vertex's row, if this is its slab's card and the row is a plain one.
+    /// The slab's plain rows, and how many they are.
     #[inline]
-    pub fn row(self, key: VertexKey) -> Option<Row<'a>> {
-        let Head { key: first, at, .. } = self.head();
-        let (index, bytes) = (key.index_from(VertexKey(*first)), usize::from(at.row_bytes));
-        (index < at.slots.into()).then(|| {
-            let start = with_exposed_provenance(at.rows + index as usize * bytes);
-            // SAFETY: the slab has so many rows there.
-            Row(unsafe { from_raw_parts(start, bytes) })
-        })
+    pub fn plain_rows(self) -> (&'a [u8], usize) {
+        let Whereabouts { rows, slots: slots @ 1.., row_bytes, .. } = self.head().at else {
+            return (&[], 0);
+        };
+        let bytes = usize::from(slots) * usize::from(row_bytes);
+        // SAFETY: the slab has so many rows there.
+        (unsafe { from_raw_parts(with_exposed_provenance(rows), bytes) }, slots.into())
     }
 
     /// A vertex's slab, if this is its card.

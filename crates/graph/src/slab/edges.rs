@@ -64,6 +64,60 @@ impl Edge {
     }
 }
 
+/// A vertex's edges where they lie. Making this reads only its slab's header.
+#[derive(Clone, Copy)]
+pub(crate) struct StoredEdges<'a> {
+    list: &'a [u8],
+    bits: usize,
+    dictionary: &'a [SlabId],
+}
+
+impl StoredEdges<'_> {
+    pub const NONE: Self = Self { list: &[0], bits: NARROW_BITS, dictionary: &[] };
+
+    #[inline]
+    fn each(self) -> impl ExactSizeIterator<Item = Edge> + Clone {
+        (0..usize::from(self.list[0]))
+            .map(move |position| Edge::read(self.list, self.bits, position))
+    }
+
+    /// The list, if it is one cache line of narrow edges. Such a list is read whole, with no loop: what
+    /// follows its last edge is zeros, which name the first entry.
+    #[inline]
+    fn line(&self) -> Option<&[u8; LINE_BYTES]> {
+        self.list
+            .try_into()
+            .ok()
+            .filter(|_| self.bits == NARROW_BITS && !self.dictionary.is_empty())
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.list);
+    }
+
+    #[inline]
+    pub fn prefetch_entries(&self) {
+        let fetch = |edge: Edge| prefetch_beyond(self.dictionary, edge.entry());
+        match self.line() {
+            Some(line) => (0..LINE_EDGES).for_each(|at| fetch(Edge::read(line, NARROW_BITS, at))),
+            None => self.each().for_each(fetch),
+        }
+    }
+
+    #[inline]
+    pub fn append_targets(self, targets: &mut Vec<VertexKey>) {
+        let key = move |edge: Edge| VertexKey::new(self.dictionary[edge.entry()], edge.0 as usize);
+        let Some(line) = self.line() else { return targets.extend(self.each().map(key)) };
+        let known = targets.len();
+        targets.resize(known + LINE_EDGES, VertexKey(0));
+        for (at, target) in targets[known..known + LINE_EDGES].iter_mut().enumerate() {
+            *target = key(Edge::read(line, NARROW_BITS, at));
+        }
+        targets.truncate(known + usize::from(line[0]));
+    }
+}
+
 fn write_list(list: &mut [u8], bits: usize, edges: &[Edge]) {
     list.fill(0);
     list[0] = edges.len() as u8;
@@ -112,42 +166,16 @@ impl Slab {
 
     #[inline]
     pub(crate) fn each_edge(&self, index: usize) -> impl ExactSizeIterator<Item = Edge> + Clone {
-        let (list, bits) = (self.list(index), usize::from(self.edge_bits));
-        (0..usize::from(list[0])).map(move |position| Edge::read(list, bits, position))
+        self.stored_edges(index).each()
     }
 
-    /// A vertex's list, if that is one cache line of narrow edges and has any. Such a list is read
-    /// whole, with no loop: what follows its last edge is zeros, which name the first entry.
     #[inline]
-    fn line(&self, index: usize) -> Option<&[u8; LINE_BYTES]> {
-        let line = <&[u8; LINE_BYTES]>::try_from(self.list(index)).ok();
-        line.filter(|_| usize::from(self.edge_bits) == NARROW_BITS && !self.dictionary.is_empty())
-    }
-
-    /// Prefetches the dictionary's entries for a vertex's edges.
-    #[inline]
-    pub(crate) fn prefetch_entries(&self, index: usize) {
-        let fetch = |edge: Edge| prefetch_beyond(&self.dictionary, edge.entry());
-        match self.line(index) {
-            Some(line) => (0..LINE_EDGES).for_each(|at| fetch(Edge::read(line, NARROW_BITS, at))),
-            None => self.each_edge(index).for_each(fetch),
+    pub(crate) fn stored_edges(&self, index: usize) -> StoredEdges<'_> {
+        StoredEdges {
+            list: self.list(index),
+            bits: self.edge_bits.into(),
+            dictionary: &self.dictionary,
         }
-    }
-
-    /// Appends a vertex's [neighbours](Self::neighbours).
-    #[inline]
-    pub(crate) fn append_neighbours(&self, index: usize, targets: &mut Vec<VertexKey>) {
-        let dictionary = self.dictionary();
-        let key = move |edge: Edge| VertexKey::new(dictionary[edge.entry()], edge.0 as usize);
-        let Some(line) = self.line(index) else {
-            return targets.extend(self.each_edge(index).map(key));
-        };
-        let (end, mut keys) = (targets.len() + usize::from(line[0]), [VertexKey(0); LINE_EDGES]);
-        for (at, target) in keys.iter_mut().enumerate() {
-            *target = key(Edge::read(line, NARROW_BITS, at));
-        }
-        targets.extend_from_slice(&keys);
-        targets.truncate(end);
     }
 
     /// The addresses that the vertex's edges lead to.

@@ -27,6 +27,7 @@ use crate::radius::Radius;
 pub use build::{BuiltVertex, build_cell, build_slab};
 pub use changes::SlabChanges;
 pub use edges::Edge;
+pub(crate) use edges::StoredEdges;
 pub use format::BadSlab;
 pub use key::VertexKey;
 pub(crate) use row::Row;

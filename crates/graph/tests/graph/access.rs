@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use trellis_graph::{AccessScratch, Accessor, Graph, Scored, SlotState};
+use trellis_graph::{AccessScratch, Accessor, Graph, Graphs, Scored, SlotState};
 use trellis_types::{Address, CellId};
 use trellis_vector::{Cut, Scorer, Scoring, dot};
 
@@ -51,7 +51,12 @@ fn for_each_case(mut check: impl FnMut(&Graph, &[Address], Scoring, &[f32], &mut
             for query in [near(&centre, spread, rng), in_clump, vec![0.0; dim]] {
                 for scoring in [Scoring::L2, Scoring::Dot] {
                     let graph_of = |cell: CellId| (cell.0 < CELLS).then_some(&graph);
-                    let accessor = &mut Accessor::new(scoring, &query, &graph_of, scratch);
+                    let accessor = &mut Accessor::new(
+                        scoring,
+                        &query,
+                        Graphs { owners: &[0, 5, 0, 1], of: &graph_of },
+                        scratch,
+                    );
                     check(&graph, &all, scoring, &query, accessor);
                 }
             }
@@ -59,14 +64,17 @@ fn for_each_case(mut check: impl FnMut(&Graph, &[Address], Scoring, &[f32], &mut
     }
 }
 
-/// Checks an estimate against that of a scorer that was prepared for the vertex's own anchor.
+/// Checks an estimate against that of a scorer that was prepared for the vertex's own anchor. They
+/// may differ by the rounding of that anchor, which must be well within the code's error.
 #[track_caller]
 fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]), got: [f32; 2]) {
     let (slab, index) = graph.find(at).unwrap();
     let scorer = Scorer::new(scoring, query, slab.anchor(slab.anchor_number(index)));
     let score = scorer.score(slab.code(index));
     let sigma = scorer.sigma(slab.code(index), score);
-    assert_eq!(got, [score, sigma], "{scoring:?} at {} dimensions", query.len());
+    let is_close =
+        (got[0] - score).abs() <= 3.0 * sigma && (0.8 * sigma..=1.5 * sigma).contains(&got[1]);
+    assert!(is_close, "{got:?}, not {score} ± {sigma}: {scoring:?} at {} dimensions", query.len());
 }
 
 #[test]
@@ -78,9 +86,7 @@ fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
         assert_eq!(scored.reached, []);
         for batch in [&all[..0], &all[..1], &all[1..18], &all[18..], all] {
             let keys = Vec::from_iter(batch.iter().map(|&address| address.into()));
-            scored.clear();
             accessor.score_targets(&keys, Cut::NONE, &mut scored);
-            accessor.score_late(&keys, Cut::NONE, &mut scored);
             let Scored { live, tombstones, elsewhere, .. } = &scored;
             for (position, &address) in (0..).zip(batch) {
                 let times = [live, tombstones]
@@ -98,7 +104,7 @@ fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
             reached.extend(scored.reached.iter().map(|cell| cell.0));
         }
         reached.sort_unstable();
-        assert_eq!(reached, [0, 0, 1, 1, 1, 2, 2, 2, CELLS, u32::MAX]);
+        assert_eq!(reached, [0, 0, 1, 1, 2, 2]);
 
         let mut wanted = scored.live.clone();
         let cut = Cut { score: wanted[3].score, floor: wanted[4].score, sigmas: 2.0 };
@@ -106,6 +112,48 @@ fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
         accessor.score(all, cut, &mut scored);
         assert_eq!(scored.live, wanted);
     });
+}
+
+#[test]
+fn every_slab_is_found_as_cells_come_and_go_and_clones_diverge() {
+    let (rng, scratch) = (&mut StdRng::seed_from_u64(2), &mut AccessScratch::default());
+    let cells = if cfg!(miri) { 12 } else { 1500 };
+    let mut check = |graph: &Graph, all: &[Address]| {
+        let (graphs, mut scored) =
+            (Graphs { owners: &[0; 1500], of: &|_| Some(graph) }, Scored::default());
+        let mut accessor = Accessor::new(Scoring::L2, &[1.0; 40], graphs, scratch);
+        for _ in 0..2 {
+            accessor.score_targets(
+                &Vec::from_iter(all.iter().map(|&at| at.into())),
+                Cut::NONE,
+                &mut scored,
+            );
+            assert_eq!(scored.live.len(), graph.counts().live());
+            for hit in &scored.live {
+                assert_precise(
+                    graph,
+                    hit.address,
+                    (Scoring::L2, &[1.0; 40]),
+                    [hit.score, hit.sigma],
+                );
+            }
+        }
+    };
+    let (mut graph, mut all) = (Graph::new(40, 8), Vec::new());
+    for cell in (0..cells).map(CellId) {
+        graph.open_cell(cell, near(&[0.0; 40], 1.0, rng));
+        all.push(graph.insert(cell, &near(&[0.0; 40], 1.0, rng), 0));
+    }
+    let clone = graph.clone();
+    for &vertex in all.iter().step_by(3) {
+        graph.tombstone(vertex);
+        graph.free(vertex);
+        graph.release_if_empty(vertex.cell);
+    }
+    all.extend((0..34).map(|_| graph.insert(CellId(1), &near(&[0.0; 40], 1.0, rng), 0)));
+    check(&clone, &all);
+    drop(clone);
+    check(&graph, &all);
 }
 
 #[test]
@@ -135,9 +183,7 @@ fn edges_entries_and_details_are_those_of_the_slabs() {
     for_each_case(|graph, all, _, _, accessor| {
         assert!(all.iter().all(|&at| accessor.locate(at).is_some() == graph.find(at).is_some()));
         let (mut edges, mut ends) = (vec![all[0].into()], vec![7]);
-        accessor.fetch_lists(all);
-        accessor.fetch_entries();
-        accessor.read_edges(&mut edges, &mut ends);
+        accessor.expand(all, &mut edges, &mut ends);
         accessor.prefetch_details(all.iter().copied());
         assert_eq!(ends.len(), all.len());
         let mut start = 0;

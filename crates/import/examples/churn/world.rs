@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use trellis_graph::{
-    AccessScratch, Accessor, EdgeChoice, Graph, LINKING_CANDIDATES, Neighbour, Radius, Router,
+    AccessScratch, Accessor, EdgeChoice, Graph, Graphs, LINKING_CANDIDATES, Neighbour, Radius, Router,
     Scored, SlabId, SlotState,
 };
 use trellis_types::{Address, CellId};
@@ -49,7 +49,12 @@ impl World {
     /// vertices of each of the nearest cells.
     pub fn walk(&self, scoring: Scoring, query: &[f32], width: usize, slack: f32) -> Walk {
         let (graph_of, mut scratch) = (|cell| Some(self.graph(cell)), AccessScratch::default());
-        let mut accessor = Accessor::new(scoring, query, &graph_of, &mut scratch);
+        let mut accessor = Accessor::new(
+            scoring,
+            query,
+            Graphs { owners: &self.partition_of_cell, of: &graph_of },
+            &mut scratch,
+        );
         let (mut targets, mut scored) = (Vec::new(), Scored::default());
         for (cell, _) in self.router.nearest(scoring, query, ENTRY_CELLS) {
             accessor.entries(cell, &mut targets);
@@ -78,7 +83,7 @@ impl World {
                 next.take(STRIDE).map(|next| candidates[next.0.number() as usize].1),
             );
             steps += sources.len();
-            targets = accessor.expand(&sources);
+            targets = accessor.neighbours(&sources);
         }
         let live = candidates.into_iter().filter(|candidate| candidate.2);
         let mut found = Vec::from_iter(live.map(|(score, address, _)| (score, address)));

@@ -276,10 +276,8 @@ impl<'a> Card<'a> {
         (unit > 0.0).then(|| {
             let start = self.0.cast::<i8>().wrapping_add(size_of::<Head>());
             // SAFETY: the card is used, and `Cards::add` has made sure that it has so many bytes.
-            RoundedAnchor {
-                unit,
-                bytes: unsafe { from_raw_parts(start, anchor_bytes(at.row_bytes.into())) },
-            }
+            let bytes = unsafe { from_raw_parts(start, anchor_bytes(at.row_bytes.into())) };
+            RoundedAnchor { unit, bytes }
         })
     }
 }

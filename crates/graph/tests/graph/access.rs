@@ -71,9 +71,10 @@ fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]
     let (slab, index) = graph.find(at).unwrap();
     let scorer = Scorer::new(scoring, query, slab.anchor(slab.anchor_number(index)));
     let score = scorer.score(slab.code(index));
-    let sigma = scorer.sigma(slab.code(index), score);
-    let is_close =
-        (got[0] - score).abs() <= 3.0 * sigma && (0.8 * sigma..=1.5 * sigma).contains(&got[1]);
+    let is_exact = scoring == Scoring::Dot && dot(query, query) == 0.0;
+    let sigma = if is_exact { 0.0 } else { scorer.sigma(slab.code(index), score) };
+    let is_close = (got[0] - score).abs() <= 3.0 * sigma
+        && (0.8 * sigma - f32::MIN_POSITIVE..=1.5 * sigma).contains(&got[1]);
     assert!(is_close, "{got:?}, not {score} ± {sigma}: {scoring:?} at {} dimensions", query.len());
 }
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use trellis_graph::{
-    AccessScratch, Accessor, EdgeChoice, Graph, Graphs, LINKING_CANDIDATES, Neighbour, Radius, Router,
-    Scored, SlabId, SlotState,
+    AccessScratch, Accessor, EdgeChoice, Graph, Graphs, LINKING_CANDIDATES, Neighbour, Radius,
+    Router, Scored, SlabId, SlotState,
 };
 use trellis_types::{Address, CellId};
 use trellis_vector::{Cut, Ranked, Scoring};

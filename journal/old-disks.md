@@ -4,7 +4,7 @@
 vote twice, or form a majority with a replica that missed a saved write and so erase it. It must be kept out with no
 operator. Yet a restart of every server, or of a bare majority, must resume by itself.
 
-**Since then** the time-outs below have gone, because they lost saved writes: [L1](bug-L1-old-disk.md) has the present rule for whom
+**Since then** the time-outs below have gone, because they lost saved writes: see [L1](bug-L1-old-disk.md). [notaries.md](notaries.md) has the present rule for whom
 a restart waits for, and what is assumed. This page keeps the reasoning that led there.
 
 ## An empty disk needs no detection

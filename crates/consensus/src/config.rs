@@ -39,10 +39,13 @@ pub struct Config {
     pub tail_bytes: u64,
     /// Groups are asked for checkpoints so as to keep the log at about this size.
     pub log_bytes: u64,
+    /// How long the cluster waits for a server that is down before it gives up on it.
+    pub dead_after: Duration,
 }
 
 impl Config {
     pub fn new(server: ServerId, seed: u64) -> Self {
-        Self { server, seed, directory: 0, tail_bytes: 16 << 20, log_bytes: 256 << 20 }
+        let dead_after = Duration::from_secs(300);
+        Self { server, seed, directory: 0, tail_bytes: 16 << 20, log_bytes: 256 << 20, dead_after }
     }
 }

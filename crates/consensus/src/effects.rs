@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, VecDeque};
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
+use crate::group::MAX_HELD_MESSAGES;
 use crate::log::LogBatcher;
 use crate::output::{GroupEvent, Output};
 use crate::wire::GroupEnvelope;
-use crate::witness::Witness;
 
 pub(crate) struct Effects {
     pub outputs: VecDeque<Output>,
@@ -17,16 +17,26 @@ pub(crate) struct Effects {
     /// may have run out unnoticed.
     pub clock_stopped_at: Option<Moment>,
     pub log: LogBatcher,
-    /// How far each peer's log is known to have got. Every batch saves the changes to this.
-    pub witness: Witness,
     /// The messages for each server. They are sent after everything that is in `outputs`.
     pub outbox: BTreeMap<ServerId, Vec<GroupEnvelope>>,
+    /// Messages that are held back, each with the position that must be notarised first, or the batch
+    /// that must be synced. A replica may address one to itself.
+    unnotarised: VecDeque<(u64, GroupEnvelope)>,
+    unsynced: VecDeque<(u64, GroupEnvelope)>,
+}
+
+/// Adds a message to a queue. If that is full it loses its oldest, as the network might.
+fn hold(queue: &mut VecDeque<(u64, GroupEnvelope)>, until: u64, envelope: GroupEnvelope) {
+    if queue.len() == MAX_HELD_MESSAGES {
+        queue.pop_front();
+    }
+    queue.push_back((until, envelope));
 }
 
 impl Effects {
-    pub fn new(log: LogBatcher, witness: Witness) -> Self {
-        let (outputs, outbox) = Default::default();
-        Self { outputs, clock_stopped_at: None, log, witness, outbox }
+    pub fn new(log: LogBatcher) -> Self {
+        let (outputs, outbox, unnotarised, unsynced) = Default::default();
+        Self { outputs, clock_stopped_at: None, log, outbox, unnotarised, unsynced }
     }
 
     pub fn emit(&mut self, output: Output) {
@@ -40,5 +50,32 @@ impl Effects {
 
     pub fn send(&mut self, envelope: GroupEnvelope) {
         self.outbox.entry(envelope.to.server).or_default().push(envelope);
+    }
+
+    /// Sends a message once all that the log has synced so far is notarised.
+    pub fn send_once_notarised(&mut self, envelope: GroupEnvelope) {
+        hold(&mut self.unnotarised, self.log.synced_position(), envelope);
+    }
+
+    pub fn send_once_synced(&mut self, batch: u64, envelope: GroupEnvelope) {
+        hold(&mut self.unsynced, batch, envelope);
+    }
+
+    /// The furthest position that a message is waiting to have notarised.
+    pub fn wanted_position(&self) -> Option<u64> {
+        self.unnotarised.back().map(|&(position, _)| position)
+    }
+
+    /// The next message that need be held back no longer.
+    pub fn release(&mut self, notarised: u64) -> Option<GroupEnvelope> {
+        let released = (self.unnotarised.pop_front_if(|(position, _)| *position <= notarised))
+            .or_else(|| self.unsynced.pop_front_if(|(batch, _)| self.log.is_synced(*batch)));
+        released.map(|(_, envelope)| envelope)
+    }
+
+    /// Drops the messages and records of an incarnation that has ended.
+    pub fn discard_unsent(&mut self) {
+        (self.outbox, self.unnotarised, self.unsynced) = Default::default();
+        self.log.discard_open_batch();
     }
 }

@@ -251,16 +251,15 @@ impl Leases {
         self.reports.get(&member).map_or(0, |report| report.applied)
     }
 
-    /// An index that is settled, given the membership as of what this replica has applied.
-    pub fn settled(&self, membership: &Membership) -> u64 {
+    /// Gives the index that a voter, and every holder of its grants, is known to have applied.
+    pub fn vouched(&self, membership: &Membership) -> impl Fn(MemberId) -> u64 + use<'_> {
         let own = self.report(membership);
-        let vouched = |voter| {
+        move |voter| {
             let report = if voter == self.me { Some(&own) } else { self.reports.get(&voter) };
             let Some(LeaseReport { applied, holders: Some(holders) }) = report else { return 0 };
             let holders = holders.iter().map(|&(id, known)| known.max(self.applied_by(id)));
-            holders.fold(*applied, u64::min)
-        };
-        membership.majority_value(vouched).min(self.applied)
+            holders.fold(*applied, u64::min).min(self.applied)
+        }
     }
 
     /// Drops the grants and reports that came from former members. Grants given to them stay until

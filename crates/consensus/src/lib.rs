@@ -7,8 +7,8 @@
 //!
 //! - **Read leases** (`lease`) let every replica answer searches without asking anyone. In return
 //!   a write is acknowledged only once it is *settled*: applied by every replica that may answer.
-//! - **Witnesses** (`witness`, `witness_set`, `proxy`) notice a server that comes back with an old disk.
-//!   An entry that some voter lacks is committed only once it has witnesses.
+//! - **Notaries** (`witness`, `notaries`, `probation`) notice a server that comes back with an old
+//!   disk. An entry or a vote that some voter lacks counts only once it is notarised.
 //! - **Shared heartbeats** (`peers`): one packet for each pair of servers, whatever the number of
 //!   groups, which also tells every server who leads each group and who may answer for it.
 //! - **Peer latency** (`peer_latency`): a member that is much slower than a majority gets no grants
@@ -21,16 +21,16 @@ mod groups;
 mod lease;
 mod log;
 mod membership;
+mod notaries;
 mod output;
 mod peer_latency;
 mod peers;
-mod proxy;
+mod probation;
 mod terms;
 #[cfg(test)]
 mod tests;
 mod wire;
 mod witness;
-mod witness_set;
 
 pub use config::{Config, MAX_PROMPT_SERVERS, longest_heartbeat_period};
 pub use groups::{FIRST_ENTRY, Groups};
@@ -41,8 +41,9 @@ pub use output::{
     Snapshot, Urgency,
 };
 pub use peers::PeerStatus;
+pub use probation::RequiredWitnesses;
 pub use wire::Packet;
-pub use witness::{Incarnation, RequiredWitnesses};
+pub use witness::Incarnation;
 
 /// Names a Raft group. An id is never used again for another.
 pub type GroupId = trellis_types::PartitionId;

@@ -27,12 +27,6 @@ pub(crate) struct MemberId {
 }
 
 impl MemberId {
-    /// The id by which a server outside the group is addressed as a witness. No member has serial
-    /// zero.
-    pub fn outside_witness(server: ServerId) -> Self {
-        Self { serial: 0, server }
-    }
-
     pub fn to_raft(self) -> u64 {
         u64::from(self.serial) << 32 | u64::from(self.server.0)
     }

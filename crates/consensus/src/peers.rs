@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TICK, despite_drift, ticks};
 use trellis_types::{Moment, ServerId};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::GroupId;
 use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, distant_heartbeat_ticks};
@@ -22,9 +21,6 @@ use crate::witness::{DiskVerdict, Incarnation};
 
 /// A peer is down after two of its heartbeat periods and this much more.
 const SLACK_TICKS: u32 = SILENCE_TICKS - 2;
-/// How many outside witnesses a leader asks. One reply is enough, and asking two avoids waiting for
-/// one that has just failed.
-const OUTSIDE_WITNESSES: usize = 2;
 /// How many of a peer's links must be reported to keep spiking before it counts as slow. A single one
 /// may be bad in itself, or because of its other end.
 const BAD_LINKS: usize = 2;
@@ -138,31 +134,12 @@ impl Peers {
         self.listed.as_ref().is_none_or(|listed| listed.contains(&server))
     }
 
-    /// A digest of the cluster's servers, once the host has listed them.
-    pub fn digest_of_servers(&self) -> Option<u64> {
-        let add = |digest, server: &ServerId| xxh3_64_with_seed(&server.0.to_le_bytes(), digest);
-        Some(self.listed.as_ref()?.iter().fold(0, add))
-    }
-
     pub fn is_up(&self, server: ServerId) -> bool {
         self.peers.get(&server).is_some_and(Peer::is_up)
     }
 
     pub fn can_save(&self, server: ServerId) -> bool {
         self.peers.get(&server).is_some_and(Peer::can_save)
-    }
-
-    /// Whether this server and the peers that are up outnumber those that fell silent with `server` or
-    /// since. One that was silent over `margin_ticks` sooner counts on neither side, as it is probably dead.
-    pub fn outnumber_those_lost_with(&self, server: ServerId, margin_ticks: u32) -> bool {
-        let silence = self.peers.get(&server).map_or(0, |peer| peer.silent_ticks);
-        let is_recent = |peer: &&Peer| peer.silent_ticks.saturating_sub(margin_ticks) <= silence;
-        let lost = self
-            .peers
-            .values()
-            .filter(|peer| peer.heard.is_some() && !peer.is_up())
-            .filter(is_recent);
-        1 + self.peers.values().filter(|peer| peer.is_up()).count() > lost.count()
     }
 
     /// Whether a server's heartbeats arrive, even if it does not get this one's.
@@ -267,7 +244,8 @@ impl Peers {
         self.known_spiking_peers = self.to_blame_for(&reports);
     }
 
-    fn are_together(&self, one: ServerId, other: ServerId) -> bool {
+    /// Whether two servers are the same, or in one zone.
+    pub fn are_together(&self, one: ServerId, other: ServerId) -> bool {
         let zone = self.zones.get(&one);
         one == other || zone.is_some() && self.zones.get(&other) == zone
     }
@@ -475,8 +453,7 @@ impl Peers {
                 disk_wait,
                 spiking_peers: self.spiking_peers.clone(),
                 verdict: peer.verdict,
-                proxy: None,
-                held_proxy: None,
+                hearsay: None,
                 roles: self.roles.clone(),
                 payload: self.payload.clone(),
             };
@@ -525,19 +502,6 @@ impl Peers {
         };
         let holders = members.ids().filter(|&id| members.is_voter_or_read_replica(id));
         holders.map(|holder| holder.server).filter(is_slow).collect()
-    }
-
-    /// Servers outside a group that can be witnesses for its members. The choice varies by group,
-    /// to spread the work.
-    pub fn outside_witnesses(&self, group: GroupId, membership: &Membership) -> Vec<ServerId> {
-        let first = ServerId(group.0 % (self.peers.len() as u32 + 1));
-        let peers = self.peers.range(first..).chain(self.peers.range(..first));
-        let outside = peers.filter(|&(&id, peer)| peer.can_save() && membership.on(id).is_none());
-        let outside = outside.map(|(&server, _)| server);
-        // One that spikes may be late, but is better than none.
-        let spikes = |server: &ServerId| self.known_spiking_peers.contains(server);
-        let steady = outside.clone().filter(|server| !spikes(server));
-        steady.chain(outside.filter(spikes)).take(OUTSIDE_WITNESSES).collect()
     }
 
     pub fn leader(&self, group: GroupId) -> Option<ServerId> {

@@ -11,8 +11,8 @@ use trellis_types::ServerId;
 use crate::GroupId;
 use crate::lease::{Grant, LeaseReport, Stamp};
 use crate::membership::{GroupMember, MemberId};
+use crate::notaries::Receipt;
 use crate::output::Snapshot;
-use crate::proxy::Proxy;
 use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
 
 /// The limit on an index or a term from the network or the disk. No real one comes near it, and
@@ -28,33 +28,52 @@ pub(crate) const PACKET_BYTES: usize = 64 << 10;
 pub struct Packet {
     pub(crate) claim: Claim,
     pub(crate) heartbeat: Option<ServerHeartbeat>,
+    pub(crate) notes: Notes,
     pub(crate) envelopes: Vec<GroupEnvelope>,
 }
 
+/// What passes between a server and its notary. Each of two servers may be the other's.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// Asks the addressee to save the packet's claim at once.
+    pub wants_receipt: bool,
+    pub receipt: Option<Receipt>,
+}
+
 impl Packet {
+    pub(crate) fn of(claim: Claim, envelopes: Vec<GroupEnvelope>) -> Self {
+        Self { claim, heartbeat: None, notes: Notes::default(), envelopes }
+    }
+
     /// Whether this keeps leaders and leases alive, and so should go ahead of any data that is queued.
     pub fn is_urgent(&self) -> bool {
-        let any = |test: fn(&GroupEnvelope) -> bool| self.envelopes.iter().any(test);
-        (self.heartbeat.is_some() || any(GroupEnvelope::is_urgent))
-            && !any(GroupEnvelope::is_append)
+        self.has_urgent_part() && !self.envelopes.iter().any(GroupEnvelope::is_append)
+    }
+
+    /// Notes count, since an election may be waiting for them.
+    fn has_urgent_part(&self) -> bool {
+        self.heartbeat.is_some()
+            || self.notes.wants_receipt
+            || self.notes.receipt.is_some()
+            || self.envelopes.iter().any(GroupEnvelope::is_urgent)
     }
 
     /// Splits the packet so that no part is large, and so that no entries go with what is urgent.
     pub(crate) fn split(mut self, mut emit: impl FnMut(Self)) {
         let claim = self.claim;
-        let is_mixed = self.heartbeat.is_some() || self.envelopes.iter().any(|e| e.is_urgent());
+        let is_mixed = self.has_urgent_part();
         let data = self.envelopes.extract_if(.., |envelope| !is_mixed || envelope.is_append());
         let (mut envelopes, mut bytes) = (Vec::new(), 0);
         for envelope in data {
             if bytes >= PACKET_BYTES {
-                emit(Self { claim, heartbeat: None, envelopes: std::mem::take(&mut envelopes) });
+                emit(Self::of(claim, std::mem::take(&mut envelopes)));
                 bytes = 0;
             }
             bytes += envelope.bytes();
             envelopes.push(envelope);
         }
         if !envelopes.is_empty() {
-            emit(Self { claim, heartbeat: None, envelopes });
+            emit(Self::of(claim, envelopes));
         }
         if is_mixed {
             emit(self);
@@ -82,10 +101,8 @@ pub(crate) struct ServerHeartbeat {
     pub verdict: Option<DiskVerdict>,
     pub roles: Roles,
     pub payload: Bytes,
-    /// The sender's own proxy, for the addressee to hold. See [`crate::proxy`].
-    pub proxy: Option<Box<Proxy>>,
-    /// Another server's proxy about the addressee, which the sender holds.
-    pub held_proxy: Option<Box<Proxy>>,
+    /// The last claim that the sender knows of a server that is down.
+    pub hearsay: Option<Box<(ServerId, Claim)>>,
 }
 
 /// When the addressee sent its latest heartbeat, and how long the sender has held that heartbeat
@@ -123,13 +140,14 @@ pub(crate) enum GroupMessage {
     Report(LeaseReport),
     /// The sender will never again answer by a grant that it asked for under this boot id.
     Release(BootId),
-    /// Asks the addressee to save the sender's [`Claim`] durably, and to reply `Witnessed` with
-    /// this number. It is an index up to which the sender's log is synced, or before that index is
-    /// committed a token for it. See `group::commit`.
-    Witness(u64),
-    /// The same request to an outside witness, with the claims of the sender's followers.
-    WitnessFromOutside(u64, Vec<(ServerId, Claim)>),
-    Witnessed(u64),
+    /// It stands in for Raft's own message. See `group::votes`.
+    Vote(Vote),
+    /// Asks the addressee to have its log notarised up to this entry, as it gets there.
+    Notarise(EntryId),
+    /// A reply: the sender's log is notarised up to this entry, which is of the sender's term.
+    Notarised(EntryId),
+    /// A later reply: the sender's disk says that the log is committed up to this index.
+    CommitSaved(u64),
     Offer(Box<Snapshot>),
     /// A reply: the member that was addressed has not been created on its server yet.
     Absent,
@@ -143,18 +161,21 @@ pub(crate) enum GroupMessage {
     /// An operator has asked the sender to revive the group, and the addressee is the better
     /// replica to do so.
     Revive,
-    /// Asks whether the addressee has this membership. See `groups::clearance`.
-    Compare(Comparison),
-    /// A reply: it has, and no change of membership is under way.
-    Same(Comparison),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Comparison {
-    /// The boot of the server that asked.
-    pub boot_id: BootId,
-    /// A digest of the membership.
-    pub membership: u64,
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub term: u64,
+    /// The boot that asked for it.
+    pub candidate: BootId,
+    pub is_notarised: bool,
+}
+
+/// An entry that need not be committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct EntryId {
+    pub term: u64,
+    pub index: u64,
 }
 
 /// The index and term of a committed entry. Any log that holds this entry is committed up to it,
@@ -194,12 +215,6 @@ pub(crate) enum SenderRole {
 }
 
 impl GroupEnvelope {
-    /// Whether this asks a server to confirm an addition to the sender's witnesses.
-    pub fn asks_for_addition(&self) -> bool {
-        matches!(self.message, GroupMessage::WitnessFromOutside(..))
-            && self.from == MemberId::outside_witness(self.from.server)
-    }
-
     fn raft_kind(&self) -> Option<MessageType> {
         let GroupMessage::Raft(message) = &self.message else { return None };
         KINDS.get(usize::from(message.kind)).copied()
@@ -213,7 +228,7 @@ impl GroupEnvelope {
     /// Whether this is a heartbeat, or part of an election.
     fn is_urgent(&self) -> bool {
         use MessageType::*;
-        matches!(self.message, GroupMessage::Heartbeat(_))
+        matches!(self.message, GroupMessage::Heartbeat(_) | GroupMessage::Vote(_))
             || self.raft_kind().is_some_and(|kind| {
                 !matches!(kind, MsgAppend | MsgAppendResponse | MsgHeartbeat | MsgHeartbeatResponse)
             })

@@ -3,22 +3,17 @@
 //! Every packet says how far its sender's log is synced, and every receiver saves that on its own
 //! disk. A server that restarts with a shorter log has lost votes or acknowledgements that others
 //! rely on. Its peers ignore it and tell it so, and it begins a new [`Incarnation`] with no
-//! replicas. A restarted server takes no part in its groups until every peer that could object has
-//! vouched for it. `witness_set` says which those are.
+//! replicas. Witnesses save what they hear within a second. Where that is too late, `notaries` has a
+//! few of them save it at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
 use trellis_types::format::Since;
-use trellis_types::timing::SILENCE_TICKS;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::GroupId;
-use crate::membership::MemberId;
-use crate::peers::Peers;
-use crate::proxy::Proxy;
-use crate::witness_set::WitnessList;
+use crate::log::Doubt;
 
 /// How many incarnations of each peer are remembered. Disks from earlier ones belong to members
 /// that were replaced long ago.
@@ -49,28 +44,16 @@ pub(crate) struct Claim {
     pub boot_id: BootId,
     pub started_at: u64,
     pub synced: u64,
+    /// Set only on the first start of a directory that an older format left waiting.
     #[serde(with = "Since::<4>")]
     pub doubt: Option<Doubt>,
 }
 
-/// A boot that took part in some groups before all of its witnesses had vouched, and the position
-/// at which it started. Claims carry it until the end of the boot in which they all have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Doubt {
-    pub boot_id: BootId,
-    pub position: u64,
-}
-
 impl Claim {
     /// Whether a witness that knows `known`, of an earlier boot, would vouch for this claim.
-    pub fn follows(&self, known: &Claim) -> bool {
-        self.incarnation == known.incarnation && self.position_since(known) >= known.synced
-    }
-
-    /// The position that must not be behind `known`, which is a claim of another boot.
-    fn position_since(&self, known: &Claim) -> u64 {
+    fn follows(&self, known: &Claim) -> bool {
         let doubt = self.doubt.filter(|_| self.doubt != known.doubt);
-        doubt.map_or(self.started_at, |doubt| doubt.position)
+        doubt.map_or(self.started_at, |doubt| doubt.position) >= known.synced
     }
 }
 
@@ -114,8 +97,14 @@ impl Witness {
         DiskVerdict { boot_id: claim.boot_id, old_disk }
     }
 
-    pub fn claim_of(&self, server: ServerId, incarnation: Incarnation) -> Option<Claim> {
-        self.claims.get(&server)?.iter().copied().find(|claim| claim.incarnation == incarnation)
+    /// Remembers a claim that another witness passes on. So a notary that has lost claims gets them back
+    /// although their servers are down, and one that is drained leaves them behind.
+    pub fn overhear(&mut self, server: ServerId, claim: Claim) {
+        let incarnations = self.claims.entry(server).or_default();
+        let known = incarnations.iter().find(|known| known.incarnation == claim.incarnation);
+        if known.map_or(incarnations.is_empty(), |known| known.synced < claim.synced) {
+            self.judge(server, claim);
+        }
     }
 
     /// The furthest claim of the incarnation that was last to be heard of.
@@ -138,129 +127,5 @@ impl Witness {
     pub fn take_unsaved(&mut self) -> impl Iterator<Item = (ServerId, Vec<Claim>)> {
         let servers = std::mem::take(&mut self.unsaved);
         servers.into_iter().map(|server| (server, self.claims[&server].clone()))
-    }
-}
-
-/// What the host adds to a restarted server's wait for its witnesses, and takes from it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RequiredWitnesses {
-    /// Each of these must vouch for the disk too.
-    pub servers: BTreeSet<ServerId>,
-    /// The host has yet to learn the whole of `servers`, so the wait cannot end.
-    pub is_incomplete: bool,
-    /// A peer may know of servers that the host has not listed, so a wait for all cannot end.
-    pub may_lack_servers: bool,
-    /// These are being drained, so a server that is down may know that they have been removed.
-    pub draining: BTreeSet<ServerId>,
-    /// An operator has said to do without these, at the risk that the disk is old.
-    pub waived: BTreeSet<ServerId>,
-    /// An operator has asked for a revival, and so expects witnesses to have lost their disks.
-    pub expects_lost_disks: bool,
-}
-
-/// A restarted server's wait to hear that its disk is not old.
-///
-/// Every witness in the logged set must vouch for the disk, however long that takes. If there is no
-/// such set, or one of its servers has forgotten what it saw, then every server of the cluster must.
-///
-/// The other peers are given a moment too, counting from the first reply, in case a second disk is
-/// bad.
-#[derive(Debug, Default)]
-pub(crate) struct Probation {
-    logged: Option<BTreeMap<ServerId, Incarnation>>,
-    /// A logged witness has been removed or has lost its disk. It may have been the only one to know
-    /// that the set has changed since this disk was written.
-    has_lost_a_witness: bool,
-    /// If the directory is a copy, the servers that share a group with it.
-    partners_of_copy: BTreeSet<ServerId>,
-    pub required: RequiredWitnesses,
-    vouched: BTreeSet<ServerId>,
-    /// The proxy that each peer holds, if it vouches for the disk.
-    pub proxies: BTreeMap<ServerId, Proxy>,
-    waited_ticks: u32,
-    /// The voters that have a group's membership, which is named by its digest.
-    pub agreeing: BTreeSet<(GroupId, u64, MemberId)>,
-    /// The groups that need wait no longer. See `groups::clearance`.
-    pub cleared: BTreeSet<GroupId>,
-}
-
-impl Probation {
-    pub fn new(logged: Option<&WitnessList>, partners_of_copy: BTreeSet<ServerId>) -> Self {
-        let logged = logged.map(|list| list.all().collect());
-        Self { logged, partners_of_copy, ..Self::default() }
-    }
-
-    fn waits_for_all(&self) -> bool {
-        self.logged.is_none() || self.has_lost_a_witness && !self.required.expects_lost_disks
-    }
-
-    /// The servers that must vouch for the disk, with no time-out, and have not yet done so.
-    pub fn awaited(&self, peers: &Peers) -> BTreeSet<ServerId> {
-        let logged = self.logged.iter().flat_map(BTreeMap::keys).copied();
-        let needed = logged.chain(peers.listed().filter(|_| self.waits_for_all()));
-        let needed = needed.filter(|&witness| !self.is_vouched_for_by_proxy(witness, peers));
-        let needed = needed.chain(self.partners_of_copy.union(&self.required.servers).copied());
-        needed
-            .filter(|id| !self.vouched.contains(id) && !self.required.waived.contains(id))
-            .collect()
-    }
-
-    /// Whether every other server of the cluster has vouched, and holds the same proxy of `witness`.
-    fn is_vouched_for_by_proxy(&self, witness: ServerId, peers: &Peers) -> bool {
-        let Some(proxy) = self.proxies.values().find(|p| p.author == witness) else { return false };
-        let holds = |peer| {
-            self.proxies.get(&peer) == Some(proxy) && !self.required.draining.contains(&peer)
-        };
-        !self.required.may_lack_servers
-            && peers.digest_of_servers() == Some(proxy.servers)
-            && peers.listed().all(|peer| peer == witness || holds(peer))
-    }
-
-    pub fn forget_removed(&mut self, is_removed: impl Fn(ServerId) -> bool) {
-        self.partners_of_copy.retain(|&partner| !is_removed(partner));
-        if let Some(logged) = &mut self.logged {
-            self.has_lost_a_witness |= logged.extract_if(.., |&id, _| is_removed(id)).count() > 0;
-        }
-    }
-
-    /// `incarnation` is that of the witness, or `None` if its own disk is old.
-    pub fn vouch(&mut self, witness: ServerId, incarnation: Option<Incarnation>) {
-        let known = self.logged.as_ref().and_then(|logged| logged.get(&witness));
-        if self.vouched.insert(witness) {
-            self.has_lost_a_witness |= known.is_some_and(|&known| Some(known) != incarnation);
-        }
-    }
-
-    /// Counts a tick of the moment that the other peers are given, once any peer has vouched or if
-    /// none is awaited. A server with no known peers waits too, since its disk may date from before
-    /// it had any.
-    pub fn tick(&mut self, peers: &Peers) {
-        if !self.vouched.is_empty() || self.awaited(peers).is_empty() {
-            self.waited_ticks = self.waited_ticks.saturating_add(1);
-        }
-    }
-
-    pub fn has_vouched(&self, witness: ServerId) -> bool {
-        self.vouched.contains(&witness)
-    }
-
-    /// Whether only logged witnesses are awaited, and the other peers have had their moment.
-    pub fn may_clear_groups(&self, peers: &Peers) -> bool {
-        let is_insisted_on =
-            |id| self.partners_of_copy.contains(id) || self.required.servers.contains(id);
-        self.logged.is_some()
-            && self.waited_ticks > SILENCE_TICKS
-            && !self.required.is_incomplete
-            && !self.awaited(peers).iter().any(is_insisted_on)
-    }
-
-    pub fn is_over(&self, peers: &Peers) -> bool {
-        let unanimous =
-            !self.vouched.is_empty() && peers.servers().all(|peer| self.vouched.contains(&peer));
-        let is_incomplete =
-            self.required.is_incomplete || self.required.may_lack_servers && self.waits_for_all();
-        (unanimous || self.waited_ticks > SILENCE_TICKS)
-            && !is_incomplete
-            && self.awaited(peers).is_empty()
     }
 }

@@ -220,7 +220,14 @@ fn open_log(
     };
     let log = Log::open_with(disk.clone(), config.log_file_bytes, Recovery::signature, replay)?;
     let (log_bytes, tail_bytes) = (config.log_bytes, config.tail_bytes);
-    let consensus = trellis_consensus::Config { server, seed, directory, log_bytes, tail_bytes };
+    let consensus = trellis_consensus::Config {
+        server,
+        seed,
+        directory,
+        log_bytes,
+        tail_bytes,
+        dead_after: config.rebuild_after,
+    };
     Ok((log, Groups::new(consensus, recovery, now).map_err(bad_log)?))
 }
 

@@ -318,8 +318,10 @@ pub struct Condition {
     pub damaged: Vec<PartitionId>,
     /// Replicas whose history has forked from their leaders'.
     pub forked: Vec<PartitionId>,
-    /// The server has restarted, and takes no part until these servers have vouched for its disk.
+    /// More of these servers must vouch for the server's disk before it takes part.
     pub awaited_witnesses: Vec<ServerId>,
+    /// It takes part in its groups, so it awaits those servers only to have its log notarised.
+    pub is_admitted: bool,
     /// The disk counts as full, but the log still has room for deletes.
     pub takes_deletes: bool,
 }

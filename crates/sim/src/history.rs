@@ -120,16 +120,26 @@ pub struct IdHistory<'a> {
 
 /// A period in which every write must be saved and every search be full, unless it is sent to one
 /// of the `troubled` servers, which have a fault.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Calm {
     pub from: Time,
     pub to: Time,
     pub troubled: Vec<usize>,
     /// The partitions that have no majority. A request that needs one of them may fail.
     pub lost: Vec<PartitionId>,
+    /// The partitions that have a replica down, while more servers are down than the notaries can do
+    /// without. A write or a get that needs one of them may wait until its deadline.
+    pub waiting: Vec<PartitionId>,
+    /// Nothing is asked of a request with a shorter deadline.
+    pub least_deadline: Duration,
 }
 
 impl Calm {
+    /// Whether an operation's item involves a partition that is waiting for notaries.
+    pub fn may_wait(&self, operation: &Operation, item: usize) -> bool {
+        operation.involves.get(item).into_iter().flatten().any(|id| self.waiting.contains(id))
+    }
+
     /// The lost partitions that an operation's item involves.
     pub fn obstacles(&self, operation: &Operation, item: usize) -> Vec<PartitionId> {
         let involved = operation.involves.get(item).into_iter().flatten();
@@ -184,7 +194,7 @@ impl History {
     /// The calm period in which an operation was required to succeed, if there is one.
     pub fn calm_of(&self, operation: &Operation) -> Option<&Calm> {
         let (answered, _) = operation.response().filter(|_| !operation.stalled)?;
-        self.calm.iter().find(|calm| {
+        self.calm.iter().filter(|calm| operation.deadline >= calm.least_deadline).find(|calm| {
             calm.from <= operation.sent
                 && answered < calm.to
                 && !calm.troubled.contains(&operation.server)

@@ -128,8 +128,11 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     world.advance_upgrade(UpgradeProgress::Released)?;
     world.advance_upgrade(UpgradeProgress::Finishing)?;
     wait_until_whole(world)?;
+    if !world.scenario.gentle {
+        nemesis.lose_a_server_amid_faults(world)?;
+    }
     let from = world.now() + GRACE;
-    world.history.calm.push(Calm { from, to: Time::MAX, troubled: Vec::new(), lost: Vec::new() });
+    world.history.calm.push(Calm { from, to: Time::MAX, ..Calm::default() });
     world.run_for(GRACE + Duration::from_millis(500));
     world.workload.is_running = false;
     world.run_for(LAST_REPLIES);

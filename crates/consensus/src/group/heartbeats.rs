@@ -91,7 +91,7 @@ impl Group {
             self.timers.leader_silent_ticks = 0;
             self.note_leader_heartbeat();
             self.tick_leader(effects);
-        } else {
+        } else if !self.prolongs_election(effects) {
             let timers = &mut self.timers;
             timers.leader_silent_ticks = timers.leader_silent_ticks.saturating_add(1);
             if timers.leader_silent_ticks >= SILENCE_TICKS {
@@ -124,6 +124,10 @@ impl Group {
     fn campaign_in(&mut self, ticks: u32) {
         self.timers.campaign_in_ticks = ticks;
         self.timers.stagger_ticks = 0;
+    }
+
+    pub(super) fn is_heard(&self, member: MemberId) -> bool {
+        self.timers.asking.contains_key(&member)
     }
 
     pub(super) fn is_leaderless(&self) -> bool {
@@ -390,6 +394,7 @@ impl Group {
             }
             SenderRole::Follower if term == raft.term => {
                 self.heard_follower(from, term);
+                self.check_log_end(from, heartbeat.log_end.1);
                 self.match_applied(from, heartbeat.report.applied);
                 self.step(message(MessageType::MsgHeartbeatResponse));
             }
@@ -488,8 +493,8 @@ impl Group {
     /// Whether a member that has applied this much is close enough behind to wait for.
     pub(super) fn keeps_up(&self, applied: u64) -> bool {
         let Timers { applied_at_heartbeats, synced_at_heartbeats, .. } = &self.timers;
-        // An entry that some voter is slow to take is committed up to a tick late. That tick counts.
-        let held_up = synced_at_heartbeats.front().min(applied_at_heartbeats.get(1));
+        // An entry that some voter is slow to take is committed up to two ticks late. Those count.
+        let held_up = synced_at_heartbeats.front().min(applied_at_heartbeats.get(2));
         Some(&applied) >= applied_at_heartbeats.front().max(held_up)
     }
 }

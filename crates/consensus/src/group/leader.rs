@@ -28,7 +28,7 @@ const RESPONSIVE_TICKS: u32 = 3;
 /// The state of one term as leader.
 #[derive(Default)]
 pub(super) struct Leadership {
-    term: u64,
+    pub term: u64,
     /// The index of the term's first entry.
     pub began: u64,
     /// Whether the host has been sent [`GroupEvent::Leading`] for this term.
@@ -36,6 +36,8 @@ pub(super) struct Leadership {
     ticks: u32,
     /// The tick at which each follower was last heard.
     heard_at: BTreeMap<MemberId, u32>,
+    /// How many heartbeats in a row have shown a follower's log to be shorter than it acknowledged.
+    short_heartbeats: BTreeMap<MemberId, u32>,
     pub commitment: Commitment,
     pub settlement: Settlement,
     pub windows: BTreeMap<MemberId, AppendWindow>,
@@ -59,6 +61,11 @@ impl Leadership {
 
     pub fn is_responsive(&self, id: MemberId) -> bool {
         self.heard_at.contains_key(&id) && self.silent_ticks(id) <= RESPONSIVE_TICKS
+    }
+
+    /// Unlike one that is not [responsive](Self::is_responsive), it has had time to answer.
+    pub fn is_silent(&self, id: MemberId) -> bool {
+        self.silent_ticks(id) > RESPONSIVE_TICKS
     }
 
     pub fn note_lost(&mut self, id: MemberId, incarnation: Incarnation) {
@@ -175,6 +182,9 @@ impl Group {
     /// Acts on Raft's latest progress as leader: announces the leadership, releases confirmed
     /// reads, and settles entries.
     pub(super) fn lead(&mut self, effects: &mut Effects) {
+        if let Some(index) = self.needs_notaries_to_commit() {
+            self.seek_notaries(index, effects);
+        }
         let (group, applied) = (self.id, self.applied());
         let Some(leadership) = &mut self.leadership else { return };
         if !leadership.announced {
@@ -244,13 +254,25 @@ impl Group {
         }
     }
 
+    /// Forgets what a follower has acknowledged, if its log keeps ending before that. Its disk has then
+    /// gone back, by no more than was safe to lose, and Raft would never send those entries again.
+    pub(super) fn check_log_end(&mut self, from: MemberId, last_index: u64) {
+        let progress = self.node.raft.mut_prs().get_mut(from.to_raft());
+        let (Some(leadership), Some(progress)) = (&mut self.leadership, progress) else { return };
+        let count = leadership.short_heartbeats.entry(from).or_default();
+        *count = if last_index < progress.matched { *count + 1 } else { 0 };
+        if *count > QUORUM_SILENCE_TICKS {
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = last_index + 1;
+        }
+    }
+
     pub(super) fn tick_leader(&mut self, effects: &mut Effects) {
         self.track_leadership(effects);
         self.tick_commitment(effects);
-        self.ask_for_witnesses(effects);
         let Some(leadership) = &mut self.leadership else { return };
         let raft = &mut self.node.raft;
-        leadership.settlement.tick();
         leadership.ticks += 1;
         leadership.ticks_since_change += 1;
 

@@ -17,6 +17,7 @@ mod relog;
 mod revival;
 mod settle;
 mod tail;
+mod votes;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,12 +27,14 @@ use raft::{RaftState, RawNode, StateRole};
 use trellis_types::{Grantors, Moment, ServerId};
 
 use self::checkpoints::SavedCheckpoint;
+use self::commit::Notarising;
 use self::heartbeats::Timers;
 use self::leader::Leadership;
 pub(crate) use self::revival::RevivalTerms;
 use self::revival::{Answer, Revival};
 use self::settle::{Announcements, OwedReplies};
 use self::tail::LogTail;
+use self::votes::Ballots;
 use crate::GroupId;
 use crate::config::Config;
 use crate::effects::Effects;
@@ -40,7 +43,7 @@ use crate::log::{HardState, LogRecord, RecoveredGroup};
 use crate::membership::{GroupMember, MemberId, Membership};
 use crate::output::{GroupEvent, GroupStatus, Removal, ReplicaStatus};
 use crate::terms::Terms;
-use crate::wire::{Commit, GroupEnvelope, GroupMessage, MAX_COUNTER, PACKET_BYTES, RaftMessage};
+use crate::wire::{Commit, GroupEnvelope, GroupMessage, PACKET_BYTES, RaftMessage};
 use crate::witness::{BootId, Incarnation};
 
 /// The most messages that may wait for the log to sync. If the disk stalls, further ones are
@@ -67,8 +70,6 @@ pub(crate) struct Group {
     desired_version: u64,
     /// The voters and read replicas that were much slower than a majority at the last tick.
     slow: Vec<ServerId>,
-    /// Servers outside the group that were up at the last tick.
-    pub outside_witnesses: Vec<ServerId>,
     leases: Leases,
     wants_lease: bool,
     /// How many more bytes of entries this replica takes from a leader, if that is limited.
@@ -95,6 +96,8 @@ pub(crate) struct Group {
     vote_batch: Option<u64>,
     /// Raft messages that are held back, each with the batch that must be synced before it is sent.
     held: VecDeque<(u64, Message)>,
+    ballots: Ballots,
+    notarising: Notarising,
     owed: OwedReplies,
     /// The last index that was reported to the host in [`GroupEvent::SeenSettled`].
     seen_settled: u64,
@@ -147,7 +150,6 @@ impl Group {
             terms: durable.checkpoint.terms_so_far(),
             desired: None,
             slow: Vec::new(),
-            outside_witnesses: Vec::new(),
             desired_read_replicas: BTreeSet::new(),
             desired_version: 0,
             leases: Leases::new(durable.member, durable.checkpoint.index),
@@ -166,6 +168,8 @@ impl Group {
             unsynced: VecDeque::new(),
             vote_batch: None,
             held: VecDeque::new(),
+            ballots: Ballots::default(),
+            notarising: Notarising::default(),
             owed: OwedReplies::default(),
             seen_settled: 0,
             announcements: Announcements::default(),
@@ -271,7 +275,11 @@ impl Group {
     }
 
     fn send(&self, to: MemberId, message: GroupMessage, effects: &mut Effects) {
-        effects.send(GroupEnvelope { group: self.id, from: self.me, to, message });
+        effects.send(self.envelope(to, message));
+    }
+
+    fn envelope(&self, to: MemberId, message: GroupMessage) -> GroupEnvelope {
+        GroupEnvelope { group: self.id, from: self.me, to, message }
     }
 
     fn broadcast(&self, message: GroupMessage, effects: &mut Effects) {
@@ -306,7 +314,13 @@ impl Group {
         }
     }
 
-    pub fn handle_envelope(&mut self, envelope: GroupEnvelope, now: Moment, effects: &mut Effects) {
+    pub fn handle_envelope(
+        &mut self,
+        envelope: GroupEnvelope,
+        sent_by: BootId,
+        now: Moment,
+        effects: &mut Effects,
+    ) {
         let GroupEnvelope { from, message, .. } = envelope;
         if self.paused_until_batch.is_some() || self.is_forked || self.is_halted {
             return;
@@ -319,7 +333,7 @@ impl Group {
             _ => {}
         }
         match message {
-            GroupMessage::Raft(message) => self.handle_raft(from, message, effects),
+            GroupMessage::Raft(message) => self.handle_raft(from, sent_by, message, effects),
             GroupMessage::Heartbeat(beat) => self.handle_heartbeat(from, beat, now, effects),
             GroupMessage::Settle(commit) => self.handle_settle(from, commit),
             GroupMessage::Settled(index) => self.handle_settled(index),
@@ -328,15 +342,10 @@ impl Group {
                 self.heartbeat_soon();
             }
             GroupMessage::Report(report) => self.leases.handle_report(from, report),
-            GroupMessage::Witness(index) => self.handle_witness(from, index, effects),
-            GroupMessage::WitnessFromOutside(..) => {
-                unreachable!("it is for a server, and not for a member")
-            }
-            GroupMessage::Compare(_) | GroupMessage::Same(_) => {}
-            GroupMessage::Witnessed(token @ MAX_COUNTER..) => {
-                self.handle_commit_witness(from, token)
-            }
-            GroupMessage::Witnessed(index) => self.handle_witnessed(from, index),
+            GroupMessage::Vote(vote) => self.handle_vote(from, vote),
+            GroupMessage::Notarise(entry) => self.handle_notarise(entry),
+            GroupMessage::Notarised(entry) => self.handle_notarised(from, entry),
+            GroupMessage::CommitSaved(index) => self.handle_commit_saved(from, index),
             GroupMessage::Offer(offer) if self.is_contradicted_by_snapshot(&offer.checkpoint) => {
                 self.mark_forked(from, effects)
             }
@@ -355,7 +364,13 @@ impl Group {
         }
     }
 
-    fn handle_raft(&mut self, from: MemberId, message: RaftMessage, effects: &mut Effects) {
+    fn handle_raft(
+        &mut self,
+        from: MemberId,
+        sent_by: BootId,
+        message: RaftMessage,
+        effects: &mut Effects,
+    ) {
         use MessageType::*;
         let checksum = message.checksum;
         let Some(message) = message.into_raft(from, self.last_index()) else { return };
@@ -368,6 +383,7 @@ impl Group {
             }
             MsgHeartbeat => self.is_ignoring(from),
             MsgTimeoutNow => !self.may_campaign(),
+            MsgRequestVoteResponse => !message.reject,
             _ => false,
         };
         match message.msg_type {
@@ -384,6 +400,7 @@ impl Group {
             MsgRequestVote => {
                 self.leave_leader_for(from, &message);
                 self.hear_rival(from, &message);
+                return self.handle_vote_request(message, sent_by);
             }
             _ => {}
         }
@@ -430,12 +447,7 @@ impl Group {
         while let Some((_, message)) = self.held.pop_front_if(|(b, _)| effects.log.is_synced(*b)) {
             self.send_raft(message, effects);
         }
-        self.send_synced_witness_replies(effects);
         self.announce_saved_checkpoints(effects);
-        self.needs_advance |= self
-            .leadership
-            .as_ref()
-            .is_some_and(|own| own.settlement.awaits_sync() || own.commitment.awaits_sync());
     }
 
     /// Does all the work that has become possible. Until the server is `admitted`, the replica only
@@ -451,7 +463,7 @@ impl Group {
             self.campaign_if_due();
         }
         self.track_leadership(effects);
-        self.commit_witnessed(effects);
+        self.commit_notarised();
         self.replicate();
         while self.node.has_ready() {
             self.process_ready(effects);
@@ -470,6 +482,7 @@ impl Group {
             self.observe_settlement(effects);
             self.announce_settlement(effects);
             self.report_if_owed(effects);
+            self.notarise_if_asked(effects);
             self.heartbeat_if_due(now, effects);
         }
     }

@@ -75,6 +75,13 @@ impl Group {
 
     pub(super) fn send_raft(&self, message: Message, effects: &mut Effects) {
         let to = MemberId::from_raft(message.to);
+        match message.msg_type {
+            MessageType::MsgRequestVoteResponse if !message.reject => {
+                return self.send_vote(to, message.term, effects);
+            }
+            MessageType::MsgRequestVote => self.notarise_candidacy(message.term, effects),
+            _ => {}
+        }
         let checksum = self.node.store().checksum_of(message.index, message.log_term);
         self.send(to, GroupMessage::Raft(RaftMessage::from_raft(message, checksum)), effects);
     }

@@ -70,12 +70,6 @@ impl Group {
         }
     }
 
-    /// A digest of the membership, unless the log has a later one that has yet to be applied.
-    pub fn steady_membership(&self) -> Option<u64> {
-        let is_changing = self.has_unapplied_membership();
-        (!is_changing).then(|| xxhash_rust::xxh3::xxh3_64(&format::encode(&self.membership)))
-    }
-
     pub(super) fn has_unapplied_membership(&self) -> bool {
         self.node.store().after(self.applied()).any(|entry| entry.is_membership)
     }

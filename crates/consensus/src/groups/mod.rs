@@ -1,6 +1,6 @@
 //! [`Groups`], and what its host may ask of it. How it reacts to events is in `events`.
 
-mod clearance;
+mod admission;
 mod events;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,20 +9,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_types::{Moment, ServerId};
 
+use self::admission::Admission;
 use crate::GroupId;
 use crate::config::Config;
 use crate::effects::Effects;
 use crate::group::Group;
-use crate::log::{BadLog, LogRecord, Recovery};
+use crate::log::{BadLog, Doubt, LogRecord, Recovery};
 use crate::membership::{GroupMember, Membership, Refounded};
+use crate::notaries::{Notaries, Receipt};
 use crate::output::{
     Checkpoint, GroupEvent, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Urgency,
 };
 use crate::peers::{PeerStatus, Peers};
-use crate::proxy::HeldProxies;
-use crate::wire::GroupEnvelope;
-use crate::witness::{BootId, Claim, Doubt, Incarnation, Probation, RequiredWitnesses};
-use crate::witness_set::WitnessSet;
+use crate::probation::{Probation, RequiredWitnesses};
+use crate::witness::{BootId, Incarnation, Witness};
 
 /// The index of the entry with which a group's first leader begins.
 pub const FIRST_ENTRY: u64 = 2;
@@ -40,15 +40,17 @@ pub struct Groups {
     started_at: u64,
     doubt: Option<Doubt>,
     admission: Admission,
-    witnesses: WitnessSet,
-    proxies: HeldProxies,
+    required: RequiredWitnesses,
+    notaries: Notaries,
+    /// How far each peer's log is known to have got. Every batch saves the changes to this.
+    witness: Witness,
     groups: BTreeMap<GroupId, Group>,
     /// For each group, the serial of the last member that this incarnation has hosted and retired.
     retired: BTreeMap<GroupId, u32>,
     peers: Peers,
     effects: Effects,
-    /// This server's replies as an outside witness, each with the batch that must be synced first.
-    witness_replies: VecDeque<(u64, GroupEnvelope)>,
+    /// This server's receipts as a notary, each with the batch that must be synced first.
+    owed_receipts: VecDeque<(u64, ServerId, Receipt)>,
     is_disk_full: bool,
     may_revive: bool,
     is_removed: Box<dyn Fn(ServerId) -> bool + Send + Sync>,
@@ -58,18 +60,6 @@ pub struct Groups {
     roles_stale: bool,
 }
 
-/// Whether this server may take part in its groups.
-enum Admission {
-    /// A new incarnation, which sends nothing until this batch, its first, is synced.
-    New(u64),
-    Restarted(Box<Probation>),
-    Admitted,
-    /// It has stopped taking part, perhaps while it still waited for some witnesses.
-    Left {
-        was_waiting: bool,
-    },
-}
-
 impl Groups {
     /// Starts from what the log holds. Load the [`checkpoints`](Self::checkpoints) before the
     /// first poll, which begins to apply the entries after them.
@@ -77,9 +67,8 @@ impl Groups {
         let mut log = recovery.resume_log(config.log_bytes);
         let Recovery { incarnation, directory, groups: fragments, retired, witness, .. } = recovery;
         let boot_id = BootId(config.seed);
-        let witnesses = WitnessSet::new(recovery.witnesses);
-        // A log that has no set yet must not leap. See `handle_tick`.
-        if witnesses.list().is_some() {
+        // A log that names no notaries yet must not leap. See `Notaries::revise`.
+        if recovery.committees.is_some() {
             log.leap();
         }
         let (mut groups, mut partners) = (BTreeMap::new(), BTreeSet::new());
@@ -100,19 +89,17 @@ impl Groups {
             started_at: log.synced_position(),
             doubt: recovery.doubt,
             admission: match incarnation {
-                Some(_) => Admission::Restarted(Box::new(Probation::new(
-                    witnesses.list(),
-                    partners_of_copy,
-                ))),
+                Some(_) => Admission::Restarted(Probation::new(partners_of_copy)),
                 None => Admission::New(log.push(LogRecord::Directory(config.directory))),
             },
-            witnesses,
-            proxies: HeldProxies::default(),
+            required: RequiredWitnesses::default(),
+            notaries: Notaries::new(recovery.committees),
+            witness,
             groups,
             retired,
             peers,
-            effects: Effects::new(log, witness),
-            witness_replies: VecDeque::new(),
+            effects: Effects::new(log),
+            owed_receipts: VecDeque::new(),
             is_disk_full: false,
             may_revive: false,
             is_removed: Box::new(|_| false),
@@ -154,23 +141,6 @@ impl Groups {
         after: Refounded,
     ) -> bool {
         self.found(group, Membership::refounding(initial_members, after), manifest)
-    }
-
-    /// Call this before proposing an entry in which `proposer` names an initial member of another group,
-    /// and propose it only once this returns `true`.
-    ///
-    /// The member may be a server that has lost its disk, and that only one peer has heard of since. A proxy
-    /// from its old disk must not vouch for that peer. So if the peer is another, this server ends the
-    /// proxy. If it is this one, the entry must show the followers a position from after it had heard.
-    pub fn prepare_to_name(&mut self, member: (ServerId, Incarnation), proposer: ServerId) -> bool {
-        let (server, incarnation) = member;
-        let witness = &self.effects.witness;
-        let Some(known) = witness.newest_claim(server) else { return true };
-        if known.incarnation != incarnation {
-            self.proxies.give_up(server, Claim { synced: u64::MAX, ..known });
-        }
-        let is_heard_of = server != proposer || witness.claim_of(server, incarnation).is_some();
-        is_heard_of && self.witnesses.is_synced(&self.effects.log)
     }
 
     fn found(&mut self, group: GroupId, membership: Membership, manifest: Bytes) -> bool {
@@ -399,31 +369,6 @@ impl Groups {
         self.peers.set_listed(servers);
     }
 
-    /// Changes which servers must vouch for this one's disk after a restart. Call it at the start,
-    /// and whenever a server is removed from the cluster. It replaces the last call.
-    pub fn require_witnesses(
-        &mut self,
-        required: RequiredWitnesses,
-        is_removed: impl Fn(ServerId) -> bool,
-    ) {
-        let logged = self.witnesses.list().into_iter().flat_map(|list| list.all());
-        let removed = logged.map(|(witness, _)| witness).filter(|&witness| is_removed(witness));
-        self.witnesses.gone = removed.chain(required.waived.iter().copied()).collect();
-        if let Admission::Restarted(probation) = &mut self.admission {
-            probation.required = required;
-            probation.forget_removed(is_removed);
-        }
-    }
-
-    /// The servers that this one is waiting for, with no time-out: after a restart to vouch for its
-    /// disk, and later to let it take another witness.
-    pub fn awaited_witnesses(&self) -> Vec<ServerId> {
-        match &self.admission {
-            Admission::Restarted(probation) => Vec::from_iter(probation.awaited(&self.peers)),
-            _ => self.witnesses.awaited(),
-        }
-    }
-
     /// From now on, a group that has lost the disks of a majority continues from its surviving
     /// replicas. Whatever was committed without them is lost, so only an operator may ask for this.
     pub fn allow_revival(&mut self) {
@@ -456,7 +401,7 @@ impl Groups {
         let last_heard = |server| match self.peers.status(server) {
             _ if server == self.config.server => None,
             Some(peer) => Some(peer.incarnation),
-            None => self.effects.witness.newest_claim(server).map(|claim| claim.incarnation),
+            None => self.witness.newest_claim(server).map(|claim| claim.incarnation),
         };
         let is_lost = |GroupMember { id, incarnation }| {
             (self.is_removed)(id.server) || last_heard(id.server).is_some_and(|i| i != incarnation)
@@ -464,7 +409,7 @@ impl Groups {
         !membership.majority_value(|id| !membership.get(id).is_some_and(is_lost))
     }
 
-    /// Says which servers have left the cluster for good. A revival does not wait for them.
+    /// Says which servers have left the cluster for good. Nothing waits for them.
     pub fn set_removed_servers(
         &mut self,
         is_removed: impl Fn(ServerId) -> bool + Send + Sync + 'static,
@@ -487,11 +432,8 @@ impl Groups {
     /// them to lapse. Call it when the server is about to stop.
     pub fn leave(&mut self) {
         if self.is_admitted() {
-            self.witnesses.drop_silent(&self.peers);
-            self.witnesses.advance(self.config.server, self.boot_id, &mut self.effects);
-        }
-        if self.admission.is_active() {
-            self.admission = Admission::Left { was_waiting: !self.is_admitted() };
+            self.revise_notaries(true);
+            self.admission = Admission::Left;
             self.groups.values_mut().for_each(|group| group.release_lease(&mut self.effects));
             self.peers.heartbeat_all_soon();
             self.roles_stale = true;
@@ -546,18 +488,6 @@ impl Groups {
     /// Names the clock by which this server's grants end.
     pub fn boot_id(&self) -> u64 {
         self.boot_id.0
-    }
-
-    /// Whether this server takes part in its groups. After a restart it first asks its peers
-    /// whether its disk is old.
-    pub fn is_admitted(&self) -> bool {
-        matches!(self.admission, Admission::Admitted)
-    }
-
-    /// Whether this server takes part in some groups. While a witness is down, it may do so in those
-    /// whose voters have all vouched for its disk, before it is admitted to the rest.
-    pub fn is_active(&self) -> bool {
-        self.admission.is_active()
     }
 
     /// The term in which this server leads a group, if it does.

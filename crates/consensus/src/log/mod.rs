@@ -4,9 +4,12 @@
 //! except the entries, by logging it again. Older batches are then needed only for entries that no
 //! checkpoint covers yet. Entries that no checkpoint can cover are logged again when they get old.
 
+mod former;
 mod recovery;
 mod writer;
 
+pub(crate) use former::Doubt;
+use former::WitnessList;
 pub(crate) use recovery::RecoveredGroup;
 pub use recovery::{BadLog, Recovery};
 use serde::{Deserialize, Serialize};
@@ -16,10 +19,10 @@ pub(crate) use writer::LogBatcher;
 
 use crate::GroupId;
 use crate::membership::MemberId;
+use crate::notaries::Committees;
 use crate::output::Checkpoint;
 use crate::wire::LogEntry;
-use crate::witness::{Claim, Doubt, Incarnation};
-use crate::witness_set::WitnessList;
+use crate::witness::{Claim, Incarnation};
 
 #[derive(Debug, Serialize, Deserialize)]
 struct RecordBatch {
@@ -68,10 +71,12 @@ pub(crate) enum LogRecord {
     Directory(u64),
     /// How far a peer has claimed that its log is synced, in each of its recent incarnations.
     Witnessed { server: ServerId, incarnations: Vec<Claim> },
-    /// This replaces the set of servers that a restart must wait for.
+    /// What formats 4 to 6 had for `Notaries`.
     Witnesses(#[serde(with = "Since::<4>")] WitnessList),
     /// This begins or ends the time in which some witnesses have yet to judge the log.
     Doubt(#[serde(with = "Since::<4>")] Option<Doubt>),
+    /// This replaces the servers that a restart must ask.
+    Notaries(#[serde(with = "Since::<7>")] Committees),
 }
 
 /// Raft's durable variables. The commit index is saved only along with something else.
@@ -92,6 +97,17 @@ pub(crate) fn garble_memberships(record: &[u8]) -> Vec<u8> {
             entry.data = [&entry.data[..], &[0]].concat().into();
         }
     }
+    trellis_types::format::encode(&batch)
+}
+
+/// Returns the batch with the record that formats 4 to 6 had for these witnesses.
+#[cfg(test)]
+pub(crate) fn add_former_witnesses(
+    record: &[u8],
+    confirmed: std::collections::BTreeMap<ServerId, Incarnation>,
+) -> Vec<u8> {
+    let mut batch: RecordBatch = trellis_types::format::decode(record).unwrap();
+    batch.records.push(LogRecord::Witnesses(WitnessList { confirmed, ..Default::default() }));
     trellis_types::format::encode(&batch)
 }
 

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use trellis_types::ServerId;
 use trellis_types::format::{self, Unreadable};
 
-use super::{BatchOpening, HardState, LogBatcher, LogRecord, RecordBatch};
+use super::{BatchOpening, Doubt, HardState, LogBatcher, LogRecord, RecordBatch};
 use crate::GroupId;
 use crate::membership::{MemberId, Membership};
+use crate::notaries::Committees;
 use crate::output::Checkpoint;
 use crate::wire::{LogEntry, MAX_COUNTER};
-use crate::witness::{Doubt, Incarnation, Witness};
-use crate::witness_set::WitnessList;
+use crate::witness::{Incarnation, Witness};
 
 /// Why a server cannot start from its log.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,7 +36,7 @@ pub struct Recovery {
     pub(crate) groups: BTreeMap<GroupId, Fragments>,
     pub(crate) retired: BTreeMap<GroupId, u32>,
     pub(crate) witness: Witness,
-    pub(crate) witnesses: Option<WitnessList>,
+    pub(crate) committees: Option<Committees>,
     pub(crate) doubt: Option<Doubt>,
 }
 
@@ -96,7 +96,7 @@ impl Recovery {
         if self.incarnation.replace(batch.incarnation) != Some(batch.incarnation) {
             self.groups.clear();
             self.retired.clear();
-            (self.witnesses, self.doubt) = (None, None);
+            (self.committees, self.doubt) = (None, None);
         }
         for record in batch.records {
             self.replay_record(record, batch.number)?;
@@ -133,7 +133,8 @@ impl Recovery {
             LogRecord::Dropped { group } => _ = self.groups.remove(&group),
             LogRecord::Retired { group, serial } => _ = self.retired.insert(group, serial),
             LogRecord::Directory(identity) => self.directory = Some(identity),
-            LogRecord::Witnesses(list) => self.witnesses = Some(list),
+            LogRecord::Witnesses(list) => self.committees = Some(list.into_committees()),
+            LogRecord::Notaries(committees) => self.committees = Some(committees),
             LogRecord::Doubt(doubt) => self.doubt = doubt,
             LogRecord::Witnessed { server, incarnations } => {
                 self.witness.restore(server, incarnations)

@@ -259,22 +259,24 @@ fn a_committed_entry_survives_an_old_disk_that_no_witness_had_time_to_note() {
 }
 
 #[test]
-fn a_write_does_not_depend_on_an_outside_witness() {
-    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
-    cluster.kill(2);
-    cluster.write();
-    cluster.kill(3);
-    assert!(cluster.write() < ms(250));
+fn with_a_voter_down_a_write_among_five_servers_depends_on_no_one_outside_its_group() {
+    for outsider in [3, 4] {
+        let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+        cluster.kill(2);
+        cluster.write();
+        cluster.kill(outsider);
+        assert!(cluster.write() < ms(250));
+    }
 }
 
 #[test]
-fn a_restarted_majority_waits_for_the_third_replica_and_not_for_the_rest_of_the_cluster() {
+fn a_restarted_majority_waits_for_enough_notaries_and_not_for_the_third_replica() {
     let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
     cluster.run_for(ms(13_000));
     (0..5).for_each(|server| cluster.kill(server));
-    (1..3).for_each(|server| cluster.start(server));
+    (1..4).for_each(|server| cluster.start(server));
     cluster.keep("nobody serves", ms(40_000), nobody_serves);
-    cluster.start(0);
+    cluster.start(4);
     assert!(cluster.write() < ms(2000));
 }
 

@@ -1,6 +1,7 @@
 //! A toy host for [`Groups`], whose state machine is a running hash of its entries.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,8 @@ use trellis_types::{Grantors, Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Config, GroupId, Groups, Recovery};
+
+const DEAD_AFTER: Duration = Duration::from_secs(12);
 
 /// The synced records of a log.
 pub type Disk = VecDeque<(u64, Vec<u8>)>;
@@ -69,7 +72,8 @@ impl Process {
             assert_eq!(recovery.replay(record), Ok(*batch));
         }
         // Small enough that tests outgrow the log.
-        let config = Config { tail_bytes, log_bytes: 64 << 10, server, seed, directory };
+        let (log_bytes, dead_after) = (64 << 10, DEAD_AFTER);
+        let config = Config { tail_bytes, log_bytes, server, seed, directory, dead_after };
         let groups = Groups::new(config, recovery, now).unwrap();
         let replicas = groups.checkpoints().map(|(group, checkpoint)| {
             let state = State::from_manifest(&checkpoint.manifest);

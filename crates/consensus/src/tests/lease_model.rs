@@ -346,7 +346,9 @@ impl Model for Scenario {
             }
         }
         let judge = &next.replicas[JUDGE];
-        next.settled = next.settled.max(judge.leases.settled(self.membership(judge)));
+        let membership = self.membership(judge);
+        next.settled =
+            next.settled.max(membership.majority_value(judge.leases.vouched(membership)));
         Some(next)
     }
 

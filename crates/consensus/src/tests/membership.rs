@@ -77,7 +77,7 @@ fn voter_sets(cluster: &Cluster) -> Vec<Vec<u32>> {
 fn a_group_in_the_middle_of_a_swap_survives_losing_both_the_old_and_the_new_voter() {
     // Server 0 leads at first, so replacing it also takes a transfer of leadership.
     for (old, new_voters) in [(2, [0, 1, 3]), (0, [1, 2, 3])] {
-        let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+        let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
         cluster.set_replicas(GROUP, &new_voters);
         cluster.wait_until("four servers vote", |c| voter_sets(c).concat().contains(&3));
         assert!(voter_sets(&cluster).concat().contains(&(old as u32)));

@@ -12,7 +12,7 @@ use trellis_types::{PartitionId, ServerId};
 use super::cluster::{Cluster, SYNC, ms};
 use super::host::Disk;
 use crate::wire::{GroupMessage, Packet};
-use crate::{GroupId, Urgency};
+use crate::{GroupId, RequiredWitnesses, Urgency};
 
 const SERVERS: usize = 5;
 const GROUPS: [GroupId; 2] = [PartitionId(0), PartitionId(1)];
@@ -243,6 +243,94 @@ fn a_volume_that_is_rolled_back_amid_random_faults_never_loses_a_write() {
     assert!(found_out > 0, "the trial did too little");
 }
 
+/// Gives each server other notaries, by telling it that random servers are being drained.
+fn shuffle_notaries(cluster: &mut Cluster) {
+    let size = cluster.servers.len();
+    for server in Vec::from_iter((0..size).filter(|&server| cluster.is_running(server))) {
+        let draining = (0..size as u32).map(ServerId).filter(|_| cluster.rng.random()).collect();
+        let required = RequiredWitnesses { draining, ..Default::default() };
+        cluster.act(server, |process| process.groups.require_witnesses(required));
+    }
+}
+
+/// Splits the network in two at random, but with `together` on one side and `apart` on the other.
+fn split(cluster: &mut Cluster, together: &[usize], apart: &[usize]) {
+    let (size, share) = (cluster.servers.len(), cluster.rng.random());
+    let is_inside =
+        |s: &usize| together.contains(s) || !apart.contains(s) && cluster.rng.random_bool(share);
+    let inside = Vec::from_iter((0..size).filter(is_inside));
+    cluster.cuts.clear();
+    cluster.cut_off(&inside);
+}
+
+/// A voter works beside one other, or both. Its volume then goes back, often amid a power cut that leaves
+/// its peers with only what they had synced, and it meets only the third.
+fn ambush(trial: &mut Trial) {
+    let size = trial.cluster.servers.len();
+    let mut voters = trial.placement[&GROUPS[0]].clone();
+    voters.shuffle(&mut trial.cluster.rng);
+    let [victim, mate, third] = voters[..] else { panic!("a group has three voters") };
+    let mut snapshots = Vec::new();
+    for _ in 0..trial.cluster.rng.random_range(1..4) {
+        let cluster = &mut trial.cluster;
+        match cluster.rng.random_bool(0.7) {
+            true => split(cluster, &[victim, mate], &[third]),
+            false => split(cluster, &voters, &[]),
+        }
+        cluster.mishaps = [0.0, 0.0, 0.1][cluster.rng.random_range(0..3)];
+        match cluster.rng.random_range(0..6) {
+            0 | 1 => shuffle_notaries(cluster),
+            2 => {
+                let mut servers = Vec::from_iter(0..size);
+                servers.shuffle(&mut cluster.rng);
+                trial.placement.insert(GROUPS[0], servers[..3].into());
+            }
+            3 => cluster.leaders(GROUPS[0]).into_iter().for_each(|leader| {
+                let to = ServerId(voters[cluster.rng.random_range(0..3)] as u32);
+                cluster.act(leader, |process| process.groups.transfer_leadership(GROUPS[0], to))
+            }),
+            _ => {}
+        }
+        for _ in 0..3 {
+            snapshots.push(trial.cluster.servers[victim].disk.clone());
+            let steps = [1, 2, 10, 40, 60][trial.cluster.rng.random_range(0..5)];
+            trial.load(steps);
+        }
+    }
+    let cluster = &mut trial.cluster;
+    if cluster.rng.random() {
+        (0..size).for_each(|server| cluster.kill(server));
+    }
+    split(cluster, &[victim, third], &[mate]);
+    let old = snapshots.swap_remove(cluster.rng.random_range(0..snapshots.len()));
+    cluster.restart_with(victim, old);
+    for server in Vec::from_iter((0..size).filter(|&server| !cluster.is_running(server))) {
+        cluster.start(server);
+    }
+    trial.load(180);
+    // A second restart hides a harmless rollback from the servers that could have told of it.
+    if trial.cluster.rng.random_bool(0.3) {
+        trial.cluster.kill(victim);
+    }
+}
+
+#[test]
+fn a_volume_that_goes_back_and_meets_only_the_third_replica_never_loses_a_write() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new([3, 4, 5, 6, 9][seed as usize % 5], seed);
+        cluster.create(GROUPS[0], &[0, 1, 2]);
+        let placement = BTreeMap::from([(GROUPS[0], vec![0, 1, 2])]);
+        let has_read_replicas = cluster.servers.len() == SERVERS && seed % 2 == 0;
+        let mut trial = Trial { cluster, placement, has_read_replicas };
+        for _ in 0..6 {
+            trial.recover();
+            ambush(&mut trial);
+        }
+        trial.recover();
+    }
+}
+
 /// `has_read_replicas` is asked before each fault.
 fn run(seed: u64, has_read_replicas: impl Fn(&mut Cluster) -> bool) -> Cluster {
     let mut trial = Trial::new(seed);
@@ -385,11 +473,11 @@ fn a_volume_that_goes_back_and_forth_amid_random_faults_never_loses_a_write() {
     }
 }
 
-/// Aims at proxies. A server is dropped, and is then taken back or not while links are cut and packets
+/// A server is cut off, and then works with one partner or none, while links are cut and packets
 /// are lost or late. Then its volume goes back, and one of its partners dies.
 #[test]
 fn a_volume_that_is_rolled_back_after_a_long_absence_never_loses_a_write() {
-    let mut by_proxy = 0;
+    let mut went_on = 0;
     for seed in seeds() {
         println!("seed {seed}");
         let size = 4 + seed as usize % 3;
@@ -437,19 +525,19 @@ fn a_volume_that_is_rolled_back_after_a_long_absence_never_loses_a_write() {
             cluster.cuts.clear();
             trial.load(200);
             let groups = trial.cluster.groups(2);
-            by_proxy += usize::from(groups.is_admitted() && groups.incarnation() == incarnation);
+            went_on += usize::from(groups.is_admitted() && groups.incarnation() == incarnation);
         }
         trial.recover();
     }
-    println!("{by_proxy} went on by proxy");
-    assert!(by_proxy > 0, "the trial did too little");
+    println!("{went_on} went on without the partner");
+    assert!(went_on > 0, "the trial did too little");
 }
 
-/// Aims at proxies whose author only seems dead. Links fail one way, the volume goes back once or twice,
-/// and then the author wakes to some of its peers, and to what the volume's earlier boots had sent it.
+/// A leader only seems dead. Links fail one way, the volume goes back once or twice,
+/// and then the sleeper wakes to some of its peers, and to what the volume's earlier boots had sent it.
 #[test]
-fn a_paused_author_of_a_proxy_wakes_to_late_packets_and_never_forks_the_log() {
-    let mut by_proxy = 0;
+fn a_paused_leader_wakes_to_late_packets_and_never_forks_the_log() {
+    let mut went_on = 0;
     for seed in seeds() {
         println!("seed {seed}");
         let size = 4 + seed as usize % 3;
@@ -459,62 +547,62 @@ fn a_paused_author_of_a_proxy_wakes_to_late_packets_and_never_forks_the_log() {
         let mut trial = Trial { cluster, placement, has_read_replicas: false };
         for _ in 0..3 {
             trial.recover();
-            let author = trial.cluster.leaders(GROUPS[0])[0] % 2;
+            let sleeper = trial.cluster.leaders(GROUPS[0])[0] % 2;
             let mut snapshots = vec![trial.cluster.servers[2].disk.clone()];
             trial.cluster.isolate(2);
             trial.load(150);
             trial.cluster.wiretap = Some(Vec::new());
-            trial.cluster.isolate(author);
-            trial.cluster.cuts.remove(&(author, 2));
+            trial.cluster.isolate(sleeper);
+            trial.cluster.cuts.remove(&(sleeper, 2));
             for _ in 0..trial.cluster.rng.random_range(1..4) {
                 let cluster = &mut trial.cluster;
                 snapshots.push(cluster.servers[2].disk.clone());
                 let other = cluster.rng.random_range(0..size);
-                let links = [(2, author), (author, other), (other, author), (other, 2)];
+                let links = [(2, sleeper), (sleeper, other), (other, sleeper), (other, 2)];
                 cluster.cuts.retain(|link| !links.contains(link) || cluster.rng.random_bool(0.7));
                 let steps = [3, 8, 30][cluster.rng.random_range(0..3)];
                 trial.load(steps);
             }
             let mut late = trial.cluster.wiretap.take().unwrap();
-            late.retain(|&(from, to, _)| from == author || to == author);
-            trial.cluster.freeze(author, ms(8000));
+            late.retain(|&(from, to, _)| from == sleeper || to == sleeper);
+            trial.cluster.freeze(sleeper, ms(8000));
             for round in 0..trial.cluster.rng.random_range(1..3) {
                 let cluster = &mut trial.cluster;
                 snapshots.push(cluster.servers[2].disk.clone());
                 let old = snapshots[cluster.rng.random_range(0..snapshots.len())].clone();
                 cluster.cuts.clear();
-                cluster.isolate(author);
+                cluster.isolate(sleeper);
                 cluster.restart_with(2, old);
-                let needs_author =
-                    cluster.groups(2).awaited_witnesses().contains(&ServerId(author as u32));
+                let is_notary =
+                    cluster.groups(2).awaited_witnesses().contains(&ServerId(sleeper as u32));
                 let incarnation = cluster.groups(2).incarnation();
                 trial.load(130);
                 let groups = trial.cluster.groups(2);
                 let goes_on = groups.is_admitted() && groups.incarnation() == incarnation;
-                by_proxy += usize::from(round == 0 && needs_author && goes_on);
+                went_on += usize::from(round == 0 && is_notary && goes_on);
             }
-            trial.cluster.wait_until("it wakes", |c| c.is_running(author));
+            trial.cluster.wait_until("it wakes", |c| c.is_running(sleeper));
             for _ in 0..20 {
                 let cluster = &mut trial.cluster;
                 let cuts = std::mem::take(&mut cluster.cuts);
                 for (from, to, bytes) in &late {
-                    if *from != 1 - author && cluster.rng.random_bool(0.3) {
+                    if *from != 1 - sleeper && cluster.rng.random_bool(0.3) {
                         cluster.transmit(*from, *to, bytes.clone());
                     }
                 }
                 cluster.cuts = cuts;
                 let other = cluster.rng.random_range(2..size);
-                cluster.cuts.retain(|&link| link != (author, other) && link != (other, author));
+                cluster.cuts.retain(|&link| link != (sleeper, other) && link != (other, sleeper));
                 trial.load(1);
             }
         }
         trial.recover();
     }
-    println!("{by_proxy} went on by proxy");
-    assert!(by_proxy > 0, "the trial did too little");
+    println!("{went_on} went on without the partner");
+    assert!(went_on > 0, "the trial did too little");
 }
 
-/// The other trials end with every voter up, when a commit needs no witness.
+/// The other trials end with every voter up, when a commit needs no notary.
 #[test]
 fn groups_go_on_committing_when_a_server_or_its_disk_stops_for_good_amid_swaps_and_late_packets() {
     for seed in seeds() {

@@ -7,7 +7,7 @@ use trellis_types::{PartitionId, ServerId};
 
 use super::cluster::{Cluster, DELAY, GROUP, SYNC, ids, ms};
 use super::host::Disk;
-use crate::wire::{GroupMessage, MAX_COUNTER, Packet};
+use crate::wire::{GroupMessage, Packet};
 use crate::{RequiredWitnesses, Urgency};
 
 const GRACE: Duration = ms(2000);
@@ -28,7 +28,7 @@ impl Cluster {
     pub fn do_without(&mut self, server: usize, witnesses: &[usize]) {
         let required =
             RequiredWitnesses { waived: BTreeSet::from_iter(ids(witnesses)), ..Default::default() };
-        self.act(server, |process| process.groups.require_witnesses(required, |_| false));
+        self.act(server, |process| process.groups.require_witnesses(required));
     }
 
     /// Checks that `server` goes on waiting, for longer than any time-out, for exactly `witnesses`.
@@ -97,9 +97,9 @@ fn servers_restart_singly_or_together_beside_one_that_has_long_been_dead() {
 
 #[test]
 fn a_restart_does_not_wait_for_a_server_that_shares_no_group() {
-    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
     cluster.run_for(LONG);
-    (0..5).for_each(|server| cluster.kill(server));
+    (0..4).for_each(|server| cluster.kill(server));
     (0..3).for_each(|server| cluster.start(server));
     assert!(cluster.write() < GRACE);
 }
@@ -210,7 +210,7 @@ fn a_disk_from_before_a_group_was_founded_does_not_found_it_again() {
     (0..4).for_each(|server| cluster.kill(server));
     cluster.restart_with(2, old);
     cluster.cuts.clear();
-    cluster.assert_waits(2, &[0, 1]);
+    cluster.assert_waits(2, &[0, 1, 3]);
     cluster.start(1);
     cluster.start(0);
     cluster.run_for(ms(1000));
@@ -235,7 +235,7 @@ fn a_disk_whose_witnesses_were_emptied_or_removed_waits_for_every_server() {
         match is_removed {
             true => cluster.act(2, |process| {
                 process.groups.set_servers(&ids(&[2, 3, 4]));
-                process.groups.require_witnesses(Default::default(), |server| server.0 < 2)
+                process.groups.set_removed_servers(|server| server.0 < 2)
             }),
             false => (0..2).for_each(|server| cluster.restart_with(server, Disk::new())),
         }
@@ -244,38 +244,81 @@ fn a_disk_whose_witnesses_were_emptied_or_removed_waits_for_every_server() {
     }
 }
 
+/// Servers 0, 1 and 2 are cut off from most of their notaries, and then lose power before they have saved
+/// what they heard of each other.
 #[test]
-fn a_group_whose_voters_are_all_back_resumes_while_an_old_disk_keeps_another_waiting() {
-    let other = PartitionId(1);
-    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
-    cluster.create(other, &[2, 3, 4]);
-    cluster.try_write(other, LONG).unwrap();
-    cluster.run_for(LONG);
+fn a_disk_that_lacks_only_what_every_voter_had_catches_up_without_a_rebuild() {
+    let mut cluster = Cluster::with_group(6, &[0, 1, 2]);
+    cluster.run_for(GRACE);
+    cluster.cut_off(&[0, 1, 2]);
+    let (old, incarnation) = (cluster.servers[2].disk.clone(), cluster.groups(2).incarnation());
+    (0..10).for_each(|_| _ = cluster.write());
 
-    // Only server 0 hears from server 2 after this copy.
-    cluster.cuts.extend([1, 3, 4].into_iter().flat_map(|peer| [(2, peer), (peer, 2)]));
-    cluster.isolate(1);
-    [3, 4].into_iter().for_each(|server| cluster.kill(server));
-    let old = cluster.servers[2].disk.clone();
-    cluster.write();
-    (0..3).for_each(|server| cluster.kill(server));
-    cluster.run_for(ms(100));
     cluster.cuts.clear();
-    cluster.servers[2].disk = old;
-    (1..5).for_each(|server| cluster.start(server));
-    assert!(cluster.try_write(other, LONG).unwrap() < GRACE);
-    (0..100).for_each(|_| _ = cluster.try_write(other, LONG).unwrap());
-    cluster.assert_waits(2, &[0]);
-
-    // Its position has long since passed the one that the witness remembers.
+    cluster.cut_off(&[0, 1]);
+    cluster.restart_with(2, old);
+    cluster.run_for(GRACE);
+    // After this restart the leader can no longer tell, and still counts the lost acknowledgements.
     cluster.kill(2);
     cluster.start(2);
-    cluster.assert_found_out(2, 0);
-    cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+    cluster.cuts.clear();
+    cluster.wait_until("it answers", |c| c.answers(2));
+    assert_eq!((cluster.groups(2).incarnation(), cluster.counts.elections), (incarnation, 1));
+}
+
+/// A false `--without-witness` is a limit that docs/guarantees.md states.
+#[test]
+fn a_false_without_witness_can_let_an_old_disk_through() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.run_for(GRACE);
+    cluster.cut_off(&[0, 1]);
+    let (old, incarnation) = (cluster.servers[0].disk.clone(), cluster.groups(0).incarnation());
+    (0..2).for_each(|server| cluster.do_without(server, &[2, 3]));
+    cluster.write();
+
+    cluster.cuts.clear();
+    cluster.isolate(1);
+    cluster.forget_history(GROUP);
+    cluster.restart_with(0, old);
+    cluster.wait_until("it takes part", |c| c.groups(0).is_admitted());
+    assert_eq!(cluster.groups(0).incarnation(), incarnation);
+}
+
+/// The list of formats 4 to 6 may have only one server that knows the disk to be old.
+#[test]
+fn the_first_start_after_a_migration_waits_for_every_former_witness_and_the_next_does_not() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    let witnesses = [1, 2, 3].map(|s| (ServerId(s), cluster.groups(s as usize).incarnation()));
+    [0, 3].into_iter().for_each(|server| cluster.kill(server));
+    let (_, last) = cluster.servers[0].disk.back_mut().unwrap();
+    *last = crate::log::add_former_witnesses(last, witnesses.into());
+    cluster.start(0);
+    cluster.assert_waits(0, &[3]);
+    cluster.start(3);
+    cluster.run_for(GRACE);
+
+    [0, 3].into_iter().for_each(|server| cluster.kill(server));
+    cluster.start(0);
+    cluster.wait_until("it answers", |c| c.answers(0));
 }
 
 #[test]
-fn a_current_disk_that_took_part_in_some_groups_is_not_taken_for_an_old_one() {
+fn a_witness_that_was_away_learns_the_claims_of_a_server_that_is_down() {
+    let mut cluster = Cluster::with_group(3, &[1, 2, 0]);
+    cluster.kill(0);
+    let old = cluster.servers[1].disk.clone();
+    cluster.write();
+    cluster.kill(1);
+    cluster.start(0);
+    cluster.run_for(2 * GRACE);
+
+    [0, 2].into_iter().for_each(|server| cluster.kill(server));
+    cluster.restart_with(1, old);
+    cluster.assert_found_out(1, 0);
+}
+
+#[test]
+fn a_current_disk_that_went_on_without_a_notary_is_not_taken_for_an_old_one() {
     let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
     cluster.create(PartitionId(1), &[1, 2, 3]);
     cluster.run_for(LONG);
@@ -303,8 +346,10 @@ fn a_copy_waits_for_the_partners_in_its_log_and_not_those_of_its_checkpoint() {
     cluster.set_replicas(GROUP, &[0, 1, 3]);
     cluster.wait_until("the group has moved", |c| c.state(2, GROUP).is_none());
     cluster.write();
-    [2, 3].into_iter().for_each(|server| cluster.kill(server));
-    cluster.run_for(LONG);
+    for dead in [2, 3] {
+        cluster.kill(dead);
+        cluster.run_for(2 * LONG);
+    }
     cluster.kill(1);
     cluster.servers[1].directory += 1;
     cluster.start(1);
@@ -504,8 +549,8 @@ fn a_witness_of_an_earlier_term_commits_nothing() {
         for (from, to, bytes) in tapped {
             let mut packet: Packet = postcard::from_bytes(&bytes).unwrap();
             for envelope in &mut packet.envelopes {
-                if let GroupMessage::Witnessed(token @ MAX_COUNTER..) = &mut envelope.message {
-                    *token += second - first;
+                if let GroupMessage::Notarised(entry) = &mut envelope.message {
+                    entry.index += second - first;
                 }
             }
             cluster.transmit(from, to, postcard::to_stdvec(&packet).unwrap());

@@ -156,10 +156,12 @@ impl MetadataChanges {
 
     /// Updates the metadata if this server's address, zone, size or build has changed.
     pub fn describe_self(&mut self, cx: &mut MemberContext) {
-        // A server that has moved to another's address may need that one as a witness. If that has lost
-        // its disk, only the unrecorded move shows which id it is to have. See `admission`.
+        // If this server has moved to the address of another that has lost its disk, only the unrecorded
+        // move shows which id that one is to have. See `admission`.
         let has_displaced = cx.metadata.server_at(&cx.config.server.endpoint).is_some_and(|id| {
-            id != cx.me && cx.groups.peer(id).is_none() && !cx.groups.is_admitted()
+            let is_awaited =
+                !cx.groups.is_admitted() || cx.now < cx.liveness.started() + AWAIT_DISPLACED;
+            id != cx.me && cx.groups.peer(id).is_none() && is_awaited
         });
         if !has_displaced
             && cx.metadata.servers.get(&cx.me).is_some_and(|me| *me != cx.config.server)
@@ -315,6 +317,8 @@ impl Proposal {
     }
 }
 
+/// How long a server that has taken another's address gives that one to turn up.
+const AWAIT_DISPLACED: Duration = Duration::from_secs(10);
 /// The origin of a new partition's Raft group. Fails if a server of the placement has never been
 /// heard from, since an initial member's incarnation must be known. Starting the group without that
 /// server would let it take writes that the loss of one disk could strand.

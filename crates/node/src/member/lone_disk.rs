@@ -1,6 +1,6 @@
 //! A server whose disk says that it is the only one of its cluster.
 //!
-//! The disk may have been rolled back to before the others joined. It then names no witness, and has the
+//! The disk may have been rolled back to before the others joined. It then names no notary, and has the
 //! same bytes as the disk of a cluster that never grew. So after a restart the settings decide. The server
 //! waits until it has the metadata of a larger cluster, unless:
 //!

@@ -36,20 +36,9 @@ impl Format for MetadataEntry {
     const NAME: &'static str = "metadata command";
 }
 
-/// Appends a change to the metadata's log, if this server leads the metadata and is ready to. If not, the change is
+/// Appends a change to the metadata's log, if this server leads the metadata. If not, the change is
 /// dropped, and its proposer resends it to whoever leads by then.
 pub fn append(cx: &mut MemberContext, ticket: ProposalTicket, command: MetadataCommand) {
-    let origins = match &command {
-        MetadataCommand::Create { origin, .. }
-        | MetadataCommand::Attach(_, origin)
-        | MetadataCommand::Refound(_, origin) => vec![origin],
-        MetadataCommand::Prepare(.., next) => next.partitions.iter().map(|(_, o)| o).collect(),
-        _ => Vec::new(),
-    };
-    let mut members = origins.into_iter().flat_map(|origin| &origin.initial_members);
-    if !members.all(|&member| cx.groups.prepare_to_name(member, ticket.server)) {
-        return;
-    }
     let entry = wire::encode(&MetadataEntry { ticket, command });
     let _ = cx.groups.propose(METADATA_GROUP, entry, Urgency::Prompt);
 }

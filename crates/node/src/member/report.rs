@@ -27,6 +27,7 @@ impl Member {
             non_voting: self.cx.groups.non_voting().collect(),
             forked: self.cx.groups.forked().collect(),
             awaited_witnesses: self.cx.groups.awaited_witnesses(),
+            is_admitted: self.cx.groups.is_admitted(),
             takes_deletes: self.resource_monitor.has_room_only_for_deletes() && !self.log.is_full(),
         }
     }
@@ -57,7 +58,7 @@ impl Member {
                 && visible().flatten().all(|open| self.has_long_vectors(open))
                 && (votes || !cx.metadata.voters.contains(&cx.me))
         };
-        cx.groups.is_active()
+        cx.groups.is_admitted()
             && !self.departure.has_begun()
             && cx.liveness.heartbeats().count() >= cx.metadata.servers.len().min(2)
             && (was_ever_ready || has_settled_in())

@@ -59,11 +59,20 @@ pub fn status(
             )
         }));
         warnings.extend(heartbeat.condition.awaited_witnesses.iter().map(|witness| {
+            let wait = match heartbeat.condition.is_admitted {
+                true => format!(
+                    "saves no write that a replica lacks until server {witness}, or another of its \
+                     notaries, answers"
+                ),
+                false => format!(
+                    "takes no part until server {witness}, or enough others, can confirm that its \
+                     disk is not old"
+                ),
+            };
             format!(
-                "server {server} takes no part until server {witness} confirms that its disk \
-                 is not old, except in partitions whose voters are all up; if server {witness} is \
-                 gone for good, restart server {server} with --without-witness {witness}; see \
-                 \"Requiring a witness\" in docs/operations.md"
+                "server {server} {wait}; if server {witness} is gone for good, restart server \
+                 {server} with --without-witness {witness}; see \"Requiring a witness\" in \
+                 docs/operations.md"
             )
         }));
     }

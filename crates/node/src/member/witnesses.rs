@@ -1,8 +1,8 @@
 //! What the metadata adds to a restarted server's wait for the witnesses of its disk.
 //!
-//! A server normally waits for the witnesses that its log names. It waits for every other server if
-//! its log names none, if one of them has been removed or has lost its disk, or if the cluster
-//! setting `require_witness` is on.
+//! A server normally waits for a quorum of the notaries that its log names. It waits for every other
+//! server if its log names none, if too many of them have been removed or have lost their disks, or if
+//! the cluster setting `require_witness` is on.
 //!
 //! An old disk may be from before a server joined, or before the setting was turned on. So every
 //! envelope has the version of its sender's metadata, and says whether that has the setting. A server
@@ -106,6 +106,6 @@ impl Witnesses {
             waived: config.without_witnesses.iter().copied().filter(is_waived).collect(),
             expects_lost_disks: self.waivers.contains(&Waiver::LostDisks),
         };
-        groups.require_witnesses(required, |server| metadata.has_removed(server));
+        groups.require_witnesses(required);
     }
 }

@@ -192,12 +192,10 @@ fn a_server_that_waits_for_a_dead_witness_is_given_no_replicas() {
         cluster.run_for(3);
     };
     ["on-a-b-c", "on-d-e-f"].into_iter().for_each(|name| create(&mut cluster, name));
+    require_witness(&mut cluster, true);
     let disk = cluster.kill("f");
     cluster.run_for(LONG_DEAD_S);
     cluster.kill("e");
-    // Server a forgets the proxy that e left, which would have ended the wait.
-    cluster.run_for(2);
-    restart(&mut cluster, "a", impatient("a"));
     cluster.start("f", impatient("f"), disk);
     cluster.run_for(10);
     create(&mut cluster, "later");
@@ -212,10 +210,8 @@ fn a_server_that_waits_for_a_dead_witness_is_given_no_replicas() {
     }
 }
 
-/// The dead server might be alone in knowing that a draining one has been removed. The drain is held up
-/// by a partition that has no majority.
 #[test]
-fn a_dead_witness_vouches_by_proxy_unless_another_server_is_being_drained() {
+fn a_server_that_returns_does_not_wait_for_one_that_has_died_since_even_during_a_drain() {
     for drained in [None, Some(3), Some(4), Some(5)] {
         let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
         cluster.create();
@@ -232,7 +228,7 @@ fn a_dead_witness_vouches_by_proxy_unless_another_server_is_being_drained() {
         cluster.start("f", config("f"), disk);
         cluster.run_for(2);
         let groups = cluster.hosts["f"].node.inspect().unwrap().0;
-        assert_eq!(groups.is_admitted(), drained != Some(3), "{drained:?}");
+        assert!(groups.is_admitted(), "{drained:?}");
     }
 }
 
@@ -281,7 +277,7 @@ fn without_witness_holds_while_its_server_is_gone_and_again_after_a_start_withou
     }
 }
 
-/// A witness that has lost its disk may have been the only one to know that f is a witness too.
+/// The notaries that saved a position may have been c, e and f.
 #[test]
 fn a_forgotten_revive_does_not_shorten_the_wait_after_a_witness_has_lost_its_disk() {
     let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
@@ -290,12 +286,13 @@ fn a_forgotten_revive_does_not_shorten_the_wait_after_a_witness_has_lost_its_dis
     restart(&mut cluster, "b", flagged());
     cluster.run_for(LONG_DEAD_S);
     let (of_b, _, of_f) = (cluster.kill("b"), cluster.kill("c"), cluster.kill("f"));
+    cluster.kill("e");
     cluster.start("c", config("c"), Arc::default());
     cluster.start("b", flagged(), of_b);
     cluster.run_for(40);
     let awaited =
         |cluster: &Cluster| cluster.hosts["b"].node.inspect().unwrap().0.awaited_witnesses();
-    assert_eq!(awaited(&cluster), [ServerId(5)]);
+    assert_eq!(awaited(&cluster), [ServerId(4), ServerId(5)]);
     cluster.start("f", config("f"), of_f);
     cluster.until("it waits no longer", |cluster| awaited(cluster).is_empty());
 }

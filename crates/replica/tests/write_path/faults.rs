@@ -178,7 +178,7 @@ fn a_list_of_ids_agrees_with_the_saved_writes_while_messages_are_lost_and_leader
         let waived = BTreeSet::from_iter(cluster.crashed.keys().copied());
         for server in cluster.servers.values_mut() {
             let required = RequiredWitnesses { waived: waived.clone(), ..Default::default() };
-            server.groups.require_witnesses(required, |_| false);
+            server.groups.require_witnesses(required);
         }
         while register.follow(&mut cluster).is_none() {
             cluster.step();

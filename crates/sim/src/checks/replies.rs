@@ -35,6 +35,11 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
         let obstacles = |item| calm.obstacles(operation, item);
         let is_right = |(item, outcome): (usize, &WriteOutcome)| match outcome {
             WriteOutcome::Saved | WriteOutcome::Refused(Refusal::NoSuchPoint) => true,
+            WriteOutcome::Refused(Refusal::NoMajority(_)) | WriteOutcome::Unknown
+                if calm.may_wait(operation, item) =>
+            {
+                true
+            }
             WriteOutcome::Refused(Refusal::NoMajority(blamed)) => obstacles(item).contains(blamed),
             WriteOutcome::Refused(_) | WriteOutcome::Unknown => false,
         };
@@ -47,7 +52,8 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
             Response::Written(outcomes) => outcomes.iter().enumerate().all(is_right),
             Response::Got(..) => true,
             Response::Failed(_) | Response::Lost => {
-                matches!(operation.call, ClientCall::Get(_)) && !obstacles(0).is_empty()
+                matches!(operation.call, ClientCall::Get(_))
+                    && (!obstacles(0).is_empty() || calm.may_wait(operation, 0))
             }
         };
         if !served {

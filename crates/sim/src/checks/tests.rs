@@ -71,6 +71,7 @@ fn broken(operations: impl Into<Vec<Operation>>) -> Option<Rule> {
         to: Time::MAX,
         troubled: vec![],
         lost: vec![LOST],
+        ..Calm::default()
     }];
     let reloads = vec![(LASTING, Time::from_secs(50))];
     let history = History { operations: operations.into(), calm, reloads, ..History::default() };

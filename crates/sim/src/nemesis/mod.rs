@@ -5,6 +5,7 @@
 //! episode, and no other until the cluster has fully recovered.
 
 mod fault;
+mod liveness;
 mod rollback;
 
 use std::time::Duration;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use trellis_cluster::MetadataCommand;
 use trellis_node::Request;
 use trellis_store::MemoryDisk;
-use trellis_types::PartitionId;
+use trellis_types::{PartitionId, ServerId};
 
 pub use self::fault::Fault;
 use self::fault::relieve;
@@ -69,21 +70,38 @@ impl Nemesis {
         let is_troubled =
             |&other: &usize| other == server || world.machines[other].process.is_none();
         let troubled: Vec<usize> = (0..world.scenario.servers).filter(is_troubled).collect();
-        let is_lost = |machines: &[usize]| {
-            2 * machines.iter().filter(|m| troubled.contains(m)).count() > machines.len()
-        };
-        let lost =
-            placements.into_iter().filter(|(_, machines)| is_lost(machines)).map(|(id, _)| id);
-        expect_calm(world, troubled.clone(), lost.collect());
+        let (mut lost, mut waiting) = (Vec::new(), Vec::new());
+        for (id, machines) in placements {
+            let up = Vec::from_iter(machines.iter().filter(|m| !troubled.contains(m)));
+            if 2 * up.len() < machines.len() {
+                lost.push(id);
+            } else if up.len() < machines.len()
+                && up.iter().any(|&&machine| may_lack_notaries(world, machine, &troubled))
+            {
+                waiting.push(id);
+            }
+        }
+        expect_calm(world, Calm { troubled: troubled.clone(), lost, waiting, ..Calm::default() });
         relieve(world, fault, server)?;
-        expect_calm(world, troubled, Vec::new());
+        expect_calm(world, Calm { troubled, ..Calm::default() });
         wait_until_whole(world)
     }
 
     fn many_faults(&mut self, world: &mut World) -> Result<(), Breach> {
+        let kinds = world.scenario.fault_kinds.clone();
+        self.overlap(world, &kinds, |_| {})
+    }
+
+    /// Overlaps a few faults of these `kinds`, and calls `after_step` as each begins and ends.
+    fn overlap(
+        &mut self,
+        world: &mut World,
+        kinds: &[Fault],
+        mut after_step: impl FnMut(&mut World),
+    ) -> Result<(), Breach> {
         let (mut steps, mut loser) = (Vec::new(), None);
         for _ in 0..world.rng.between(1..=5) {
-            let fault = world.rng.pick(&world.scenario.fault_kinds);
+            let fault = world.rng.pick(kinds);
             let mut server = world.rng.below(world.scenario.servers);
             if fault.loses_data() {
                 server = *loser.get_or_insert(self.rotten.unwrap_or(server));
@@ -102,6 +120,7 @@ impl Nemesis {
                 false => self.inflict(world, fault, server),
                 true => relieve(world, fault, server)?,
             }
+            after_step(world);
         }
         if loser.is_some() {
             wait_until_whole(world)?;
@@ -138,8 +157,21 @@ fn placements(world: &World) -> Vec<(PartitionId, Vec<usize>)> {
     partitions.map(|(&id, p)| (id, p.placement.iter().map(machine).collect())).collect()
 }
 
-fn expect_calm(world: &mut World, troubled: Vec<usize>, lost: Vec<PartitionId>) {
+/// Whether more servers are down than the guarantees cover, and over half of a machine's notaries are
+/// among them.
+fn may_lack_notaries(world: &World, machine: usize, down: &[usize]) -> bool {
+    let covered = if world.scenario.servers >= 5 { 2 } else { 1 };
+    let node = world.machines[machine].process.as_ref().and_then(|process| process.node.inspect());
+    let (Some((groups, _)), Some(view)) = (node, world.api_view(machine)) else { return false };
+    let is_down = |id: &&ServerId| {
+        view.metadata.servers.get(id).is_none_or(|at| down.contains(&machine_at(&at.endpoint)))
+    };
+    let notaries = groups.notaries();
+    down.len() > covered && 2 * notaries.iter().filter(is_down).count() > notaries.len()
+}
+
+fn expect_calm(world: &mut World, calm: Calm) {
     let from = world.now() + GRACE;
     world.run_for(GRACE + Duration::from_millis(1500));
-    world.history.calm.push(Calm { from, to: world.now(), troubled, lost });
+    world.history.calm.push(Calm { from, to: world.now(), ..calm });
 }

@@ -84,6 +84,8 @@ pub struct Cluster {
     /// and to its being much delayed.
     pub mishaps: f64,
     pub fetch_time: Duration,
+    /// From their next start, the servers are dealt into this many zones in turn.
+    pub zones: Option<usize>,
     pub counts: Counts,
     /// If set, every packet sent is added to it, with its sender and addressee.
     pub wiretap: Option<Vec<(usize, usize, Vec<u8>)>>,
@@ -122,6 +124,7 @@ impl Cluster {
             cuts: BTreeSet::new(),
             mishaps: 0.0,
             fetch_time: ms(300),
+            zones: None,
             counts: Counts::default(),
             wiretap: None,
             ignores: None,
@@ -185,6 +188,8 @@ impl Cluster {
         let Server { disk, directory, tail_bytes, .. } = &self.servers[server];
         let mut process = Process::start(id, self.rng.random(), disk, *directory, *tail_bytes, now);
         process.groups.set_servers(&ids(&Vec::from_iter(0..self.servers.len())));
+        let zone = |at: usize| Some((ServerId(at as u32), (at % self.zones?).to_string()));
+        process.groups.set_zones((0..self.servers.len()).filter_map(zone).collect());
         self.servers[server].process = Some(process);
         let phase = ms(self.rng.random_range(0..100));
         self.schedule(phase, server, Event::Tick);
@@ -221,6 +226,13 @@ impl Cluster {
 
     pub fn isolate(&mut self, server: usize) {
         self.cuts.extend((0..self.servers.len()).flat_map(|to| [(server, to), (to, server)]));
+    }
+
+    /// Cuts every link between these servers and the rest.
+    pub fn cut_off(&mut self, inside: &[usize]) {
+        for other in (0..self.servers.len()).filter(|server| !inside.contains(server)) {
+            self.cuts.extend(inside.iter().flat_map(|&server| [(server, other), (other, server)]));
+        }
     }
 
     pub fn is_running(&self, server: usize) -> bool {

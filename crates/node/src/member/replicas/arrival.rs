@@ -121,7 +121,7 @@ impl Replicas {
         if origin.manifest.is_empty()
             || cx.metadata.placement(id).contains(&cx.me) && !has_failed
             || cx.metadata.collections.get(&collection).is_none_or(|c| c.importer.is_some())
-            || !cx.groups.is_active()
+            || !cx.groups.is_admitted()
             || cx.groups.leader(id).is_some()
             || self.file_tasks.contains_key(&id)
         {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use trellis_cluster::Settings;
 use trellis_node::{
-    Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
+    Config, Input, Operation, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply,
 };
 use trellis_types::timing::SUMMARY_GRANT;
 use trellis_types::{CollectionId, Metric};
@@ -69,6 +69,15 @@ fn restart(cluster: &mut Cluster, addresses: &[&str]) {
     cluster.run_for(5);
 }
 
+/// Restarts b and c with an operator's word to go on without these notaries.
+fn do_without(cluster: &mut Cluster, notaries: &[&str]) {
+    let ids = Vec::from_iter(notaries.iter().flat_map(|at| cluster.metadata("b").server_at(at)));
+    for address in ["b", "c"] {
+        let disk = cluster.kill(address);
+        cluster.start(address, Config { without_witnesses: ids.clone(), ..config(address) }, disk);
+    }
+}
+
 fn lose_majority(cluster: &mut Cluster) {
     ["b", "c"].iter().for_each(|address| _ = cluster.kill(address));
 }
@@ -113,6 +122,7 @@ fn a_surviving_replica_does_not_make_good_the_list_of_a_server_that_was_cut_off(
         cluster.run_for(1);
         let disks = ["a", "e"].map(|address| (address, cluster.kill(address)));
         if is_outlived {
+            do_without(&mut cluster, &["a", "d", "e"]);
             cluster.run_for(3);
             save(&mut cluster, collection, 9.0);
         }
@@ -200,6 +210,8 @@ fn saved_lists_are_not_used_without_a_server_that_may_have_seen_the_partition_re
     cluster.run_for(3);
     let others = ["d", "e", "f", "g"].map(|address| (address, cluster.kill(address)));
     replicas.into_iter().for_each(|(at, disk)| cluster.start(at, config(at), disk));
+    cluster.step();
+    do_without(&mut cluster, &["d", "e", "f", "g"]);
     cluster.until_ready("b");
     save(&mut cluster, collection, 5.0);
     cluster.kill("a");
@@ -380,6 +392,7 @@ fn a_held_write_is_finished_and_listed_whichever_replica_dies_during_the_hold() 
 fn a_list_is_not_used_while_its_partition_saves_vectors_behind_a_cut() {
     let (mut cluster, collection) = cluster();
     split(&mut cluster, &["b", "c"], &["a", "d", "e"]);
+    do_without(&mut cluster, &["a", "d", "e"]);
     cluster.run_for(3);
     save(&mut cluster, collection, 5.0);
     cluster.run_for(3);
@@ -406,6 +419,7 @@ fn a_saved_list_is_not_used_if_the_majority_saved_more_while_the_rest_were_down(
     cluster.run_for(3);
     let rest = ["a", "d", "e"].map(|address| (address, cluster.kill(address)));
     cluster.hosts.extend(paused);
+    do_without(&mut cluster, &["a", "d", "e"]);
     cluster.run_for(5);
     save(&mut cluster, collection, 5.0);
     lose_majority(&mut cluster);

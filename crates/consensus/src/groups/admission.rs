@@ -1,0 +1,204 @@
+//! Whether this server may take part in its groups, and its part as a witness and a notary of others.
+
+use std::collections::BTreeSet;
+
+use trellis_types::timing::TICK;
+use trellis_types::{Moment, ServerId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Groups;
+use crate::group::{Group, MAX_HELD_MESSAGES};
+use crate::log::LogRecord;
+use crate::notaries::{Candidates, Notaries, Receipt};
+use crate::output::Removal;
+use crate::probation::{Jury, Probation, RequiredWitnesses};
+use crate::wire::Packet;
+use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
+
+pub(super) enum Admission {
+    /// A new incarnation, which sends nothing until this batch, its first, is synced.
+    New(u64),
+    Restarted(Probation),
+    Admitted,
+    /// It has stopped taking part.
+    Left,
+}
+
+impl Groups {
+    /// Changes which servers must vouch for this one's disk after a restart, and which it does
+    /// without. It replaces the last call.
+    pub fn require_witnesses(&mut self, required: RequiredWitnesses) {
+        self.required = required;
+    }
+
+    /// The servers of which more must answer, with no time-out: after a restart to vouch for this
+    /// one's disk, and later to notarise its log.
+    pub fn awaited_witnesses(&self) -> Vec<ServerId> {
+        match &self.admission {
+            Admission::Restarted(probation) => Vec::from_iter(probation.awaited(&self.jury())),
+            _ => self.notaries.awaited(),
+        }
+    }
+
+    /// The servers that a restart would ask about this one's disk.
+    pub fn notaries(&self) -> BTreeSet<ServerId> {
+        self.notaries.committees().map(|committees| committees.servers()).unwrap_or_default()
+    }
+
+    /// Whether this server takes part in its groups. After a restart it first asks its peers
+    /// whether its disk is old.
+    pub fn is_admitted(&self) -> bool {
+        matches!(self.admission, Admission::Admitted)
+    }
+
+    fn jury(&self) -> Jury<'_> {
+        let Self { notaries, required, peers, is_removed, .. } = self;
+        Jury { committees: notaries.committees(), required, peers, is_removed }
+    }
+
+    pub(super) fn claim(&self) -> Claim {
+        let Self { incarnation, boot_id, started_at, doubt, .. } = *self;
+        let synced = self.effects.log.synced_position();
+        Claim { incarnation, boot_id, started_at, synced, doubt }
+    }
+
+    /// The last claim of one of the servers that are down, for heartbeats to pass on.
+    pub(super) fn hearsay(&self, now: Moment) -> Option<(ServerId, Claim)> {
+        let down = self.peers.listed().filter(|&server| !self.peers.is_up(server));
+        let known = down.filter_map(|id| Some((id, self.witness.newest_claim(id)?)));
+        known.min_by_key(|(server, _)| xxh3_64_with_seed(&server.0.to_le_bytes(), now.as_nanos()))
+    }
+
+    /// Acts on all that a packet says about disks. Returns `false` if its sender's is old.
+    pub(super) fn judge_disks(&mut self, from: ServerId, packet: &Packet) -> bool {
+        let Packet { claim, heartbeat, notes, .. } = packet;
+        let verdict = self.witness.judge(from, *claim);
+        self.peers.set_verdict(from, verdict);
+        // The sender's verdict on this server's disk counts even if the sender's own disk is old.
+        // An old disk lacks recent claims, but those that it has are true.
+        if let Some(own) = heartbeat.as_ref().and_then(|heartbeat| heartbeat.verdict) {
+            self.handle_verdict(from, (!verdict.old_disk).then_some(claim.incarnation), own);
+        }
+        if verdict.old_disk {
+            return false;
+        }
+        if let Some(&(server, claim)) = heartbeat.as_ref().and_then(|beat| beat.hearsay.as_deref())
+            && server != self.config.server
+        {
+            self.witness.overhear(server, claim);
+        }
+        let receipt = Receipt { boot_id: claim.boot_id, position: claim.synced };
+        if notes.wants_receipt
+            && self.owed_receipts.len() < MAX_HELD_MESSAGES
+            && self.owed_receipts.iter().all(|&(.., owed)| owed != receipt)
+        {
+            self.owed_receipts.push_back((self.effects.log.await_witness(), from, receipt));
+        }
+        if let Some(receipt) = notes.receipt.filter(|receipt| receipt.boot_id == self.boot_id) {
+            self.notaries.handle_receipt(from, receipt.position);
+        }
+        true
+    }
+
+    /// `incarnation` is that of the witness, or `None` if its own disk is old.
+    fn handle_verdict(
+        &mut self,
+        witness: ServerId,
+        incarnation: Option<Incarnation>,
+        verdict: DiskVerdict,
+    ) {
+        if verdict.boot_id != self.boot_id {
+            return;
+        }
+        if verdict.old_disk {
+            tracing::warn!(%witness, "this server's disk is old: its replicas will be rebuilt");
+            if self.is_admitted() {
+                tracing::error!(
+                    "it had already taken part, so if it did without a notary, or a notary's disk \
+                     was old too, saved writes may have been lost; run `trellis check`"
+                );
+            }
+            self.begin_new_incarnation();
+        } else if let Admission::Restarted(probation) = &mut self.admission {
+            probation.vouch(witness, incarnation);
+            self.admit_if_vouched_for();
+        }
+    }
+
+    pub(super) fn tick_probation(&mut self) {
+        let Admission::Restarted(probation) = &self.admission else { return };
+        if probation.is_timed(&self.jury())
+            && let Admission::Restarted(probation) = &mut self.admission
+        {
+            probation.tick();
+        }
+        self.peers.heartbeat_all_soon();
+        self.admit_if_vouched_for();
+    }
+
+    fn admit_if_vouched_for(&mut self) {
+        if matches!(&self.admission, Admission::Restarted(wait) if wait.is_over(&self.jury())) {
+            self.admit();
+        }
+    }
+
+    pub(super) fn admit(&mut self) {
+        tracing::info!(replicas = self.groups.len(), "taking part in the cluster");
+        self.admission = Admission::Admitted;
+        if self.doubt.is_some() {
+            self.effects.log.push(LogRecord::Doubt(None));
+        }
+        if self.directory.replace(self.config.directory) != self.directory {
+            self.effects.log.push(LogRecord::Directory(self.config.directory));
+        }
+        self.groups.values_mut().for_each(Group::heartbeat_soon);
+        self.revise_notaries(false);
+    }
+
+    fn begin_new_incarnation(&mut self) {
+        for group in std::mem::take(&mut self.groups).into_values() {
+            group.dissolve(Removal::OldDisk, &mut self.effects);
+        }
+        self.retired.clear();
+        self.notaries = Notaries::default();
+        self.doubt = None;
+        self.effects.discard_unsent();
+        self.boot_id = BootId(self.boot_id.draw("next run"));
+        self.incarnation = Incarnation(self.boot_id.draw("life"));
+        self.admission = Admission::New(self.effects.log.await_witness());
+        self.roles_stale = true;
+        self.peers.heartbeat_all_soon();
+    }
+
+    pub(super) fn revise_notaries(&mut self, is_leaving: bool) {
+        let Self { config, peers, required, is_removed, .. } = self;
+        let voters = self.groups.values().flat_map(|group| group.membership().voters());
+        let candidates = Candidates {
+            me: config.server,
+            peers,
+            partners: voters.map(|voter| voter.server).collect(),
+            draining: &required.draining,
+            is_gone: &|id| is_removed(id) || required.waived.contains(&id) && !peers.is_up(id),
+            dead_ticks: config.dead_after.div_duration_f32(TICK) as u32,
+            is_leaving,
+        };
+        self.notaries.revise(&candidates, &mut self.effects.log);
+        self.notaries.advance(&mut self.effects.log);
+    }
+
+    pub(super) fn report_awaited_witnesses(&self) {
+        let servers = self.awaited_witnesses();
+        if servers.is_empty() {
+            return;
+        }
+        let what = match self.is_admitted() {
+            true => "partitions with a replica down wait until more of these notaries answer",
+            false => "this data directory may be old; start these servers, which can tell",
+        };
+        tracing::warn!(
+            ?servers,
+            "{what}; if one is gone for good, restart this server with --without-witness ID; see \
+             \"Requiring a witness\" in docs/operations.md"
+        );
+    }
+}

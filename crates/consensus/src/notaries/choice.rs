@@ -1,0 +1,135 @@
+//! Which servers to have as notaries. Any choice is safe. It decides only which later faults make
+//! this server wait.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_types::ServerId;
+use trellis_types::timing::SILENCE_TICKS;
+
+use super::Committee;
+use crate::peers::Peers;
+
+/// With five notaries, writes and restarts both do without any two.
+const MAX_NOTARIES: usize = 5;
+/// So a zone that has no more than this can be lost.
+const MAX_PER_ZONE: usize = 2;
+/// A notary that is down gives way to a running server after this long.
+const BRIEF_TICKS: u32 = 2;
+/// With nobody to take its place it is kept for this long, since it may return as another fails.
+const LONG_TICKS: u32 = 100;
+
+/// What is known of the other servers at one tick.
+pub(crate) struct Candidates<'a> {
+    pub me: ServerId,
+    pub peers: &'a Peers,
+    /// The servers that vote in a group of this one. They are preferred: an old disk with an old
+    /// notary may go unnoticed, and two bad disks in one group are beyond the guarantees anyway.
+    pub partners: BTreeSet<ServerId>,
+    pub draining: &'a BTreeSet<ServerId>,
+    /// Whether a server has been removed, or an operator says that it is gone for good.
+    pub is_gone: &'a dyn Fn(ServerId) -> bool,
+    /// After this long, the cluster gives up on a server that is down.
+    pub dead_ticks: u32,
+    /// This server is about to stop.
+    pub is_leaving: bool,
+}
+
+/// For how many ticks a notary has been down, and for how many it has been unable to save.
+#[derive(Clone, Copy, Debug, Default)]
+struct Outage {
+    down_ticks: u32,
+    unable_ticks: u32,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Choice {
+    outages: BTreeMap<ServerId, Outage>,
+}
+
+impl Choice {
+    pub fn tick(&mut self, current: &Committee, peers: &Peers) {
+        let count = |server| {
+            let Outage { down_ticks, unable_ticks } = self.outage(server);
+            let next = |is_over, ticks: u32| if is_over { 0 } else { ticks.saturating_add(1) };
+            let down_ticks = next(peers.is_up(server), down_ticks);
+            (
+                server,
+                Outage { down_ticks, unable_ticks: next(peers.can_save(server), unable_ticks) },
+            )
+        };
+        self.outages = current.servers().map(count).collect();
+    }
+
+    /// The best committee to follow `current`.
+    pub fn successor(&mut self, current: &Committee, candidates: &Candidates) -> Committee {
+        let peers = candidates.peers;
+        let returned = self.outages.iter_mut().filter(|(server, _)| peers.is_up(**server));
+        returned.for_each(|(_, outage)| outage.down_ticks = 0);
+        let mut chosen = self.best(current, candidates);
+        // Only notaries that can save could take a dropped one back.
+        if current.has_write_quorum(|server| peers.can_save(server)) {
+            while let Some(at) = chosen
+                .iter()
+                .rposition(|&server| self.is_given_up(server, chosen.len(), candidates))
+            {
+                chosen.remove(at);
+            }
+        }
+        let incarnation = |server| match peers.status(server) {
+            Some(peer) => (server, peer.incarnation),
+            None => (server, current.members.get(&server).copied().unwrap_or_default()),
+        };
+        Committee::of(chosen.into_iter().map(incarnation).collect())
+    }
+
+    fn outage(&self, server: ServerId) -> Outage {
+        self.outages.get(&server).copied().unwrap_or_default()
+    }
+
+    /// The best of the present notaries and the running servers, in order.
+    fn best(&self, current: &Committee, candidates: &Candidates) -> Vec<ServerId> {
+        let Candidates { me, peers, partners, draining, is_gone, .. } = candidates;
+        // The first committee takes silent servers too, lest all depend on the first that is heard.
+        let others = peers.listed().filter(|&id| peers.is_up(id) || current.members.is_empty());
+        let mut pool = BTreeSet::from_iter(others.chain(current.servers()));
+        pool.retain(|id| !is_gone(*id) && (!draining.contains(id) || partners.contains(id)));
+
+        let mut chosen = Vec::new();
+        while chosen.len() < MAX_NOTARIES {
+            let drawbacks = |server: &ServerId| {
+                let Outage { down_ticks, unable_ticks } = self.outage(*server);
+                let is_new = !current.members.contains_key(server);
+                let in_zone = chosen.iter().filter(|&&other| peers.are_together(other, *server));
+                let gravest_first = [
+                    down_ticks >= LONG_TICKS,
+                    in_zone.count() >= MAX_PER_ZONE,
+                    down_ticks >= BRIEF_TICKS,
+                    if is_new { !peers.can_save(*server) } else { unable_ticks >= SILENCE_TICKS },
+                    draining.contains(server),
+                    !partners.contains(server),
+                    is_new,
+                ];
+                // Ties go to the servers that follow this one, which spreads the work.
+                (gravest_first, server.0.wrapping_sub(me.0))
+            };
+            let Some(best) = pool.iter().copied().min_by_key(drawbacks) else { break };
+            pool.remove(&best);
+            chosen.push(best);
+        }
+        chosen
+    }
+
+    /// Whether a committee of `size` is better off without a notary that nobody can replace.
+    fn is_given_up(&self, server: ServerId, size: usize, candidates: &Candidates) -> bool {
+        let (peers, down_ticks) = (candidates.peers, self.outage(server).down_ticks);
+        match size {
+            ..=1 => false,
+            // A restart needs both of two. One whose connection has closed has probably stopped.
+            2 if candidates.is_leaving => !peers.is_heard(server),
+            2 if peers.has_hung_up(server) => down_ticks >= BRIEF_TICKS,
+            // Three are the fewest of which a restart can do without any one.
+            3 => down_ticks >= candidates.dead_ticks.max(LONG_TICKS),
+            _ => down_ticks >= LONG_TICKS,
+        }
+    }
+}

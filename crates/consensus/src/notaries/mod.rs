@@ -1,0 +1,201 @@
+//! Making a position of the log safe from a rollback of the disk.
+//!
+//! A server logs a [`Committee`] of up to five others, its **notaries**. A position is **notarised**
+//! once a write quorum of them has saved it. After a restart a read quorum must vouch for the disk
+//! (see `probation`), so a disk from before a notarised position is always found to be old.
+//!
+//! A committee is replaced in two steps. The log first names both, and once both have saved that
+//! record's position it names only the new one. So whichever committee an old disk names, that one
+//! either has every later notarised position, or knows of the record that replaced it.
+//!
+//! journal/notaries.md has the whole argument, and what the rule costs.
+
+mod choice;
+mod committee;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::ServerId;
+
+pub(crate) use self::choice::Candidates;
+use self::choice::Choice;
+pub(crate) use self::committee::{Committee, Committees};
+use crate::log::{LogBatcher, LogRecord};
+use crate::peers::Peers;
+use crate::witness::BootId;
+
+/// After this long without a quorum, even the notaries that seem unable to save are asked.
+const OVERDUE_TICKS: u32 = 2;
+/// After this long, the wait is reported.
+const STUCK_TICKS: u32 = 20;
+
+/// A notary's word that it has saved this position of the addressee's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub boot_id: BootId,
+    pub position: u64,
+}
+
+/// How far the latest record of the committees has got.
+#[derive(Clone, Copy, Debug, Default)]
+enum Record {
+    #[default]
+    Unlogged,
+    InBatch(u64),
+    SyncedAt(u64),
+}
+
+/// The last position that a notary was asked to save, and the last that it has saved.
+#[derive(Clone, Copy, Debug, Default)]
+struct Progress {
+    asked: u64,
+    saved: u64,
+}
+
+/// This server's dealings with its own notaries, during one boot.
+#[derive(Debug, Default)]
+pub(crate) struct Notaries {
+    /// `None` until this incarnation has had a peer. Nothing is notarised until then, and a restart
+    /// waits for every server.
+    committees: Option<Committees>,
+    record: Record,
+    choice: Choice,
+    progress: BTreeMap<ServerId, Progress>,
+    /// The notaries that will never answer, as of the last tick.
+    gone: Vec<ServerId>,
+    notarised: u64,
+    /// For how long messages have waited without any further position's being notarised.
+    waited_ticks: u32,
+}
+
+impl Notaries {
+    pub fn new(committees: Option<Committees>) -> Self {
+        Self { committees, ..Self::default() }
+    }
+
+    pub fn committees(&self) -> Option<&Committees> {
+        self.committees.as_ref()
+    }
+
+    pub fn notarised(&self) -> u64 {
+        self.notarised
+    }
+
+    fn saved_by(&self, notary: ServerId) -> u64 {
+        self.progress.get(&notary).map_or(0, |progress| progress.saved)
+    }
+
+    /// Has the requests repeated, in case one or its receipt was lost.
+    pub fn tick(&mut self, is_awaited: bool, peers: &Peers) {
+        self.committees.iter().for_each(|both| self.choice.tick(&both.current, peers));
+        self.waited_ticks = if is_awaited { self.waited_ticks.saturating_add(1) } else { 0 };
+        self.progress.values_mut().for_each(|progress| progress.asked = progress.saved);
+    }
+
+    /// Begins, redirects or abandons a change of committee.
+    pub fn revise(&mut self, candidates: &Candidates, log: &mut LogBatcher) {
+        let is_up = |server| candidates.peers.is_up(server);
+        let current = self.committees.as_ref().map(|both| both.current.clone()).unwrap_or_default();
+        let best = self.choice.successor(&current, candidates);
+        self.gone =
+            current.servers().filter(|&id| (candidates.is_gone)(id) && !is_up(id)).collect();
+
+        // A change that cannot end would only give a restart more servers to wait for.
+        let can_end =
+            best.has_write_quorum(is_up) && current.may_retire(is_up, |id| self.gone.contains(&id));
+        // To drop a notary in one step may be safe, but only two show that the rest have working disks.
+        let is_immediate = current.covers(&best)
+            && (best.members.len() == current.members.len() || candidates.is_leaving);
+        let revised = match &self.committees {
+            None if !can_end => return,
+            None => {
+                // A disk from before the first committee never leaps, so however long it runs alone,
+                // it stays behind what its peers learn from now on.
+                log.leap();
+                Committees { current: best, next: None }
+            }
+            Some(_) if !can_end => Committees { current, next: None },
+            Some(_) if is_immediate => Committees { current: best, next: None },
+            Some(_) => Committees { current, next: Some(best) },
+        };
+        if self.committees.as_ref() != Some(&revised) {
+            (self.committees, self.record) = (Some(revised), Record::Unlogged);
+        }
+    }
+
+    /// Ends a change that both committees have saved, and logs the committees if they are new to this
+    /// boot.
+    pub fn advance(&mut self, log: &mut LogBatcher) {
+        let has_saved = |id| matches!(self.record, Record::SyncedAt(at) if self.saved_by(id) >= at);
+        if let Some(Committees { current, next: Some(next) }) = &self.committees
+            && current.may_retire(has_saved, |notary| self.gone.contains(&notary))
+            && next.has_write_quorum(has_saved)
+        {
+            self.committees = Some(Committees { current: next.clone(), next: None });
+            self.record = Record::Unlogged;
+            self.count_receipts();
+        }
+        let Some(committees) = &self.committees else { return };
+        self.record = match self.record {
+            Record::Unlogged => {
+                if committees.next.is_none() {
+                    tracing::info!(servers = ?committees.servers(), "this server's notaries");
+                }
+                Record::InBatch(log.push(LogRecord::Notaries(committees.clone())))
+            }
+            Record::InBatch(batch) if log.is_synced(batch) => {
+                Record::SyncedAt(log.synced_position())
+            }
+            unchanged => unchanged,
+        };
+    }
+
+    /// The notaries that must now be asked to save the `synced` position, so that `wanted` and the
+    /// record of the committees become notarised.
+    pub fn take_requests(&mut self, wanted: u64, synced: u64, peers: &Peers) -> Vec<ServerId> {
+        let Some(committees) = &self.committees else { return Vec::new() };
+        let of_record = if let Record::SyncedAt(position) = self.record { position } else { 0 };
+        let wanted = wanted.max(of_record);
+        if wanted <= self.notarised && committees.next.is_none() {
+            return Vec::new();
+        }
+        // Every sync takes some room, which a nearly full disk may need in order to catch up.
+        let can_save = |notary| peers.can_save(notary);
+        let asks_all = self.waited_ticks >= OVERDUE_TICKS
+            || !committees.both().all(|committee| committee.has_write_quorum(can_save));
+        let mut notaries = Vec::from_iter(committees.servers());
+        notaries.retain(|&notary| {
+            let progress = self.progress.entry(notary).or_default();
+            let is_due = progress.asked < wanted && (asks_all || can_save(notary));
+            if is_due {
+                progress.asked = synced;
+            }
+            is_due
+        });
+        notaries
+    }
+
+    pub fn handle_receipt(&mut self, notary: ServerId, position: u64) {
+        let Some(progress) = self.progress.get_mut(&notary) else { return };
+        progress.saved = position.max(progress.saved);
+        self.count_receipts();
+    }
+
+    fn count_receipts(&mut self) {
+        let Some(Committees { current, .. }) = &self.committees else { return };
+        let has_quorum = |&at: &u64| current.has_write_quorum(|id| self.saved_by(id) >= at);
+        let positions = current.servers().map(|notary| self.saved_by(notary));
+        if let Some(position) = positions.filter(|&at| at > self.notarised).filter(has_quorum).max()
+        {
+            (self.notarised, self.waited_ticks) = (position, 0);
+        }
+    }
+
+    /// If messages have long been waiting, the notaries of which more must answer.
+    pub fn awaited(&self) -> Vec<ServerId> {
+        let stuck = self.committees.iter().filter(|_| self.waited_ticks >= STUCK_TICKS);
+        let notaries = stuck.flat_map(|committees| committees.current.servers());
+        notaries.filter(|&notary| self.saved_by(notary) <= self.notarised).collect()
+    }
+}

@@ -1,0 +1,121 @@
+//! A restarted server's wait to hear that its disk is not old.
+//!
+//! A read quorum of each logged committee must vouch for the disk, however long that takes. A notary
+//! that has been removed or has lost its disk does not count. If that leaves too few, or the log names
+//! no committee, then every server of the cluster must vouch.
+//!
+//! The other peers are given a moment too, counting from the first reply, in case a second disk is bad.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_types::ServerId;
+use trellis_types::timing::SILENCE_TICKS;
+
+use crate::notaries::{Committee, Committees};
+use crate::peers::Peers;
+use crate::witness::Incarnation;
+
+/// What the host adds to a restarted server's wait for its notaries, and takes from it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RequiredWitnesses {
+    /// Each of these must vouch for the disk too.
+    pub servers: BTreeSet<ServerId>,
+    /// The host has yet to learn the whole of `servers`, so the wait cannot end.
+    pub is_incomplete: bool,
+    /// A peer may know of servers that the host has not listed, so a wait for all cannot end.
+    pub may_lack_servers: bool,
+    /// These are being drained, and so make poor notaries.
+    pub draining: BTreeSet<ServerId>,
+    /// An operator has said to do without these, at the risk that the disk is old.
+    pub waived: BTreeSet<ServerId>,
+    /// An operator has asked for a revival, and so expects notaries to have lost their disks.
+    pub expects_lost_disks: bool,
+}
+
+/// What decides whom a restarted server waits for.
+pub(crate) struct Jury<'a> {
+    pub committees: Option<&'a Committees>,
+    pub required: &'a RequiredWitnesses,
+    pub peers: &'a Peers,
+    pub is_removed: &'a dyn Fn(ServerId) -> bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Probation {
+    /// If the directory is a copy, the servers that share a group with it. Copies are often restored
+    /// to several servers at once.
+    partners_of_copy: BTreeSet<ServerId>,
+    /// The incarnation in which each server last vouched, or `None` if its own disk was old.
+    vouched: BTreeMap<ServerId, Option<Incarnation>>,
+    waited_ticks: u32,
+}
+
+impl Probation {
+    pub fn new(partners_of_copy: BTreeSet<ServerId>) -> Self {
+        Self { partners_of_copy, ..Self::default() }
+    }
+
+    pub fn vouch(&mut self, witness: ServerId, incarnation: Option<Incarnation>) {
+        self.vouched.insert(witness, incarnation);
+    }
+
+    fn is_silent(&self, server: ServerId, jury: &Jury) -> bool {
+        !self.vouched.contains_key(&server)
+            && !jury.required.waived.contains(&server)
+            && !(jury.is_removed)(server)
+    }
+
+    /// How many more of a committee's members must vouch.
+    fn shortfall(&self, committee: &Committee, jury: &Jury) -> usize {
+        let RequiredWitnesses { waived, expects_lost_disks, .. } = jury.required;
+        let counts = |notary| {
+            let remembers = |&life| life == Some(committee.members[&notary]) || *expects_lost_disks;
+            self.vouched.get(&notary).is_some_and(remembers) && !(jury.is_removed)(notary)
+        };
+        let is_excused =
+            |notary| waived.contains(&notary) || *expects_lost_disks && (jury.is_removed)(notary);
+        let unexcused = committee.count(|notary| !counts(notary) && !is_excused(notary));
+        committee.read_quorum().saturating_sub(committee.count(counts)).min(unexcused)
+    }
+
+    fn waits_for_all(&self, jury: &Jury) -> bool {
+        let is_out_of_reach = |committee: &Committee| {
+            committee.count(|notary| self.is_silent(notary, jury)) < self.shortfall(committee, jury)
+        };
+        jury.committees.is_none_or(|committees| committees.both().any(is_out_of_reach))
+    }
+
+    /// The servers of which some or all must still vouch for the disk, with no time-out.
+    pub fn awaited(&self, jury: &Jury) -> BTreeSet<ServerId> {
+        let committees = jury.committees.into_iter().flat_map(Committees::both);
+        let short = committees.filter(|committee| self.shortfall(committee, jury) > 0);
+        let mut needed = &self.partners_of_copy | &jury.required.servers;
+        needed.extend(short.flat_map(Committee::servers));
+        if self.waits_for_all(jury) {
+            needed.extend(jury.peers.listed());
+        }
+        needed.retain(|&server| self.is_silent(server, jury));
+        needed
+    }
+
+    /// Whether the moment that the other peers are given has begun: once any peer has vouched, or if
+    /// none is awaited. A server with no known peers waits it out too, since its disk may date from
+    /// before it had any.
+    pub fn is_timed(&self, jury: &Jury) -> bool {
+        !self.vouched.is_empty() || self.awaited(jury).is_empty()
+    }
+
+    pub fn tick(&mut self) {
+        self.waited_ticks = self.waited_ticks.saturating_add(1);
+    }
+
+    pub fn is_over(&self, jury: &Jury) -> bool {
+        let unanimous = !self.vouched.is_empty()
+            && jury.peers.servers().all(|peer| self.vouched.contains_key(&peer));
+        let is_incomplete = jury.required.is_incomplete
+            || jury.required.may_lack_servers && self.waits_for_all(jury);
+        (unanimous || self.waited_ticks > SILENCE_TICKS)
+            && !is_incomplete
+            && self.awaited(jury).is_empty()
+    }
+}

@@ -1,0 +1,172 @@
+//! A live majority serves by itself: the table of faults in docs/guarantees.md, for every choice of the
+//! servers that fail.
+
+use std::time::Duration;
+
+use super::cluster::{Cluster, GROUP, ids, ms};
+
+const RESUMES_WITHIN: Duration = ms(3000);
+/// Longer than a silent notary is kept in these tests.
+const LONG: Duration = ms(14_000);
+
+/// Strikes clusters of each size with `fault`, which is given two servers and a pause, and checks that a
+/// write is saved if two voters can still save.
+fn assert_serves(sizes: &[usize], fault: fn(&mut Cluster, usize, usize, Duration)) {
+    for &size in sizes {
+        let pairs = (0..size).flat_map(|a| (0..size).map(move |b| (a, b))).filter(|(a, b)| a != b);
+        let cases = pairs.flat_map(|pair| [ms(0), ms(600), LONG].map(|pause| (pair, pause)));
+        for (seed, ((a, b), pause)) in cases.enumerate() {
+            let mut cluster = Cluster::new(size, seed as u64);
+            cluster.zones = Some(3);
+            cluster.cut_power(|_| false);
+            let mut cluster = cluster.and_group(&[0, 1, 2]);
+            cluster.run_for(ms(1000));
+            fault(&mut cluster, a, b, pause);
+            let can_save =
+                |&s: &usize| cluster.is_running(s) && cluster.servers[s].sync_time < LONG;
+            if (0..3).filter(can_save).count() >= 2 {
+                let is_saved = cluster.try_write(GROUP, RESUMES_WITHIN).is_some();
+                assert!(is_saved, "servers {a} and {b} of {size}, with a pause of {pause:?}");
+            }
+        }
+    }
+}
+
+impl Cluster {
+    /// Restarts the running servers together, apart from those that go missing.
+    fn cut_power(&mut self, is_missing: impl Fn(usize) -> bool) {
+        let running = Vec::from_iter((0..self.servers.len()).filter(|&s| self.is_running(s)));
+        running.iter().for_each(|&server| self.kill(server));
+        running.into_iter().filter(|&server| !is_missing(server)).for_each(|s| self.start(s));
+    }
+}
+
+#[test]
+fn it_serves_after_two_are_cut_off_and_one_of_them_dies() {
+    assert_serves(&[4, 5, 6, 9], |cluster, a, b, pause| {
+        cluster.cut_off(&[a, b]);
+        cluster.run_for(pause);
+        cluster.hang_up(a);
+        cluster.run_for(pause);
+        cluster.cuts.clear();
+    });
+}
+
+#[test]
+fn it_serves_after_a_restart_and_a_cut_beside_a_hung_disk() {
+    assert_serves(&[3, 4, 5, 6, 9], |cluster, a, b, pause| {
+        cluster.servers[a].sync_time = 100 * LONG;
+        cluster.write();
+        cluster.run_for(pause);
+        cluster.hang_up(b);
+        cluster.run_for(LONG);
+        cluster.start(b);
+        assert!(cluster.write() < RESUMES_WITHIN);
+        cluster.isolate(b);
+        cluster.run_for(LONG);
+        cluster.cuts.clear();
+    });
+}
+
+#[test]
+fn it_serves_after_two_power_cuts_from_which_a_server_does_not_return() {
+    assert_serves(&[4, 5, 6, 9], |cluster, a, _, pause| {
+        cluster.cut_power(|server| server == a);
+        cluster.run_for(pause);
+        cluster.cut_power(|_| false);
+    });
+}
+
+#[test]
+fn it_serves_after_two_power_cuts_from_which_a_zone_does_not_return() {
+    assert_serves(&[6, 9], |cluster, a, _, pause| {
+        cluster.cut_power(|server| server % 3 == a % 3);
+        cluster.run_for(pause);
+        cluster.cut_power(|_| false);
+    });
+}
+
+#[test]
+fn it_serves_after_a_power_cut_from_which_two_servers_do_not_return() {
+    assert_serves(&[6, 9], |cluster, a, b, _| cluster.cut_power(|server| [a, b].contains(&server)));
+}
+
+#[test]
+fn it_serves_after_a_power_cut_from_which_a_server_returns_empty() {
+    assert_serves(&[3, 4, 5, 6, 9], |cluster, a, _, _| {
+        cluster.cut_power(|server| server == a);
+        cluster.restart_with(a, Default::default());
+    });
+}
+
+#[test]
+fn it_serves_after_two_die_together_and_one_returns() {
+    assert_serves(&[4, 5, 6, 9], |cluster, a, b, pause| {
+        [a, b].into_iter().for_each(|server| cluster.hang_up(server));
+        cluster.run_for(pause);
+        cluster.start(b);
+    });
+}
+
+#[test]
+fn it_serves_after_one_is_cut_off_for_long_and_then_another_in_its_place() {
+    assert_serves(&[4, 5, 6, 9], |cluster, a, b, pause| {
+        cluster.isolate(a);
+        cluster.run_for(LONG);
+        cluster.isolate(b);
+        cluster.run_for(pause);
+        cluster.cuts.clear();
+        cluster.isolate(b);
+    });
+}
+
+#[test]
+fn it_serves_after_restarts_beside_servers_that_died_long_ago_and_long_apart() {
+    assert_serves(&[4, 5, 6, 9], |cluster, a, b, _| {
+        for dead in [a, b] {
+            cluster.kill(dead);
+            cluster.run_for(LONG);
+            cluster.cut_power(|_| false);
+            cluster.run_for(RESUMES_WITHIN);
+        }
+    });
+}
+
+#[test]
+fn it_serves_after_two_die_together_for_good() {
+    assert_serves(&[5, 6, 9], |cluster, a, b, _| [a, b].into_iter().for_each(|s| cluster.kill(s)));
+}
+
+#[test]
+fn it_serves_after_a_zone_dies() {
+    assert_serves(&[3, 5, 6, 9], |cluster, a, _, _| {
+        (a % 3..cluster.servers.len()).step_by(3).for_each(|server| cluster.kill(server));
+    });
+}
+
+#[test]
+fn a_group_with_all_of_its_voters_elects_and_saves_without_any_notary() {
+    let mut cluster = Cluster::with_group(9, &[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    (3..9).for_each(|server| cluster.kill(server));
+    cluster.write();
+    cluster.isolate(0);
+    cluster.run_for(LONG);
+    cluster.cuts.clear();
+    assert!(cluster.write() < RESUMES_WITHIN);
+}
+
+#[test]
+fn two_replicas_with_too_few_notaries_say_whom_they_wait_for_and_resume_with_any_of_them() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    [2, 3].into_iter().for_each(|server| cluster.kill(server));
+    assert_eq!(cluster.try_write(GROUP, LONG), None);
+    for server in [0, 1] {
+        assert!(cluster.answers(server));
+        assert_eq!(cluster.groups(server).awaited_witnesses(), ids(&[2, 3]));
+    }
+    cluster.start(3);
+    assert!(cluster.write() < RESUMES_WITHIN);
+    assert_eq!(cluster.groups(0).awaited_witnesses(), []);
+}

@@ -1,0 +1,89 @@
+# Notaries: a live majority serves by itself
+
+## The problem
+
+Since [L1](bug-L1-old-disk.md), a restarted server waited for every server with which it had shared a group, because any one of them might be alone in
+knowing that its disk was old. That was safe, but on real processes a power cut after which one of ten servers stayed away left 12 of 40 partitions down, each with
+two live replicas. A second restart took down all 40, and so did a missing zone. Three mechanisms had been added to shorten the wait: clearing single groups,
+*doubts*, and [proxies](bug-H10-late-initial-member.md), in which reviews found seven holes. Two [wedges](dropping-witnesses.md) came on top.
+
+L1 proved the wait unavoidable, but assumed that two replicas must go on saving when every other server is down. In terms of quorums, a position was written to
+one witness and so had to be read from all. Nothing requires that corner of the trade.
+
+## The rule
+
+A server logs a committee of n ≤ 5 **notaries**. A position of its log is **notarised** once W = ⌈n/2⌉ of them have synced it. After a restart, R = n − W + 1 must vouch,
+each in the incarnation that was logged. So a disk from before a notarised position never takes part again.
+
+Then one sentence covers commits, settling and elections: **it takes all voters, or a majority whose word is notarised.**
+
+| | With all voters | Otherwise |
+|---|---|---|
+| Commit | The entry is on every disk. | A majority that includes the leader has had it notarised. |
+| Settle | Every voter reports that it and the holders of its grants have applied it. | A majority does, and *the same* majority has had it notarised. |
+| Elect | Every voter has voted. | A majority that includes the candidate has had its votes notarised. |
+
+In the first column, a voter that forgets might as well never have spoken, since the rest are still a majority. In the second it cannot forget.
+
+**Changing the committee.** The log names the old and the new one, and once W of each have saved that position, only the new. A disk from before the change is
+known for old by the old committee, and a disk from the middle asks both. A change begins only if it can end, since a restart in the middle needs more servers.
+If notaries have been removed, or an operator has waived them, all that are left must save the change. A disk that names too few notaries that still remember waits for every server.
+
+**The first start after a migration** needs no code of its own. A former set of witnesses is a committee with W = 1, so R is all of it, and the usual change replaces it.
+
+## What a model said, and what it lacked
+
+A model of one group with idealised timers lost no write in 125,000 random runs. With R − 1 it lost one in 97 of 25,000, with W − 1 in 17, and with votes not notarised in 4 of 125,000.
+It had no leases, snapshots or changes of voters. The real protocol differs from it in these ways.
+
+| The model | Here | Why |
+|---|---|---|
+| Every vote is notarised. | A unanimous election needs no notary. | Healthy transfers of leadership would have gained two round trips and two syncs, and a partition with three running replicas could not have elected while half the cluster was down. |
+| | A vote is given once, and to one boot of the candidate. | A candidate that won unanimously can be rolled back and stand in the same term again. Raft repeats a vote for the same candidate, which would give one term two logs. |
+| No leases. | Settling by all needs every voter's *report*, not its disk. | Let C have an entry on its disk but not applied, and B forget it. B's grant has a low floor, and with C's own makes a lease. By reading, the old rule had this hole too, if the leader also lost power before it saved B's position. |
+| A leader resends its whole log. | It forgets what a follower acknowledged if that one's log keeps ending sooner. | A harmless rollback can now go unnoticed, and Raft never sends an acknowledged entry again. |
+| Claims are published in the metadata, for former notaries. | Each heartbeat passes on the last claim of one server that is down. | Every server already hears and saves every running server's claims. So no command and no stored field was needed. |
+| A drain waits until no committee names the server. | It waits for nothing. | A drain must finish while a server is cut off. Running servers drop a draining one once it shares no group with them. |
+| Only notaries judge. | Every server does, and a restart gives them all 0.8 s. | It is slack against a second bad disk, and was there already. |
+
+## Choosing notaries
+
+Any choice is safe, so it only decides who waits. Partners come first, since an old disk with an old notary defeats the rule, and two bad disks in one group are excluded anyway.
+A notary that is down gives way to a running server at once. With nobody to replace it:
+
+| Committee | It is dropped after | Why |
+|---|---|---|
+| Four or five | 10 s | Servers do not lose power in the same instant, and the first to fall silent may be among those that return. |
+| Three | `rebuild_after_s` | Three is the least of which a restart can miss any one. |
+| Two | 0.2 s if its connection closed, and otherwise 10 s | A restart needs both, so this is as it was. |
+
+## What cannot be had
+
+**Three servers: A is cut off for long, then B for good, and A returns.** C has dropped A, so only B can notarise for it, and writes wait. Suppose that C and A went on. C could then be rolled back to
+before A's return, and meet only B. The two would have the same disks, and hear the same, as if A had long been dead and C had merely crashed. They must resume in that run, which is far more common, so they
+would lose writes in this one. A fourth server removes the dilemma, and so does a cut of under 10 s.
+
+**Four servers, of which two die.** To restart without any one of three notaries takes R = 2, and so W = 2. The two that are left cannot have both.
+
+## What went wrong on the way
+
+- **Slow disks made elections time out for ever.** With syncs of 0.6 s, a vote and its note took longer than the time-out. An election that waits only for notaries is now prolonged, by up to 3 s.
+- **The second wedge came back.** A server that had just returned still had its count of silent ticks, and a hung disk with an idle log looked sound. So the sound one was dropped in favour of the hung one. Dropping
+  from two to one is safe in a single step, but now takes both steps, since only a receipt shows that a disk works.
+- The first committee held only the first peer to be heard. It now takes all listed servers.
+- A repeated request logged the commit index again at every tick, and so took room from a disk that might be full.
+
+## Cost
+
+In virtual time, with 1 ms for a message and 2 ms for a sync:
+
+| | Before | Now |
+|---|---|---|
+| Packets for a healthy write, prompt and lazy | 8 and 4 | 8 and 4 |
+| A write with a voter down | 6 messages and 3 syncs in series | The same |
+
+The request to notarise travels with the entry, and one round serves both commit and settling, where there were two. That pays for the trip to the notaries. Each round does ask up to five servers to sync, but covers all of a server's groups.
+A tick used to start a round whenever it found an entry on just two disks, even in a healthy cluster. Now the entry must be a tick old, so the first entry after a failure commits up to 0.1 s later.
+An election with a voter down gains a round trip and a sync.
+
+Availability is worse than before in three cases: two of four servers dying, three of one committee dying together, and a restart without R notaries, which now waits even in groups whose voters are all up.

@@ -9,6 +9,7 @@ mod host;
 mod lease_model;
 mod majorities;
 mod membership;
+mod quorums;
 mod random;
 mod replication;
 mod revival;

@@ -76,7 +76,7 @@ fn gets_that_wait_for_a_lost_partition_hold_up_no_other_key_and_no_other_directo
             .unwrap()
     };
     // Partition 1 is lost, and 3 and 4 keep their majorities.
-    [0, 1, 2].map(ServerId).into_iter().for_each(|server| cluster.crash(server));
+    [0, 1].map(ServerId).into_iter().for_each(|server| cluster.crash(server));
     cluster.run_for(Duration::from_secs(3));
     (0..1000).for_each(|_| {
         _ = cluster.begin_get(VIA, vec![find(1, 3).to_integer(), find(3, 1).to_integer()])

@@ -35,7 +35,8 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
         let obstacles = |item| calm.obstacles(operation, item);
         let is_right = |(item, outcome): (usize, &WriteOutcome)| match outcome {
             WriteOutcome::Saved | WriteOutcome::Refused(Refusal::NoSuchPoint) => true,
-            WriteOutcome::Refused(Refusal::NoMajority(_)) | WriteOutcome::Unknown
+            WriteOutcome::Refused(Refusal::NoMajority(_) | Refusal::Overloaded)
+            | WriteOutcome::Unknown
                 if calm.may_wait(operation, item) =>
             {
                 true

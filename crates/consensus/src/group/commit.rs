@@ -96,7 +96,7 @@ impl Group {
             return Some(self.last_index());
         }
         // A write must wait for a lease holder anyway, and its ack costs less than notaries do.
-        let is_awaited = |id| leadership.is_responsive(id) && self.leases.grant_for(id).is_some();
+        let is_awaited = |id| self.is_heard(id) && self.leases.grant_for(id).is_some();
         let wanted = self.on_a_majority();
         self.other_voters().any(|id| self.matched(id) < wanted && !is_awaited(id)).then_some(wanted)
     }

@@ -48,7 +48,10 @@ pub(super) struct Timers {
     /// The term of an election in which this replica has just refused its vote to a worse candidate.
     failing_term: Option<u64>,
     last_leader: u64,
-    last_vote: (u64, u64),
+    /// The last term whose leader was heard.
+    pub leader_term: u64,
+    /// The last term and vote that were logged.
+    pub last_vote: (u64, u64),
     pub heartbeat_due: bool,
     is_renewal_urgent: bool,
     /// For how many ticks in a row each slow server has been slow.
@@ -87,6 +90,7 @@ impl Group {
             *ticks > 0
         });
         self.heartbeat_soon();
+        self.repeat_vote(effects);
         if self.node.raft.state == StateRole::Leader {
             self.timers.leader_silent_ticks = 0;
             self.note_leader_heartbeat();
@@ -231,6 +235,7 @@ impl Group {
     pub(super) fn heard_leader(&mut self) {
         self.timers.leader_silent_ticks = 0;
         self.timers.last_leader = self.node.raft.leader_id;
+        self.timers.leader_term = self.node.raft.term;
         if !self.has_slow_leader() {
             // The extra tick gives the other followers time to clear the silent leader too, so that
             // they will accept a vote request.

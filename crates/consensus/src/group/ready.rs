@@ -77,9 +77,9 @@ impl Group {
         let to = MemberId::from_raft(message.to);
         match message.msg_type {
             MessageType::MsgRequestVoteResponse if !message.reject => {
-                return self.send_vote(to, message.term, effects);
+                return self.send_vote(to, message.term, false, effects);
             }
-            MessageType::MsgRequestVote => self.notarise_candidacy(message.term, effects),
+            MessageType::MsgRequestVote => self.send_vote(self.me, message.term, false, effects),
             _ => {}
         }
         let checksum = self.node.store().checksum_of(message.index, message.log_term);

@@ -41,19 +41,47 @@ impl Group {
         }
     }
 
-    /// Sends a vote that is synced, now and again once it is notarised.
-    pub(super) fn send_vote(&self, to: MemberId, term: u64, effects: &mut Effects) {
-        if let Some((_, candidate)) = self.ballots.given.filter(|given| given.0 == term) {
-            let vote = |is_notarised| GroupMessage::Vote(Vote { term, candidate, is_notarised });
+    /// Sends a vote that is synced, which may be a candidate's for itself. It is notarised only if some
+    /// voter may not join in, or else from the next tick on.
+    pub(super) fn send_vote(
+        &self,
+        to: MemberId,
+        term: u64,
+        is_overdue: bool,
+        effects: &mut Effects,
+    ) {
+        let own = (to == self.me).then_some((term, self.boot_id));
+        let Some((_, candidate)) = own.or(self.ballots.given).filter(|given| given.0 == term)
+        else {
+            return;
+        };
+        let vote = |is_notarised| GroupMessage::Vote(Vote { term, candidate, is_notarised });
+        if to != self.me && !is_overdue {
             self.send(to, vote(false), effects);
+        }
+        let joins_in = |id: MemberId| {
+            self.is_heard(id) && !self.slow.contains(&id.server) && !self.is_ignoring(id)
+        };
+        if is_overdue || !self.is_unanimous(joins_in) {
             effects.send_once_notarised(self.envelope(to, vote(true)));
         }
     }
 
-    /// Has this candidate's vote for itself notarised. It must be synced.
-    pub(super) fn notarise_candidacy(&self, term: u64, effects: &mut Effects) {
-        let vote = Vote { term, candidate: self.boot_id, is_notarised: true };
-        effects.send_once_notarised(self.envelope(self.me, GroupMessage::Vote(vote)));
+    /// Sends this replica's vote again, if its election has not ended.
+    pub(super) fn repeat_vote(&self, effects: &mut Effects) {
+        let raft = &self.node.raft;
+        let is_open = self.timers.leader_term < raft.term
+            && (raft.vote != self.me.to_raft() || raft.state == StateRole::Candidate);
+        let is_synced = self.timers.last_vote == (raft.term, raft.vote)
+            && self.vote_batch.is_some_and(|batch| effects.log.is_synced(batch));
+        if is_open && is_synced {
+            self.send_vote(MemberId::from_raft(raft.vote), raft.term, true, effects);
+        }
+    }
+
+    /// Two voters do not count: the one that forgets could make a majority with a third that is joining.
+    fn is_unanimous(&self, agrees: impl Fn(MemberId) -> bool) -> bool {
+        self.membership.voters().count() > 2 && self.other_voters().all(agrees)
     }
 
     /// Whether this tick is kept off the election time-out, because the election waits only for notaries.
@@ -66,7 +94,7 @@ impl Group {
         let is_waiting = match self.node.raft.state {
             StateRole::Candidate => self.membership.majority_value(backs_me),
             _ => {
-                self.leader().is_none()
+                self.timers.leader_term < term
                     && given.is_some_and(|vote| vote.0 == term)
                     && effects.wanted_position().is_some()
             }
@@ -90,9 +118,7 @@ impl Group {
 
         let received = &self.ballots.received;
         let is_notarised = |id| received.get(&id) == Some(&(term, true));
-        // Of two voters, the one that forgets could make a majority with a third that is joining.
-        let is_unanimous = self.membership.voters().count() > 2
-            && self.other_voters().all(|id| received.contains_key(&id));
+        let is_unanimous = self.is_unanimous(|id| received.contains_key(&id));
         let counts = |&id: &MemberId| is_unanimous || is_notarised(id) && is_notarised(self.me);
         for voter in Vec::from_iter(self.other_voters().filter(counts)) {
             let msg_type = MessageType::MsgRequestVoteResponse;

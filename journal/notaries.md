@@ -71,6 +71,7 @@ would lose writes in this one. A fourth server removes the dilemma, and so does 
 - **The second wedge came back.** A server that had just returned still had its count of silent ticks, and a hung disk with an idle log looked sound. So the sound one was dropped in favour of the hung one. Dropping
   from two to one is safe in a single step, but now takes both steps, since only a receipt shows that a disk works.
 - The first committee held only the first peer to be heard. It now takes all listed servers.
+- Every vote was notarised in case it was needed. Those syncs used up the room that a full disk keeps for dropping a collection. Now a vote is notarised at once only if a voter is silent or slow, and otherwise at the next tick.
 - A repeated request logged the commit index again at every tick, and so took room from a disk that might be full.
 
 ## Cost

@@ -128,12 +128,18 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     world.advance_upgrade(UpgradeProgress::Released)?;
     world.advance_upgrade(UpgradeProgress::Finishing)?;
     wait_until_whole(world)?;
-    if !world.scenario.gentle {
-        nemesis.lose_a_server_amid_faults(world)?;
-    }
     let from = world.now() + GRACE;
     world.history.calm.push(Calm { from, to: Time::MAX, ..Calm::default() });
     world.run_for(GRACE + Duration::from_millis(500));
+    if !world.scenario.gentle {
+        world.history.calm.last_mut().expect("a calm has just begun").to = world.now();
+        nemesis.lose_a_server_amid_faults(world)?;
+        world.history.calm.push(Calm {
+            from: world.now() + GRACE,
+            to: Time::MAX,
+            ..Calm::default()
+        });
+    }
     world.workload.is_running = false;
     world.run_for(LAST_REPLIES);
     audit(world, world.workload.collection)?;

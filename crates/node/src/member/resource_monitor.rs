@@ -24,6 +24,8 @@ const FIXED_BYTES_IN_HEADROOM: u64 = 4 << 20;
 /// Deletes may use the reserved room, since they are how an operator makes more, but not the last
 /// of it.
 const MIN_FREE_BYTES_FOR_DELETES: u64 = 1 << 20;
+/// Enough pages for two elections and the dropping of a collection, however small the log's files are.
+const MIN_LOG_RESERVE_BYTES: usize = 64 << 10;
 /// A server that is down to its last room still gives that room divided by this to new entries.
 const ALLOWANCE_DIVISOR: u64 = 8;
 /// This is much longer than a leader takes to notice that it has no majority.
@@ -131,7 +133,7 @@ impl ResourceMonitor {
             return;
         }
         let disk = cx.disk.clone();
-        let reserve_bytes = cx.config.log_file_bytes / 4;
+        let reserve_bytes = (cx.config.log_file_bytes / 4).max(MIN_LOG_RESERVE_BYTES);
         let wants_reserve = !replicas.all().is_empty() && !self.is_short_of_room;
         let removes_old_logs =
             cx.has_old_log && (self.needs_room_of_old_logs(cx, gossip) || is_rebuilt(cx, gossip));

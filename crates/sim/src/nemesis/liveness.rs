@@ -41,6 +41,8 @@ impl Nemesis {
         world.cut_power(victim);
 
         let limit = world.now() + RESUMES_WITHIN;
+        // Leaderships go back to the restarted servers, which disturbs writes once more.
+        world.run_for(RESUMES_WITHIN / 3);
         while let Some(defect) = defect(world.ask((victim + 1) % servers, Request::Status)?) {
             if world.now() > limit {
                 return Rule::Recovers.broken(format!("at {limit:?}, without {victim}: {defect}"));

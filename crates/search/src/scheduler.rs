@@ -115,13 +115,15 @@ impl State {
     }
 
     /// When it stops waiting. A costly search replies with the hits that it has, even if a batch of
-    /// reads is slow.
+    /// reads is slow. A request that has had no turn is taken up when it is sure to be
+    /// [shed](crate::shedding), so that its refusal comes in time.
     fn alarm(&self, now: Moment) -> Option<Moment> {
         match self {
             Self::Reading(it) | Self::Resting(it) if it.baton().is_costly() => {
                 Some(it.ends_at()).filter(|&end| end > it.arrived)
             }
             Self::Paused(_) => Some(now + PAUSE),
+            Self::Requested(_, request, _) => Some(now + request.deadline * 3 / 4),
             _ => None,
         }
     }

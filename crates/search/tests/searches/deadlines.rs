@@ -469,6 +469,20 @@ fn a_shadow_search_waits_while_searches_are_queued() {
 }
 
 #[test]
+fn a_search_that_gets_no_turn_is_refused_before_its_deadline() {
+    for is_shadow in [false, true] {
+        let mut rig = rig_of(&BUILT);
+        let engine = rig.engines.get_mut(&SERVER).unwrap();
+        let ticket = engine.search(EngineRequest { is_shadow, ..zero(DEADLINE) }, Moment::ZERO);
+        rig.now = engine.poll_timeout();
+        assert!(rig.now < Moment::ZERO + DEADLINE);
+        rig.fire_timers();
+        assert_eq!(rig.take_answer(SERVER, ticket), Err(trellis_search::SearchError::Overloaded));
+        assert!(!rig.engine(SERVER).has_work());
+    }
+}
+
+#[test]
 fn a_cell_of_equal_vectors_is_not_scanned_whole() {
     let (dim, count) = (8, 150_000);
     let mut rows = vec![0.0; count * dim];

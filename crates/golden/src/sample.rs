@@ -143,11 +143,15 @@ impl<'de> Deserializer<'de> for &mut Tracer {
     }
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_byte_buf(self.note("bytes").to_le_bytes().to_vec())
+        // Borrowed bytes are a list of plain values, of one to three, five or six words each.
+        static BYTES: std::sync::LazyLock<Vec<u8>> =
+            std::sync::LazyLock::new(|| (0..120).map(|at| at / 4).collect());
+        self.note("bytes");
+        visitor.visit_borrowed_bytes(&BYTES)
     }
 
     fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        self.deserialize_bytes(visitor)
+        visitor.visit_byte_buf(self.note("bytes").to_le_bytes().to_vec())
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

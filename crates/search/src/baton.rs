@@ -45,6 +45,7 @@ pub(crate) struct Query {
     pub collection: CollectionId,
     pub purpose: Purpose,
     /// The client's vector, or when linking the vertex's point.
+    #[serde(with = "crate::raw")]
     pub vector: Vec<f32>,
     /// How many results are wanted.
     pub k: usize,

@@ -21,16 +21,17 @@ use trellis_types::{Moment, ServerId};
 use self::load::Load;
 use crate::baton::{Baton, Purpose, Visit};
 use crate::coordinator::{Coordinator, Ended};
-use crate::io::{Output, Read, RecordReadId};
+use crate::io::{Output, Read, RecordReadId, WorkCounts};
+use crate::job::{FinishedJob, Job, Outcome, Task};
 use crate::lease_checks::{LeaseChecks, Waiter};
 use crate::message::{MessageBody, News, SearchTicket, ThreadId};
 use crate::provisional::{self, BatonStep};
 use crate::request::{EngineRequest, LinkingRequest, Reason, SearchError};
-use crate::rerank::Reranking;
+use crate::rerank::{Need, Reranking};
 use crate::route::next_stop;
 use crate::scheduler::{Scheduler, State, Waiting};
 use crate::shares::KeyTag;
-use crate::slices::{self, Sliced, SlicedWalk, Walker};
+use crate::slices::{self, SlicedWalk, Walker};
 use crate::view::{CollectionView, View};
 
 /// One search thread's state. The host passes events in, calls [`Self::run_next`] while it has work,
@@ -41,6 +42,11 @@ pub struct Engine {
     scheduler: Scheduler,
     coordinator: Coordinator,
     walker: Walker,
+    /// The jobs for the host to take, unless the engine runs them itself.
+    jobs: Option<VecDeque<Job>>,
+    /// Whether other threads run some of them.
+    has_workers: bool,
+    work: WorkCounts,
     lease_checks: LeaseChecks,
     load: Load,
     outputs: VecDeque<Output>,
@@ -68,8 +74,7 @@ impl Engine {
         ticket
     }
 
-    /// Does the next piece of work, which is at most one slice, and returns whose it was. Leases are
-    /// checked against `now`, so the host reads that after it has entered its gate.
+    /// Takes up the next piece of work, which makes at most one [job](Job), and returns whose it was.
     pub fn run_next(&mut self, view: &View, now: Moment) -> Option<SearchTicket> {
         let number = self.scheduler.choose()?;
         Some(self.advance(view, number, now))
@@ -92,7 +97,8 @@ impl Engine {
                 }
                 self.resume(view, number, walk, now);
             }
-            State::Reading(it) | State::Resting(it) => self.rerank(view, number, it, now),
+            State::Reading(reranking) => self.rerank(view, number, reranking, now),
+            State::Resting(reranking) => self.work_on(view, number, Task::Rerank(reranking), now),
             State::Paused(mut baton) => {
                 baton.spend(waited);
                 self.pass_or_queue(view, baton, now);
@@ -182,60 +188,91 @@ impl Engine {
         // A hedge that has been accepted is an ordinary baton from now on.
         baton.progress.is_spare = false;
 
-        let (is_new, number) = (baton.is_new_search(), self.scheduler.new_number());
         let allowance = self.allowance(&baton, now + baton.progress.time_left, now);
-        match self.walker.begin(baton, collection, allowance, now) {
-            Sliced::Suspended(walk) if is_new && !self.admit_long_walk(&walk, now) => {
-                self.reject(view, walk.baton(), SearchError::Overloaded, now)
-            }
-            sliced => self.end_slice(view, number, sliced, now),
-        }
+        let number = self.scheduler.new_number();
+        self.work_on(view, number, Task::Begin(baton, allowance), now);
     }
 
     /// Runs another slice of a long walk. A client's walk ends by itself a little before its
     /// deadline. One that had no turn even then is dropped, because its coordinator has answered.
     fn resume(&mut self, view: &View, number: u64, walk: SlicedWalk, now: Moment) {
-        let Some(collection) = view.collections.get(&walk.baton().query.collection) else {
-            return self.reject(view, walk.baton(), SearchError::UnknownCollection, now);
-        };
         if now < walk.deadline() {
             let allowance = self.allowance(walk.baton(), walk.deadline(), now);
-            let sliced = self.walker.resume(walk, collection, allowance, now);
-            self.end_slice(view, number, sliced, now);
+            self.work_on(view, number, Task::Resume(walk, allowance), now);
         }
     }
 
-    /// Begins to confirm the leases that a slice has used. The visit goes on meanwhile.
-    fn end_slice(&mut self, view: &View, number: u64, sliced: Sliced, now: Moment) {
-        match sliced {
-            Sliced::Done(mut reranking) => {
+    fn work_on(&mut self, view: &View, number: u64, task: Task, now: Moment) {
+        let job = self.scheduler.begin_job(number, task, now);
+        match &mut self.jobs {
+            Some(jobs) => jobs.push_back(job),
+            None => {
+                let finished = job.run(&mut self.walker, view, now);
+                self.finish_job(view, finished, now);
+            }
+        }
+    }
+
+    /// Begins to confirm the leases that a job has used. The visit goes on meanwhile.
+    pub fn finish_job(&mut self, view: &View, finished: FinishedJob, now: Moment) {
+        let FinishedJob { label, outcome, work, began, took, .. } = finished;
+        self.work += work;
+        self.scheduler.end_job(label, took);
+        match outcome {
+            Outcome::Reranked(mut reranking, need) => {
                 let baton = reranking.baton_mut();
                 self.lease_checks.add(baton, view, &mut self.scheduler.timers, now);
                 if baton.is_sifting() {
                     self.note_sifting(view, baton, now);
                 }
-                self.rerank(view, number, reranking, now);
+                self.supply(view, label.number, reranking, need, now);
             }
-            Sliced::Suspended(mut walk) => {
+            Outcome::Suspended(walk) if label.is_new && !self.admit_long_walk(&walk, now) => {
+                self.reject(view, walk.baton(), SearchError::Overloaded, now)
+            }
+            Outcome::Suspended(mut walk) => {
                 if let Some(saved) = &mut walk.saved {
                     self.lease_checks.add(&mut saved.baton, view, &mut self.scheduler.timers, now);
                     self.report_progress(view, &saved.baton, now);
                 }
-                self.scheduler.put(number, State::Walking(walk), now);
+                self.scheduler.put(label.number, State::Walking(walk), began);
+            }
+            Outcome::Orphaned(baton) => {
+                self.reject(view, &baton, SearchError::UnknownCollection, now)
             }
         }
     }
 
-    /// Asks for the next batch of the best vertices' records, or ends the visit if it needs no more.
-    fn rerank(&mut self, view: &View, number: u64, mut reranking: Reranking, now: Moment) {
-        let (began, ticket) = (reranking.began(), reranking.baton().query.ticket);
-        let batch = reranking.next_batch(now);
-        if !batch.is_empty() {
-            self.outputs.extend(batch.into_iter().map(|(partition, record)| Output::Read {
-                id: RecordReadId { visit: number, partition, began, ticket },
-                record,
-            }));
-            return self.scheduler.put(number, State::Reading(reranking), now);
+    /// Goes on with a reranking whose reads have ended, or are too late.
+    fn rerank(&mut self, view: &View, number: u64, mut reranking: Box<Reranking>, now: Moment) {
+        let need = reranking.advance(&mut self.walker, now);
+        self.work += take(&mut self.walker.work);
+        self.supply(view, number, reranking, need, now);
+    }
+
+    /// Gets a reranking what it needs, or ends the visit if that is nothing.
+    fn supply(
+        &mut self,
+        view: &View,
+        number: u64,
+        reranking: Box<Reranking>,
+        need: Need,
+        now: Moment,
+    ) {
+        match need {
+            Need::Reads(batch) => {
+                let (began, ticket) = (reranking.began(), reranking.baton().query.ticket);
+                self.outputs.extend(batch.into_iter().map(|(partition, record)| Output::Read {
+                    id: RecordReadId { visit: number, partition, began, ticket },
+                    record,
+                }));
+                return self.scheduler.put(number, State::Reading(reranking), now);
+            }
+            Need::Turn => {
+                self.report_progress(view, reranking.baton(), now);
+                return self.scheduler.put(number, State::Resting(reranking), now);
+            }
+            Need::Nothing => {}
         }
         self.note_reranked(&reranking, now);
         let has_failed_read = reranking.has_failed_read;
@@ -248,8 +285,8 @@ impl Engine {
     }
 
     pub fn handle_record(&mut self, view: &View, id: RecordReadId, read: Read, now: Moment) {
-        self.walker.work.reads += u64::from(matches!(read, Read::Fetched(_)));
-        self.walker.work.cache_hits += u64::from(matches!(read, Read::Cached(_)));
+        self.work.reads += u64::from(matches!(read, Read::Fetched(_)));
+        self.work.cache_hits += u64::from(matches!(read, Read::Cached(_)));
         // The reranking may have run out of time.
         let Some(State::Reading(reranking)) = self.scheduler.get_mut(id.visit) else { return };
         if reranking.handle_read(read)
@@ -258,7 +295,6 @@ impl Engine {
             if reranking.is_long() {
                 self.report_progress(view, reranking.baton(), now);
             }
-            // Cached records come back at once, so going straight on could keep the thread for good.
             match reranking.is_long() && reranking.must_rest() {
                 true => self.scheduler.put(id.visit, State::Resting(reranking), now),
                 false => self.rerank(view, id.visit, reranking, now),

@@ -29,6 +29,11 @@ pub(crate) enum Class {
 }
 
 impl Class {
+    /// Whether a piece of this class may take milliseconds.
+    pub fn is_long(self) -> bool {
+        !matches!(self, Self::Quick | Self::Linking)
+    }
+
     /// A flow of this class gets this many times less of a busy thread than a client's does.
     fn stinting(self) -> u32 {
         match self {
@@ -46,9 +51,10 @@ pub(crate) type Piece = (Moment, u64);
 #[derive(Default)]
 pub(crate) struct FairQueue {
     flows: BTreeMap<Flow, FlowState>,
-    len: usize,
-    /// The flow that was served last, and how much time it had had by then.
-    last: Option<Flow>,
+    /// How many long pieces are being run elsewhere, and the most that may be.
+    pub long_running: usize,
+    pub max_long: Option<usize>,
+    /// How much time the flow that was served last had had by then.
     level: Duration,
 }
 
@@ -60,23 +66,20 @@ struct FlowState {
 }
 
 impl FairQueue {
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
     pub fn push(&mut self, flow: Flow, piece: Piece) {
         let flow = self.flows.entry(flow).or_default();
         flow.served = flow.served.max(self.level);
-        self.len += usize::from(flow.pieces.insert(piece));
+        flow.pieces.insert(piece);
     }
 
     pub fn remove(&mut self, flow: Flow, piece: Piece) {
-        let was_there = self.flows.get_mut(&flow).is_some_and(|flow| flow.pieces.remove(&piece));
-        self.len -= usize::from(was_there);
+        self.flows.entry(flow).and_modify(|flow| _ = flow.pieces.remove(&piece));
     }
 
     pub fn next_flow(&self) -> Option<Flow> {
+        let is_full = self.max_long.is_some_and(|max| self.long_running >= max);
         let waiting = self.flows.iter().filter(|(_, flow)| !flow.pieces.is_empty());
+        let waiting = waiting.filter(|((class, _), _)| !(is_full && class.is_long()));
         waiting.min_by_key(|(_, flow)| flow.served).map(|(&id, _)| id)
     }
 
@@ -84,7 +87,7 @@ impl FairQueue {
     pub fn choose(&mut self) -> Option<Piece> {
         let id = self.next_flow()?;
         let flow = self.flows.get_mut(&id)?;
-        (self.last, self.level) = (Some(id), flow.served);
+        self.level = self.level.max(flow.served);
         // Work that may come back for ever must take turns, even by a clock that sees it take no time.
         if id.0 != Class::Quick {
             flow.served += Duration::from_nanos(1) * id.0.stinting();
@@ -92,10 +95,8 @@ impl FairQueue {
         flow.pieces.first().copied()
     }
 
-    pub fn charge(&mut self, took: Duration) {
-        if let Some(id) = self.last.take() {
-            self.flows.entry(id).or_default().served += took.min(LONGEST_PIECE) * id.0.stinting();
-        }
+    pub fn charge(&mut self, flow: Flow, took: Duration) {
+        self.flows.entry(flow).or_default().served += took.min(LONGEST_PIECE) * flow.0.stinting();
     }
 
     /// A flow's pieces, the most urgent first.
@@ -128,10 +129,10 @@ mod tests {
     fn serve(queue: &mut FairQueue, count: usize, others_take_us: u64) -> Vec<u64> {
         let mut served = Vec::new();
         for _ in 0..count {
-            let piece = queue.choose().unwrap();
-            queue.remove(queue.last.unwrap(), piece);
+            let (flow, piece) = (queue.next_flow().unwrap(), queue.choose().unwrap());
+            queue.remove(flow, piece);
             let is_other = piece.1 < FIRST_OF_FLOOD;
-            queue.charge(Duration::from_micros(if is_other { others_take_us } else { 1000 }));
+            queue.charge(flow, Duration::from_micros(if is_other { others_take_us } else { 1000 }));
             served.extend(is_other.then_some(piece.1));
         }
         served

@@ -4,7 +4,7 @@ use trellis_store::{Record, RecordHandle};
 use trellis_types::{Moment, PartitionId};
 
 use crate::message::{SearchMessage, SearchTicket, ThreadId};
-use crate::request::{Answer, LinkCandidate, SearchError, Trace};
+use crate::request::{Answer, LinkCandidate, SearchError};
 
 /// What the engine wants done.
 pub enum Output {
@@ -19,7 +19,7 @@ pub enum Output {
     },
     /// This search's visit is over, but waits for other servers. That matters only to a host that times it.
     Confirming(SearchTicket),
-    /// Answer with [`Engine::handle_record`](crate::Engine::handle_record), exactly once.
+    /// The record is not in the cache. Answer with [`Engine::handle_record`](crate::Engine::handle_record), exactly once.
     Read {
         id: RecordReadId,
         record: RecordHandle,
@@ -36,17 +36,6 @@ pub enum Output {
         ticket: SearchTicket,
         neighbours: Option<Vec<LinkCandidate>>,
     },
-}
-
-impl Output {
-    /// The trace of the search that leaves the thread with this, if any does.
-    pub fn trace_mut(&mut self) -> Option<&mut Trace> {
-        match self {
-            Self::Send { message, .. } => message.trace_mut(),
-            Self::Answer { result: Ok(answer), .. } => Some(&mut answer.trace),
-            _ => None,
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,4 +81,14 @@ pub struct WorkCounts {
     pub background_steps: u64,
     pub reads: u64,
     pub cache_hits: u64,
+}
+
+impl std::ops::AddAssign for WorkCounts {
+    fn add_assign(&mut self, more: Self) {
+        self.visits += more.visits;
+        self.steps += more.steps;
+        self.background_steps += more.background_steps;
+        self.reads += more.reads;
+        self.cache_hits += more.cache_hits;
+    }
 }

@@ -13,7 +13,7 @@
 //! | A search waits for its thread, and later for whatever else it needs. | `scheduler`, `fair_queue`, `timers` |
 //! | It is admitted, or shed. | `shedding`, `shares`, `coordinator` |
 //! | The router says where to begin. | `baton`, and the crate `routing` |
-//! | A holder walks its part of the graph. | `walk`, `beam`, `visited`, `local_graph`, `slices` |
+//! | A holder walks its part of the graph. | `walk`, `beam`, `visited`, `local_graph`, `slices`, `job` |
 //! | The target recall sets how far it goes. | `effort` |
 //! | A costly search ends in time to reply. | `budget` |
 //! | The holder reads its best vertices' records. | `rerank`, `shortlist`, `result_set` |
@@ -35,12 +35,14 @@ mod findings;
 mod forwarded_hit;
 mod gain;
 mod io;
+mod job;
 mod lease_checks;
 mod local_graph;
 mod message;
 mod payloads;
 mod probes;
 mod provisional;
+mod raw;
 mod read_positions;
 mod recall_monitor;
 mod request;
@@ -60,6 +62,7 @@ mod walk;
 
 pub use engine::Engine;
 pub use io::{Output, Read, RecordReadId, WorkCounts};
+pub use job::{FinishedJob, Job};
 pub use message::{SearchMessage, SearchTicket, ThreadId};
 pub use probes::Probes;
 pub use recall_monitor::{RecallMonitor, ShadowPace, recall};
@@ -68,5 +71,6 @@ pub use request::{
 };
 pub use shares::{KeyTag, KeyTags, has_room};
 pub use shedding::{Shedder, WriteQuota, affordable_wait};
+pub use slices::Walker;
 pub use trellis_routing::{FormerLayout, RoutingLayout, ServingReplicas};
 pub use view::{CollectionView, View};

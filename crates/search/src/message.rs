@@ -9,7 +9,7 @@ use trellis_types::{ClockReading, ServerId};
 
 use crate::baton::Baton;
 use crate::lease_checks::CheckId;
-use crate::request::{SearchError, Trace};
+use crate::request::SearchError;
 use crate::result_set::ResultSet;
 use crate::shares::NUMBER_MASK;
 
@@ -89,11 +89,6 @@ pub(crate) enum News {
 }
 
 impl SearchMessage {
-    /// Whether this baton comes to sift one batch of records, of what may be hundreds.
-    pub fn is_sifting(&self) -> bool {
-        self.baton_to_walk().is_some_and(|baton| baton.progress.walk.sifting.is_some())
-    }
-
     /// The ticket and the coordinator of the client's search, if any, whose baton this message
     /// brings for a visit.
     pub fn begins_visit(&self) -> Option<(SearchTicket, ThreadId)> {
@@ -117,15 +112,6 @@ impl SearchMessage {
     fn baton_to_walk(&self) -> Option<&Baton> {
         match &self.body {
             MessageBody::Baton(baton) if self.forward_to.is_none() => Some(baton),
-            _ => None,
-        }
-    }
-
-    /// The trace of the search that this hands on or ends.
-    pub fn trace_mut(&mut self) -> Option<&mut Trace> {
-        match &mut self.body {
-            MessageBody::Baton(baton) => Some(&mut baton.progress.results.trace),
-            MessageBody::News { news: News::Finished(Ok(results)), .. } => Some(&mut results.trace),
             _ => None,
         }
     }

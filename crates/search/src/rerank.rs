@@ -20,6 +20,7 @@ use crate::provisional::{self, ProvisionalFilter};
 use crate::request::Reason;
 use crate::shortlist::{self, Shortlist};
 use crate::sifting::Sifting;
+use crate::slices::Walker;
 use crate::view::CollectionView;
 
 /// The most reads that one reranking has out at once. Only these can outlive it.
@@ -54,6 +55,16 @@ pub(crate) struct Reranking {
     reads_out: usize,
     /// How many records had been asked for when it last gave its thread up.
     rested_at: usize,
+}
+
+/// What a reranking needs before it can go on.
+pub(crate) enum Need {
+    /// These records from the disk.
+    Reads(Vec<(PartitionId, RecordHandle)>),
+    /// Another turn at a thread, since it has had this one for long enough.
+    Turn,
+    /// It is over.
+    Nothing,
 }
 
 impl Reranking {
@@ -127,9 +138,38 @@ impl Reranking {
         Moment::from_nanos(self.arrived.as_nanos().saturating_sub(age_nanos))
     }
 
+    /// Measures the records that are cached, batch after batch, until it needs something else.
+    pub fn advance(
+        &mut self,
+        Walker { cache, record, work, .. }: &mut Walker,
+        now: Moment,
+    ) -> Need {
+        loop {
+            let mut batch = self.next_batch(now);
+            if batch.is_empty() {
+                return Need::Nothing;
+            }
+            if let Some(cache) = cache {
+                batch.iter().for_each(|(_, handle)| cache.prefetch(handle));
+                batch.retain(|(_, handle)| {
+                    let Some(cached) = cache.get(handle, record) else { return true };
+                    work.cache_hits += 1;
+                    self.handle_read(Read::Cached(cached));
+                    false
+                });
+            }
+            if !batch.is_empty() {
+                return Need::Reads(batch);
+            }
+            if self.is_long() && self.must_rest() {
+                return Need::Turn;
+            }
+        }
+    }
+
     /// Adds the last batch's records to the hits, and returns the records to read next. If there
     /// are none, the reranking is over. Before [`Self::ends_at`], no read may be out.
-    pub fn next_batch(&mut self, now: Moment) -> Vec<(PartitionId, RecordHandle)> {
+    fn next_batch(&mut self, now: Moment) -> Vec<(PartitionId, RecordHandle)> {
         provisional::note_old_vectors(&mut self.baton);
         if let Some(filter) = &self.filter {
             filter.set_aside(&mut self.baton);

@@ -12,6 +12,7 @@ use trellis_types::Moment;
 
 use crate::baton::{Baton, Purpose};
 use crate::fair_queue::{Class, FairQueue, Flow, Piece};
+use crate::job::{Job, Label, Task};
 use crate::message::SearchTicket;
 use crate::request::{EngineRequest, LinkingRequest};
 use crate::rerank::Reranking;
@@ -44,9 +45,9 @@ pub(crate) enum State {
     /// A long walk waits for the thread to run its next slice.
     Walking(SlicedWalk),
     /// Its records are being read.
-    Reading(Reranking),
+    Reading(Box<Reranking>),
     /// A long reranking waits for the thread, to ask for more records.
-    Resting(Reranking),
+    Resting(Box<Reranking>),
     /// It waits a moment, to ask again about an overwrite.
     Paused(Box<Baton>),
     /// The search is over, but for the check of its last leases.
@@ -70,27 +71,15 @@ impl State {
         }
     }
 
-    fn baton_mut(&mut self) -> Option<&mut Baton> {
-        match self {
-            Self::Requested(..) | Self::RequestedLinking(..) => None,
-            Self::Arrived(baton, _) | Self::Paused(baton) | Self::Confirming(baton) => Some(baton),
-            Self::Walking(walk) => {
-                Some(walk.saved.as_mut().map_or(&mut walk.original, |saved| &mut saved.baton))
-            }
-            Self::Reading(reranking) | Self::Resting(reranking) => Some(reranking.baton_mut()),
-        }
-    }
-
     fn class(&self) -> Class {
-        match (self, self.baton()) {
-            (Self::Requested(_, request, _), _) if request.is_shadow => Class::Shadow,
-            (Self::RequestedLinking(..), _) => Class::Linking,
-            (_, Some(baton)) if baton.query.is_shadow => Class::Shadow,
-            (_, Some(baton)) if baton.query.purpose == Purpose::Linking => Class::Linking,
-            (Self::Walking(_), _) => Class::LongWalk,
-            (Self::Arrived(baton, _), _) if baton.is_sifting() => Class::LongRead,
-            (Self::Reading(it) | Self::Resting(it), _) if it.is_long() => Class::LongRead,
-            _ => Class::Quick,
+        match self {
+            Self::Requested(_, request, _) if request.is_shadow => Class::Shadow,
+            Self::Requested(..) => Class::Quick,
+            Self::RequestedLinking(..) => Class::Linking,
+            Self::Walking(walk) => class_of(walk.baton(), Class::LongWalk),
+            Self::Arrived(baton, _) => reading_class(baton, baton.is_sifting()),
+            Self::Reading(it) | Self::Resting(it) => reading_class(it.baton(), it.is_long()),
+            Self::Paused(baton) | Self::Confirming(baton) => class_of(baton, Class::Quick),
         }
     }
 
@@ -140,6 +129,19 @@ impl State {
     }
 }
 
+/// The class of work that would be of the class `for_client`, if a client waited for it.
+fn class_of(baton: &Baton, for_client: Class) -> Class {
+    match baton.query.purpose {
+        _ if baton.query.is_shadow => Class::Shadow,
+        Purpose::Linking => Class::Linking,
+        Purpose::Hits => for_client,
+    }
+}
+
+fn reading_class(baton: &Baton, is_long: bool) -> Class {
+    class_of(baton, if is_long { Class::LongRead } else { Class::Quick })
+}
+
 /// How much of each bounded thing some visits take.
 #[derive(Clone, Copy, Default)]
 struct Usage {
@@ -180,8 +182,6 @@ pub(crate) struct Scheduler {
     pub max_bytes: Option<usize>,
     visits: FxHashMap<u64, Waiting>,
     last_number: u64,
-    /// Where the last piece of work has left its visit, if that is still here.
-    last_put: Option<u64>,
     usage: Usage,
     /// Work for which no client waits counts as a key of its own, so that it leaves clients room.
     usage_by_key: BTreeMap<Option<KeyTag>, Usage>,
@@ -204,7 +204,6 @@ impl Scheduler {
 
     /// Lets a visit wait. Its number breaks ties, so long work keeps its place by keeping that.
     pub fn put(&mut self, number: u64, state: State, now: Moment) {
-        self.last_put = Some(number);
         let flow = (state.class(), self.keys.of(state.ticket()));
         let (due, alarm) = (state.due(now), state.alarm(now));
         let is_saved = matches!(&state, State::Walking(walk) if walk.saved.is_some());
@@ -241,16 +240,29 @@ impl Scheduler {
 
     /// The number of the visit that should have the thread next.
     pub fn choose(&mut self) -> Option<u64> {
-        self.last_put = None;
         self.queue.choose().map(|(_, number)| number)
     }
 
-    /// Charges the last piece of work to its flow, and to its search unless that has left.
-    pub fn charge(&mut self, took: Duration) {
-        self.queue.charge(took);
-        if let Some(baton) = self.last_put.and_then(|number| self.get_mut(number)?.baton_mut()) {
-            baton.progress.results.trace.charge(took);
-        }
+    /// Makes a job. Its visit is out of the table, but counts as begun, until [`Self::end_job`].
+    pub fn begin_job(&mut self, number: u64, task: Task, now: Moment) -> Job {
+        let (baton, class) = match &task {
+            Task::Begin(baton, _) => (&**baton, reading_class(baton, baton.is_sifting())),
+            Task::Resume(walk, _) => (walk.baton(), class_of(walk.baton(), Class::LongWalk)),
+            Task::Rerank(reranking) => (reranking.baton(), reading_class(reranking.baton(), true)),
+        };
+        let is_new = matches!(task, Task::Begin(..)) && baton.is_new_search();
+        let ticket = baton.query.ticket;
+        let label = Label { ticket, number, flow: (class, self.keys.of(ticket)), is_new };
+        self.count(label.flow, Usage { begun: 1, ..Usage::default() }, |used, more| used + more);
+        self.queue.long_running += usize::from(class.is_long());
+        Job { label, task, made: now }
+    }
+
+    /// Charges a job's time to its flow.
+    pub fn end_job(&mut self, label: Label, took: Duration) {
+        self.count(label.flow, Usage { begun: 1, ..Usage::default() }, |used, less| used - less);
+        self.queue.long_running -= usize::from(label.flow.0.is_long());
+        self.queue.charge(label.flow, took);
     }
 
     pub fn get_mut(&mut self, number: u64) -> Option<&mut State> {

@@ -26,12 +26,15 @@ const SLICE_EDGES: usize = 8192;
 const SHADOW_SLICES: usize = 4;
 
 /// What one thread walks with.
-pub(crate) struct Walker {
+pub struct Walker {
     me: ServerId,
     scratch: Scratch,
-    pub slice_edges: usize,
-    pub cache: Option<Arc<BlockCache>>,
-    pub work: WorkCounts,
+    pub(crate) slice_edges: usize,
+    pub(crate) cache: Option<Arc<BlockCache>>,
+    /// Where a cached record is copied to be measured.
+    pub(crate) record: Vec<u8>,
+    /// What the present job has done.
+    pub(crate) work: WorkCounts,
 }
 
 /// One holder's walk, from its first slice to its last.
@@ -59,6 +62,10 @@ impl SlicedWalk {
     pub fn baton(&self) -> &Baton {
         self.saved.as_ref().map_or(&self.original, |saved| &saved.baton)
     }
+
+    pub fn baton_mut(&mut self) -> &mut Baton {
+        self.saved.as_mut().map_or(&mut self.original, |saved| &mut saved.baton)
+    }
 }
 
 /// What the thread allows one slice.
@@ -70,21 +77,21 @@ pub(crate) struct Allowance {
 }
 
 /// How a slice ended.
-#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
 pub(crate) enum Sliced {
-    Done(Reranking),
+    Done(Box<Reranking>),
     Suspended(SlicedWalk),
 }
 
 impl Walker {
-    pub fn new(me: ServerId) -> Self {
-        let (scratch, cache, work) = Default::default();
-        Self { me, scratch, slice_edges: SLICE_EDGES, cache, work }
+    /// Records that are in `cache` are measured at once, and never asked of the host.
+    pub fn new(me: ServerId, cache: Option<Arc<BlockCache>>) -> Self {
+        let (scratch, record, work) = Default::default();
+        Self { me, scratch, slice_edges: SLICE_EDGES, cache, record, work }
     }
 
     /// Runs a visit's first slice. That is usually a whole walk. If the search's walks are over,
     /// the visit sifts a batch of records or resolves overwrites.
-    pub fn begin(
+    pub(crate) fn begin(
         &mut self,
         mut baton: Box<Baton>,
         collection: &CollectionView,
@@ -118,7 +125,7 @@ impl Walker {
     }
 
     /// Runs one slice of a walk.
-    pub fn resume(
+    pub(crate) fn resume(
         &mut self,
         mut sliced: SlicedWalk,
         collection: &CollectionView,
@@ -176,7 +183,7 @@ impl Walker {
         if baton.has_begun() && baton.progress.results.trace.servers.last() != Some(&self.me) {
             baton.progress.results.trace.servers.push(self.me);
         }
-        Sliced::Done(Reranking::new(baton, point, shortlist, collection, now))
+        Sliced::Done(Box::new(Reranking::new(baton, point, shortlist, collection, now)))
     }
 }
 

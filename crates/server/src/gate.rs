@@ -86,6 +86,14 @@ impl WalkGate {
         Pass { gate: self, shift, waited, waited_for: state.last_closed_for }
     }
 
+    /// Enters unless that would mean waiting.
+    pub fn try_enter(&self) -> Option<Pass<'_>> {
+        let mut state = Some(self.lock()).filter(|state| state.closed_since.is_none())?;
+        let shift = state.shift;
+        state.walks[shift] += 1;
+        Some(Pass { gate: self, shift, waited: Duration::ZERO, waited_for: "" })
+    }
+
     fn admit(&self, mut state: MutexGuard<GateState>) {
         if state.closed_since.is_some() {
             let activity = state.activity;

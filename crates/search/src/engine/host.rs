@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use trellis_store::BlockCache;
 use trellis_types::{ClockReading, Moment, ServerId};
@@ -11,8 +10,8 @@ use super::Engine;
 use super::load::Load;
 use crate::baton::Baton;
 use crate::coordinator::{Coordinator, Overdue};
-use crate::fair_queue::Class;
 use crate::io::{Output, WorkCounts};
+use crate::job::Job;
 use crate::lease_checks::{Decided, LeaseChecks};
 use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
 use crate::probes::Probes;
@@ -30,14 +29,25 @@ impl Engine {
             next_ticket: first_ticket,
             scheduler: Scheduler::default(),
             coordinator: Coordinator::new(me.server),
-            walker: Walker::new(me.server),
+            walker: Walker::new(me.server, None),
+            jobs: None,
+            has_workers: false,
+            work: WorkCounts::default(),
             lease_checks: LeaseChecks::new(me, first_ticket),
             load: Load::default(),
             outputs: VecDeque::new(),
         }
     }
 
-    /// Lets a search that sifts measure records where they lie in the host's cache.
+    /// Leaves the engine's jobs to the host, which [takes](Self::poll_job) each and gives it back to
+    /// [`Self::finish_job`]. The host has so many `workers` for them, besides the engine's thread.
+    pub fn lending(mut self, workers: usize) -> Self {
+        self.scheduler.queue.max_long = Some(workers.max(1));
+        (self.jobs, self.has_workers) = (Some(VecDeque::new()), workers > 0);
+        self
+    }
+
+    /// Measures the records that are in the host's cache without asking for them.
     pub fn with_cache(mut self, cache: Arc<BlockCache>) -> Self {
         self.walker.cache = Some(cache);
         self
@@ -163,19 +173,21 @@ impl Engine {
 
     /// Whether [`Self::run_next`] has anything to do.
     pub fn has_work(&self) -> bool {
-        self.scheduler.queue.len() > 0
+        self.scheduler.queue.next_flow().is_some()
     }
 
     /// Whether the next piece may take milliseconds.
     pub fn is_next_long(&self) -> bool {
-        let next = self.scheduler.queue.next_flow();
-        next.is_some_and(|(class, _)| !matches!(class, Class::Quick | Class::Linking))
+        self.scheduler.queue.next_flow().is_some_and(|(class, _)| class.is_long())
     }
 
-    /// Says how long the last piece of work took, with its cached reads. Keys get equal time.
-    /// If the piece sent its search on, the host charges that search's trace itself.
-    pub fn charge(&mut self, took: Duration) {
-        self.scheduler.charge(took);
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.jobs.as_mut()?.pop_front()
+    }
+
+    /// What the engine's own thread runs jobs with.
+    pub fn walker(&mut self) -> &mut Walker {
+        &mut self.walker
     }
 
     /// When to call [`Self::handle_timeout`].
@@ -192,7 +204,7 @@ impl Engine {
     }
 
     pub fn work(&self) -> WorkCounts {
-        self.walker.work
+        self.work
     }
 
     pub(super) fn issue_ticket(&mut self, key: KeyTag) -> SearchTicket {

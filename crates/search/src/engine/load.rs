@@ -190,7 +190,7 @@ impl Engine {
 
     /// The server to which a baton should go instead, because another search is taking up this thread
     /// and neither has time to wait for the other. The sender could not know that, since a thread tells
-    /// its backlog only to those that it sends to.
+    /// its backlog only to those that it sends to. No search takes up a thread that has workers.
     pub(super) fn diversion(
         &self,
         view: &View,
@@ -205,6 +205,7 @@ impl Engine {
         let gains_by_it =
             || baton.has_tight_deadline() && progress.time_left >= LEAST_TIME_TO_DIVERT;
         if !is_taken
+            || self.has_workers
             || self.scheduler.backlog() > MOST_WAITING_TO_DIVERT
             || !will_walk
             || !gains_by_it()

@@ -25,11 +25,14 @@ const SECOND_HOME_SHARE: f32 = 1e-3;
 pub(crate) struct WalkState {
     pub effort: Effort,
     /// The best live vertices so far, nearest first.
+    #[serde(with = "crate::raw")]
     pub best: Vec<Found>,
     /// The far ends of edges that no holder so far could follow, each with a guess at its score.
+    #[serde(with = "crate::raw")]
     pub candidates: Vec<Candidate>,
     /// The vertices that have been expanded. Others that a later holder meets again are only scored
     /// again, and dropped again.
+    #[serde(with = "crate::raw")]
     pub expanded: Vec<Address>,
     pub cells: CellQueue,
     /// The home cells that have yet to be checked for the query's own vector. The search is not

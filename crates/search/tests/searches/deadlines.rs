@@ -455,14 +455,18 @@ fn a_baton_that_has_expired_in_the_queue_is_not_walked() {
 fn a_shadow_search_waits_while_searches_are_queued() {
     let mut rig = rig_of(&UNIT);
     let shadow = EngineRequest { is_shadow: true, ..zero(Duration::from_secs(2)) };
+    let engine = Engine::new(rig.engine(SERVER).endpoint(), 0).lending(0);
+    rig.engines.insert(SERVER, engine);
+    rig.job_time = Duration::from_micros(100);
     let ticket = rig.begin(SERVER, shadow);
     let engine = rig.engines.get_mut(&SERVER).unwrap();
     let before = engine.work().background_steps;
     let cheap = EngineRequest { beam: Some(16), ..request(&noise(20_000..20_001), 10) };
     (0..20).for_each(|_| _ = engine.search(cheap.clone(), rig.now));
     for _ in 0..20 {
-        engine.charge(Duration::from_micros(100));
         assert_ne!(engine.run_next(&rig.views[&SERVER], rig.now), Some(ticket));
+        let job = engine.poll_job().unwrap().run(engine.walker(), &rig.views[&SERVER], rig.now);
+        engine.finish_job(&rig.views[&SERVER], job.ended_at(rig.now + rig.job_time), rig.now);
     }
     assert_eq!((engine.work().visits, engine.work().background_steps), (20, before));
     assert!(!rig.finish(SERVER, ticket).unwrap().partial);

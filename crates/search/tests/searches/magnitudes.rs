@@ -147,7 +147,7 @@ impl Collection {
         while cache.preload() {}
         let engines = std::mem::take(&mut self.rig.engines).into_iter();
         self.rig.engines =
-            engines.map(|(id, engine)| (id, engine.with_cache(cache.clone()))).collect();
+            engines.map(|(id, engine)| (id, engine.with_cache(cache.clone()).lending(0))).collect();
     }
 
     /// Requires full replies in their true order and the target recall. Returns the mean reads.

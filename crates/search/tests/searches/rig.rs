@@ -29,6 +29,8 @@ pub struct Rig {
     /// How long each further slice of a walk takes, and each read. Usually they take no time.
     pub slice_time: Duration,
     pub read_time: Duration,
+    /// How long each job of an engine that lends them is said to take.
+    pub job_time: Duration,
     /// How long a message is said to have waited in its receiver's queue.
     pub queue_time: Duration,
     /// How long before its delivery a baton is said to have been queued.
@@ -131,6 +133,7 @@ impl Rig {
             unreadable: BTreeSet::new(),
             slice_time: Duration::ZERO,
             read_time: Duration::ZERO,
+            job_time: Duration::ZERO,
             queue_time: Duration::ZERO,
             wait_for_thread: Duration::ZERO,
             bytes_sent: 0,
@@ -357,6 +360,16 @@ impl Rig {
         let engine = self.engines.get_mut(&server).expect("a server");
         let view = &self.views[&server];
         let mut cached = Vec::new();
+        while let Some(job) = engine.poll_job() {
+            let finished = job.run(engine.walker(), view, self.now);
+            self.now += self.read_time * finished.work.cache_hits as u32;
+            let finished = if self.job_time.is_zero() {
+                finished
+            } else {
+                finished.ended_at(self.now + self.job_time)
+            };
+            engine.finish_job(view, finished, self.now);
+        }
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Read { id, record } if self.warm_cache.is_some() => {

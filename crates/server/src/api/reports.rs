@@ -140,7 +140,7 @@ impl Service {
             id: id.0,
             url: self.handle.transport.url(&server.endpoint),
             load: view.loads.get(id).copied().filter(|_| !api_view.leaving.contains(id)),
-            threads: server.threads,
+            threads: crate::searcher::drivers_among(server.threads as usize) as u32,
         });
         let (answered_by, servers) = (api_view.server.0, servers.collect());
         let cluster = self.handle.metadata()?.cluster.to_string();

@@ -1,4 +1,9 @@
-//! One search thread's loop: it feeds events to the engine, and carries out what the engine asks.
+//! One driver's loop: it feeds events to the engine, and carries out what the engine asks.
+//!
+//! A turn that has run jobs is followed by one that runs none. So what the jobs have made, and the
+//! answers to what arrived meanwhile, leave together and before any more jobs.
+
+mod jobs;
 
 use std::cell::LazyCell;
 use std::os::fd::{AsFd, OwnedFd};
@@ -17,7 +22,7 @@ use trellis_search::{
     Answer, Engine, LinkCandidate, Output, Read, RecordReadId, SearchError, SearchTicket, ThreadId,
     View,
 };
-use trellis_store::{Reader, RecordHandle};
+use trellis_store::Reader;
 use trellis_types::Moment;
 
 use super::date_watch::Reading;
@@ -25,14 +30,13 @@ use super::disk_shares::DiskShares;
 use super::links::{self, Links};
 use super::spans::{Part, Spans};
 use super::stalls::StallWatch;
-use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared, random_seed};
-use crate::clock::{self, now};
+use super::workers::Lent;
+use super::{Callback, DriverReport, Searcher, SearcherEvent, Shared, drivers_among, random_seed};
+use crate::clock::now;
 use crate::connections::Turnstiles;
 
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
-/// The longest that sockets wait so that a key's walks need not.
-const LONGEST_TURN: Duration = Duration::from_millis(4);
 /// The batons that wait for all threads together may take the server's memory divided by this.
 const QUEUE_MEMORY_DIVISOR: u64 = 16;
 const LEAST_QUEUE_BYTES: usize = 4 << 20;
@@ -53,21 +57,17 @@ pub(super) struct Driver {
     reader: Reader<ReadTag>,
     disk_shares: DiskShares,
     turnstiles: Turnstiles,
-    /// One round of records, which are looked up together so that their cache misses overlap.
-    wanted: Vec<(RecordReadId, RecordHandle)>,
-    record_buffer: Vec<u8>,
     /// `None` until the server has joined a cluster.
     joined: Option<(Engine, Links, Spans)>,
     stalls: StallWatch,
     turn_ended: Moment,
     /// When the sockets were last served before that.
     turn_began: Moment,
-    /// Whether replies or messages wait for the sockets to be served.
-    has_unsent: bool,
-    /// Whether the next long piece of work has waited a turn for that already.
-    has_put_off: bool,
-    /// When the piece of work began whose outputs are being carried out, if they are of one.
-    piece_began: Option<Moment>,
+    /// Whether the last turn ran jobs, and whether the pool may have more for a driver.
+    has_worked: bool,
+    may_have_jobs: bool,
+    /// How many of the engine's jobs have yet to come back.
+    lent: usize,
     answers: FxHashMap<SearchTicket, Callback<Result<Answer, SearchError>>>,
     linkings: FxHashMap<SearchTicket, Callback<Option<Vec<LinkCandidate>>>>,
 }
@@ -87,14 +87,12 @@ impl Driver {
             searcher,
             reader,
             disk_shares: DiskShares::default(),
-            wanted: Vec::new(),
-            record_buffer: Vec::new(),
             joined: None,
             turn_ended: Moment::ZERO,
             turn_began: Moment::ZERO,
-            piece_began: None,
-            has_unsent: false,
-            has_put_off: false,
+            has_worked: false,
+            may_have_jobs: false,
+            lent: 0,
             answers: FxHashMap::default(),
             linkings: FxHashMap::default(),
         }
@@ -105,7 +103,7 @@ impl Driver {
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
         let (mut events, mut due) = (Vec::new(), Moment::NEVER);
         loop {
-            let is_idle = !self.joined.as_ref().is_some_and(|(engine, ..)| engine.has_work());
+            let is_idle = !self.has_worked && !self.may_have_jobs;
             // Only an idle thread needs its timer. One that fires a little early is left alone, since
             // another event usually comes first. One that nothing waits for would wake it in vain.
             if is_idle && (due < timer_at || due - timer_at > STALE_TIMER || timer.is_elapsed()) {
@@ -147,66 +145,29 @@ impl Driver {
         due: Moment,
     ) -> Moment {
         let unserved = self.turn_ended - std::mem::replace(&mut self.turn_began, now());
-        self.has_unsent = false;
         self.join();
         let view = self.shared.handle.view.load();
+        let began = self.turn_began;
         for (mut event, arrived) in events {
             if let SearcherEvent::Message(message) = &mut event {
                 message.spend(time_unread(arrived, self.turn_ended, unserved));
             }
             self.handle(&view, event, arrived);
         }
-        self.complete_reads(&view);
-        // Answers to probes leave before the walks, since a whole round of visits waits for each.
+        self.complete_reads(&view, began);
+        self.joined.iter_mut().for_each(|(engine, ..)| engine.handle_timeout(&view, began));
+        self.carry_out(&view);
+        if self.has_worked {
+            self.lend(&view, now());
+        }
         self.joined.iter().for_each(|(_, links, _)| links.flush());
-        let time = self.work(&view);
-        self.end_turn(&view, due, time)
+        self.has_worked = !self.has_worked && self.work(&view);
+        self.end_turn(due, now())
     }
 
-    /// Runs pieces of the engine's work until the sockets must be served again, and returns the time.
-    fn work(&mut self, view: &View) -> Moment {
-        let began = now();
-        let (mut time, away) = (began, began - self.turn_ended);
-        // The sockets may have taken so long for one key's flood. So while several keys wait, their
-        // walks get as long.
-        let limit = |keys| if keys > 1 { away.clamp(TURN, LONGEST_TURN) } else { TURN };
-        while let Some((engine, _, spans)) = &mut self.joined
-            && engine.has_work()
-            && time - began < limit(engine.waiting_keys())
-        {
-            if engine.is_next_long() {
-                // What is ready leaves first, and the disk is kept busy meanwhile.
-                if self.has_unsent && !std::mem::replace(&mut self.has_put_off, true) {
-                    break;
-                }
-                self.has_put_off = false;
-                self.reader.submit_ahead();
-            }
-            let pass = self.shared.gate.enter();
-            self.stalls.record_pass(&pass);
-            let started = self.stalls.mark(now());
-            let ticket = engine.run_next(view, started.at).expect("it has work");
-            drop(pass);
-            spans.switch(ticket, Part::Walk, || started);
-            self.piece_began = Some(started.at);
-            self.carry_out(view, started.at);
-            self.piece_began = None;
-            self.reader.submit();
-            time = now();
-            self.joined.iter_mut().for_each(|(engine, ..)| engine.charge(time - started.at));
-        }
-        time
-    }
-
-    fn end_turn(&mut self, view: &View, due: Moment, time: Moment) -> Moment {
-        if let Some((engine, ..)) = &mut self.joined {
-            engine.handle_timeout(view, time);
-        }
-        self.carry_out(view, time);
-        self.reader.submit();
+    fn end_turn(&mut self, due: Moment, time: Moment) -> Moment {
         self.turn_ended = time;
-        let Some((engine, links, spans)) = &mut self.joined else { return Moment::NEVER };
-        links.flush();
+        let Some((engine, _, spans)) = &mut self.joined else { return Moment::NEVER };
         self.searcher.backlog.store(engine.backlog(), Relaxed);
         let (work, wait) = (engine.work(), engine.wait(time));
         let shedders = engine.overloading_keys(time).collect();
@@ -219,9 +180,10 @@ impl Driver {
             && let Some((cluster, server)) = self.shared.handle.identity()
         {
             let handle = &self.shared.handle;
-            let queue_bytes =
-                (handle.server.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize / handle.threads();
+            let queue_bytes = (handle.server.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize
+                / drivers_among(handle.threads());
             let engine = Engine::new(ThreadId { server, thread: self.thread }, random_seed())
+                .lending(self.shared.pool.workers)
                 .with_probes(self.shared.probes.clone())
                 .with_queue_bytes(queue_bytes.max(LEAST_QUEUE_BYTES))
                 .with_keys(self.shared.keys.clone())
@@ -264,6 +226,7 @@ impl Driver {
             (SearcherEvent::PeerLost(server), Some((engine, _))) => {
                 engine.handle_peer_lost(view, server, now)
             }
+            (SearcherEvent::Returned(returned), _) => self.take_back(view, returned, now),
             (SearcherEvent::Search(_, reply), None) => reply(Err(SearchError::UnknownCollection)),
             (SearcherEvent::Link(_, reply), None) => reply(None),
             (SearcherEvent::Message(..) | SearcherEvent::PeerLost(_), None) => {}
@@ -287,9 +250,8 @@ impl Driver {
         }
     }
 
-    fn complete_reads(&mut self, view: &View) {
+    fn complete_reads(&mut self, view: &View, now: Moment) {
         let Some((engine, ..)) = &mut self.joined else { return };
-        let now = now();
         self.reader.complete(|(id, first), record| {
             self.disk_shares.end(self.shared.keys.of(id.ticket()));
             let read = match record {
@@ -304,55 +266,19 @@ impl Driver {
             };
             engine.handle_record(view, id, read, now);
         });
-        self.carry_out(view, now);
     }
 
-    /// `told` is the time that the engine was last given.
-    fn carry_out(&mut self, view: &View, told: Moment) {
-        self.take_outputs(told);
-        while !self.wanted.is_empty() {
-            // The walk that wants the records has taken time, which counts against its deadline.
-            let now = now();
-            self.look_up(view, now);
-            self.take_outputs(now);
-        }
-    }
-
-    /// Gives the engine the wanted records that are cached, and asks the disk for the rest.
-    fn look_up(&mut self, view: &View, now: Moment) {
-        let (engine, _, spans) = self.joined.as_mut().expect("an engine wanted them");
-        for (id, record) in self.wanted.drain(..) {
-            if let Some(cached) =
-                self.shared.handle.memory.cache.get(&record, &mut self.record_buffer)
-            {
-                engine.handle_record(view, id, Read::Cached(cached), now);
-            } else {
-                spans.switch(id.ticket(), Part::Disk, || self.stalls.mark(clock::now()));
-                let first = !self.reader.is_reading(&record);
-                let goes_first = self.disk_shares.begin(self.shared.keys.of(id.ticket()));
-                let since = if goes_first { Moment::ZERO } else { id.began() };
-                self.reader.request(record, since, (id, first));
-            }
-        }
-    }
-
-    fn take_outputs(&mut self, told: Moment) {
+    /// Carries out the engine's outputs, and puts its jobs in the pool.
+    fn carry_out(&mut self, view: &Arc<View>) {
         let Some((engine, links, spans)) = &mut self.joined else { return };
+        while let Some(job) = engine.poll_job() {
+            let is_long = job.is_long();
+            self.shared.pool.push(Lent { job, view: view.clone(), driver: self.thread }, is_long);
+            (self.lent, self.may_have_jobs) = (self.lent + 1, true);
+        }
         let time = LazyCell::new(now);
         let mark = || self.stalls.mark(*time);
-        while let Some(mut output) = engine.poll_output() {
-            // A walk that has nothing to read hands on its baton without another look at the clock.
-            // A search that sifts makes its own estimate of that time.
-            if let Output::Send { message, .. } = &mut output
-                && message.begins_visit().is_some()
-                && !message.is_sifting()
-            {
-                message.spend(*time - told);
-            }
-            if let (Some(began), Some(trace)) = (self.piece_began, output.trace_mut()) {
-                trace.charge(mark().at - began);
-            }
-            self.has_unsent |= matches!(output, Output::Send { .. } | Output::Answer { .. });
+        while let Some(output) = engine.poll_output() {
             match output {
                 Output::Send { to, message } => {
                     if let Some(ticket) = message.ends_visit() {
@@ -360,13 +286,16 @@ impl Driver {
                     }
                     links.send(to, &message);
                 }
-                Output::Wake { thread } => self.shared.handle.searchers().threads
+                Output::Wake { thread } => self.shared.handle.searchers().drivers
                     [usize::from(thread)]
                 .send(SearcherEvent::Probed),
                 Output::Confirming(ticket) => spans.switch(ticket, Part::HandOff, mark),
                 Output::Read { id, record } => {
-                    self.shared.handle.memory.cache.prefetch(&record);
-                    self.wanted.push((id, record));
+                    spans.switch(id.ticket(), Part::Disk, mark);
+                    let first = !self.reader.is_reading(&record);
+                    let goes_first = self.disk_shares.begin(self.shared.keys.of(id.ticket()));
+                    let since = if goes_first { Moment::ZERO } else { id.began() };
+                    self.reader.request(record, since, (id, first));
                 }
                 Output::Answer { ticket, result } => {
                     spans.answer(ticket, &result, mark());
@@ -377,6 +306,7 @@ impl Driver {
                 }
             }
         }
+        self.reader.submit();
     }
 }
 

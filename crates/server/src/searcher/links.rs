@@ -245,7 +245,8 @@ pub(super) async fn greet(stream: Stream, handle: Arc<Handle>) -> io::Result<()>
         };
         let (thread, from) = timeout(STALL, rest).await??;
         // The thread number wraps around, because servers may differ in their numbers of threads.
-        let searcher = &handle.searchers().threads[usize::from(thread) % handle.threads()];
+        let drivers = &handle.searchers().drivers;
+        let searcher = &drivers[usize::from(thread) % drivers.len()];
         searcher.send(SearcherEvent::BatonConnection(stream, from));
     }
     Ok(())

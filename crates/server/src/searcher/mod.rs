@@ -1,17 +1,21 @@
-//! The search threads. Each has its own runtime, API connections, baton connections, disk queue and
-//! [`Engine`](trellis_search::Engine), so a search never moves between the threads of one server.
+//! The search threads. One in four is a *driver*, which has its own runtime, API connections, baton
+//! connections, disk queue and [`Engine`](trellis_search::Engine). The others are *workers*, which only
+//! run the jobs that drivers put in the [pool](pool). So a server has few connections, whose packets are
+//! shared by many searches, and no more threads awake than it needs. See journal/drivers-and-workers.md.
 
 mod date_watch;
 mod disk_shares;
 mod driver;
 mod links;
+mod pool;
 mod recall;
 mod spans;
 mod stalls;
+mod workers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -30,8 +34,10 @@ use trellis_types::{Moment, ServerId};
 use self::date_watch::DateWatch;
 use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
+use self::pool::Pool;
 pub use self::recall::RecallMonitors;
 use self::spans::PartTimes;
+use self::workers::{Lent, Returned};
 use crate::Handle;
 use crate::api::{Api, ApiClient};
 use crate::clock::now;
@@ -39,6 +45,14 @@ use crate::connections::ConnectionPermit;
 use crate::gate::WalkGate;
 use crate::priority::Priority;
 use crate::transport::Stream;
+
+/// The part of a search that only its driver can do is about a quarter of it.
+const THREADS_PER_DRIVER: usize = 4;
+
+/// How many of a server's search threads are drivers.
+pub fn drivers_among(threads: usize) -> usize {
+    threads.div_ceil(THREADS_PER_DRIVER)
+}
 
 type Callback<T> = Box<dyn FnOnce(T) + Send>;
 
@@ -50,6 +64,8 @@ struct Shared {
     date: DateWatch,
     keys: KeyTags,
     probes: Arc<Probes>,
+    pool: Pool<Lent>,
+    workers_busy_nanos: Arc<AtomicU64>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
@@ -58,6 +74,8 @@ enum SearcherEvent {
     Link(LinkingRequest, Callback<Option<Vec<LinkCandidate>>>),
     Message(SearchMessage),
     PeerLost(ServerId),
+    /// Another thread has run a job of this driver's.
+    Returned(Returned),
     /// Another thread has had the answers to a round of probes.
     Probed,
     ApiConnection(ApiClient),
@@ -124,7 +142,9 @@ struct DriverReport {
 /// All of a server's search threads.
 #[derive(Default)]
 pub struct Searchers {
-    threads: Vec<Searcher>,
+    drivers: Vec<Searcher>,
+    workers: usize,
+    workers_busy_nanos: Arc<AtomicU64>,
     runtimes: Vec<runtime::Handle>,
     next_for_api: AtomicUsize,
     next_for_links: AtomicUsize,
@@ -149,24 +169,39 @@ impl Searchers {
     ) -> io::Result<Self> {
         let (keys, date) = (api.key_tags.clone(), DateWatch::default());
         let probes = Arc::new(Probes::new(random_seed()));
-        let shared = Arc::new(Shared { handle, api: Arc::new(api), gate, date, keys, probes });
-        let mut searchers = Self::default();
-        for number in 0..shared.handle.threads() as u16 {
+        let (threads, drivers) = (handle.threads(), drivers_among(handle.threads()));
+        let mut searchers = Self { workers: threads - drivers, ..Self::default() };
+        let (pool, api) = (Pool::new(searchers.workers), Arc::new(api));
+        let workers_busy_nanos = searchers.workers_busy_nanos.clone();
+        let shared =
+            Arc::new(Shared { handle, api, gate, date, keys, probes, pool, workers_busy_nanos });
+        let named = |number| thread::Builder::new().name(format!("search-{number}"));
+        for number in 0..drivers {
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            let reader = Reader::new(shared.handle.memory.cache.clone(), read_depth)?;
+            let cache = shared.handle.memory.cache.clone();
+            let reader = Reader::new(cache, read_depth * threads / drivers)?;
             let (events, inbox) = mpsc::unbounded_channel();
             let (backlog, report, key) = Default::default();
             let searcher = Searcher { events, backlog, report, key };
-            searchers.threads.push(searcher.clone());
+            searchers.drivers.push(searcher.clone());
             searchers.runtimes.push(runtime.handle().clone());
             let shared = shared.clone();
-            thread::Builder::new().name(format!("search-{number}")).spawn(move || {
+            named(number).spawn(move || {
                 Priority::Search.assume();
                 trellis_allocator::keep_spares();
                 let tasks = LocalSet::new();
-                let driver = Driver::new(number, shared, searcher, reader);
+                let driver = Driver::new(number as u16, shared, searcher, reader);
                 let driver = tasks.spawn_local(driver.run(inbox));
                 tasks.block_on(&runtime, driver).expect("the driver does not panic");
+            })?;
+        }
+        for number in drivers..threads {
+            let inboxes = searchers.drivers.iter().map(|driver| driver.events.clone()).collect();
+            let shared = shared.clone();
+            named(number).spawn(move || {
+                Priority::Search.assume();
+                trellis_allocator::keep_spares();
+                workers::work(shared, inboxes)
             })?;
         }
         Ok(searchers)
@@ -191,7 +226,7 @@ impl Searchers {
         // A few in a row go to one thread, and share its wake-up and the packets of their hand-offs.
         const TOGETHER: usize = 8;
         let run = self.next_for_links.fetch_add(1, Ordering::Relaxed) / TOGETHER;
-        self.threads[run % self.threads.len()].send(SearcherEvent::Link(request, Box::new(reply)));
+        self.drivers[run % self.drivers.len()].send(SearcherEvent::Link(request, Box::new(reply)));
     }
 
     fn any(&self) -> &Searcher {
@@ -202,10 +237,11 @@ impl Searchers {
     pub fn load(&self) -> f32 {
         const SATURATED_WAIT: Duration = Duration::from_millis(8);
         const SMOOTHING: Duration = Duration::from_millis(400);
-        let threads = &self.threads;
+        let threads = &self.drivers;
         let count = threads.len() as u32;
         let busy = self.runtimes.iter().map(|each| each.metrics().worker_total_busy_duration(0));
-        let busy = busy.sum::<Duration>() / count;
+        let workers_busy = Duration::from_nanos(self.workers_busy_nanos.load(Ordering::Relaxed));
+        let busy = (busy.sum::<Duration>() + workers_busy) / (count + self.workers as u32);
         let wait = threads.iter().map(|thread| thread.report.lock().wait).sum::<Duration>() / count;
 
         let (mut meter, now) = (self.load.lock(), now());
@@ -225,7 +261,7 @@ impl Searchers {
         if self.load.lock().load < LEAST_OVERLOAD {
             return true;
         }
-        let (threads, now) = (&self.threads, now());
+        let (threads, now) = (&self.drivers, now());
         let shedders =
             threads.iter().filter_map(|each| each.report.lock().shedders.get(&key).copied());
         let shares = shedders.map(|shedder| shedder.share_of_writes_to_shed(now));
@@ -234,24 +270,19 @@ impl Searchers {
     }
 
     pub fn work(&self) -> WorkCounts {
-        let works = self.threads.iter().map(|thread| thread.report.lock().work);
-        works.fold(WorkCounts::default(), |sum, work| WorkCounts {
-            visits: sum.visits + work.visits,
-            steps: sum.steps + work.steps,
-            background_steps: sum.background_steps + work.background_steps,
-            reads: sum.reads + work.reads,
-            cache_hits: sum.cache_hits + work.cache_hits,
-        })
+        let mut sum = WorkCounts::default();
+        self.drivers.iter().for_each(|driver| sum += driver.report.lock().work);
+        sum
     }
 
     /// The sum of the spans of all clients' searches so far.
     pub fn search_times(&self) -> SearchParts {
-        let times = self.threads.iter().map(|thread| thread.report.lock().times);
+        let times = self.drivers.iter().map(|thread| thread.report.lock().times);
         times.fold(PartTimes::default(), PartTimes::plus).in_ms()
     }
 
     fn next(&self, round_robin: &AtomicUsize) -> &Searcher {
-        &self.threads[round_robin.fetch_add(1, Ordering::Relaxed) % self.threads.len()]
+        &self.drivers[round_robin.fetch_add(1, Ordering::Relaxed) % self.drivers.len()]
     }
 }
 

@@ -16,7 +16,6 @@ use trellis_types::Moment;
 
 use super::spans::Mark;
 use crate::cpu_times::runnable_time;
-use crate::gate::Pass;
 use crate::slow_log::SlowLogger;
 
 /// A sample is taken in the first turn that ends this long after the last sample.
@@ -59,6 +58,7 @@ pub struct StallWatch {
     /// pauses.
     schedstat: Option<File>,
     gated: Duration,
+    gated_until: Moment,
     /// The longest wait at the gate since the last sample, and what the control thread was doing.
     longest_wait: (Duration, &'static str),
     watch_until: Moment,
@@ -70,17 +70,21 @@ impl StallWatch {
     /// Watches the calling thread.
     pub fn new(log: Arc<SlowLogger>) -> Self {
         let schedstat = File::open("/proc/thread-self/schedstat").ok();
-        let (gated, longest_wait, watch_until, last) = Default::default();
-        Self { log, schedstat, gated, longest_wait, watch_until, last }
+        let (gated, gated_until, longest_wait, watch_until, last) = Default::default();
+        Self { log, schedstat, gated, gated_until, longest_wait, watch_until, last }
     }
 
     pub fn mark(&self, at: Moment) -> Mark {
         Mark { at, gated: self.gated }
     }
 
-    pub fn record_pass(&mut self, pass: &Pass) {
-        self.gated += pass.waited;
-        self.longest_wait = self.longest_wait.max((pass.waited, pass.waited_for));
+    /// Records a job's wait at the gate, which lasted `until` then. Waits that overlap count once.
+    pub fn record_gated(&mut self, wait: (Duration, &'static str), until: Moment) {
+        if !wait.0.is_zero() {
+            self.gated += wait.0.min(until - self.gated_until);
+            self.gated_until = self.gated_until.max(until);
+            self.longest_wait = self.longest_wait.max(wait);
+        }
     }
 
     /// Records that a client's search has arrived.

@@ -52,6 +52,8 @@ pub enum SearchEvent {
     Message(Bytes),
     Read(RecordReadId, RecordHandle),
     PeerLost(ServerId),
+    Job(ServerId, Box<trellis_search::Job>, std::sync::Arc<trellis_search::View>),
+    Finished(ServerId, Box<trellis_search::FinishedJob>),
     /// A suspended walk gets its next slice.
     Resume,
     Alarm,

@@ -1,4 +1,5 @@
-//! The host of a server's search `Engine`: one search thread, with no cache.
+//! The host of a server's search `Engine`: one driver with no cache, whose jobs wait a little and may
+//! overtake each other, as they do with workers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,10 +16,14 @@ use super::network::SimConnection;
 use super::{World, machine_at};
 use crate::history::{Response, Time};
 
+/// About how long a job takes to reach a worker, and to come back.
+const JOB_DELAY: Duration = Duration::from_micros(5);
+
 impl World {
     pub(super) fn start_searcher(&mut self, machine: usize, server: ServerId) {
         if self.process(machine).searcher.as_ref().is_none_or(|old| old.server != server) {
-            let mut engine = Engine::new(ThreadId { server, thread: 0 }, self.rng.seed());
+            let mut engine =
+                Engine::new(ThreadId { server, thread: 0 }, self.rng.seed()).lending(2);
             if let Some(edges) = self.scenario.slice_edges {
                 engine = engine.with_slice(edges);
             }
@@ -44,7 +49,7 @@ impl World {
             }
             return;
         };
-        let engine = &mut searcher.engine;
+        let (engine, mut finished) = (&mut searcher.engine, None);
         match search {
             SearchEvent::Request { operation, request } => {
                 searcher.searches.insert(engine.search(request, moment), operation);
@@ -63,6 +68,12 @@ impl World {
                     self.give(server, Input::Damaged(*handle.blob()));
                 }
             },
+            // A server that has taken another id has a new engine.
+            SearchEvent::Job(of, ..) | SearchEvent::Finished(of, _) if of != searcher.server => {}
+            SearchEvent::Job(_, job, view) => {
+                finished = Some(job.run(engine.walker(), &view, moment))
+            }
+            SearchEvent::Finished(_, job) => engine.finish_job(view, *job, moment),
             SearchEvent::PeerLost(peer) => engine.handle_peer_lost(view, peer, moment),
             SearchEvent::Resume => {
                 searcher.is_resume_scheduled = false;
@@ -76,12 +87,20 @@ impl World {
         }
         // A client's visit begins at once, since work takes no time here.
         let process = self.process(server);
-        let (view, Some(SimSearcher { engine, .. })) = (&process.view, &mut process.searcher)
+        let (view, Some(SimSearcher { engine, server: id, .. })) =
+            (&process.view, &mut process.searcher)
         else {
             return;
         };
         while engine.waiting_keys() > 0 {
             engine.run_next(view, moment);
+        }
+        let jobs = std::iter::from_fn(|| engine.poll_job());
+        let jobs = jobs.map(|job| SearchEvent::Job(*id, Box::new(job), view.clone()));
+        let finished = finished.map(|job| SearchEvent::Finished(*id, Box::new(job)));
+        for event in Vec::from_iter(jobs.chain(finished)) {
+            let delay = self.rng.delay(JOB_DELAY);
+            self.schedule(server, delay, ServerEvent::Search(event));
         }
         while let Some(output) = self.searcher(server).engine.poll_output() {
             self.carry_out_for_searcher(server, output);

@@ -15,8 +15,9 @@ const MAX_WAITING: usize = 8;
 pub(crate) struct Findings {
     passed: Vec<CheckId>,
     waiting: Vec<Finding>,
-    /// Of those that may be used, a final one or else the one that took the most work.
+    /// Of those that may be used, the best, and whether any was final.
     best: Option<Finding>,
+    is_complete: bool,
 }
 
 pub(crate) struct Finding {
@@ -25,14 +26,27 @@ pub(crate) struct Finding {
     pub is_final: bool,
 }
 
+impl Finding {
+    /// A baton that has finished is best, unless it ran out of time, as a late hedge does. Of the
+    /// others, the best has done the most work.
+    fn worth(&self) -> (bool, u32, u32) {
+        let ResultSet { trace, missing_partitions, .. } = &self.results;
+        let is_cut_short = trace.partial == Some(Reason::Deadline) && missing_partitions.is_empty();
+        (self.is_final && !is_cut_short, trace.steps, trace.scanned)
+    }
+}
+
 impl Findings {
     pub fn add(&mut self, mut finding: Finding) {
         finding.results.unconfirmed.retain(|check| !self.passed.contains(check));
-        let worth = |finding: &Finding| (finding.is_final, finding.results.trace.steps);
+        let worth = Finding::worth;
         if !finding.results.unconfirmed.is_empty() {
             self.waiting.truncate(MAX_WAITING - 1);
             self.waiting.push(finding);
-        } else if self.best.as_ref().is_none_or(|best| worth(best) <= worth(&finding)) {
+            return;
+        }
+        self.is_complete |= finding.is_final;
+        if self.best.as_ref().is_none_or(|best| worth(best) <= worth(&finding)) {
             self.best = Some(finding);
         }
     }
@@ -48,7 +62,7 @@ impl Findings {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.best.as_ref().is_some_and(|best| best.is_final)
+        self.is_complete
     }
 
     pub fn into_best(self) -> Option<ResultSet> {

@@ -74,6 +74,12 @@ would lose writes in this one. A fourth server removes the dilemma, and so does 
 - Every vote was notarised in case it was needed. Those syncs used up the room that a full disk keeps for dropping a collection. Now a vote is notarised at once only if a voter is silent or slow, and otherwise at the next tick.
 - A repeated request logged the commit index again at every tick, and so took room from a disk that might be full.
 
+## A change of owner is not a copy
+
+A directory was told from its copies by the inode and the change time of one file. Kubernetes runs `chown` over a volume at every mount, which changes that time. So every such restart waited for all of
+its partners, and a new address needed `--moved`. The time of *creation* is now used. No tool on Linux can set it, and `chown` leaves it alone. File systems that do not keep it still use the change time, and
+a log that names the old number is accepted once. To drop the check altogether would be safe for one old disk, but copies are often restored to several servers at once.
+
 ## Cost
 
 In virtual time, with 1 ms for a message and 2 ms for a sync:

@@ -219,6 +219,7 @@ fn open_log(
         is_in_place.then_some(()).ok_or_else(|| bad_log(BadLog::Damaged("a batch is misnumbered")))
     };
     let log = Log::open_with(disk.clone(), config.log_file_bytes, Recovery::signature, replay)?;
+    recovery.rename_directory(disk.former_identity(IDENTITY_FILE)?, directory);
     let (log_bytes, tail_bytes) = (config.log_bytes, config.tail_bytes);
     let consensus = trellis_consensus::Config {
         server,

@@ -67,6 +67,9 @@ impl Groups {
         let mut log = recovery.resume_log(config.log_bytes);
         let Recovery { incarnation, directory, groups: fragments, retired, witness, .. } = recovery;
         let boot_id = BootId(config.seed);
+        let renamed = recovery.renamed_directory.filter(|&present| directory != Some(present));
+        let directory =
+            renamed.inspect(|&present| _ = log.push(LogRecord::Directory(present))).or(directory);
         // A log that names no notaries yet must not leap. See `Notaries::revise`.
         if recovery.committees.is_some() {
             log.leap();

@@ -30,6 +30,8 @@ pub struct Recovery {
     /// `None` on an empty disk.
     pub(crate) incarnation: Option<Incarnation>,
     pub(crate) directory: Option<u64>,
+    /// What that identity is by now, if the log has yet to say so.
+    pub(crate) renamed_directory: Option<u64>,
     first_batch: u64,
     batch_bytes: Vec<u32>,
     position: u64,
@@ -141,6 +143,11 @@ impl Recovery {
             }
         }
         Ok(())
+    }
+
+    /// Notes that the directory which had the identity `former` now has the identity `present`.
+    pub fn rename_directory(&mut self, former: u64, present: u64) {
+        self.renamed_directory = (self.directory == Some(former)).then_some(present);
     }
 
     /// Forgets all other groups, to save memory when only these are wanted.

@@ -52,6 +52,11 @@ pub trait Disk: Send + Sync {
     /// A number that stays the same while the file is unmodified, and that differs in a copy of the
     /// file.
     fn identity(&self, name: &str) -> Result<u64>;
+
+    /// What [`identity`](Self::identity) gave in formats 3 to 6.
+    fn former_identity(&self, name: &str) -> Result<u64> {
+        self.identity(name)
+    }
 }
 
 /// An open file. Offsets are multiples of [`PAGE_BYTES`], and buffers are slices of [`Pages`].

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once};
 use std::thread;
+use std::time::UNIX_EPOCH;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, OFlags};
@@ -206,9 +207,19 @@ impl Disk for RealDisk {
         Ok(usage.f_bavail * usage.f_frsize)
     }
 
-    /// Hashes the inode number and the change time. Copying tools cannot preserve a change time,
-    /// whereas an inode number alone may be reused at once.
+    /// Hashes the inode number and the time of creation. Copying tools cannot preserve that time,
+    /// whereas an inode number alone may be reused at once. Some file systems do not keep it.
     fn identity(&self, name: &str) -> Result<u64> {
+        let file = fs::metadata(self.path.join(name)).map_err(failure_of(name))?;
+        let created = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        let Some(created) = created.filter(|since_epoch| !since_epoch.is_zero()) else {
+            return self.former_identity(name);
+        };
+        Ok(xxh3_64([file.ino(), created.as_nanos() as u64].map(u64::to_le_bytes).as_flattened()))
+    }
+
+    /// The same with the change time, which a new owner or mode changes too.
+    fn former_identity(&self, name: &str) -> Result<u64> {
         let file = fs::metadata(self.path.join(name)).map_err(failure_of(name))?;
         let marks = [file.ino(), file.ctime() as u64, file.ctime_nsec() as u64];
         Ok(xxh3_64(marks.map(u64::to_le_bytes).as_flattened()))
@@ -333,6 +344,26 @@ mod tests {
         disk.open("old").unwrap();
         let (new, _) = disk.create_temporary().unwrap();
         assert_eq!(["", "old", &new, "identity"].map(mode), [0o700, 0o600, 0o600, 0o644]);
+    }
+
+    #[test]
+    fn a_file_keeps_its_identity_through_chown_and_chmod_and_a_copy_has_another() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, copy) = (directory.path().join("identity"), directory.path().join("copy"));
+        fs::write(&path, b"").unwrap();
+        let disk = RealDisk::open(directory.path()).unwrap();
+        let (before, former) = (disk.identity("identity"), disk.former_identity("identity"));
+        // The file system's clock ticks only every few milliseconds.
+        while disk.former_identity("identity") == former {
+            std::os::unix::fs::chown(&path, None, Some(fs::metadata(&path).unwrap().gid()))
+                .unwrap();
+            fs::set_permissions(&path, fs::Permissions::from_mode(0o660)).unwrap();
+        }
+        let keeps_creation_times = fs::metadata(&path).unwrap().created().is_ok();
+        assert_eq!(disk.identity("identity") == before, keeps_creation_times);
+
+        fs::copy(&path, &copy).and_then(|_| fs::rename(&copy, &path)).unwrap();
+        assert_ne!(disk.identity("identity"), before);
     }
 
     #[test]

@@ -67,6 +67,11 @@ would lose writes in this one. A fourth server removes the dilemma, and so does 
 
 ## What went wrong on the way
 
+- **A late verdict lost a partition.** As in the model, any "old" was believed however late it came. But a disk that lacks only what every voter had is now admitted, and catches up. A witness that
+  then returned had it erased, and in 2 of the first 1,100 random runs that was just as the next disk went back. So a server that its notaries have vouched for is no longer judged by where it started.
+  One that an operator let through still is.
+- **What a peer remembers of a server can outlast a rollback.** By reading, a leader could settle an entry because a lease holder had once reported it, although that holder had since forgotten it and got a new lease.
+  Before, the holder would have waited for that leader. Reports now count only for the boot that made them.
 - **Slow disks made elections time out for ever.** With syncs of 0.6 s, a vote and its note took longer than the time-out. An election that waits only for notaries is now prolonged, by up to 3 s.
 - **The second wedge came back.** A server that had just returned still had its count of silent ticks, and a hung disk with an idle log looked sound. So the sound one was dropped in favour of the hung one. Dropping
   from two to one is safe in a single step, but now takes both steps, since only a receipt shows that a disk works.

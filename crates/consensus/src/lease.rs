@@ -25,6 +25,9 @@
 //! 7. A holder may give its grants back, but only those of its own boot. It does so when it stops,
 //!    or when a grantor **recalls** them. It then asks that grantor as if it were a new boot.
 //!
+//! A replica whose disk has gone back may have lost entries that it had reported, so what is known of its
+//! progress holds only for the boot that said it. `group::settle` has the rest of that case.
+//!
 //! Rule 1 trusts the holder's clock, which may stand still while its machine is paused. So a grant
 //! also says when it ends by the grantor's clock, and the host has [`Grantors`] confirm it.
 
@@ -61,9 +64,16 @@ pub(crate) const RECALLED: u64 = u64::MAX;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct LeaseReport {
     pub applied: u64,
-    /// The holders of the sender's grants, each with the index that it is known to have applied. It
-    /// is `None` while the sender, after a restart, cannot tell who they are.
-    pub holders: Option<Vec<(MemberId, u64)>>,
+    /// It is `None` while the sender, after a restart, cannot tell who holds its grants.
+    pub holders: Option<Vec<Holder>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Holder {
+    id: MemberId,
+    /// The last of its boots that the grantor has heard, and what that is known to have applied.
+    boot_id: Option<BootId>,
+    applied: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -87,6 +97,8 @@ pub(crate) struct Leases {
     given: BTreeMap<MemberId, Given>,
     held: BTreeMap<MemberId, Grant>,
     reports: BTreeMap<MemberId, LeaseReport>,
+    /// The boot in which each member was last heard.
+    boots: BTreeMap<MemberId, BootId>,
 }
 
 impl Leases {
@@ -100,6 +112,7 @@ impl Leases {
             given: BTreeMap::new(),
             held: BTreeMap::new(),
             reports: BTreeMap::new(),
+            boots: BTreeMap::new(),
         }
     }
 
@@ -221,7 +234,8 @@ impl Leases {
     }
 
     pub fn report(&self, membership: &Membership) -> LeaseReport {
-        let with_progress = |holder| (holder, self.applied_by(holder));
+        let with_progress =
+            |id| Holder { id, boot_id: self.boots.get(&id).copied(), applied: self.applied_by(id) };
         let holders = match self.unsure_until {
             None => Some(self.given.keys().copied().map(with_progress).collect()),
             // Until the inherited log is applied again, the membership may be older than the one
@@ -235,6 +249,13 @@ impl Leases {
             }
         };
         LeaseReport { applied: self.applied, holders }
+    }
+
+    /// Notes the boot from which a message comes, and forgets the report of any other.
+    pub fn hear(&mut self, from: MemberId, boot_id: BootId) {
+        if self.boots.insert(from, boot_id) != Some(boot_id) {
+            self.reports.remove(&from);
+        }
     }
 
     pub fn handle_report(&mut self, from: MemberId, report: LeaseReport) {
@@ -257,8 +278,11 @@ impl Leases {
         move |voter| {
             let report = if voter == self.me { Some(&own) } else { self.reports.get(&voter) };
             let Some(LeaseReport { applied, holders: Some(holders) }) = report else { return 0 };
-            let holders = holders.iter().map(|&(id, known)| known.max(self.applied_by(id)));
-            holders.fold(*applied, u64::min).min(self.applied)
+            let progress = |&Holder { id, boot_id, applied }: &Holder| {
+                let is_same_boot = id == self.me || boot_id.as_ref() == self.boots.get(&id);
+                if is_same_boot { applied.max(self.applied_by(id)) } else { applied }
+            };
+            holders.iter().map(progress).fold(*applied, u64::min).min(self.applied)
         }
     }
 
@@ -266,6 +290,7 @@ impl Leases {
     /// they expire.
     pub fn forget_removed(&mut self, membership: &Membership) {
         self.held.retain(|&id, _| !membership.has_removed(id));
+        self.boots.retain(|&id, _| !membership.has_removed(id));
         self.reports.retain(|&id, _| !membership.has_removed(id));
     }
 }

@@ -78,6 +78,12 @@ impl Probation {
         committee.read_quorum().saturating_sub(committee.count(counts)).min(unexcused)
     }
 
+    /// Whether the disk is sure to have all that was notarised, without any word from an operator.
+    pub fn is_proven(&self, jury: Jury) -> bool {
+        let jury = Jury { required: &RequiredWitnesses::default(), ..jury };
+        jury.committees.is_some_and(|all| all.both().all(|one| self.shortfall(one, &jury) == 0))
+    }
+
     fn waits_for_all(&self, jury: &Jury) -> bool {
         let is_out_of_reach = |committee: &Committee| {
             committee.count(|notary| self.is_silent(notary, jury)) < self.shortfall(committee, jury)

@@ -42,6 +42,7 @@ impl BootId {
 pub(crate) struct Claim {
     pub incarnation: Incarnation,
     pub boot_id: BootId,
+    /// Where the log stood when this boot began, or once its notaries have vouched, where it leaps to.
     pub started_at: u64,
     pub synced: u64,
     /// Set only on the first start of a directory that an older format left waiting.
@@ -61,7 +62,8 @@ impl Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DiskVerdict {
     pub boot_id: BootId,
-    pub old_disk: bool,
+    /// If the disk is old, the later position that the witness knows.
+    pub lacks: Option<u64>,
 }
 
 /// The furthest claim of each recent incarnation of each peer.
@@ -78,10 +80,10 @@ impl Witness {
     /// names a boot that has ended.
     pub fn judge(&mut self, server: ServerId, claim: Claim) -> DiskVerdict {
         let incarnations = self.claims.entry(server).or_default();
-        let mut old_disk = false;
+        let mut lacks = None;
         match incarnations.iter_mut().find(|known| known.incarnation == claim.incarnation) {
             Some(known) if known.boot_id != claim.boot_id && !claim.follows(known) => {
-                old_disk = true
+                lacks = Some(known.synced)
             }
             Some(known) if known.boot_id == claim.boot_id && claim.synced <= known.synced => {}
             Some(known) => {
@@ -94,7 +96,7 @@ impl Witness {
                 self.unsaved.insert(server);
             }
         }
-        DiskVerdict { boot_id: claim.boot_id, old_disk }
+        DiskVerdict { boot_id: claim.boot_id, lacks }
     }
 
     /// Remembers a claim that another witness passes on. So a notary that has lost claims gets them back

@@ -326,6 +326,7 @@ impl Group {
             return;
         }
         self.needs_advance = true;
+        self.leases.hear(from, sent_by);
         match &message {
             GroupMessage::Heartbeat(beat) => self.hear_answer(from, Answer::Running(beat.log_end)),
             GroupMessage::Absent => self.hear_answer(from, Answer::Absent),

@@ -77,9 +77,9 @@ impl Groups {
         // The sender's verdict on this server's disk counts even if the sender's own disk is old.
         // An old disk lacks recent claims, but those that it has are true.
         if let Some(own) = heartbeat.as_ref().and_then(|heartbeat| heartbeat.verdict) {
-            self.handle_verdict(from, (!verdict.old_disk).then_some(claim.incarnation), own);
+            self.handle_verdict(from, verdict.lacks.is_none().then_some(claim.incarnation), own);
         }
-        if verdict.old_disk {
+        if verdict.lacks.is_some() {
             return false;
         }
         if let Some(&(server, claim)) = heartbeat.as_ref().and_then(|beat| beat.hearsay.as_deref())
@@ -110,16 +110,16 @@ impl Groups {
         if verdict.boot_id != self.boot_id {
             return;
         }
-        if verdict.old_disk {
+        if verdict.lacks.is_some_and(|known| known > self.started_at || self.doubt.is_some()) {
             tracing::warn!(%witness, "this server's disk is old: its replicas will be rebuilt");
             if self.is_admitted() {
                 tracing::error!(
-                    "it had already taken part, so if it did without a notary, or a notary's disk \
-                     was old too, saved writes may have been lost; run `trellis check`"
+                    "it had already taken part, so saved writes may have been lost; run `trellis check`"
                 );
             }
             self.begin_new_incarnation();
-        } else if let Admission::Restarted(probation) = &mut self.admission {
+        } else if let (Admission::Restarted(probation), None) = (&mut self.admission, verdict.lacks)
+        {
             probation.vouch(witness, incarnation);
             self.admit_if_vouched_for();
         }
@@ -137,9 +137,16 @@ impl Groups {
     }
 
     fn admit_if_vouched_for(&mut self) {
-        if matches!(&self.admission, Admission::Restarted(wait) if wait.is_over(&self.jury())) {
-            self.admit();
+        let Admission::Restarted(probation) = &self.admission else { return };
+        if !probation.is_over(&self.jury()) {
+            return;
         }
+        // A witness that is away may know of a later position, but nothing rested on that. Were it
+        // believed on its return, this server would lose its replicas at a time that nobody chose.
+        if probation.is_proven(self.jury()) {
+            self.started_at = self.effects.log.leap_position();
+        }
+        self.admit();
     }
 
     pub(super) fn admit(&mut self) {

@@ -82,6 +82,11 @@ impl LogBatcher {
         self.leaps += 1;
     }
 
+    /// The position that this boot's first step passes.
+    pub fn leap_position(&self) -> u64 {
+        self.leaps << BATCH_BITS
+    }
+
     /// Adds a record to the open batch, and returns that batch's number.
     pub fn push(&mut self, record: LogRecord) -> u64 {
         self.records.push(record);
@@ -208,7 +213,7 @@ impl LogBatcher {
         // new claim to save, and idle servers would never stop writing.
         let advances_position = |record: &LogRecord| !matches!(record, LogRecord::Witnessed { .. });
         if !self.is_position_frozen && self.records.iter().any(advances_position) {
-            self.position = (self.leaps << BATCH_BITS) + self.next_batch;
+            self.position = self.leap_position() + self.next_batch;
         }
         let (position, records) = (self.position, std::mem::take(&mut self.records));
         let record = format::encode(&RecordBatch { number, incarnation, position, records });

@@ -3,6 +3,7 @@
 use trellis_types::ServerId;
 
 use super::cluster::{Cluster, DELAY, GROUP, ids, ms};
+use super::host::Disk;
 use crate::wire::{GroupMessage, Packet, Vote};
 use crate::{RequiredWitnesses, Urgency};
 
@@ -49,11 +50,8 @@ fn a_vote_is_not_given_again_to_the_same_candidate() {
     assert_eq!(sent.map(|envelope| usize::from(is_vote(envelope.message))).sum::<usize>(), 1);
 }
 
-/// Server 2 has the entry on its disk, but does not know it to be committed. Were it settled, server 1
-/// could forget it and grant server 2 a lease.
-#[test]
-fn a_voter_that_forgets_an_entry_gives_no_stale_lease_to_one_that_has_not_applied_it() {
-    let mut cluster = without_notaries();
+/// Commits an entry that server 2 has on its disk, but does not apply. Returns server 1's disk from before.
+fn commit_unknown_to_the_third(cluster: &mut Cluster) -> Disk {
     cluster.act(2, |process| process.groups.set_wants_lease(GROUP, false));
     cluster.run_for(ms(2000));
     cluster.cuts.insert((1, 2));
@@ -63,7 +61,14 @@ fn a_voter_that_forgets_an_entry_gives_no_stale_lease_to_one_that_has_not_applie
     cluster.cuts.insert((0, 2));
     cluster.run_for(ms(50));
     assert_eq!(cluster.status(1).unwrap().applied, index);
+    old
+}
 
+/// Were the entry settled, server 1 could forget it and grant server 2 a lease.
+#[test]
+fn a_voter_that_forgets_an_entry_gives_no_stale_lease_to_one_that_has_not_applied_it() {
+    let mut cluster = without_notaries();
+    let old = commit_unknown_to_the_third(&mut cluster);
     cluster.kill(0);
     cluster.cuts.clear();
     cluster.restart_with(1, old);
@@ -93,5 +98,24 @@ fn a_new_committee_counts_only_once_the_old_one_knows_of_it() {
     cluster.cut_off(&[0, 6, 7, 8]);
     cluster.restart_with(1, old);
     cluster.run_for(ms(3000));
+    cluster.write();
+}
+
+/// Server 1 tells the leader that it has applied an entry, forgets it, and gets a lease from server 2.
+#[test]
+fn what_a_lease_holder_applied_before_its_restart_does_not_settle_an_entry() {
+    // The logs end in a change of membership, so a restart needs no leader to apply all of them.
+    let mut cluster = Cluster::with_group(6, &[0, 1]);
+    cluster.set_replicas(GROUP, &[0, 1, 2]);
+    cluster.run_for(ms(5000));
+    cluster.cut_off(&[0, 1, 2]);
+    let old = commit_unknown_to_the_third(&mut cluster);
+    cluster.freeze(0, ms(1200));
+    cluster.cuts = [(0, 1), (1, 0)].into();
+    cluster.restart_with(1, old);
+    // This keeps the two from electing a leader meanwhile.
+    cluster.servers[1].sync_time = ms(5000);
+    cluster.wait_until("it answers", |c| c.answers(1));
+    cluster.isolate(1);
     cluster.write();
 }

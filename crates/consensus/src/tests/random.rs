@@ -308,7 +308,6 @@ fn ambush(trial: &mut Trial) {
         cluster.start(server);
     }
     trial.load(180);
-    // A second restart hides a harmless rollback from the servers that could have told of it.
     if trial.cluster.rng.random_bool(0.3) {
         trial.cluster.kill(victim);
     }

@@ -244,8 +244,7 @@ fn a_disk_whose_witnesses_were_emptied_or_removed_waits_for_every_server() {
     }
 }
 
-/// Servers 0, 1 and 2 are cut off from most of their notaries, and then lose power before they have saved
-/// what they heard of each other.
+/// Servers 0, 1 and 2 are cut off from most of their notaries, so those do not hear of the writes.
 #[test]
 fn a_disk_that_lacks_only_what_every_voter_had_catches_up_without_a_rebuild() {
     let mut cluster = Cluster::with_group(6, &[0, 1, 2]);
@@ -258,9 +257,7 @@ fn a_disk_that_lacks_only_what_every_voter_had_catches_up_without_a_rebuild() {
     cluster.cut_off(&[0, 1]);
     cluster.restart_with(2, old);
     cluster.run_for(GRACE);
-    // After this restart the leader can no longer tell, and still counts the lost acknowledgements.
-    cluster.kill(2);
-    cluster.start(2);
+    // The leader knows a later position, and still counts the lost acknowledgements.
     cluster.cuts.clear();
     cluster.wait_until("it answers", |c| c.answers(2));
     assert_eq!((cluster.groups(2).incarnation(), cluster.counts.elections), (incarnation, 1));

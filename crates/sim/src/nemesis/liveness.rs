@@ -62,7 +62,7 @@ fn defect(reply: Reply) -> Option<String> {
     let Reply::Status(status) = reply else { return Some(format!("{reply:?}")) };
     let is_down = |p: &&PartitionStatus| p.leader.is_none() || p.serving.len() < 2;
     let down = Vec::from_iter(status.partitions.iter().filter(is_down).map(|p| p.id));
-    let unready = status.servers.iter().filter(|server| !server.ready).count();
-    (!down.is_empty() || unready > 1)
-        .then(|| format!("{down:?} are down, and {unready} servers unready: {:?}", status.warnings))
+    let is_any_waiting = status.warnings.iter().any(|text| text.contains("--without-witness"));
+    (!down.is_empty() || is_any_waiting)
+        .then(|| format!("{down:?} are down: {:?}", status.warnings))
 }

@@ -51,7 +51,7 @@ fn main() {
     let (mut listing, mut measuring) = Default::default();
     timed(&mut measuring, || graph.memory_bytes());
     for slots in timed(&mut listing, || Vec::from_iter(graph.tombstones())).chunks(256) {
-        timed(&mut freeing, || slots.iter().for_each(|&slot| graph.free(slot)));
+        timed(&mut freeing, || slots.iter().for_each(|&slot| graph.erase(slot)));
     }
     let mut search = timed(&mut orphans, || OrphanSearch::new(&graph));
     while !search.is_over() {

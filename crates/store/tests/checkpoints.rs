@@ -185,7 +185,8 @@ fn small_changes_to_a_large_graph_are_saved_as_layers_that_are_merged_and_at_las
         replica.insert(10);
         replica.add_back_edge(400, round as usize);
         replica.use_cell_briefly(round % 3 == 0);
-        let manifest = replica.checkpoint();
+        let options = CheckpointOptions { patience: 0.5, ..CheckpointOptions::default() };
+        let manifest = replica.finish(replica.shared.capture(options));
         let loaded = VectorIndex::load(&replica.blobs, replica.schema, &manifest).unwrap();
         assert_eq!(loaded.graph.digest(), replica.shared.read().graph.digest());
         if round % 10 == 0 {

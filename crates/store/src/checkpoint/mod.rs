@@ -34,7 +34,7 @@ const MAX_LISTED: usize = 1 << 15;
 const MAX_SPARED: usize = 16;
 /// All layers are folded into one when the upper ones together reach this share of the lowest's
 /// size, or sooner with less [`CheckpointOptions::patience`].
-const MAX_UPPER_SHARE: f64 = 0.25;
+const MAX_UPPER_SHARE: f64 = 0.5;
 
 /// What has been saved or captured of a graph. Replaying these layers, then these journals, and
 /// then the graph's current journal gives the graph in RAM.

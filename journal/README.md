@@ -54,6 +54,9 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [graph-upkeep.md](graph-upkeep.md): keeping recall up through many inserts and deletes, without rebuilding the graph.
 - [hub-demotion.md](hub-demotion.md): better edges from inserts, rings of copies, and what linking costs.
 - [slot-reuse.md](slot-reuse.md): freeing deleted vertices' slots so that no edge points at a reused one.
+- [upkeep-budget.md](upkeep-budget.md): one budget for the work that no client waits for, and copies from several peers.
+- [upkeep-stalls.md](upkeep-stalls.md): sweeps that follow the deletes, and the pauses that only large partitions have.
+- [erasure.md](erasure.md): getting a deleted point out of the files in a stated time.
 - [applying-under-searches.md](applying-under-searches.md): changing a graph while it is being searched, and reading from an overloaded disk.
 - [control-thread.md](control-thread.md): what a write costs in CPU.
 

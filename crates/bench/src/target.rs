@@ -33,10 +33,13 @@ impl BenchClient {
         Self::on(&mut Builder::new_current_thread(), access)
     }
 
-    /// Another client for one thread, which shares this one's routers.
-    pub fn for_another_thread(&self, access: &Access) -> Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let client = runtime.block_on(self.client.connect_another(access))?;
+    /// A client whose connections have a thread to themselves. It shares the routers of `other`.
+    pub fn with_own_thread(access: &Access, other: Option<&Self>) -> Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("connections");
+        let Some(other) = other else { return Self::on(&mut builder, access) };
+        let runtime = builder.enable_all().build()?;
+        let client = runtime.block_on(other.client.connect_another(access))?;
         Ok(Self { client, runtime })
     }
 

@@ -57,7 +57,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
 const HEDGE_BURST: u32 = 256;
 
 /// A connection to a cluster. Clones share it. It does its background work on the Tokio runtime
-/// that it is used from, until the last clone is dropped.
+/// on which it was connected, until the last clone is dropped.
 #[derive(Clone)]
 pub struct Client {
     routes: Arc<Routes>,

@@ -1,4 +1,4 @@
-//! The streams of searches to one server: one for each of its search threads, to which it assigns
+//! The streams of searches to one server: one for each of its drivers, to which it assigns
 //! connections round robin. [`Queues`] decides what each sends, and when.
 
 use std::pin::Pin;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::{self, AbortHandle};
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -20,6 +21,8 @@ pub struct SearchStreams {
     /// A stub connects when it is first used, and again after its connection breaks.
     pub stubs: Vec<Stub>,
     health: Arc<ServerHealth>,
+    /// The runtime that has the connections, whichever other a search is made from.
+    runtime: Handle,
     shared: Arc<Shared>,
 }
 
@@ -51,7 +54,12 @@ pub struct Asked {
 impl SearchStreams {
     pub fn new(stubs: Vec<Stub>, health: Arc<ServerHealth>) -> Self {
         let state = State { queues: Queues::new(stubs.len()), tasks: vec![None; stubs.len()] };
-        Self { stubs, health, shared: Arc::new(Shared(Mutex::new(state))) }
+        Self {
+            stubs,
+            health,
+            runtime: Handle::current(),
+            shared: Arc::new(Shared(Mutex::new(state))),
+        }
     }
 
     pub fn ask(&self, query: Query, now: Instant) -> Asked {
@@ -60,7 +68,7 @@ impl SearchStreams {
             let (stream, tag) = state.queues.push(query, reply, now);
             state.tasks[stream].get_or_insert_with(|| {
                 let (stub, shared) = (self.stubs[stream].clone(), self.shared.clone());
-                tokio::spawn(run(stub, shared, stream, self.health.clone())).abort_handle()
+                self.runtime.spawn(run(stub, shared, stream, self.health.clone())).abort_handle()
             });
             (stream, tag)
         });

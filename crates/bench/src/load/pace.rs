@@ -4,8 +4,8 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
@@ -22,6 +22,9 @@ use crate::measure::LoopLag;
 /// A thread wakes to send no more often than this, so that at high rates one wake-up serves several
 /// requests. The wait counts as part of their latency.
 const MIN_SLEEP: Duration = Duration::from_micros(500);
+/// A thread that sends this often naps, because being woken for each answer would cost more.
+pub const NAP_FROM_PER_S: f64 = 3000.0;
+const NAP: Duration = Duration::from_micros(250);
 /// The most requests that a thread sends in one burst. A thread that has fallen behind then handles
 /// replies before it sends more.
 const MAX_BURST: usize = 256;
@@ -69,6 +72,28 @@ pub async fn open_loop<F: Future>(
         record(result);
     }
     Ok(())
+}
+
+/// As [`open_loop`], for requests whose connections another thread serves. Nothing wakes this thread
+/// from its naps, so an answer's wait for the end of one counts as latency too.
+pub async fn napping_loop<F: Future>(
+    began: Instant,
+    schedule: impl Iterator<Item = Duration>,
+    mut request: impl FnMut(Duration) -> F,
+    mut record: impl FnMut(F::Output),
+) {
+    let (mut schedule, mut in_flight) = (schedule.peekable(), FuturesUnordered::new());
+    while schedule.peek().is_some() || !in_flight.is_empty() {
+        let now = began.elapsed();
+        let due = std::iter::from_fn(|| schedule.next_if(|&due| due <= now));
+        in_flight.extend(due.take(MAX_BURST).map(&mut request));
+        while let Some(Some(result)) = in_flight.next().now_or_never() {
+            record(result);
+        }
+        std::thread::sleep((now + NAP).saturating_sub(began.elapsed()));
+        // This lets the requests' timers fire.
+        tokio::task::yield_now().await;
+    }
 }
 
 /// Measures how late this thread reads its sockets, from `start` until `stop`'s sender is dropped.

@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::StreamExt;
 use trellis_client::{Access, Client, SearchRequest};
 
-use super::pace::{open_loop, poisson, probe_lag};
+use super::pace::{NAP_FROM_PER_S, napping_loop, open_loop, poisson, probe_lag};
 use super::trial::{Pace, Trial, join};
 use crate::answers::{Sample, SearchSpan, WriteHistory, check, check_order};
 use crate::data::Queries;
@@ -27,15 +27,18 @@ pub struct Searches<'a> {
     pub generator: u64,
 }
 
-/// One connection for each of a generator's search threads. They share one router.
+/// So many threads share a client, so that its packets carry more searches each.
+const THREADS_PER_CLIENT: u64 = 3;
+
+/// The clients of a generator's search threads. They share one router.
 pub fn connect_threads(
     trial: &Trial,
     access: &Access,
     collection: &str,
 ) -> Result<Vec<BenchClient>> {
-    let mut connections = vec![BenchClient::for_one_thread(access)?];
-    for _ in 1..trial.threads() {
-        connections.push(connections[0].for_another_thread(access)?);
+    let mut connections = Vec::new();
+    for _ in 0..trial.threads().div_ceil(THREADS_PER_CLIENT) {
+        connections.push(BenchClient::with_own_thread(access, connections.first())?);
     }
     for BenchClient { client, runtime } in &connections {
         runtime.block_on(client.prepare(collection))?;
@@ -44,12 +47,14 @@ pub fn connect_threads(
 }
 
 impl Searches<'_> {
-    /// Runs a thread on each connection, and returns when all have ended.
+    /// Runs the threads, and returns when all have ended.
     pub fn drive(&self, connections: &[BenchClient]) -> Result<SearchTally> {
         let first = self.generator * self.trial.threads();
         let tallies: Result<Vec<_>> = thread::scope(|scope| {
             let mut threads = Vec::new();
-            for (thread, BenchClient { client, runtime }) in (first..).zip(connections) {
+            let numbers = first..first + self.trial.threads();
+            for (thread, BenchClient { client, .. }) in numbers.zip(connections.iter().cycle()) {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 let drive = move || runtime.block_on(self.drive_thread(client, thread));
                 threads.push(
                     thread::Builder::new().name("searches".into()).spawn_scoped(scope, drive)?,
@@ -81,7 +86,11 @@ impl Searches<'_> {
                     self.search(client, number, due)
                 };
                 let record = |(sample, ending)| tally.record(sample, ending);
-                open_loop(*began, schedule.take_while(|_| goes_on()), search, record).await?;
+                let schedule = schedule.take_while(|_| goes_on());
+                match per_s / threads as f64 >= NAP_FROM_PER_S {
+                    true => napping_loop(*began, schedule, search, record).await,
+                    false => open_loop(*began, schedule, search, record).await?,
+                }
             }
             Pace::Closed { in_flight } => {
                 let searches = numbers

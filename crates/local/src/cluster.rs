@@ -42,7 +42,7 @@ pub struct ClusterOptions {
     /// Each server's memory, such as 512MiB [default: an equal share of half the host's]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
-    /// Each server's search threads [default: an equal share of the host's cores]
+    /// Each server's search threads [default: an equal share of the host's cores, rounded up]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
     /// Let replicas hard-link their files: a third of the disk, but one copy, so never for fault
@@ -116,7 +116,7 @@ impl LocalCluster {
             memory_bytes: options.memory.map_or(host_bytes / 2 / count as u64, |size| size.0),
             threads: options
                 .threads
-                .map_or((available_parallelism()?.get() / count).max(1), usize::from),
+                .map_or(available_parallelism()?.get().div_ceil(count), usize::from),
             share_files: options.share_files,
             zones: options.zones,
             flags: options.flags,

@@ -7,8 +7,8 @@ use trellis_types::{PartitionId, ServerId};
 
 use crate::RoutingLayout;
 
-/// In a load score, a backlog of this many searches counts as much as going from idle to fully
-/// loaded.
+/// In a load score, a short backlog counts one part in this many for each search. A long one counts
+/// by its logarithm, or in an overload chance would send searches to servers that must hand them off.
 const SEARCHES_PER_LOAD: f32 = 15.0;
 /// Backlogs are capped at this. A server with more is shedding searches, so the exact number does
 /// not matter.
@@ -18,18 +18,15 @@ const MAX_BACKLOG: u32 = 200;
 const HALF_STALE: Duration = Duration::from_millis(50);
 
 /// What there is to gain at each server: the sum over the partitions that it holds.
-pub struct ServerGains {
-    gains: Vec<(ServerId, f32)>,
+pub struct ServerGains<'a> {
+    layout: &'a RoutingLayout,
+    partitions: &'a [(PartitionId, f32)],
     total: f32,
 }
 
-impl ServerGains {
-    pub fn new(layout: &RoutingLayout, partitions: &[(PartitionId, f32)]) -> Self {
-        let mut gains = Vec::with_capacity(3 * partitions.len());
-        for &(partition, gain) in partitions {
-            layout.servers_of(partition).iter().for_each(|&server| add(&mut gains, server, gain));
-        }
-        Self { gains, total: partitions.iter().map(|(_, gain)| gain).sum() }
+impl<'a> ServerGains<'a> {
+    pub fn new(layout: &'a RoutingLayout, partitions: &'a [(PartitionId, f32)]) -> Self {
+        Self { layout, partitions, total: partitions.iter().map(|(_, gain)| gain).sum() }
     }
 
     pub fn total(&self) -> f32 {
@@ -37,7 +34,8 @@ impl ServerGains {
     }
 
     fn gain_at(&self, server: ServerId) -> f32 {
-        self.gains.iter().find(|&&(known, _)| known == server).map_or(0.0, |&(_, gain)| gain)
+        let is_held = |&&(id, _): &&(_, f32)| self.layout.servers_of(id).contains(&server);
+        self.partitions.iter().filter(is_held).map(|(_, gain)| gain).sum()
     }
 
     /// Chooses the one of `servers` for which its share of the total gain plus its `preference` is
@@ -65,7 +63,7 @@ pub fn preference(load_score: f32) -> f32 {
 /// A server's load from 0 to 1, raised by a backlog that it reported `age` ago.
 pub(crate) fn load_score(load: f32, backlog: u32, age: Duration) -> f32 {
     let freshness = 1.0 / (1.0 + age.div_duration_f32(HALF_STALE));
-    load.clamp(0.0, 1.0) + freshness * backlog.min(MAX_BACKLOG) as f32 / SEARCHES_PER_LOAD
+    load.clamp(0.0, 1.0) + freshness * (backlog.min(MAX_BACKLOG) as f32 / SEARCHES_PER_LOAD).ln_1p()
 }
 
 /// Adds `gain` to the entry for `key` in a short list, and creates the entry if there is none.

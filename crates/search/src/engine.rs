@@ -44,8 +44,8 @@ pub struct Engine {
     walker: Walker,
     /// The jobs for the host to take, unless the engine runs them itself.
     jobs: Option<VecDeque<Job>>,
-    /// Whether other threads run some of them.
-    has_workers: bool,
+    /// How many other threads run them, for each of the server's engines.
+    workers: usize,
     work: WorkCounts,
     lease_checks: LeaseChecks,
     load: Load,
@@ -58,7 +58,8 @@ impl Engine {
     pub fn search(&mut self, request: EngineRequest, now: Moment) -> SearchTicket {
         let ticket = self.issue_ticket(request.key);
         if self.scheduler.has_room_for_request(Some(self.key_of(ticket))) {
-            let first_round = self.lease_checks.probes.next_round();
+            let first_round =
+                self.lease_checks.arrive(request.collection, &mut self.scheduler.timers, now);
             self.scheduler.add(State::Requested(ticket, request, first_round), now);
         } else {
             self.outputs.push_back(Output::Answer { ticket, result: Err(SearchError::Overloaded) });
@@ -223,7 +224,8 @@ impl Engine {
                 let baton = reranking.baton_mut();
                 self.lease_checks.add(baton, view, &mut self.scheduler.timers, now);
                 if baton.is_sifting() {
-                    self.note_sifting(view, baton, now);
+                    self.note_sifting(baton, began);
+                    self.report_progress(view, baton, now);
                 }
                 self.supply(view, label.number, reranking, need, now);
             }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use trellis_types::Moment;
 
 use crate::baton::Baton;
-use crate::fair_queue::Flow;
+use crate::fair_queue::{Class, Flow};
 use crate::io::WorkCounts;
 use crate::message::SearchTicket;
 use crate::rerank::{Need, Reranking};
@@ -57,10 +57,23 @@ pub(crate) enum Outcome {
     Orphaned(Box<Baton>),
 }
 
+/// How soon a job should run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// A later visit of a client's search. The slowest searches are those with the most visits.
+    Urgent,
+    Usual,
+    /// A later part of a costly search, which may take milliseconds.
+    Long,
+}
+
 impl Job {
-    /// Whether it is a later part of a costly search, and so may take milliseconds.
-    pub fn is_long(&self) -> bool {
-        self.label.flow.0.is_long()
+    pub fn urgency(&self) -> Urgency {
+        match self.label.flow.0 {
+            Class::Quick if !self.label.is_new => Urgency::Urgent,
+            class if class.is_long() => Urgency::Long,
+            _ => Urgency::Usual,
+        }
     }
 
     /// `view` is the one with which the job was made. Leases are checked against `now`, so

@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::timing::TICK;
-use trellis_types::{Moment, ServerId};
+use trellis_types::{CollectionId, Moment, ServerId};
 
 use crate::baton::Baton;
 use crate::message::{SearchTicket, ThreadId};
@@ -91,6 +91,15 @@ impl LeaseChecks {
     pub fn new(me: ThreadId, seed: u64) -> Self {
         let probes = Arc::new(Probes::new(seed));
         Self { me, probes, checks: BTreeMap::new(), last_number: seed / 2, answers_seen: 0 }
+    }
+
+    /// Notes that a visit has arrived, and returns the first round that can serve it.
+    pub fn arrive(&self, collection: CollectionId, timers: &mut Timers, now: Moment) -> u64 {
+        let (first_round, due) = self.probes.arrive(collection);
+        if due < Moment::NEVER {
+            timers.hasten(Timer::Leases, due.max(now));
+        }
+        first_round
     }
 
     /// Takes on the leases that a visit has used since the last call.

@@ -62,7 +62,7 @@ mod walk;
 
 pub use engine::Engine;
 pub use io::{Output, Read, RecordReadId, WorkCounts};
-pub use job::{FinishedJob, Job};
+pub use job::{FinishedJob, Job, Urgency};
 pub use message::{SearchMessage, SearchTicket, ThreadId};
 pub use probes::Probes;
 pub use recall_monitor::{RecallMonitor, ShadowPace, recall};

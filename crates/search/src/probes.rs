@@ -7,6 +7,8 @@
 //!
 //! A round is sent only when a visit needs one. It waits for company only if the last round had some,
 //! so an idle server sends none, a lone search's leaves at once, and a busy server's are [`GAP`] apart.
+//! A busy server's rounds need nearly all of its leases anyway. So it counts visits as they arrive, and
+//! the answers come while they queue and walk.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,7 +18,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use trellis_routing::OWN_PAUSE;
-use trellis_types::{ClockReading, Grantors, Moment, Quorum, ServerId};
+use trellis_types::{ClockReading, CollectionId, Grantors, Moment, Quorum, ServerId};
 
 use crate::message::{SearchTicket, ThreadId};
 use crate::view::View;
@@ -24,7 +26,9 @@ use crate::view::View;
 /// The longest that a round waits for more visits to share it.
 pub(crate) const GAP: Duration = Duration::from_millis(2);
 /// Nor does it wait once this many need it, since each then pays little.
-const CROWD: usize = 24;
+const CROWD: usize = 12;
+/// A server is busy while its rounds serve this many visits.
+const BUSY: usize = 4;
 /// How long a probe may take before all other grantors are asked too.
 pub(crate) const PATIENCE: Duration = OWN_PAUSE;
 /// For how long a server that owes an answer is asked only if no other will do.
@@ -43,6 +47,8 @@ pub(crate) struct Rounds {
     peers: BTreeMap<ServerId, Peer>,
     /// The leases that the next round is for.
     wanted: Vec<Claim>,
+    /// The collections of which it is for every lease.
+    foreseen: Vec<CollectionId>,
     /// How many searches want it, and the last of them.
     askers: usize,
     last_asker: SearchTicket,
@@ -95,6 +101,18 @@ impl Probes {
         self.next_round.load(SeqCst)
     }
 
+    /// Notes that a visit has arrived. Returns the first round that can serve it, and when that is due.
+    pub(crate) fn arrive(&self, collection: CollectionId) -> (u64, Moment) {
+        let mut rounds = self.lock();
+        if rounds.served >= BUSY {
+            rounds.askers += 1;
+            if !rounds.foreseen.contains(&collection) {
+                rounds.foreseen.push(collection);
+            }
+        }
+        (self.next_round(), rounds.next_due())
+    }
+
     pub(crate) fn answers(&self) -> u64 {
         self.answers.load(SeqCst)
     }
@@ -114,7 +132,18 @@ impl Probes {
         if now < rounds.next_due() {
             return None;
         }
-        let (round, servers) = (self.next_round.fetch_add(1, SeqCst), rounds.cover(me, view, now));
+        let round = self.next_round.fetch_add(1, SeqCst);
+        while let Some(id) = rounds.foreseen.pop() {
+            let replicas = view.collections.get(&id).into_iter().flat_map(|it| it.local.values());
+            for replica in replicas.filter(|replica| replica.is_searchable(now)) {
+                rounds.want(&Claim {
+                    grantors: replica.grantors(),
+                    first_round: round,
+                    is_overdue: false,
+                });
+            }
+        }
+        let servers = rounds.cover(me, view, now);
         for &server in &servers {
             let peer = rounds.peers.entry(server).or_default();
             if peer.owed.is_empty() {
@@ -185,9 +214,10 @@ impl Rounds {
         }
     }
 
-    /// Counts a search that has begun to wait for the next round.
+    /// Counts a search that has begun to wait for the next round, unless it was counted as it arrived.
     pub fn enrol(&mut self, search: SearchTicket) {
-        self.askers += usize::from(std::mem::replace(&mut self.last_asker, search) != search);
+        let is_new = std::mem::replace(&mut self.last_asker, search) != search;
+        self.askers += usize::from(is_new && self.served < BUSY);
     }
 
     /// Has the next round ask for a claim.
@@ -215,7 +245,7 @@ impl Rounds {
 
     pub fn next_due(&self) -> Moment {
         match self.askers.max(1) >= self.expected {
-            _ if self.wanted.is_empty() => Moment::NEVER,
+            _ if self.wanted.is_empty() && self.foreseen.is_empty() => Moment::NEVER,
             true => Moment::ZERO,
             false => self.last_sent + GAP,
         }

@@ -106,8 +106,8 @@ pub(crate) fn next_stop(
         };
         if replicas.iter().all(|&server| preference(server).is_none()) {
             missing.extend((left > MISSED_SHARE * allowance).then_some(partition));
-        } else if let Some(server) = server_gains.best_of(replicas, preference)
-            && left > allowance
+        } else if left > allowance
+            && let Some(server) = server_gains.best_of(replicas, preference)
         {
             return Some(server);
         }

@@ -8,7 +8,7 @@ use trellis_types::{ClockReading, Moment, ServerId};
 
 use super::Engine;
 use super::load::Load;
-use crate::baton::Baton;
+use crate::baton::{Baton, Purpose};
 use crate::coordinator::{Coordinator, Overdue};
 use crate::io::{Output, WorkCounts};
 use crate::job::Job;
@@ -31,7 +31,7 @@ impl Engine {
             coordinator: Coordinator::new(me.server),
             walker: Walker::new(me.server, None),
             jobs: None,
-            has_workers: false,
+            workers: 0,
             work: WorkCounts::default(),
             lease_checks: LeaseChecks::new(me, first_ticket),
             load: Load::default(),
@@ -43,7 +43,7 @@ impl Engine {
     /// [`Self::finish_job`]. The host has so many `workers` for them, besides the engine's thread.
     pub fn lending(mut self, workers: usize) -> Self {
         self.scheduler.queue.max_long = Some(workers.max(1));
-        (self.jobs, self.has_workers) = (Some(VecDeque::new()), workers > 0);
+        (self.jobs, self.workers) = (Some(VecDeque::new()), workers);
         self
     }
 
@@ -97,7 +97,11 @@ impl Engine {
                 if !self.scheduler.has_room_for_baton(self.client_of(&baton)) {
                     return false;
                 }
-                baton.visit.first_round = Some(self.lease_checks.probes.next_round());
+                if baton.query.purpose == Purpose::Hits {
+                    let timers = &mut self.scheduler.timers;
+                    baton.visit.first_round =
+                        Some(self.lease_checks.arrive(baton.query.collection, timers, now));
+                }
                 self.scheduler.add(State::Arrived(baton, message.bytes), now);
             }
             MessageBody::News { ticket, news: News::HandedOff(to) } if to == message.sender => {

@@ -74,11 +74,11 @@ impl Pace {
 }
 
 impl Engine {
-    /// How many searches are waiting for this thread, or for its disk. A costly one counts as many,
+    /// How many searches are waiting for each thread, or for the disk. A costly one counts as many,
     /// so that others choose another replica.
     pub fn backlog(&self) -> u32 {
         let costly = self.scheduler.next_long_walks().map(|(_, walk)| walk.baton().extra_backlog());
-        self.scheduler.backlog() as u32 + costly.max().unwrap_or(0)
+        (self.scheduler.backlog() as u32 + costly.max().unwrap_or(0)) / (1 + self.workers as u32)
     }
 
     /// How long a new search would wait for the thread and then for the disk.
@@ -181,11 +181,10 @@ impl Engine {
         }
     }
 
-    pub(super) fn note_sifting(&mut self, view: &View, baton: &Baton, now: Moment) {
+    pub(super) fn note_sifting(&mut self, baton: &Baton, began: Moment) {
         if baton.has_tight_deadline() {
-            self.load.sifts_until = now + SIFTS_FOR;
+            self.load.sifts_until = began + SIFTS_FOR;
         }
-        self.report_progress(view, baton, now);
     }
 
     /// The server to which a baton should go instead, because another search is taking up this thread
@@ -205,7 +204,7 @@ impl Engine {
         let gains_by_it =
             || baton.has_tight_deadline() && progress.time_left >= LEAST_TIME_TO_DIVERT;
         if !is_taken
-            || self.has_workers
+            || self.workers > 0
             || self.scheduler.backlog() > MOST_WAITING_TO_DIVERT
             || !will_walk
             || !gains_by_it()

@@ -38,7 +38,7 @@ impl Server {
         self.searches += 1;
         let mut baton = Baton::default();
         (baton.query.ticket, baton.progress.time_left) = (SearchTicket(self.searches), TICK);
-        baton.visit.first_round = Some(self.threads[0].probes.next_round());
+        baton.visit.first_round = Some(self.threads[0].probes.arrive(baton.query.collection).0);
         baton
     }
 

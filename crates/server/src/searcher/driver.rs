@@ -183,7 +183,7 @@ impl Driver {
             let queue_bytes = (handle.server.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize
                 / drivers_among(handle.threads());
             let engine = Engine::new(ThreadId { server, thread: self.thread }, random_seed())
-                .lending(self.shared.pool.workers)
+                .lending(self.shared.pool.workers.div_ceil(drivers_among(handle.threads())))
                 .with_probes(self.shared.probes.clone())
                 .with_queue_bytes(queue_bytes.max(LEAST_QUEUE_BYTES))
                 .with_keys(self.shared.keys.clone())
@@ -272,8 +272,8 @@ impl Driver {
     fn carry_out(&mut self, view: &Arc<View>) {
         let Some((engine, links, spans)) = &mut self.joined else { return };
         while let Some(job) = engine.poll_job() {
-            let is_long = job.is_long();
-            self.shared.pool.push(Lent { job, view: view.clone(), driver: self.thread }, is_long);
+            let urgency = job.urgency();
+            self.shared.pool.push(Lent { job, view: view.clone(), driver: self.thread }, urgency);
             (self.lent, self.may_have_jobs) = (self.lent + 1, true);
         }
         let time = LazyCell::new(now);

@@ -187,7 +187,8 @@ impl Searchers {
             searchers.runtimes.push(runtime.handle().clone());
             let shared = shared.clone();
             named(number).spawn(move || {
-                Priority::Search.assume();
+                // Workers and other servers all wait for a driver that has no core.
+                if threads > 1 { Priority::Prompt } else { Priority::Search }.assume();
                 trellis_allocator::keep_spares();
                 let tasks = LocalSet::new();
                 let driver = Driver::new(number as u16, shared, searcher, reader);

@@ -10,6 +10,7 @@ use std::{sync::Mutex, thread};
 
 #[cfg(test)]
 use shuttle::{sync::Mutex, thread};
+use trellis_search::Urgency::{self, Long, Urgent};
 
 /// Another worker is woken once so many jobs wait for each thread that is taking them.
 const BACKLOG: usize = 3;
@@ -20,8 +21,8 @@ pub(super) struct Pool<J> {
 }
 
 struct State<J> {
-    /// Each job, and whether it is long.
-    jobs: VecDeque<(J, bool)>,
+    /// The urgent ones are first.
+    jobs: VecDeque<(J, Urgency)>,
     /// The last to fall asleep is woken first, since its caches are the warmest.
     asleep: Vec<thread::Thread>,
     /// The long jobs that wait, or that workers are running.
@@ -38,23 +39,23 @@ impl<J> Pool<J> {
 
     /// How many jobs wait that are not long.
     pub fn backlog(&self) -> usize {
-        self.change(0, |state| state.jobs.iter().filter(|job| !job.1).count())
+        self.change(0, |state| state.jobs.iter().filter(|job| job.1 != Long).count())
     }
 
     /// Queues a job. Before it sleeps, the driver must call [`Self::take`]
     /// until that gives none, or else [`Self::leave`].
-    pub fn push(&self, job: J, is_long: bool) {
+    pub fn push(&self, job: J, urgency: Urgency) {
         self.change(0, |state| {
-            let is_long = is_long && self.workers > 0;
-            state.long += usize::from(is_long);
-            state.jobs.push_back((job, is_long));
+            let is_behind = |job: &(J, Urgency)| urgency != Urgent || job.1 == Urgent;
+            state.jobs.insert(state.jobs.partition_point(is_behind), (job, urgency));
+            state.long += usize::from(urgency == Long);
         })
     }
 
-    /// The oldest job that a driver may run.
+    /// The next job that a driver may run.
     pub fn take(&self) -> Option<J> {
         self.change(0, |state| {
-            let position = state.jobs.iter().position(|&(_, is_long)| !is_long)?;
+            let position = state.jobs.iter().position(|job| job.1 != Long || self.workers == 0)?;
             Some(state.jobs.remove(position)?.0)
         })
     }
@@ -76,7 +77,7 @@ impl<J> Pool<J> {
                 next
             });
             match next {
-                Some(next) => return next,
+                Some((job, urgency)) => return (job, urgency == Long),
                 None => thread::park(),
             }
         }
@@ -120,7 +121,7 @@ mod tests {
                 })
             });
             driver(&pool);
-            workers.iter().for_each(|_| pool.push(Box::new(|| false), true));
+            workers.iter().for_each(|_| pool.push(Box::new(|| false), Long));
             workers.into_iter().for_each(|worker| worker.join().unwrap());
         };
         shuttle::check_random(run, 3000);
@@ -132,7 +133,10 @@ mod tests {
             let (report, reports) = channel();
             for (number, report) in (0..9).map(|number| (number, report.clone())) {
                 let job = move || report.send((number, thread::current().id())).is_ok();
-                pool.push(Box::new(job), number % 4 == 0);
+                pool.push(
+                    Box::new(job),
+                    [Long, Urgency::Usual, Urgent, Urgency::Usual][number % 4],
+                );
             }
             std::iter::from_fn(|| pool.take()).for_each(|job| _ = job());
             let mut done = Vec::from_iter(reports.iter().take(9));
@@ -146,8 +150,8 @@ mod tests {
     fn a_job_that_the_driver_leaves_does_not_wait_for_a_long_one() {
         check(|pool| {
             let ((end_long, ended), (report, reports)) = (channel(), channel());
-            pool.push(Box::new(move || ended.recv().is_ok()), true);
-            pool.push(Box::new(move || report.send(()).is_ok()), false);
+            pool.push(Box::new(move || ended.recv().is_ok()), Long);
+            pool.push(Box::new(move || report.send(()).is_ok()), Urgency::Usual);
             pool.leave();
             reports.recv().unwrap();
             end_long.send(()).unwrap();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_search::View;
+use trellis_search::{Urgency, View};
 use trellis_types::Moment;
 
 use super::{Driver, TURN};
@@ -52,7 +52,7 @@ impl Driver {
                 self.may_have_jobs = false;
                 break;
             };
-            if job.is_long() {
+            if job.urgency() == Urgency::Long {
                 self.reader.submit_ahead();
             }
             let (engine, ..) = self.joined.as_mut().expect("it has joined");

@@ -25,16 +25,19 @@ impl Engine {
         server: ServerId,
         now: Moment,
     ) {
-        if baton.query.coordinator == self.me {
-            if baton.has_begun() && baton.are_leases_confirmed() != Some(false) {
-                // A baton that stays here may have a check that its results do not name yet.
-                let mut found = baton.progress.results.clone();
-                found.unconfirmed.extend(self.lease_checks.await_check(baton, Waiter::Coordinator));
-                self.handle_news(baton.query.ticket, News::FoundSoFar(found), now);
-            }
-            return self.coordinator.record_hand_off(baton.query.ticket, server);
+        let (is_own, stays) = (baton.query.coordinator == self.me, server == self.me.server);
+        // A baton that stays for long may be overtaken by a hedge with worse hits, or by the deadline.
+        let is_wanted = is_own || stays && baton.has_tight_deadline() && baton.has_hits_at_risk();
+        if is_wanted && baton.has_begun() && baton.are_leases_confirmed() != Some(false) {
+            // A baton that stays here may have a check that its results do not name yet.
+            let mut found = baton.progress.results.clone();
+            found.unconfirmed.extend(self.lease_checks.await_check(baton, Waiter::Coordinator));
+            self.tell_coordinator(view, baton, News::FoundSoFar(found), now);
         }
-        if server == self.me.server {
+        if is_own {
+            self.coordinator.record_hand_off(baton.query.ticket, server);
+        }
+        if is_own || stays {
             return;
         }
         if baton.progress.report_hand_offs {

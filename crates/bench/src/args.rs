@@ -9,6 +9,7 @@ use trellis_api::limits::{DEFAULT_DEADLINE_MS, DEFAULT_K, DEFAULT_TARGET_RECALL}
 use trellis_client::{Access, SearchRequest};
 use trellis_types::{Datatype, Metric};
 
+use crate::data::catalogue::FilterShape;
 use crate::data::{StateFile, TrafficShape};
 use crate::measure::P99_UNDER_MS;
 
@@ -99,6 +100,9 @@ pub struct Load {
     pub datatype: Datatype,
     #[arg(long, default_value_t = DEFAULT_TARGET_RECALL)]
     pub target_recall: f32,
+    /// Give each row a marketplace's payload, and declare its fields, so that searches can take --filter.
+    #[arg(long)]
+    pub payloads: bool,
 }
 
 /// How each search is asked.
@@ -113,6 +117,12 @@ pub struct Asking {
     /// Fix the beam at this width, in place of each search's own stopping rule.
     #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
     pub beam: Option<u32>,
+    /// Filter every search. The collection must have been loaded with --payloads.
+    #[arg(long, value_enum)]
+    pub filter: Option<FilterShape>,
+    /// Ask for the hits' payloads.
+    #[arg(long)]
+    pub with_payload: bool,
     /// Threads that send searches. [default: one for every 17,000 a second or 128 in flight]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
@@ -120,8 +130,8 @@ pub struct Asking {
 
 impl Asking {
     pub fn request(&self, vector: Vec<f32>) -> SearchRequest {
-        let Self { k, deadline_ms, beam, .. } = *self;
-        SearchRequest { k, deadline_ms, beam, ..SearchRequest::new(vector) }
+        let Self { k, deadline_ms, beam, with_payload, .. } = *self;
+        SearchRequest { k, deadline_ms, beam, with_payload, ..SearchRequest::new(vector) }
     }
 
     pub fn deadline(&self) -> Duration {

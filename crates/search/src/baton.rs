@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
 use trellis_routing::RoutingLayout;
 use trellis_store::{PayloadWish, SharedIndex, VectorIndex};
-use trellis_types::{Address, CollectionId, Datatype, Grantors, MAX_K, PartitionId};
+use trellis_types::{Address, CollectionId, Datatype, Grantors, MAX_K, PartitionId, PointKey};
 use trellis_vector::Scoring;
 
 use crate::effort::Effort;
@@ -37,7 +37,7 @@ pub(crate) struct Baton {
     pub visit: Visit,
 }
 
-/// What is sought. No holder changes it.
+/// What is sought. No holder changes it, except that a filtered search may become exact.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Query {
     pub ticket: SearchTicket,
@@ -104,6 +104,8 @@ pub(crate) struct Visit {
     /// The least [fine score](trellis_vector::Space::fine_score_of) of the records that the present
     /// holder has measured. It is kept only where scores may be tied by a large coordinate.
     pub finest: Option<f32>,
+    /// The ids of the records in the last batch that failed the filter.
+    pub rejected: Vec<PointKey>,
     /// The last vector that went into `finest`.
     pub last_examined: Option<Vec<u8>>,
 }

@@ -68,7 +68,12 @@ impl Effort {
     /// A record is read if its code scores within so many standard deviations of the last of `k`
     /// results. One miss costs more among few results.
     pub fn sigmas(&self, k: usize) -> f32 {
-        3.2 * (k as f32).powf(-0.2) * (1.0 + 0.2 * self.rigour)
+        3.2 * (k as f32).powf(-0.2) * self.caution()
+    }
+
+    /// The factor on a margin that is counted in standard deviations.
+    pub fn caution(&self) -> f32 {
+        1.0 + 0.2 * self.rigour
     }
 }
 

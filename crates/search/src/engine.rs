@@ -362,11 +362,11 @@ impl Engine {
         let begins_again_first = !baton.progress.is_second_try
             && baton.progress.resolution.is_none()
             && baton.progress.pending_hits.is_empty()
-            && baton.is_short_of_hits();
+            && baton.is_short_of_hits(layout);
         if !begins_again_first && let Some(step) = provisional::next_step(baton, layout, view, me) {
             return Some(step);
         }
-        if baton.is_short_of_hits() && baton.begin_again(layout) {
+        if baton.is_short_of_hits(layout) && baton.begin_again(layout) {
             return next_stop(baton, layout, load_score, me).map(BatonStep::Go);
         }
         None

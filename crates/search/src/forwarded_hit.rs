@@ -84,6 +84,9 @@ pub(crate) struct PointerSources {
     /// Each replica, with the log index up to which an earlier visit has been through its pointers.
     replicas: Vec<(Arc<SharedIndex>, Option<u64>)>,
     query_point: Vec<f32>,
+    /// A search that scans its filter's matches finds a vertex in any of so many cells by itself, if the
+    /// vertex was there before the search came. Most pointers near its last result lead to no match.
+    scannable_cells: usize,
 }
 
 impl PointerSources {
@@ -119,7 +122,20 @@ impl PointerSources {
                 replicas.push((replica.clone(), seen_through));
             }
         }
-        (!replicas.is_empty()).then(|| Self { replicas, query_point: point.to_vec() })
+        let (layout, generation) = (&collection.layout, baton.progress.walk.generation);
+        let scannable_cells =
+            match baton.query.filter.is_some() && (baton.scans_matches() || baton.query.is_exact) {
+                true if generation == layout.version.generation => layout.router.cell_count(),
+                true if generation + 1 == layout.version.generation => {
+                    layout.former.as_ref().map_or(0, |it| it.router.cell_count())
+                }
+                _ => 0,
+            };
+        (!replicas.is_empty()).then(|| Self {
+            replicas,
+            scannable_cells,
+            query_point: point.to_vec(),
+        })
     }
 
     /// Records a forwarded hit for each forwarding pointer whose new vector would be a result.
@@ -129,7 +145,7 @@ impl PointerSources {
     /// could keep the search from ending.
     pub fn collect_hits(&self, baton: &mut Baton, space: &Space) {
         let k = &baton.query.k;
-        let Progress { forwarded_hits, results, resolution, .. } = &mut baton.progress;
+        let Progress { forwarded_hits, results, resolution, read, .. } = &mut baton.progress;
         let (scoring, distance_per_score) = (space.scoring(), space.to_score(1.0).recip());
         let measure = |point: &[f32]| {
             let score = space.least_score(&self.query_point, point);
@@ -139,9 +155,14 @@ impl PointerSources {
         let is_walking = resolution.is_none();
         let kth = results.hits.get(*k - 1).map_or(f32::INFINITY, |kth| kth.hit.distance);
         let mut collect = |pointer: &ForwardingPointer| {
-            let &ForwardingPointer { id, version, to, .. } = pointer;
+            let &ForwardingPointer { id, version, to, there_by, .. } = pointer;
             let known = || forwarded_hits.list.iter().find(|known| known.id == id);
-            if !is_walking && known().is_none() {
+            let is_in_place = (to.cell.0 as usize) < self.scannable_cells
+                && read
+                    .earliest
+                    .get(there_by.partition)
+                    .is_none_or(|first| first >= there_by.index);
+            if (!is_walking || is_in_place) && known().is_none() {
                 return;
             }
             let distance = measure(&pointer.point);

@@ -304,7 +304,10 @@ pub(crate) fn resolve(
 /// effect yet.
 pub(crate) fn note_old_vectors(baton: &mut Baton) {
     let Progress { pending_hits, results, .. } = &mut baton.progress;
-    let was_read = |id| results.ranked.iter().any(|found| found.hit.id == id);
+    // An old vector that fails the filter must not look removed.
+    let rejected = std::mem::take(&mut baton.visit.rejected);
+    let was_read =
+        |id| results.ranked.iter().any(|found| found.hit.id == id) || rejected.contains(&id);
     pending_hits.retain(|pending_hit| {
         !(pending_hit.read_after_removal.is_some() && was_read(pending_hit.id()))
     });

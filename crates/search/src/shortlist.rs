@@ -1,7 +1,7 @@
 //! Reranking: turning estimates into hits. Every hit costs a read, and reads are what a server runs
 //! out of first, so a record is read only if its code's error could make it a result.
 
-use trellis_store::{Located, Record, RecordHandle};
+use trellis_store::{Located, Record, RecordHandle, Verdict};
 use trellis_types::PartitionId;
 use trellis_vector::{Scoring, Space, narrowed};
 
@@ -23,7 +23,7 @@ pub(crate) fn usual_length(k: usize) -> usize {
 #[derive(Default)]
 pub(crate) struct Shortlist {
     contenders: Vec<Contender>,
-    is_read_at_once: bool,
+    pub is_read_at_once: bool,
     /// A record is read if its score is within so many standard deviations of the last result's.
     pub sigmas: f32,
 }
@@ -54,12 +54,23 @@ impl Shortlist {
         space: &Space,
         score: f32,
         sigma: f32,
-        (partition, record): (PartitionId, Located),
+        record: (PartitionId, Located),
     ) {
-        match record {
+        self.add_judged(baton, space, (score, sigma), record, Verdict::Maybe);
+    }
+
+    /// The same for a vertex of which the columns have said whether it matches the filter.
+    pub fn add_judged(
+        &mut self,
+        baton: &mut Baton,
+        space: &Space,
+        (score, sigma): (f32, f32),
+        (partition, record): (PartitionId, Located),
+        verdict: Verdict,
+    ) {
+        match baton.with_payload(record, verdict) {
             Located::Memory(record) => rank(baton, space, record),
             Located::Disk(record) => {
-                let record = record.with_payload(baton.query.payloads);
                 self.contenders.push(Contender { score, sigma, partition, record })
             }
         }
@@ -103,6 +114,9 @@ impl Shortlist {
 /// Measures a record's exact distance. The reranking later adds it to the hits, unless it is
 /// provisional.
 pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
+    if baton.rejects(&record) {
+        return;
+    }
     let precise = space.precise_distance(&baton.query.vector, record.vector);
     if let Some(finest) = &mut baton.visit.finest {
         let last = baton.visit.last_examined.replace(record.vector.to_vec());

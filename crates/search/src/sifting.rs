@@ -19,7 +19,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{SLAB_SLOTS, Slab};
 use trellis_routing::{RoutingLayout, add};
-use trellis_store::{BlockCache, RecordsInRam, Sought, VectorIndex};
+use trellis_store::{BlockCache, RecordsInRam, SlotMask, Sought, VectorIndex, Verdict};
 use trellis_types::{CellId, Datatype, Metric, Moment, PartitionId, Schema, ServerId};
 use trellis_vector::{Apart, Scorer, Scoring, fingerprint};
 
@@ -52,6 +52,8 @@ const BATCH_COMPONENTS: usize = 1 << 22;
 const BATCH_MEASURED: usize = 1 << 20;
 /// So many records that are measured in place count as one that is listed.
 const MEASURED_PER_LISTED: usize = 16;
+/// So many slots of a slab in which none matches the filter count as one that is scanned.
+const UNMATCHED_PER_SCANNED: usize = 16;
 /// A slab is scored [apart](Apart) if that suits any of this many vertices.
 const PROBED: usize = 16;
 /// A home with more components than this may not be sifted in time. It is first searched for the
@@ -415,7 +417,8 @@ pub(crate) fn sift(
         }
         let is_unproven = sifting.last_cell.is_none_or(|last| last == cell);
         let reads_all = baton.query.is_shadow && is_unproven && sifting.listed < SHADOW_RECORDS;
-        let doubt = match sifting.cell_of_equals == Some(cell) {
+        // Equal vectors are not as good as each other if their payloads matter.
+        let doubt = match sifting.cell_of_equals == Some(cell) && baton.query.filter.is_none() {
             true => Doubt::EachPointOnce,
             false if reads_all => Doubt::Everything,
             false => Doubt::WithinError,
@@ -513,6 +516,7 @@ impl Batch<'_> {
             }
             self.glanced += 1;
             if index.records.may_have(slab.place(at), &own)
+                && baton.judge(index, slab.id().address(at)) != Verdict::No
                 && let Some(record) = index.records.locate(slab.place(at))
             {
                 self.shortlist.add(baton, space, f32::NEG_INFINITY, 0.0, (partition, record));
@@ -532,6 +536,12 @@ impl Batch<'_> {
         doubt: Doubt,
     ) -> usize {
         if self.skips_own && slab.without_fingerprint(self.own).next().is_none() {
+            return SLAB_SLOTS;
+        }
+        let filter = baton.query.filter.as_ref();
+        let matching = filter.map(|filter| index.columns.select(filter, slab.id(), slab.slots()));
+        if matching.as_ref().is_some_and(SlotMask::is_empty) {
+            self.scanned += slab.slots() / UNMATCHED_PER_SCANNED;
             return SLAB_SLOTS;
         }
         let (space, slots) = (&self.layout.space, first.min(slab.slots())..slab.slots());
@@ -556,6 +566,10 @@ impl Batch<'_> {
         for (at, score) in slots.zip(scores) {
             if self.has_read_enough() {
                 return at;
+            }
+            if matching.as_ref().is_some_and(|slots| !slots.contains(at)) {
+                matches.next_if_eq(&at);
+                continue;
             }
             let may_be_result = || {
                 let (anchor, code) = (usize::from(slab.anchor_number(at)), slab.code(at));
@@ -593,7 +607,14 @@ impl Batch<'_> {
                 baton.progress.results.note_measured(distance);
                 self.measured += 1;
             } else if let Some(record) = index.locate(slab.id().address(at)) {
-                self.shortlist.add(baton, space, f32::NEG_INFINITY, 0.0, (partition, record));
+                let verdict = baton.judge(index, slab.id().address(at));
+                self.shortlist.add_judged(
+                    baton,
+                    space,
+                    (f32::NEG_INFINITY, 0.0),
+                    (partition, record),
+                    verdict,
+                );
                 self.listed += 1;
             }
             let is_sharp = doubt == Doubt::EachPointOnce

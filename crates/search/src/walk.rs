@@ -13,6 +13,7 @@
 //! `Walk::check_slice`.
 
 mod cells;
+mod matches;
 mod results;
 mod rounding;
 mod start;
@@ -27,6 +28,7 @@ use trellis_graph::{AccessScratch, Accessor, Graphs, Hit, Scored, SlabId, Vertex
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, dot};
 
+use self::matches::MatchScan;
 use self::state::Candidate;
 use self::trigger::ReachedCells;
 use crate::baton::Baton;
@@ -66,6 +68,7 @@ struct Notes {
     listed: Vec<Address>,
     /// The partitions that earlier slices have read.
     read: Vec<PartitionId>,
+    matches: MatchScan,
     counts: Counts,
     // The rest carries nothing from one call to the next.
     edges: Vec<Address>,
@@ -206,6 +209,9 @@ impl Walk<'_, '_> {
     /// later slice can start again from the top and skip what is done.
     fn explore(&mut self, collection: &CollectionView) -> Result<(), OutOfSlice> {
         while !self.baton.is_sifting() {
+            if self.baton.scans_matches() {
+                return self.explore_matches();
+            }
             self.score_seeds()?;
             self.scan_queued_slabs()?;
             self.expand_frontier()?;
@@ -214,6 +220,7 @@ impl Walk<'_, '_> {
                 || self.queue_promising_cell()
                 || self.seed_fresh_beside_results()
                 || self.take_hints(&collection.long)
+                || self.scan_if_matches_are_few()
                 || self.doubt_codes()
                 || self.doubt_edges()
                 || self.queue_fallback_cells()
@@ -302,8 +309,9 @@ impl Walk<'_, '_> {
 }
 
 /// Whether a live vertex may be a result. One that may not still guides the walk, as a tombstone
-/// does. A filter's test belongs here.
+/// does.
 #[inline]
-fn may_return(baton: &Baton, vertex: Address) -> bool {
+fn may_return(baton: &Baton, graph: &LocalGraph, vertex: Address) -> bool {
     baton.query.ignore != Some(vertex)
+        && baton.query.filter.as_ref().is_none_or(|filter| graph.may_match(filter, vertex))
 }

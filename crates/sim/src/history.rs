@@ -9,6 +9,7 @@ use trellis_search::Answer;
 use trellis_types::{CollectionId, PartitionId, PointKey};
 
 use crate::nemesis::GRACE;
+use crate::wanted::{Wanted, last_write};
 
 /// True time since the run began, which no server can read.
 pub type Time = Duration;
@@ -23,6 +24,11 @@ pub enum ClientCall {
     Search {
         vector: Vec<f32>,
         k: usize,
+    },
+    Filtered {
+        vector: Vec<f32>,
+        k: usize,
+        wanted: Wanted,
     },
 }
 
@@ -98,6 +104,8 @@ pub enum NameResponse {
 #[derive(Clone, Copy, Debug)]
 pub struct RecordedWrite<'a> {
     pub vector: Option<&'a [f32]>,
+    /// The number in an upsert's payload.
+    pub payload: Option<u64>,
     pub sent: Time,
     pub refused: bool,
     /// When the write was acknowledged as saved, or `Time::MAX` if it never was.
@@ -255,9 +263,10 @@ impl History {
     pub fn searches(&self) -> impl Iterator<Item = (&Operation, &[f32], Time, &Answer)> {
         self.operations.iter().filter_map(|operation| {
             match (&operation.call, operation.response()) {
-                (ClientCall::Search { vector, .. }, Some((at, Response::Hits(answer)))) => {
-                    Some((operation, vector.as_slice(), at, answer))
-                }
+                (
+                    ClientCall::Search { vector, .. } | ClientCall::Filtered { vector, .. },
+                    Some((at, Response::Hits(answer))),
+                ) => Some((operation, vector.as_slice(), at, answer)),
                 _ => None,
             }
         })
@@ -266,12 +275,12 @@ impl History {
 
 impl<'a> RecordedWrite<'a> {
     fn of(write: &'a Write, item: usize, sent: Time, response: Option<(Time, &Response)>) -> Self {
-        let vector = match write {
-            Write::Upsert { vector, .. } => Some(vector.as_slice()),
-            Write::Delete { .. } => None,
+        let (vector, payload) = match write {
+            Write::Upsert { vector, payload, .. } => (Some(vector.as_slice()), last_write(payload)),
+            Write::Delete { .. } => (None, None),
             Write::SetPayload { .. } => unreachable!("it is a call of its own"),
         };
-        Self::new(vector, item, sent, response)
+        Self { payload, ..Self::new(vector, item, sent, response) }
     }
 
     pub fn new(
@@ -280,7 +289,7 @@ impl<'a> RecordedWrite<'a> {
         sent: Time,
         response: Option<(Time, &Response)>,
     ) -> Self {
-        let mut change = Self { vector, sent, saved: Time::MAX, refused: false };
+        let mut change = Self { vector, payload: None, sent, saved: Time::MAX, refused: false };
         match response {
             Some((at, Response::Written(outcomes))) => match outcomes[item] {
                 WriteOutcome::Saved => change.saved = at,

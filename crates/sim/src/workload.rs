@@ -10,6 +10,7 @@ use trellis_types::payload::Payload;
 use crate::history::ClientCall;
 use crate::rng::SeededRng;
 use crate::scenario::Scenario;
+use crate::wanted::{self, Wanted};
 
 const CLUSTERS: usize = 6;
 const VECTORS_PER_DRIFT: usize = 60;
@@ -74,11 +75,21 @@ impl Workload {
         self.has_payloads.then(|| ClientCall::SetPayload(self.id(rng).into(), self.payloads))
     }
 
+    /// A search like `call`, with a filter.
+    pub fn filtered(&self, call: &ClientCall, rng: &mut SeededRng) -> Option<ClientCall> {
+        let &ClientCall::Search { ref vector, k } = call else { return None };
+        (self.has_payloads && rng.chance(0.5)).then(|| ClientCall::Filtered {
+            vector: vector.clone(),
+            k,
+            wanted: Wanted::draw(rng),
+        })
+    }
+
     pub fn next_search(&mut self, rng: &mut SeededRng) -> ClientCall {
         self.search_for(self.id(rng), rng)
     }
 
-    fn search_for(&mut self, id: u64, rng: &mut SeededRng) -> ClientCall {
+    pub fn search_for(&mut self, id: u64, rng: &mut SeededRng) -> ClientCall {
         let latest = self.latest_vectors(id).next().cloned();
         search(latest.unwrap_or_else(|| self.new_vector(rng)), rng)
     }
@@ -129,7 +140,8 @@ impl Workload {
             false if self.has_payloads && rng.chance(0.7) => {
                 self.payloads += 1;
                 let padding = "x".repeat(rng.pick(&[0, 10, 100, 700]));
-                let json = &format!(r#"{{"upsert":"{}{padding}"}}"#, self.payloads);
+                let members = wanted::members(self.payloads);
+                let json = &format!(r#"{{"upsert":"{}{padding}",{members}}}"#, self.payloads);
                 let payload = Payload { id_text: "", json }.encode().into();
                 Write::Upsert { id: id.into(), vector: self.vector_for(id, rng), payload }
             }

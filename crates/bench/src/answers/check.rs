@@ -25,6 +25,8 @@ pub enum AnswerBreach {
     Missed { id: u64 },
     /// The id was ranked by a vector that a saved write had replaced.
     Stale { id: u64 },
+    /// The id does not match the search's filter.
+    Unwanted { id: u64 },
 }
 
 /// How many answers were wrong, with the first few of them.

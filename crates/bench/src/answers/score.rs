@@ -11,6 +11,7 @@ use trellis_standin::{ExactSearch, distance};
 use trellis_types::{Datatype, Metric, Schema};
 
 use super::{AnswerBreach, FIRST_PROBE_ID, SearchSpan, WriteHistory};
+use crate::data::catalogue::{FilterShape, Wanted};
 use crate::data::{Queries, Vectors};
 
 /// A search that was kept for scoring.
@@ -33,6 +34,7 @@ pub struct Grade {
 pub struct RecallScorer<'a> {
     pub schema: Schema,
     pub k: usize,
+    pub filter: Option<FilterShape>,
     pub vectors: &'a Vectors,
     pub queries: &'a Queries,
 }
@@ -45,10 +47,14 @@ impl RecallScorer<'_> {
         }
         let queries: Vec<f32> = samples.iter().flat_map(|sample| self.query(sample)).collect();
         let Schema { metric, dim, .. } = self.schema;
+        let filters = Vec::from_iter(samples.iter().map(|sample| self.wanted(sample)));
         let truth = ExactSearch { metric, dim, queries: &queries, k: self.k }.run(
             history.ids(),
             |first, out| self.vectors.fill(first, out),
-            |query, id| history.was_live(id, samples[query].span),
+            |query, id| {
+                self.vectors.admits(filters[query].as_ref(), id)
+                    && history.was_live(id, samples[query].span)
+            },
         );
         let kth = truth.iter().map(|nearest| nearest.get(self.k - 1));
         kth.map(|neighbour| neighbour.map_or(f32::INFINITY, |kth| kth.distance)).collect()
@@ -65,6 +71,8 @@ impl RecallScorer<'_> {
         for hit in &sample.hits {
             let actual = if hit.id >= FIRST_PROBE_ID {
                 Ok(hit.distance)
+            } else if !self.vectors.admits(self.wanted(sample).as_ref(), hit.id) {
+                Err(AnswerBreach::Unwanted { id: hit.id })
             } else {
                 verify_distance(self.schema, &query, &self.vectors.of(hit.id), hit)
             };
@@ -74,6 +82,10 @@ impl RecallScorer<'_> {
             }
         }
         Grade { recall: f64::from(found) / self.k as f64, breach: None }
+    }
+
+    fn wanted(&self, sample: &Sample) -> Option<Wanted> {
+        self.filter.map(|shape| shape.of_search(sample.number))
     }
 
     fn query(&self, sample: &Sample) -> Vec<f32> {
@@ -131,6 +143,7 @@ mod tests {
         let scorer = RecallScorer {
             schema: Schema { dim: 1, metric: Metric::L2, datatype: Datatype::F32 },
             k: 2,
+            filter: None,
             vectors: &Vectors::File(Fbin::open(&file).unwrap()),
             queries: &Queries::Listed { dim: 1, vectors: vec![0.0] },
         };

@@ -1,5 +1,6 @@
 //! What is stored and what is asked: the vectors, which of them are live, and the queries.
 
+pub mod catalogue;
 mod population;
 mod traffic;
 mod vectors;

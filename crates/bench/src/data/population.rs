@@ -32,6 +32,8 @@ pub struct Population {
     inserts: WriteProgress,
     deletes: WriteProgress,
     query_sets_used: u32,
+    #[serde(default)]
+    pub has_payloads: bool,
 }
 
 /// How far one kind of write has come. Each kind is numbered from zero.
@@ -59,7 +61,15 @@ impl Population {
         // Query set 0 is skipped, because `generate` writes it to a file and people tune against
         // it.
         let query_sets_used = 1;
-        Self { seed, imported, shuffle: Shuffle::new(imported), inserts, deletes, query_sets_used }
+        Self {
+            seed,
+            imported,
+            shuffle: Shuffle::new(imported),
+            inserts,
+            deletes,
+            query_sets_used,
+            has_payloads: false,
+        }
     }
 
     pub fn imported(&self) -> u64 {

@@ -3,10 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use trellis_client::{RowSource, Rows, SourceError};
+use trellis_client::{RowSource, RowTexts, Rows, SourceError};
 use trellis_standin::{DIM, Fbin, RowStream, Standin};
+use trellis_types::PointSchema;
 
 use super::Population;
+use super::catalogue::{self, Wanted};
 
 pub enum Vectors {
     Standin(Arc<Standin>),
@@ -27,6 +29,11 @@ impl Vectors {
             Self::Standin(standin) => standin.fill(RowStream::BASE, first_id, out),
             Self::File(file) => file.fill(first_id, out).expect("the base file stays readable"),
         }
+    }
+
+    /// Whether a search with this filter may return an id. A file's rows have no payloads.
+    pub fn admits(&self, wanted: Option<&Wanted>, id: u64) -> bool {
+        wanted.is_none_or(|wanted| matches!(self, Self::Standin(rows) if wanted.admits(rows, id)))
     }
 
     pub fn of(&self, id: u64) -> Vec<f32> {
@@ -55,5 +62,22 @@ impl RowSource for LiveRows {
         let ids: Vec<u64> = range.map(|index| self.population.live_id(index)).collect();
         let rows: Vec<_> = ids.iter().map(|&id| self.standin.row(RowStream::BASE, id)).collect();
         Ok(Rows { ids, vectors: rows.into_flattened() })
+    }
+
+    fn point_schema(&self) -> PointSchema {
+        let fields =
+            if self.population.has_payloads { catalogue::fields() } else { Default::default() };
+        PointSchema { fields, ..PointSchema::default() }
+    }
+
+    fn read_with_texts(&self, range: Range<u64>) -> Result<(Rows, Vec<RowTexts>), SourceError> {
+        let rows = self.read(range)?;
+        let texts = |&id: &u64| RowTexts {
+            string_id: None,
+            payload: Some(catalogue::payload(&self.standin, id)),
+        };
+        let texts =
+            rows.ids.iter().take_while(|_| self.population.has_payloads).map(texts).collect();
+        Ok((rows, texts))
     }
 }

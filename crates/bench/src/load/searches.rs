@@ -122,7 +122,9 @@ impl Searches<'_> {
         if now > too_late {
             return failed(SearchSpan { sent: now, answered: now }, "generator_behind");
         }
-        let request = SearchRequest { trace: true, ..asking.request(queries.get(number, due)) };
+        let filter = asking.filter.map(|shape| shape.of_search(number).json());
+        let request =
+            SearchRequest { trace: true, filter, ..asking.request(queries.get(number, due)) };
         let sent = began.elapsed();
         let result = client.search(collection, request).await;
         let span = SearchSpan { sent, answered: began.elapsed() };

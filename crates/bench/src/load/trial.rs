@@ -121,6 +121,10 @@ impl Trial {
         target: &mut Target,
         queries: &Queries,
     ) -> Result<Observed> {
+        ensure!(
+            self.asking.filter.is_none() || target.population.has_payloads,
+            "--filter needs a collection from `trellis bench load --payloads`, and its --state"
+        );
         let history = self.blank_history(target)?;
         let writing = BenchClient::for_one_thread(&target.access)?;
         let searching = connect_threads(self, &target.access, &target.name)?;

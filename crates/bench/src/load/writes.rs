@@ -11,7 +11,7 @@ use trellis_client::{Client, Outcome, Point, WriteResult};
 
 use super::pace::open_loop;
 use super::trial::RunningTrial;
-use crate::data::{Population, WriteKind};
+use crate::data::{Population, WriteKind, catalogue};
 use crate::measure::WriteTally;
 use crate::target::Target;
 
@@ -135,7 +135,12 @@ impl Writer<'_> {
         let Target { name, vectors, .. } = self.target;
         let results = match self.write {
             WriteKind::Insert => {
-                let points = ids.iter().map(|&id| Point::new(id, vectors.of(id))).collect();
+                let standin = self.target.population.has_payloads.then(|| self.target.standin());
+                let point = |&id: &u64| Point {
+                    payload: standin.as_ref().map(|standin| catalogue::payload(standin, id)),
+                    ..Point::new(id, vectors.of(id))
+                };
+                let points = ids.iter().map(point).collect();
                 self.client.upsert(name, points).await?
             }
             WriteKind::Delete => self.client.delete(name, ids.clone()).await?,

@@ -174,7 +174,13 @@ impl Observed {
 
     pub fn scorer<'a>(&self, target: &'a Target, queries: &'a Queries) -> RecallScorer<'a> {
         let k = self.trial.asking.k as usize;
-        RecallScorer { schema: target.schema, k, vectors: &target.vectors, queries }
+        RecallScorer {
+            schema: target.schema,
+            k,
+            filter: self.trial.asking.filter,
+            vectors: &target.vectors,
+            queries,
+        }
     }
 
     /// Makes the report, given the distance of each sample's true k-th neighbour.

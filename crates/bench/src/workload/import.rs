@@ -23,9 +23,10 @@ pub struct Imported {
 }
 
 pub fn run(options: &Load) -> Result<Imported> {
-    let Load { place, rows, metric, datatype, target_recall } = options;
+    let Load { place, rows, metric, datatype, target_recall, payloads } = options;
     let control = BenchClient::shared(&place.access)?;
-    let population = Population::new(place.seed, *rows);
+    let mut population = Population::new(place.seed, *rows);
+    population.has_payloads = *payloads;
     let settings =
         ImportOptions { metric: *metric, datatype: *datatype, target_recall: Some(*target_recall) };
     let imported = import_live_rows(&control, &place.collection, settings, &population)?;

@@ -241,6 +241,10 @@ impl Walk<'_, '_> {
             let Some(slab) = self.graph.access.slabs(id.cell).get(id.number as usize) else {
                 continue;
             };
+            let matching = self.matching_slots(slab);
+            if matching.as_ref().is_some_and(|slots| self.seed_if_few(slab, slots)) {
+                continue;
+            }
             if self.seed_all_but_equals(slab) {
                 self.score_seeds()?;
                 continue;
@@ -248,9 +252,18 @@ impl Walk<'_, '_> {
             let (reach, below) = (self.reach(), self.ceiling().max(self.notes.beam.worst()));
             let Notes { beam, visited, hits, counts, .. } = &mut *self.notes;
             hits.clear();
-            let slots = self.graph.access.scan(id, below, beam.sigmas, hits);
+            let slots = match &matching {
+                Some(slots) => {
+                    self.graph.access.scan_slots(id, slots.words(), below, beam.sigmas, hits)
+                }
+                None => self.graph.access.scan(id, below, beam.sigmas, hits),
+            };
             for &hit in hits.iter().filter(|hit| visited.insert(hit.address, 0)) {
-                beam.admit(hit, may_return(self.baton, hit.address), reach);
+                beam.admit(
+                    hit,
+                    matching.is_some() || may_return(self.baton, &self.graph, hit.address),
+                    reach,
+                );
             }
             beam.merge();
             counts.codes += slots;

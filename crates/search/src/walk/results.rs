@@ -7,6 +7,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use trellis_graph::Hit;
+use trellis_store::Verdict;
 use trellis_types::Address;
 use trellis_vector::{Scoring, blur_sigma};
 
@@ -38,7 +39,14 @@ impl Walk<'_, '_> {
                 self.shortlist(time_left, shortlist_room);
             }
         }
+        if self.baton.scans_matches() {
+            self.notes.remote.clear();
+            self.baton.progress.walk.candidates.clear();
+        }
         self.pack();
+        if self.baton.scans_matches() && !self.baton.is_sifting() {
+            self.pack_scan();
+        }
     }
 
     /// No vertex whose true score is over this can be a result, or tie with one by rounding.
@@ -75,10 +83,18 @@ impl Walk<'_, '_> {
     fn list(&mut self, vertex: Address, score: f32, sigma: f32) {
         if !self.notes.listed.contains(&vertex)
             && let Some(record) = self.graph.record(vertex)
+            && let Some(index) = self.graph.replicas.get(record.0)
+            && let verdict @ (Verdict::Maybe | Verdict::Yes) = self.baton.judge(index, vertex)
         {
             self.baton.progress.walk.mark_searched(record.0);
             let space = &self.graph.layout.space;
-            self.notes.counts.shortlist.add(self.baton, space, score, sigma, record);
+            self.notes.counts.shortlist.add_judged(
+                self.baton,
+                space,
+                (score, sigma),
+                record,
+                verdict,
+            );
         }
     }
 
@@ -116,6 +132,7 @@ impl Walk<'_, '_> {
             self.baton.mark_partial(Reason::Limit);
         }
         wanted.truncate(length);
+        self.notes.counts.shortlist.is_read_at_once = self.baton.progress.walk.filtering.spare > 0;
         self.graph.access.prefetch_details(wanted.iter().map(|hit| hit.address));
         wanted.iter().for_each(|hit| self.list(hit.address, hit.score, hit.sigma));
         self.notes.beam.contenders = wanted;

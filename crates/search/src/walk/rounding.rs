@@ -279,7 +279,7 @@ impl Walk<'_, '_> {
         let hits = self.baton.progress.results.hits.iter().take(k);
         let rivals = hits.filter(|found| tie.contains(&space.to_score(found.hit.distance))).count();
         to_read.extend(self.tied(tie).take(rivals).map(|(vertex, _)| vertex));
-        to_read.retain(|&vertex| may_return(self.baton, vertex));
+        to_read.retain(|&vertex| may_return(self.baton, &self.graph, vertex));
         to_read.into_iter().for_each(|vertex| self.list_surely(vertex));
     }
 

@@ -37,13 +37,18 @@ const DOMINANT_SHARE: f64 = 0.99;
 impl Walk<'_, '_> {
     pub(super) fn start(&mut self, collection: &CollectionView) {
         let is_first_holder = !self.baton.has_begun();
+        self.expect_doubts();
         self.unpack();
         self.look_in_homes();
         self.seed_candidates();
         self.seed_near_cells(is_first_holder);
         if self.baton.query.is_shadow || self.baton.query.is_exact {
-            self.begin_sifting();
-        } else if is_first_holder && !self.baton.progress.walk.effort.is_fixed {
+            return self.begin_sifting();
+        }
+        if self.baton.query.filter.is_some() {
+            self.plan_filter();
+        }
+        if is_first_holder && !self.baton.progress.walk.effort.is_fixed {
             self.notes.counts.wants_hints = !collection.long.is_empty();
         }
     }
@@ -176,7 +181,7 @@ impl Walk<'_, '_> {
                 // zero but for its error, so the slack is a generous bound on that error.
                 let slack = 0.1 * scorer.anchor_score()
                     + 8.0 * scorer.blurred_sigma(code, score, self.blur);
-                if score <= slack + 2.0 * rounding && may_return(self.baton, vertex) {
+                if score <= slack + 2.0 * rounding && may_return(self.baton, &self.graph, vertex) {
                     self.list_surely(vertex);
                 }
             }

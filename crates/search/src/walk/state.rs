@@ -12,6 +12,7 @@ use super::cells::CellQueue;
 use crate::baton::{Baton, Purpose};
 use crate::beam::Found;
 use crate::effort::{Effort, FEWEST_JUDGED, MAX_BEAM};
+use crate::filtering::{Filtering, Plan};
 use crate::request::Reason;
 use crate::sifting::Sifting;
 use crate::view::CollectionView;
@@ -35,6 +36,7 @@ pub(crate) struct WalkState {
     #[serde(with = "crate::raw")]
     pub expanded: Vec<Address>,
     pub cells: CellQueue,
+    pub filtering: Filtering,
     /// The home cells that have yet to be checked for the query's own vector. The search is not
     /// complete without them. While cells are changing, the former home is checked before the new
     /// one. A reassigned vector is put in its new home before it leaves the old, so that order
@@ -68,6 +70,7 @@ impl WalkState {
     pub fn is_well_formed(&self, k: usize) -> bool {
         self.effort.is_well_formed(k)
             && self.best.len() <= MAX_BEAM
+            && self.filtering.is_well_formed()
             && self.sifting.as_ref().is_none_or(Sifting::is_well_formed)
     }
 
@@ -188,7 +191,7 @@ impl Baton {
     /// How many of the best vertices a walk treats as the results.
     pub fn judged(&self) -> usize {
         match self.query.purpose {
-            Purpose::Hits => self.query.k.max(FEWEST_JUDGED),
+            Purpose::Hits => self.query.k.max(FEWEST_JUDGED) + self.progress.walk.filtering.spare,
             // Most edges go to the nearest third of the candidates.
             Purpose::Linking => (self.query.k / 3).max(FEWEST_JUDGED),
         }
@@ -202,26 +205,31 @@ impl Baton {
     /// Whether the search has too few hits although its walk found enough vertices. That happens
     /// when an id that is being overwritten was counted twice, so that an earlier holder left the
     /// next best vertex unread.
-    pub fn is_short_of_hits(&self) -> bool {
+    pub fn is_short_of_hits(&self, layout: &RoutingLayout) -> bool {
         let expected = self.query.k.min(self.progress.walk.best.len());
         self.query.purpose == Purpose::Hits
-            && self.progress.results.hits.len() < expected
+            && (self.progress.results.hits.len() < expected
+                || self.has_used_up_its_spares(&layout.space))
             && !self.progress.results.is_partial()
     }
 
     /// How many of the best vertices go on the shortlist whatever their scores. It is more than `k`
     /// because an id can have two vertices, and the search needs `k` distinct ids.
     pub fn ranks_to_list(&self) -> usize {
-        if self.progress.is_second_try { 2 * self.query.k + 8 } else { self.query.k + 4 }
+        let usual =
+            if self.progress.is_second_try { 2 * self.query.k + 8 } else { self.query.k + 4 };
+        usual + self.progress.walk.filtering.spare
     }
 
     /// Restarts the walk but keeps the hits, so that holders read further down their shortlists. A
-    /// search restarts only once: a second call returns false.
+    /// search restarts only once, unless its filter [needs more](crate::filtering): a second call returns false.
     pub fn begin_again(&mut self, layout: &RoutingLayout) -> bool {
-        if std::mem::replace(&mut self.progress.is_second_try, true) {
-            // With fewer vertices than the shortlist takes, every vertex has been read, and the
-            // short answer is complete. Otherwise it is partial.
-            if self.progress.walk.best.len() >= self.ranks_to_list() {
+        // With fewer vertices than the shortlist takes, every vertex has been read, and a second try's
+        // short answer is complete. Otherwise it is partial.
+        let has_unread = self.progress.walk.best.len() >= self.ranks_to_list();
+        let is_wider = has_unread && self.widen();
+        if std::mem::replace(&mut self.progress.is_second_try, true) && !is_wider {
+            if has_unread {
                 self.mark_partial(Reason::Limit);
             }
             return false;
@@ -229,6 +237,7 @@ impl Baton {
         let (listed, walk) = (self.ranks_to_list(), &mut self.progress.walk);
         (walk.best, walk.candidates, walk.expanded, walk.searched, walk.sifting) =
             Default::default();
+        walk.filtering.plan = Plan::None;
         walk.misplaced.values_mut().for_each(|is_done| *is_done = false);
         walk.effort.width = walk.effort.width.max(listed);
         self.rank_cells(layout);
@@ -244,6 +253,7 @@ impl Baton {
         let walk = &self.progress.walk;
         let looked_through = walk.misplaced.values().filter(|&&is_done| is_done).count();
         let done = walk.searched.len() + looked_through + walk.cells.done();
+        let done = done.wrapping_add(walk.filtering.advances());
         [done, walk.generation as usize, walk.homes.len(), walk.long.len(), walk.unlisted.len()]
     }
 }

@@ -115,7 +115,7 @@ impl Walk<'_, '_> {
         let Notes { beam, scored, counts, .. } = &mut *self.notes;
         counts.codes += scored.codes;
         counts.tombstones += scored.tombstones.iter().filter(|hit| hit.score < reach).count();
-        let barred = scored.live.extract_if(.., |hit| !may_return(self.baton, hit.address));
+        let barred = scored.live.extract_if(.., |hit| !may_return(self.baton, &self.graph, hit.address));
         scored.tombstones.extend(barred);
         beam.admit_all(&scored.live, true, reach);
         beam.admit_all(&scored.tombstones, false, reach);

@@ -40,9 +40,6 @@ impl SearchTarget {
         search.validate()?;
         self.space.check_query(&search.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
         let filter = search.parse_filter(self.id_type)?.map(Arc::new);
-        if filter.is_some() {
-            return Err(Error::invalid("this build cannot filter searches; leave `filter` out"));
-        }
         let (vector, k) = (std::mem::take(&mut search.vector), search.k as usize);
         Ok(EngineRequest {
             beam: search.beam,

@@ -2,6 +2,7 @@
 //! and judge only the clients' history.
 
 mod edges;
+mod filters;
 mod names;
 mod payloads;
 mod register;
@@ -42,6 +43,11 @@ pub enum Rule {
     SavedIsFound,
     /// A full search has as many hits as were asked for, if there are that many vectors.
     FullHasAllHits,
+    /// Every hit matched its filter at some time during the search, by the payload that it is returned with.
+    HitsMatch,
+    /// A full reply has every point that matched throughout: if the reply is short, if the search is exact
+    /// and the point is near enough, or if the point is the query.
+    MatchesAreFound,
     /// Hits are distinct, in order, and no more than were asked for.
     HitsAreOrdered,
     OneReplyInTime,

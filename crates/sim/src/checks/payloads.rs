@@ -36,7 +36,7 @@ pub(super) fn check(history: &History) -> Result<(), Breach> {
                 by_id.entry(*id).or_default().changes.insert(*number, recorded(None, 0));
             }
             ClientCall::Get(id) => by_id.entry(*id).or_default().gets.push(operation),
-            ClientCall::Search { .. } => {}
+            ClientCall::Search { .. } | ClientCall::Filtered { .. } => {}
         }
     }
     by_id.values().try_for_each(PayloadHistory::check)
@@ -86,5 +86,6 @@ impl PayloadHistory<'_> {
 fn parts(stored: &[u8]) -> Option<(Option<&str>, BTreeSet<u64>)> {
     let mut members = Payload::decode(stored)?.members()?;
     let base = members.remove("upsert").map(|value| value.get());
+    members.retain(|name, _| !crate::wanted::MEMBERS.contains(&name.as_str()));
     Some((base, members.keys().map(|name| name.parse().ok()).collect::<Option<_>>()?))
 }

@@ -15,11 +15,11 @@ use crate::history::{
 /// How long an overwritten vector's forwarding pointer lasts.
 const FORWARDED_FOR: Time = Time::from_secs(1);
 
-type IdHistories<'a> = BTreeMap<PointKey, IdHistory<'a>>;
+pub(super) type IdHistories<'a> = BTreeMap<PointKey, IdHistory<'a>>;
 
 /// For an id and one of its changes, when a client first had proof that the change had taken
 /// effect.
-struct Proofs(BTreeMap<(PointKey, usize), Time>);
+pub(super) struct Proofs(BTreeMap<(PointKey, usize), Time>);
 
 pub(super) fn check(
     history: &History,
@@ -47,6 +47,9 @@ pub(super) fn check(
                 return Rule::DeletedStaysOut.broken(format!("{hit:?} of {search:?}"));
             }
         }
+        if let ClientCall::Filtered { .. } = search.call {
+            continue;
+        }
         let is_there = |&&(id, number): &&(PointKey, usize)| {
             proofs.is_current(id, &id_histories[&id], number, search.sent..answered, |_| false)
         };
@@ -55,10 +58,7 @@ pub(super) fn check(
             return Rule::FullHasAllHits.broken(format!("{search:?}"));
         }
         let has_its_homes = |calm: &Calm| calm.obstacles(search, 0).is_empty();
-        let is_near = |vector: &[f32]| {
-            let last = answer.hits.last().map_or(f64::MAX, |hit| hit.distance.into());
-            distance(metric, query, vector) < last - tolerance(last)
-        };
+        let is_near = |vector: &[f32]| is_nearer_than_last(metric, query, vector, answer);
         let lacks = |id| answer.hits.iter().all(|hit| hit.id != id);
         let stays_near = |change: &RecordedWrite| change.vector.is_some_and(is_near);
         for &(id, number) in upserts.values().filter(|_| search.is_exact && !answer.partial) {
@@ -97,7 +97,18 @@ pub(super) fn check(
             }
         }
     }
+    super::filters::check(history, (id_histories, &proofs), metric)?;
     Ok(obligations)
+}
+
+pub(super) fn is_nearer_than_last(
+    metric: Metric,
+    query: &[f32],
+    vector: &[f32],
+    answer: &Answer,
+) -> bool {
+    let last = answer.hits.last().map_or(f64::MAX, |hit| hit.distance.into());
+    distance(metric, query, vector) < last - tolerance(last)
 }
 
 /// Each id's hits, as reads of that id. A hit that could stand for either of two vectors is left
@@ -123,7 +134,7 @@ pub(super) fn readings<'a>(
 
 fn check_order(search: &Operation, answer: &Answer) -> Result<(), Breach> {
     let ids: BTreeSet<PointKey> = answer.hits.iter().map(|hit| hit.id).collect();
-    let too_many = matches!(search.call, ClientCall::Search { k, .. } if answer.hits.len() > k);
+    let too_many = matches!(search.call, ClientCall::Search { k, .. } | ClientCall::Filtered { k, .. } if answer.hits.len() > k);
     if too_many || ids.len() < answer.hits.len() || !answer.hits.is_sorted_by_key(|h| h.distance) {
         return Rule::HitsAreOrdered.broken(format!("{search:?}"));
     }
@@ -170,7 +181,7 @@ impl Proofs {
 
     /// Whether change `number` was saved before `span` began, and no other change can have followed
     /// it by the end of `span`, except those that are `allowed`.
-    fn is_current(
+    pub fn is_current(
         &self,
         id: PointKey,
         id_history: &IdHistory,
@@ -191,7 +202,7 @@ impl Proofs {
 }
 
 /// The changes of the hit's id that could have put a vector at that distance from the query.
-fn meanings(
+pub(super) fn meanings(
     id_histories: &IdHistories,
     hit: &EngineHit,
     query: &[f32],

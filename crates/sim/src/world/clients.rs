@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
+use trellis_cluster::MetadataCommand;
 use trellis_node::{Input, Reply, Request, RequestId, Write, WriteOutcome, WritePathReply};
 use trellis_store::directory_share;
+use trellis_types::FieldType::{Float, Integer, Keyword};
 use trellis_types::{CollectionId, PartitionId, Phase};
 use trellis_vector::Scoring;
 
@@ -24,6 +26,9 @@ const EXACT_SHARE: f64 = 0.1;
 /// How many disk delays such a search that must succeed is allowed. It reads every record, in up to
 /// eight batches in a row, and the slowest read of a batch takes about one. A real one has 2 s.
 const SHADOW_STEPS: u32 = 10;
+/// How many network and disk delays a filtered search is allowed. It may go to every server several times.
+const FILTERED_STEPS: u32 = 40;
+const REDECLARED_SHARE: f64 = 0.01;
 /// How many searches a machine has just begun when it is paused with its clock.
 const PAUSED_SEARCHES: usize = 100;
 /// Deadlines for writes and gets: one shorter than an election, and one longer.
@@ -49,9 +54,25 @@ impl World {
             self.call_any_server(call);
             if let Some(change) = self.workload.next_change_of_payload(&mut self.rng) {
                 self.call_any_server(change);
+                self.redeclare_now_and_then();
             }
             self.act_as_client_of_second_name();
             self.event_queue.add(self.rng.up_to(2 * self.scenario.request_gap), WorldEvent::Client);
+        }
+    }
+
+    /// Declares a field anew, no longer, or with a type that its values lack. No reply may depend on that.
+    fn redeclare_now_and_then(&mut self) {
+        if self.rng.chance(REDECLARED_SHARE) {
+            let kind =
+                self.rng.pick(&[None, Some(Float), Some(Integer), Some(Integer), Some(Keyword)]);
+            let alter = MetadataCommand::Alter(
+                self.workload.collection,
+                None,
+                [("size".into(), kind)].into(),
+            );
+            let server = self.rng.below(self.machines.len());
+            self.tell(server, Request::Change(alter));
         }
     }
 
@@ -60,7 +81,11 @@ impl World {
     pub(super) fn follow_up(&mut self, operation: usize) {
         let id = match &self.history.operations[operation].call {
             ClientCall::Write(writes) => writes[self.rng.below(writes.len())].id(),
-            &ClientCall::SetPayload(id, _) => return self.call_any_server(ClientCall::Get(id)),
+            &ClientCall::SetPayload(id, _) => {
+                let search = self.workload.search_for(id.to_integer(), &mut self.rng);
+                self.call_with_filter(&search);
+                return self.call_any_server(ClientCall::Get(id));
+            }
             _ => return,
         };
         if self.history.operations[operation].collection != self.workload.collection {
@@ -76,13 +101,23 @@ impl World {
     pub fn begin_searches_at(&mut self, server: usize) {
         for _ in 0..PAUSED_SEARCHES {
             let search = self.workload.next_search(&mut self.rng);
+            if let Some(filtered) = self.workload.filtered(&search, &mut self.rng) {
+                self.call(server, self.workload.collection, filtered);
+            }
             self.call(server, self.workload.collection, search);
         }
         let head_start = self.rng.up_to(self.scenario.network_delay);
         self.run_for(head_start);
     }
 
+    fn call_with_filter(&mut self, search: &ClientCall) {
+        if let Some(filtered) = self.workload.filtered(search, &mut self.rng) {
+            self.call_about(self.workload.collection, filtered);
+        }
+    }
+
     fn call_any_server(&mut self, call: ClientCall) {
+        self.call_with_filter(&call);
         self.call_about(self.workload.collection, call);
     }
 
@@ -120,7 +155,8 @@ impl World {
                 timeout,
             )),
             ClientCall::SetPayload(id, number) => {
-                let write = Write::SetPayload { id, change: format!(r#"{{"{number}":1}}"#).into() };
+                let change = format!(r#"{{"{number}":1,{}}}"#, crate::wanted::members(number));
+                let write = Write::SetPayload { id, change: change.into() };
                 to_node(Request::Operate(
                     collection,
                     trellis_node::Operation::Write(vec![write]),
@@ -132,6 +168,18 @@ impl World {
                 trellis_node::Operation::Get(vec![id]),
                 timeout,
             )),
+            ClientCall::Filtered { vector, k, wanted } => {
+                let deadline = SEARCH_DEADLINE + FILTERED_STEPS * step;
+                let mut request =
+                    trellis_search::EngineRequest::new(collection, vector, k, deadline);
+                is_exact = self.rng.chance(EXACT_SHARE);
+                (request.is_exact, request.filter) = (is_exact, Some(wanted.filter().into()));
+                request.beam = self.rng.chance(0.2).then_some(self.scenario.beam);
+                if self.rng.chance(0.3) {
+                    request.carry_payloads(true);
+                }
+                (deadline, ServerEvent::Search(SearchEvent::Request { operation, request }))
+            }
             ClientCall::Search { vector, k } => {
                 let is_shadow = self.rng.chance(SHADOW_SHARE);
                 is_exact = !is_shadow && self.rng.chance(EXACT_SHARE);
@@ -204,7 +252,7 @@ impl World {
             ClientCall::Get(id) | ClientCall::SetPayload(id, _) => vec![of_id(*id).collect()],
             // Under the dot product a search begins in the cell that scores best, which need not
             // be the one that would store its query.
-            ClientCall::Search { vector, .. } => {
+            ClientCall::Search { vector, .. } | ClientCall::Filtered { vector, .. } => {
                 vec![best_cells(layout.space.scoring(), vector).collect()]
             }
         }

@@ -108,7 +108,10 @@ impl World {
 
     fn settings(&self, name: &str) -> Settings {
         let (schema, target_recall) = (self.scenario.schema, self.scenario.target_recall);
-        Settings { name: name.into(), schema, target_recall, point_schema: Default::default() }
+        let fields =
+            if self.workload.has_payloads { crate::wanted::fields() } else { Default::default() };
+        let point_schema = trellis_types::PointSchema { fields, ..Default::default() };
+        Settings { name: name.into(), schema, target_recall, point_schema }
     }
 }
 

@@ -1,0 +1,109 @@
+//! What a filter changes in a search, apart from the [scan of its matches](crate::walk).
+//!
+//! **Every hit matches.** A record becomes a hit in one of two ways. Either its replica's columns said
+//! that it matches, under the lock that found the record. Or its payload was read with it, and the
+//! filter was put to that.
+//!
+//! Columns cannot judge ids or undeclared fields. The walk takes a vertex in doubt for a match, and lists
+//! some *spare* vertices to make up for those that turn out not to be. If they do not suffice, the search
+//! begins again with more, and in the end as an exact search.
+
+use serde::{Deserialize, Serialize};
+use trellis_store::{Located, PayloadWish, Record, VectorIndex, Verdict};
+use trellis_types::{Address, PartitionId};
+use trellis_vector::Space;
+
+use crate::baton::Baton;
+
+/// Each new try has this many times as many spare vertices, up to the most.
+const WIDENING: usize = 6;
+const MOST_SPARE: usize = 2000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Filtering {
+    pub plan: Plan,
+    pub spare: usize,
+    /// Whether a vertex in doubt has been listed.
+    has_doubts: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) enum Plan {
+    /// There is no filter, or no holder has looked at it yet.
+    #[default]
+    None,
+    /// Around the query, this share of the vertices match.
+    Walk(f32),
+    /// For each partition so far, the score of a centroid below which its cells have been scanned.
+    Scan { covered: Vec<(PartitionId, f32)>, advances: usize },
+}
+
+impl Filtering {
+    pub fn is_well_formed(&self) -> bool {
+        self.spare <= MOST_SPARE
+    }
+
+    /// How often a holder has taken the scan further.
+    pub fn advances(&self) -> usize {
+        if let Plan::Scan { advances, .. } = self.plan { advances } else { 0 }
+    }
+}
+
+impl Baton {
+    #[inline]
+    pub fn scans_matches(&self) -> bool {
+        matches!(self.progress.walk.filtering.plan, Plan::Scan { .. })
+    }
+
+    /// What the columns say of a live vertex that is about to be listed.
+    #[inline]
+    pub fn judge(&mut self, index: &VectorIndex, vertex: Address) -> Verdict {
+        let Some(filter) = &self.query.filter else { return Verdict::Yes };
+        let verdict = index.columns.verdict(filter, vertex);
+        self.progress.walk.filtering.has_doubts |= verdict == Verdict::Maybe;
+        verdict
+    }
+
+    /// Has a record's payload read with it, if the reply or the filter needs that.
+    #[inline]
+    pub fn with_payload<'a>(&self, record: Located<'a>, verdict: Verdict) -> Located<'a> {
+        let Located::Disk(handle) = record else { return record };
+        let is_in_doubt = self.query.filter.is_some() && verdict != Verdict::Yes;
+        Located::Disk(handle.with_payload(if is_in_doubt {
+            PayloadWish::ANY_SIZE
+        } else {
+            self.query.payloads
+        }))
+    }
+
+    /// Whether a record that has been read fails the filter.
+    #[inline]
+    pub fn rejects(&mut self, record: &Record<'_>) -> bool {
+        let Some(filter) = &self.query.filter else { return false };
+        let fails = record.payload().is_some_and(|stored| !filter.matches(record.id, stored));
+        if fails {
+            self.visit.rejected.push(record.id);
+        }
+        fails
+    }
+
+    /// Whether so many listed vertices have failed the filter that an unlisted one may be a result.
+    pub fn has_used_up_its_spares(&self, space: &Space) -> bool {
+        let (walk, hits) = (&self.progress.walk, &self.progress.results.hits);
+        walk.filtering.has_doubts
+            && (hits.get(self.query.k - 1).zip(walk.best.get(self.ranks_to_list() - 1)))
+                .is_some_and(|(kth, last)| space.to_score(kth.hit.distance) > last.score)
+    }
+
+    /// Makes a filtered search's next try list more vertices. Returns false if it cannot.
+    pub fn widen(&mut self) -> bool {
+        if self.query.filter.is_none() || self.query.is_exact {
+            return false;
+        }
+        let spare = &mut self.progress.walk.filtering.spare;
+        self.query.is_exact = *spare == MOST_SPARE;
+        *spare = (WIDENING * *spare).max(2 * self.query.k + 16).min(MOST_SPARE);
+        self.progress.walk.effort.width = self.progress.walk.effort.width.max(self.ranks_to_list());
+        true
+    }
+}

@@ -1,0 +1,361 @@
+//! A filtered search's plan, and its scan of the vertices that match.
+//!
+//! Where many vertices match, the search walks as any other does, and the rest only guide it. Otherwise it
+//! scores just the matches, cell by cell, nearest centroid first. It stops at a *horizon*: a few standard
+//! deviations beyond the centroids of the cells that its best vertices have come from. That needs no
+//! knowledge of how many match or where, and every holder works it out alike.
+//!
+//! With too few matches there is no horizon. The baton then goes to every partition, so a short reply has
+//! all that match.
+
+use rustc_hash::FxHashSet;
+use trellis_filter::Filter;
+use trellis_graph::Slab;
+use trellis_routing::add;
+use trellis_store::{SlotMask, Verdict};
+use trellis_types::{Address, CellId, PartitionId};
+
+use super::{OutOfSlice, Walk};
+use crate::filtering::Plan;
+use crate::gain::CERTAIN;
+use crate::local_graph::LocalGraph;
+
+pub fn tune(name: &str, default: f32) -> f32 {
+    static ALL: std::sync::LazyLock<Vec<(String, f32)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter(|v| v.0.starts_with("F_"))
+            .map(|(k, v)| (k[2..].to_owned(), v.parse().unwrap()))
+            .collect()
+    });
+    ALL.iter().find(|v| v.0 == name).map_or(default, |v| v.1)
+}
+/// So many of the nearest cells show what share of the vertices match.
+const SAMPLED_CELLS: usize = 4;
+/// A search walks if at least this share match.
+const WALKED_SHARE: f32 = 0.07;
+/// A walk's slack shrinks by this power of that share, since it passes many vertices for each result.
+const SLACK_POWER: f32 = 0.4;
+/// The horizon lies this many standard deviations beyond the mean.
+const HORIZON_SIGMAS: f32 = 2.8;
+/// Best vertices that share a few cells say little of the deviation. It is then taken to be nearer to this
+/// share of the spread of the near cells.
+const USUAL_DEVIATION: f32 = 0.6;
+/// A cell within so many deviations of the horizon is worth less than a hand-off, by a factor of e for each
+/// such share of a deviation.
+const OUTSKIRTS: (f32, f32) = (1.3, 0.4);
+/// The router first ranks so many cells, and four times as many whenever they run out, up to the most.
+const RANKED_CELLS: (usize, usize) = (64, 1024);
+/// A filter is *rare* on a server if its columns lead to at most so many slabs for each partition.
+const RARE_SLABS: usize = 32;
+/// Rare matches are *scattered* if a slab has no more than this many on average. Any partition may have
+/// the best of them.
+const SCATTERED: usize = 4;
+/// Putting a filter to a slab takes as long as following this many edges, for each of its conditions.
+const EDGES_PER_CONDITION: usize = 12;
+
+/// One holder's part of the scan.
+#[derive(Default)]
+pub(super) struct MatchScan {
+    /// The partitions that it covers, each with the score below which earlier holders have.
+    here: Vec<(PartitionId, f32)>,
+    /// The nearest cells on any server, best first, and how many each router was asked for.
+    ranked: Vec<(CellId, f32)>,
+    asked: usize,
+    /// The cells here that are known and unscanned. The last is next.
+    queue: Vec<(CellId, f32)>,
+    /// Whether those are all the cells here that may have a match.
+    has_all: bool,
+    is_rare: bool,
+    scanned: FxHashSet<CellId>,
+    matches: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Horizon {
+    score: f32,
+    deviation: f32,
+}
+
+impl LocalGraph<'_, '_> {
+    #[inline(never)]
+    pub fn may_match(&self, filter: &Filter, vertex: Address) -> bool {
+        self.index_of(vertex.cell)
+            .is_some_and(|at| at.columns.verdict(filter, vertex) != Verdict::No)
+    }
+}
+
+impl Walk<'_, '_> {
+    /// Chooses between walking and scanning, unless an earlier holder has.
+    pub(super) fn plan_filter(&mut self) {
+        if let Plan::None = self.baton.progress.walk.filtering.plan {
+            self.baton.progress.walk.filtering.plan = Plan::Walk(self.matching_share());
+        }
+        match self.baton.progress.walk.filtering.plan {
+            Plan::Walk(share) if share >= tune("WALK", WALKED_SHARE) => {
+                self.notes.counts.rules.slack *= share.powf(tune("SLACK", SLACK_POWER))
+            }
+            _ => self.begin_scan(),
+        }
+    }
+
+    /// Has spare vertices listed from the start, if the columns here cannot decide the filter.
+    pub(super) fn expect_doubts(&mut self) {
+        let (walk, filter) = (&self.baton.progress.walk, self.baton.query.filter.as_ref());
+        let index = || walk.cells.near.iter().find_map(|near| self.graph.index_of(near.cell));
+        if walk.filtering.spare == 0
+            && filter.is_some_and(|filter| index().is_some_and(|at| !at.columns.can_decide(filter)))
+            && !self.baton.has_begun()
+        {
+            self.baton.widen();
+        }
+    }
+
+    fn matching_share(&mut self) -> f32 {
+        let near = self.baton.progress.walk.cells.near.iter();
+        let slabs = near.filter_map(|near| self.graph.access.slabs(near.cell).first());
+        let (mut matches, mut live) = (0, 1);
+        for slab in Vec::from_iter(slabs.take(SAMPLED_CELLS)) {
+            let counts = slab.counts();
+            matches += self.matching_slots(slab).map_or(0, |slots| slots.len()).min(counts.live());
+            live += counts.live();
+        }
+        matches as f32 / live as f32
+    }
+
+    /// The slots of a slab that may match, if there is a filter.
+    #[inline]
+    pub(super) fn matching_slots(&mut self, slab: &Slab) -> Option<SlotMask> {
+        let filter = self.baton.query.filter.as_ref()?;
+        self.slice_edges =
+            self.slice_edges.saturating_sub(EDGES_PER_CONDITION * filter.tests().len());
+        Some(self.graph.index_of(slab.id().cell)?.columns.select(filter, slab.id(), slab.slots()))
+    }
+
+    /// Begins the scan if a filtered walk has found too few matches, or has taken long. Returns whether it has.
+    pub(super) fn scan_if_matches_are_few(&mut self) -> bool {
+        let Plan::Walk(_) = self.baton.progress.walk.filtering.plan else { return false };
+        let gives_up =
+            self.is_short_of_matches() || self.steps() >= self.notes.counts.rules.most_steps;
+        if gives_up {
+            self.begin_scan();
+        }
+        gives_up
+    }
+
+    fn is_short_of_matches(&self) -> bool {
+        self.notes.beam.best.len()
+            < self.baton.ranks_to_list().max(self.baton.judged()).min(self.baton.depth())
+    }
+
+    fn begin_scan(&mut self) {
+        let (layout, replicas) = (self.graph.layout, self.graph.replicas);
+        if !self.baton.scans_matches() {
+            self.baton.progress.walk.filtering.plan =
+                Plan::Scan { covered: Vec::new(), advances: 0 };
+        }
+        let (mut scan, mut rare) = (MatchScan::default(), Some(Vec::new()));
+        for partition in replicas.partitions() {
+            let covered = self.covered(partition);
+            let open = (covered < f32::INFINITY).then(|| replicas.get(partition)).flatten();
+            // This server cannot rank the cells of a generation that it has not loaded.
+            let Some(index) = open.filter(|at| at.generation <= layout.version.generation) else {
+                continue;
+            };
+            if index.generation > self.baton.progress.walk.generation {
+                self.baton.renew_homes(layout, self.point);
+            }
+            self.baton.progress.walk.mark_searched(partition);
+            scan.here.push((partition, covered));
+            rare = rare.zip(self.baton.query.filter.as_ref()).and_then(|(mut slabs, filter)| {
+                slabs.extend(index.columns.holders(filter, RARE_SLABS)?);
+                Some(slabs)
+            });
+        }
+        scan.is_rare = rare.is_some();
+        self.notes.matches = scan;
+        if let Some(slabs) = rare {
+            self.queue_all_of(slabs.into_iter().map(|slab| slab.cell));
+        }
+    }
+
+    fn covered(&self, partition: PartitionId) -> f32 {
+        let Plan::Scan { covered, .. } = &self.baton.progress.walk.filtering.plan else {
+            unreachable!()
+        };
+        covered.iter().find(|known| known.0 == partition).map_or(f32::NEG_INFINITY, |known| known.1)
+    }
+
+    /// Scans until no cell on this server is within the horizon.
+    pub(super) fn explore_matches(&mut self) -> Result<(), OutOfSlice> {
+        while !self.baton.is_sifting() {
+            self.scan_queued_slabs()?;
+            self.score_seeds()?;
+            let has_more = self.look_for_misplaced()
+                || self.queue_promising_cell()
+                || self.queue_cells_within_horizon()
+                || self.doubt_codes();
+            if !has_more {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// A slab's few matches are scored together with other slabs', so that their cache misses overlap.
+    /// Returns whether these are so few.
+    pub(super) fn seed_if_few(&mut self, slab: &Slab, slots: &SlotMask) -> bool {
+        const FEW: usize = 16;
+        let count = slots.len();
+        self.notes.matches.matches += count;
+        let are_few = count <= FEW && self.baton.scans_matches();
+        if are_few && count > 0 {
+            slots.for_each(|slot| self.seed(slab.id().address(slot), 0));
+            let scanned = &mut self.baton.progress.results.trace.scanned;
+            *scanned = scanned.saturating_add(count as u32);
+        }
+        are_few
+    }
+
+    fn horizon(&self) -> Horizon {
+        let (router, best) = (&self.graph.layout.router, &self.notes.beam.best);
+        let cells = best.iter().take(2 * self.baton.judged()).map(|found| found.address.cell);
+        let mut cells =
+            Vec::from_iter(cells.filter(|cell| (cell.0 as usize) < router.cell_count()));
+        if self.is_short_of_matches() || cells.is_empty() {
+            return Horizon { score: f32::INFINITY, deviation: 1.0 };
+        }
+        cells.sort_unstable();
+        let weighed = |run: &[CellId]| {
+            let score = self.scoring.score(self.point, router.centroid(run[0]));
+            (run.len() as f64 / cells.len() as f64, f64::from(score))
+        };
+        let weighed = Vec::from_iter(cells.chunk_by(PartialEq::eq).map(weighed));
+        let mean: f64 = weighed.iter().map(|(weight, score)| weight * score).sum();
+        let usual = f64::from(tune("DEV", USUAL_DEVIATION) * self.baton.progress.walk.cells.spread);
+        let variance = |&(weight, score): &(f64, f64)| {
+            weight * ((score - mean).powi(2) + weight * usual.powi(2))
+        };
+        let deviation = weighed.iter().map(variance).sum::<f64>().sqrt() as f32;
+        let sigmas = tune("Z", HORIZON_SIGMAS) * self.baton.progress.walk.effort.caution();
+        let farthest = weighed.iter().map(|at| at.1).fold(mean, f64::max) as f32;
+        let _ = farthest;
+        Horizon { score: (mean as f32 + sigmas * deviation).next_up(), deviation }
+    }
+
+    /// Queues the next few cells, which may well bring the horizon nearer. Returns whether there is more to do.
+    fn queue_cells_within_horizon(&mut self) -> bool {
+        let (horizon, scan) = (self.horizon().score, &mut self.notes.matches);
+        let (done, most) = (scan.scanned.len(), 8 + scan.scanned.len() / 3);
+        while scan.scanned.len() < done + most
+            && let Some((cell, _)) = scan.queue.pop_if(|next| next.1 <= horizon)
+        {
+            let slabs = if scan.scanned.insert(cell) { self.graph.access.slabs(cell) } else { &[] };
+            self.notes.to_scan.extend(
+                slabs
+                    .iter()
+                    .inspect(|it| it.prefetch_header())
+                    .zip(0..)
+                    .map(|(_, number)| trellis_graph::SlabId { cell, number }),
+            );
+        }
+        if scan.scanned.len() > done {
+            return true;
+        }
+        let needs_more = !scan.has_all && scan.ranked.last().is_none_or(|last| last.1 <= horizon);
+        if needs_more && !self.rank_more_for_matches() {
+            let replicas = self.graph.replicas;
+            let here = self.notes.matches.here.iter().filter_map(|at| replicas.get(at.0));
+            self.queue_all_of(Vec::from_iter(here.flat_map(|index| index.graph.cells())));
+        }
+        needs_more
+    }
+
+    /// Lengthens the order of cells, unless it is as long as it may be.
+    fn rank_more_for_matches(&mut self) -> bool {
+        let (layout, scan) = (self.graph.layout, &mut self.notes.matches);
+        if scan.asked >= RANKED_CELLS.1.min(layout.router.cell_count()) {
+            return false;
+        }
+        scan.asked = (4 * scan.asked).max(RANKED_CELLS.0);
+        let routers = layout.former.iter().map(|former| &former.router).chain([&layout.router]);
+        let orders =
+            routers.map(|router| router.nearest_widely(self.scoring, self.point, scan.asked));
+        let (mut ranked, mut whole_to) = (Vec::new(), f32::INFINITY);
+        for order in orders {
+            whole_to = order.get(scan.asked - 1).map_or(whole_to, |last| last.1.min(whole_to));
+            ranked.extend(order);
+        }
+        ranked.sort_by(|a, b| a.1.total_cmp(&b.1));
+        ranked.retain(|at| at.1 <= whole_to);
+        ranked.dedup();
+        if !scan.has_all {
+            self.set_queue(ranked.iter().rev().copied().collect());
+        }
+        self.notes.matches.ranked = ranked;
+        true
+    }
+
+    fn queue_all_of(&mut self, cells: impl IntoIterator<Item = CellId>) {
+        let router = &self.graph.layout.router;
+        let cells = cells.into_iter().filter(|cell| (cell.0 as usize) < router.cell_count());
+        let score = |cell| self.scoring.score(self.point, router.centroid(cell)).min(f32::MAX);
+        let mut queue = Vec::from_iter(cells.map(|cell| (cell, score(cell))));
+        queue.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));
+        self.slice_edges = self.slice_edges.saturating_sub(queue.len());
+        self.set_queue(queue);
+        self.notes.matches.has_all = true;
+    }
+
+    fn set_queue(&mut self, mut queue: Vec<(CellId, f32)>) {
+        let (layout, scan) = (self.graph.layout, &mut self.notes.matches);
+        queue.retain(|&(cell, score)| {
+            let partition = layout.partition_of(cell);
+            scan.here.iter().any(|&(here, covered)| Some(here) == partition && score >= covered)
+                && !scan.scanned.contains(&cell)
+        });
+        scan.queue = queue;
+    }
+
+    /// Notes in the baton how far this holder has scanned, and adds the gains of the rest.
+    pub(super) fn pack_scan(&mut self) {
+        let (horizon, scan) = (self.horizon(), &self.notes.matches);
+        let last_known = scan.ranked.last().filter(|_| !scan.has_all);
+        let next = scan.queue.last().or(last_known).map(|next| next.1);
+        // If it is within the horizon, the time has run out, and the baton must not come back for it.
+        let reached = next.filter(|&next| next > horizon.score).unwrap_or(f32::INFINITY);
+        if let Plan::Scan { covered, advances } = &mut self.baton.progress.walk.filtering.plan {
+            for &(partition, _) in scan.here.iter().filter(|at| at.1 < reached) {
+                covered.retain(|known| known.0 != partition);
+                covered.push((partition, reached));
+                *advances = advances.wrapping_add(1);
+            }
+        }
+
+        let (layout, generation) = (self.graph.layout, self.baton.progress.walk.generation);
+        let former = layout.former.as_ref().filter(|_| generation < layout.version.generation);
+        let all = layout.partitions.iter().take(former.map_or(usize::MAX, |it| it.partitions));
+        let open = all.map(|at| (at.id, self.covered(at.id))).filter(|at| at.1 < horizon.score);
+        let open = Vec::from_iter(open);
+        let is_scattered =
+            scan.is_rare && scan.matches <= SCATTERED * scan.scanned.len() && scan.matches > 0;
+        let is_ranked =
+            |walk: &Self| walk.notes.matches.ranked.last().is_some_and(|at| at.1 > horizon.score);
+        let may_rank = !open.is_empty() && horizon.score < f32::INFINITY && !is_scattered;
+        while may_rank && !is_ranked(self) && self.rank_more_for_matches() {}
+
+        let (is_ranked, gains) = (is_ranked(self), &mut self.baton.progress.walk.gains);
+        for &(cell, score) in
+            self.notes.matches.ranked.iter().take_while(|at| at.1 <= horizon.score)
+        {
+            let partition = layout.partition_of(cell);
+            if let Some(&(partition, _)) =
+                open.iter().find(|at| Some(at.0) == partition && at.1 <= score)
+            {
+                let inside = (horizon.score - score) / horizon.deviation - tune("OUT", OUTSKIRTS.0);
+                add(gains, partition, (inside / OUTSKIRTS.1).min(1.0).exp());
+            }
+        }
+        open.iter().filter(|_| !is_ranked).for_each(|at| add(gains, at.0, CERTAIN));
+        gains.sort_by(|a, b| b.1.total_cmp(&a.1));
+    }
+}

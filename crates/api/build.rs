@@ -20,7 +20,7 @@ const JSON_MESSAGES: &[&str] = &[
     "Stall",
 ];
 /// The fields of a search that are optional in JSON, but not in protobuf.
-const SEARCH_FLAGS: &[&str] = &["trace", "exact", "with_payload"];
+const SEARCH_FLAGS: &[&str] = &["vector", "trace", "exact", "with_payload"];
 const JSON_ENUMS: &[&str] = &["Outcome", "Metric", "Datatype", "IdType", "FieldType"];
 /// The messages that have another shape in JSON, which the type of the same name in `json.rs` gives.
 const RESHAPED: &[&str] = &["Point", "PayloadChange", "StoredPoint", "Hit", "IdPage"];
@@ -53,11 +53,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             builder.field_attribute(format!(".trellis.v1.SearchRequest.{flag}"), null_is_absent);
     }
     let as_object = r#"#[serde(default, with = "crate::json::object_text")]"#;
+    let as_id = r#"#[serde(default, deserialize_with = "crate::id::as_text")]"#;
     let from_json = "#[derive(serde::Deserialize)] #[serde(deny_unknown_fields)]";
     let builder = builder
         .type_attribute(".trellis.v1.SearchRequest", from_json)
         .field_attribute(".trellis.v1.SearchRequest.collection", "#[serde(skip)]")
         .field_attribute(".trellis.v1.SearchRequest.filter", as_object)
+        .field_attribute(".trellis.v1.SearchRequest.id", as_id)
         .field_attribute("SearchReply.trace", omit_if_none)
         .field_attribute("GetReply.partial", omit_if_none)
         .type_attribute(".trellis.v1.ClusterSettings", "#[serde(deny_unknown_fields)]");

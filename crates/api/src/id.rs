@@ -93,6 +93,11 @@ impl<'de> Deserialize<'de> for Id {
     }
 }
 
+/// Reads an optional id of either type as text.
+pub(crate) fn as_text<'de, D: Deserializer<'de>>(id: D) -> Result<Option<String>, D::Error> {
+    Ok(Option::<Id>::deserialize(id)?.map(|id| id.to_string()))
+}
+
 struct IdVisitor;
 
 impl Visitor<'_> for IdVisitor {

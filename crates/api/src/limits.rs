@@ -98,7 +98,7 @@ pub fn fields(message: &[u8]) -> Result<()> {
 /// millions would fit, and returns the sum. The time that decoding takes depends on that.
 pub fn fields_of_searches(batch: &[u8]) -> Result<usize> {
     const SEARCH_TAG: u32 = 2;
-    const MOST_INNER: usize = 10 * MAX_BATCH;
+    const MOST_INNER: usize = 16 * MAX_BATCH;
     let mut inner = 0;
     let outer = for_each_field(batch, 2 * MAX_BATCH, |tag, mut field| {
         if tag == SEARCH_TAG && prost::encoding::decode_varint(&mut field).is_ok() {
@@ -228,9 +228,12 @@ mod tests {
             exact: true,
             with_payload: true,
             filter: Some("{}".into()),
+            id: Some("1".into()),
+            max_distance: Some(1.0),
+            group_by: Some("a".into()),
         };
         let fullest = SearchBatch { collection: "c".into(), searches: vec![search; MAX_BATCH] };
-        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 10 * MAX_BATCH);
+        assert_eq!(fields_of_searches(&fullest.encode_to_vec()).unwrap(), 1 + 13 * MAX_BATCH);
         let tags = b"\x08\x01".repeat(1 << 20);
         assert!(fields_of_searches(&[b"\x12\x80\x80\x80\x01", &tags[..]].concat()).is_err());
         assert!(fields(&[b"\x4b", &tags[..], b"\x4c"].concat()).is_err());

@@ -13,7 +13,7 @@ use crate::{Error, Id, IdType, Result, SearchReply};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, from = "proto::SearchRequest")]
 pub struct SearchRequest {
-    #[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]
+    #[schema(value_type = Option<Vec<f32>>, min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]
     pub vector: Vec<f32>,
     #[schema(value_type = Option<u32>, minimum = 1, maximum = 1000, default = 10)]
     pub k: u32,
@@ -38,6 +38,12 @@ pub struct SearchRequest {
     #[serde(skip_serializing_if = "Option::is_none", with = "crate::json::object_text")]
     #[schema(value_type = Option<Object>, example = json!({"must": [{"key": "price", "range": {"lt": 50}}]}))]
     pub filter: Option<String>,
+    /// In place of `vector`: a stored point, which is itself left out.
+    pub id: Option<Id>,
+    /// Hits that are farther than this are left out.
+    pub max_distance: Option<f32>,
+    /// A field of the payloads. Only the nearest point with each of its values is returned.
+    pub group_by: Option<String>,
 }
 
 impl SearchRequest {
@@ -49,9 +55,20 @@ impl SearchRequest {
     /// Checks every field but the vector, which can be checked only against the collection's
     /// schema.
     pub fn validate(&self) -> Result<()> {
+        if self.vector.is_empty() == self.id.is_none() {
+            return Err(Error::invalid("give either `vector` or `id`"));
+        }
+        if self.max_distance.is_some_and(f32::is_nan) {
+            return Err(Error::invalid("give a number as `max_distance`"));
+        }
         limits::within("k", self.k, limits::K)?;
         limits::within("deadline_ms", self.deadline_ms, limits::DEADLINE_MS)?;
         self.beam.map_or(Ok(()), |beam| limits::within("beam", beam, limits::BEAM))
+    }
+
+    /// A search for the points nearest to a stored one, with the default settings.
+    pub fn like(id: impl Into<Id>) -> Self {
+        Self { id: Some(id.into()), ..Self::new(Vec::new()) }
     }
 
     /// Reads the filter, for a collection with ids of this type. One with no condition counts as none.
@@ -97,7 +114,17 @@ impl From<proto::SearchRequest> for SearchRequest {
             exact: request.exact,
             with_payload: request.with_payload,
             filter: request.filter,
+            id: request.id.map(Id::String),
+            max_distance: request.max_distance,
+            group_by: request.group_by,
         }
+    }
+}
+
+impl proto::TaggedSearch {
+    /// The size of its parts that have no fixed size.
+    pub fn variable_bytes(&self) -> usize {
+        self.vector.len() + self.filter().len() + self.id().len() + self.group_by().len()
     }
 }
 
@@ -144,7 +171,9 @@ mod tests {
                         "trace": null, "exact": null}"#;
         assert_eq!(parse(nulls).unwrap(), SearchRequest::new(vec![1.0]));
         assert!(parse(r#"{"vector": [1], "collection": "c"}"#).is_err());
-        assert!(parse(r#"{"vector": null}"#).is_err() && parse("{}").is_err());
+        assert!(
+            [r#"{"vector": null}"#, "{}"].iter().all(|it| parse(it).unwrap().validate().is_err())
+        );
     }
 
     #[test]

@@ -204,7 +204,7 @@ impl Queue {
             if batch.searches.is_empty() {
                 batch.collection = (*collection).to_owned();
             }
-            bytes += search.vector.len() + search.filter().len();
+            bytes += search.variable_bytes();
             let time_left_us = u32::try_from((answer_by - now).as_micros()).unwrap_or(u32::MAX);
             batch.searches.push(TaggedSearch { tag, time_left_us, ..search });
         }

@@ -65,9 +65,7 @@ impl Client {
         let deadline = Duration::from_millis(request.deadline_ms.into());
         request.validate()?;
         validate_name(collection)?;
-        limits::within("the length of `vector`", request.vector.len(), 1..=limits::MAX_DIM)?;
-        // A message that is too large would end the stream, and with it other searches.
-        limits::size(request.filter.as_ref().map_or(0, String::len), limits::MAX_QUERY_BYTES)?;
+        limits::within("the length of `vector`", request.vector.len().max(1), 1..=limits::MAX_DIM)?;
         self.hedger.lock().record_request();
         // Servers must answer a little before the deadline, so that a search that runs out of time
         // still delivers its partial reply.
@@ -87,8 +85,13 @@ impl Client {
             exact,
             with_payload,
             filter,
+            id: request.id.map(|id| id.to_string()),
+            max_distance: request.max_distance,
+            group_by: request.group_by,
             ..Default::default()
         };
+        // A message that is too large would end the stream, and with it other searches.
+        limits::size(search.variable_bytes(), limits::MAX_QUERY_BYTES)?;
         let query = Query { collection: collection.into(), search, answer_by };
         let (tried, open, fallback) = Default::default();
         let search = ClientSearch { client: self, vector, query, tried, open, fallback };

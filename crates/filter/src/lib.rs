@@ -4,11 +4,13 @@
 //! can be put to a `payload`, which is the definition of what matches. For declared fields, the
 //! columns of `trellis_store` give the same answers from RAM.
 
+mod groups;
 mod keys;
 mod parse;
 mod payload;
 mod tree;
 
+pub use groups::Groups;
 pub use keys::{KeySet, Span, coarse_key, covers};
 pub use parse::{BadFilter, MAX_BYTES, MAX_CONDITIONS, MAX_DEPTH, MAX_VALUES};
 pub use payload::Document;

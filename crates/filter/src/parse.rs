@@ -224,7 +224,7 @@ fn members<'v, const N: usize>(of: &'v Value, names: [&str; N]) -> Result<[Optio
 }
 
 /// A path leads through lists anyway, so `a[].b` is `a.b`.
-fn path(key: Option<&Value>) -> Result<String> {
+pub(crate) fn path(key: Option<&Value>) -> Result<String> {
     let path = key.and_then(Value::as_str).unwrap_or("").replace("[].", ".");
     let path = path.strip_suffix("[]").unwrap_or(&path);
     if path.split('.').any(str::is_empty) || path.contains(['[', ']', '"']) {

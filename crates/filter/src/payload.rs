@@ -18,7 +18,7 @@ impl Filter {
 }
 
 /// A stored payload's object, or null if it has none.
-pub struct Document(Value);
+pub struct Document(pub(crate) Value);
 
 impl Document {
     pub fn parse(stored: &[u8]) -> Self {
@@ -79,7 +79,11 @@ fn holds((test, mut children): Condition, id: PointKey, object: &Value) -> bool 
 }
 
 /// Whether any member at `path` is `wanted`. A path leads through every item of a list.
-fn any_at<'v>(value: &'v Value, path: &str, wanted: &mut dyn FnMut(&'v Value) -> bool) -> bool {
+pub(crate) fn any_at<'v>(
+    value: &'v Value,
+    path: &str,
+    wanted: &mut dyn FnMut(&'v Value) -> bool,
+) -> bool {
     match (value, path.split_once('.')) {
         (Value::Array(items), _) => items.iter().any(|item| any_at(item, path, wanted)),
         (_, Some((name, rest))) => value.get(name).is_some_and(|inner| any_at(inner, rest, wanted)),

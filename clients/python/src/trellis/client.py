@@ -26,7 +26,7 @@ from .batches import (
     get_points,
 )
 from .errors import PartialResult, TrellisError
-from .payloads import AnyPayload, as_filter, as_json, batch_payloads, combined
+from .payloads import AnyPayload, as_json, batch_payloads, combined, narrowing
 from .results import (
     NO_ID,
     BatchHits,
@@ -267,10 +267,13 @@ class AsyncCollection:
 
     async def search(
         self,
-        vector: ArrayLike,
+        vector: ArrayLike | None = None,
         k: int = 10,
         *,
+        id: int | str | None = None,
         filter: AnyPayload | None = None,
+        max_distance: float | None = None,
+        group_by: str | None = None,
         deadline: float = 1.0,
         beam: int | None = None,
         exact: bool = False,
@@ -280,13 +283,16 @@ class AsyncCollection:
     ) -> Hits:
         """The `k` nearest points, of those that match `filter`.
 
+        A stored point's `id` may take the place of `vector`. With `group_by`, only the nearest
+        point with each value of that field counts.
         It ends within `deadline` seconds, whatever the servers do. If it had to stop early it
         raises `PartialResult`, unless that is allowed. `beam` fixes the width of the walk.
         `exact` scores every vector, for which a large collection needs a long deadline.
         """
-        query = as_floats(vector, axes=1)
+        query = None if vector is None else as_floats(vector, axes=1)
         request = {"vector": query, "k": k, "beam": beam, "exact": exact, "trace": trace}
-        request |= {"with_payload": with_payload, "filter": as_filter(filter)}
+        request |= {"with_payload": with_payload, "id": None if id is None else str(id)}
+        request |= narrowing(filter, max_distance, group_by)
         reply = await self._client._servers.read(
             f"{self._path}/search",
             deadline,
@@ -312,6 +318,8 @@ class AsyncCollection:
         k: int = 10,
         *,
         filter: AnyPayload | None = None,
+        max_distance: float | None = None,
+        group_by: str | None = None,
         deadline: float = 1.0,
         beam: int | None = None,
         exact: bool = False,
@@ -323,7 +331,7 @@ class AsyncCollection:
 
         Each search's `deadline` counts from when its batch is sent.
         """
-        queries, wanted = as_floats(vectors, axes=2), as_filter(filter)
+        queries, wanted = as_floats(vectors, axes=2), narrowing(filter, max_distance, group_by)
         found = BatchHits(
             ids=np.full((len(queries), k), NO_ID),
             distances=np.full((len(queries), k), np.inf, np.float32),
@@ -345,7 +353,7 @@ class AsyncCollection:
             def body(left_s: float) -> Any:
                 rest = {
                     "k": k,
-                    "filter": wanted,
+                    **wanted,
                     "beam": beam,
                     "exact": exact,
                     "with_payload": with_payload,

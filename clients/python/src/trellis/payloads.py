@@ -27,9 +27,16 @@ def as_json(payloads: Iterable[AnyPayload | None], count: int) -> list[bytes]:
     return texts
 
 
-def as_filter(filter: AnyPayload | None) -> Fragment:
+def narrowing(
+    filter: AnyPayload | None, max_distance: float | None, group_by: str | None
+) -> dict[str, Any]:
     """Not by orjson either, for which a bound of NaN would be no bound."""
-    return Fragment(json.dumps(filter, allow_nan=False, separators=(",", ":"), default=as_plain))
+    options = {"filter": filter, "max_distance": max_distance, "group_by": group_by}
+    return {
+        name: Fragment(json.dumps(option, allow_nan=False, separators=(",", ":"), default=as_plain))
+        for name, option in options.items()
+        if option is not None
+    }
 
 
 def checked(payloads: Iterable[AnyPayload | None], count: int) -> list[AnyPayload | None]:

@@ -10,12 +10,14 @@ use bytes::Bytes;
 use tokio::time::timeout_at;
 use trellis_api::{Error, Hit, Result, SearchReply};
 use trellis_node::{Operation, WritePathReply};
+use trellis_replica::StoredVector;
 use trellis_search::{Answer, EngineHit, EngineRequest};
 use trellis_types::payload::PayloadRef;
 use trellis_types::{CollectionId, IdType, PointKey};
 
 use super::call::Call;
 use super::reads::{PAYLOAD_COPIES, unpack};
+use super::refinements::Refinements;
 use super::search::{refusal, reply, submit};
 use super::service::Service;
 use crate::connections::Charge;
@@ -25,25 +27,26 @@ const MAX_ATTEMPTS: usize = 8;
 const READING_SHARE: f64 = 0.2;
 
 /// What a search's reply is to have.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct ReplyShape {
     pub id_type: IdType,
     pub with_payload: bool,
     pub trace: bool,
+    pub refinements: Option<Box<Refinements>>,
 }
 
 impl ReplyShape {
     /// Whether the engine's answer has all that the reply needs.
-    pub fn is_plain(self) -> bool {
-        self.id_type == IdType::Integer && !self.with_payload
+    pub fn is_plain(&self) -> bool {
+        self.id_type == IdType::Integer && !self.with_payload && self.refinements.is_none()
     }
 
-    fn to_read(self, hit: &EngineHit) -> Option<(PointKey, PayloadRef)> {
+    fn to_read(&self, hit: &EngineHit) -> Option<(PointKey, PayloadRef)> {
         Some((hit.id, hit.payload?)).filter(|_| self.with_payload || hit.id.is_hashed())
     }
 }
 
-type Payloads = BTreeMap<PointKey, Bytes>;
+pub type Payloads = BTreeMap<PointKey, Bytes>;
 
 impl Service {
     /// Runs a search and completes its hits. `charge` grows by the memory of their payloads.
@@ -51,11 +54,14 @@ impl Service {
         &self,
         call: &Call,
         request: EngineRequest,
-        shape: ReplyShape,
+        mut shape: ReplyShape,
         began: Instant,
         charge: &mut Charge,
     ) -> Result<SearchReply> {
-        let found = self.find_with_payloads(call, request, shape).await;
+        let found = match shape.refinements.take() {
+            Some(how) => Box::pin(self.find_refined(call, request, *how, shape.clone())).await,
+            None => self.find_with_payloads(call, request, &shape).await,
+        };
         self.metrics.count_search(found.as_ref().ok().map(|(answer, _)| answer), began.elapsed());
         let (answer, payloads) = found?;
         charge.resize(
@@ -71,11 +77,11 @@ impl Service {
         Ok(reply(&answer, hits, shape.trace))
     }
 
-    async fn find_with_payloads(
+    pub(super) async fn find_with_payloads(
         &self,
         call: &Call,
         mut request: EngineRequest,
-        shape: ReplyShape,
+        shape: &ReplyShape,
     ) -> Result<(Answer, Payloads)> {
         request.carry_payloads(shape.with_payload);
         let (ends_at, mut attempts) = (Instant::now() + request.deadline, 1..=MAX_ATTEMPTS);
@@ -118,16 +124,24 @@ impl Service {
         if wanted.is_empty() {
             return Ok(Payloads::new());
         }
-        let read = timeout_at(
-            ends_at.into(),
-            self.handle.operate(collection, Operation::Payloads(wanted)),
-        );
+        let found = self.read_by(collection, Operation::Payloads(wanted), ends_at).await?;
+        Ok(found.into_iter().map(|found| (found.id, found.payload)).collect())
+    }
+
+    /// Reads points for a search whose time `ends_at`.
+    pub(super) async fn read_by(
+        &self,
+        collection: CollectionId,
+        read: Operation,
+        ends_at: Instant,
+    ) -> Result<Vec<StoredVector>> {
+        let read = timeout_at(ends_at.into(), self.handle.operate(collection, read));
         let late = |_| {
             Error::timed_out(
-                "the hits' payloads or ids were not read within the deadline; raise `deadline_ms`",
+                "points or payloads were not read within the deadline; raise `deadline_ms`",
             )
         };
         let WritePathReply::Found(found) = read.await.map_err(late)?? else { unreachable!() };
-        Ok(found.into_iter().map(|found| (found.id, found.payload)).collect())
+        Ok(found)
     }
 }

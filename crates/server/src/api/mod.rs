@@ -12,6 +12,7 @@ mod latencies;
 mod metrics;
 mod pieces;
 mod reads;
+mod refinements;
 mod reports;
 mod search;
 mod service;

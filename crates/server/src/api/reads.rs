@@ -21,8 +21,8 @@ pub const BYTES_PER_ID: usize = 512;
 pub const PAYLOAD_COPIES: usize = 3;
 /// A float that a get returns takes four bytes, and up to sixteen more as JSON.
 const BYTES_PER_FLOAT: usize = 20;
-/// A hashed id's text is read from its record. This many fit in one reply, whatever their payloads.
-const HASHED_IDS_PER_READ: usize = 120;
+/// This many points fit in the reply to one read, whatever their payloads.
+pub const POINTS_PER_READ: usize = 120;
 /// A page of ids ends once it has spent this long on such reads.
 const PAGE_READING_TIME: Duration = Duration::from_millis(250);
 /// Keeps a page of the longest string ids under gRPC's usual limit of 4 MB.
@@ -91,7 +91,7 @@ impl Service {
         let (began, mut rest, mut string_ids) = (Instant::now(), page.ids.into_iter(), Vec::new());
         while rest.len() > 0 && (string_ids.is_empty() || began.elapsed() < PAGE_READING_TIME) {
             let mut hashed = Vec::new();
-            while hashed.len() < HASHED_IDS_PER_READ
+            while hashed.len() < POINTS_PER_READ
                 && let Some(key) = rest.next()
             {
                 match string_key::text_of(key) {

@@ -16,6 +16,7 @@ use trellis_vector::Space;
 
 use super::call::Call;
 use super::hits::ReplyShape;
+use super::refinements::Refinements;
 use super::service::Service;
 use crate::handle::from_node;
 
@@ -30,23 +31,39 @@ const HIT_BYTES: usize = 96;
 pub struct SearchTarget {
     id: CollectionId,
     space: Arc<Space>,
-    pub id_type: IdType,
+    id_type: IdType,
 }
 
 impl SearchTarget {
     /// Validates a search and builds the engine's request, moving the vector out of `search`. The
     /// deadline is `time_left`, and not the search's own `deadline_ms`.
-    pub fn admit(&self, search: &mut SearchRequest, time_left: Duration) -> Result<EngineRequest> {
+    pub fn admit(
+        &self,
+        search: &mut SearchRequest,
+        time_left: Duration,
+    ) -> Result<(EngineRequest, ReplyShape)> {
         search.validate()?;
-        self.space.check_query(&search.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
+        if search.id.is_none() {
+            self.space
+                .check_query(&search.vector)
+                .map_err(|bad| Error::invalid(bad.to_string()))?;
+        }
         let filter = search.parse_filter(self.id_type)?.map(Arc::new);
         let (vector, k) = (std::mem::take(&mut search.vector), search.k as usize);
-        Ok(EngineRequest {
+        let refinements = Refinements::of(search, filter.as_deref(), (&self.space, self.id_type))?;
+        let shape = ReplyShape {
+            id_type: self.id_type,
+            with_payload: search.with_payload,
+            trace: search.trace,
+            refinements,
+        };
+        let request = EngineRequest {
             beam: search.beam,
             is_exact: search.exact,
             filter,
             ..EngineRequest::new(self.id, vector, k, time_left)
-        })
+        };
+        Ok((request, shape))
     }
 }
 
@@ -79,10 +96,8 @@ impl<'a> CallSearches<'a> {
         search.validate()?;
         let budget = limits::search_time(Duration::from_millis(search.deadline_ms.into()));
         let time_left = || budget.saturating_sub(began.elapsed());
-        let mut admit = |target: &SearchTarget| {
-            target.admit(&mut search, time_left()).map(|request| (request, target.id_type))
-        };
-        let (request, id_type) = match self.known.as_ref().map(&mut admit) {
+        let mut admit = |target: &SearchTarget| target.admit(&mut search, time_left());
+        let (request, shape) = match self.known.as_ref().map(&mut admit) {
             Some(Ok(admitted)) => admitted,
             _ => {
                 let target =
@@ -90,7 +105,6 @@ impl<'a> CallSearches<'a> {
                 admit(target.await.as_ref().map_err(Error::clone)?)?
             }
         };
-        let shape = ReplyShape { id_type, with_payload: search.with_payload, trace: search.trace };
         if shape.is_plain() {
             return service.conclude(submit(call, request)?.await, shape.trace, began);
         }

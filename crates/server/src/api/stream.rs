@@ -18,10 +18,9 @@ use tokio::sync::mpsc;
 use tokio::task::coop;
 use tonic::{Status, Streaming};
 use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedAnswer, TaggedSearch};
-use trellis_api::{Error, Result, SearchRequest, limits, unpack_vector};
+use trellis_api::{Error, Id, Result, SearchRequest, limits, unpack_vector};
 
 use super::call::Call;
-use super::hits::ReplyShape;
 use super::search::{self, SearchTarget};
 use super::service::Service;
 use crate::connections::{Charge, WorkGuard};
@@ -108,11 +107,8 @@ impl Answers {
     }
 
     fn starter_for(&self, batch: &SearchBatch) -> Result<Arc<Starter>> {
-        let bytes = batch
-            .searches
-            .iter()
-            .map(|search| REFUSAL_BYTES + search.vector.len() + search.filter().len())
-            .sum();
+        let bytes =
+            batch.searches.iter().map(|search| REFUSAL_BYTES + search.variable_bytes()).sum();
         let mut charge = self.call.new_charge();
         charge.resize_or_close(bytes)?;
         Ok(Arc::new(Starter {
@@ -249,9 +245,14 @@ impl Starter {
             beam,
             exact,
             filter: search.filter.clone(),
+            id: search.id.clone().map(Id::String),
+            max_distance: search.max_distance,
+            group_by: search.group_by.clone(),
+            with_payload,
+            trace,
             ..SearchRequest::new(unpack_vector(&search.vector)?)
         };
-        let request =
+        let (request, shape) =
             target.admit(&mut request, time_left(search).saturating_sub(began.elapsed()))?;
         let mut charge = self.charge.sibling();
         if let Err(error) = charge.resize(search::memory_bytes(&request)) {
@@ -259,7 +260,6 @@ impl Starter {
             return Ok(());
         }
         let starter = self.clone();
-        let shape = ReplyShape { id_type: target.id_type, with_payload, trace };
         if !shape.is_plain() {
             tokio::spawn(self.call.scope(async move {
                 let reply = starter

@@ -6,6 +6,7 @@ mod bad_input;
 mod batches;
 mod bench;
 mod export;
+mod filters;
 mod growth;
 mod grpc;
 mod guide;

@@ -1,0 +1,154 @@
+//! The kinds of search that are made of other calls: by a stored id, within a distance, with one hit for
+//! each value of a field, and among listed ids.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use trellis_api::{Error, ErrorCode, Result, SearchRequest, limits};
+use trellis_filter::{Filter, Groups};
+use trellis_node::Operation;
+use trellis_replica::StoredVector;
+use trellis_search::{Answer, EngineHit, EngineRequest};
+use trellis_types::{IdType, PointKey};
+use trellis_vector::{Space, narrowed};
+
+use super::call::Call;
+use super::hits::{Payloads, ReplyShape};
+use super::reads::POINTS_PER_READ;
+use super::service::Service;
+
+/// A grouped search asks for this many hits for each group that it lacks.
+const HITS_PER_GROUP: usize = 3;
+/// How many reads of listed ids one search has under way.
+const READS_AT_ONCE: usize = 2;
+
+#[derive(Clone)]
+pub struct Refinements {
+    space: Arc<Space>,
+    like: Option<PointKey>,
+    max_distance: f32,
+    groups: Option<Groups>,
+}
+
+impl Refinements {
+    /// `None` if the search needs none.
+    pub fn of(
+        search: &SearchRequest,
+        filter: Option<&Filter>,
+        (space, id_type): (&Arc<Space>, IdType),
+    ) -> Result<Option<Box<Self>>> {
+        let SearchRequest { id, max_distance, group_by, .. } = search;
+        let lists_ids = filter.and_then(Filter::listed_ids).is_some();
+        if id.is_none() && max_distance.is_none() && group_by.is_none() && !lists_ids {
+            return Ok(None);
+        }
+        let bad_path = || Error::invalid("give `group_by` a field such as `a` or `a.b`");
+        Ok(Some(Box::new(Self {
+            space: space.clone(),
+            like: id.as_ref().map(|id| id.key(id_type)).transpose()?,
+            max_distance: max_distance.unwrap_or(f32::INFINITY),
+            groups: group_by
+                .as_deref()
+                .map(|path| Groups::by(path).ok_or_else(bad_path))
+                .transpose()?,
+        })))
+    }
+}
+
+impl Service {
+    pub(super) async fn find_refined(
+        &self,
+        call: &Call,
+        mut request: EngineRequest,
+        Refinements { space, like, max_distance, mut groups }: Refinements,
+        mut shape: ReplyShape,
+    ) -> Result<(Answer, Payloads)> {
+        let (ends_at, k) = (Instant::now() + request.deadline, request.k);
+        if let Some(id) = like {
+            let mut found =
+                self.read_by(request.collection, Operation::Get(vec![id]), ends_at).await?;
+            let absent =
+                || Error::new(ErrorCode::NotFound, "no point has that `id`; give a `vector`");
+            request.vector = found.pop().ok_or_else(absent)?.vector;
+            if k == limits::MAX_K {
+                request.filter = Some(Arc::new(Filter::without_id(request.filter.as_deref(), id)));
+            }
+        }
+        shape.with_payload |= groups.is_some();
+        let (mut all, mut payloads) = (Answer::default(), Payloads::new());
+        loop {
+            let mut round = request.clone();
+            round.deadline = ends_at.saturating_duration_since(Instant::now());
+            if let Some(groups) = &groups {
+                round.filter = Some(Arc::new(groups.others(request.filter.as_deref())));
+                round.k = HITS_PER_GROUP * (k - all.hits.len());
+            }
+            round.k = limits::MAX_K.min(round.k + usize::from(like.is_some()));
+            let asked = round.k;
+            let found = match round.filter.as_deref().and_then(Filter::listed_ids) {
+                Some(ids) => self.find_among(&ids, &round, &space, ends_at).await,
+                None => self.find_with_payloads(call, round, &shape).await,
+            };
+            let (answer, mut stored) = match found {
+                Err(_) if !all.hits.is_empty() => {
+                    (Answer { partial: true, ..Answer::default() }, Payloads::new())
+                }
+                found => found?,
+            };
+            let near = answer.hits.partition_point(|hit| hit.distance <= max_distance);
+            let mut hits = all.hits;
+            for hit in answer.hits[..near].iter().filter(|hit| Some(hit.id) != like) {
+                let payload = stored.remove(&hit.id).unwrap_or_default();
+                if hits.len() < k
+                    && !payloads.contains_key(&hit.id)
+                    && groups.as_mut().is_none_or(|groups| groups.add(&payload))
+                {
+                    hits.push(*hit);
+                    payloads.insert(hit.id, payload);
+                }
+            }
+            all = Answer { hits, ..answer };
+            if groups.is_none() || all.partial || near < asked || all.hits.len() == k {
+                all.hits.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+                return Ok((all, payloads));
+            }
+        }
+    }
+
+    /// No column has the ids, but the directory does. So it is far cheaper to get these points than to
+    /// look for them in the graph.
+    async fn find_among(
+        &self,
+        ids: &[PointKey],
+        request: &EngineRequest,
+        space: &Space,
+        ends_at: Instant,
+    ) -> Result<(Answer, Payloads)> {
+        let metadata = self.handle.metadata()?;
+        let lost = metadata.partitions_of(request.collection).filter(|&id| metadata.losses(id) > 0);
+        let missing_partitions = Vec::from_iter(lost);
+        // Even with no ids a partition must be asked, since only that shows that the collection exists.
+        let parts = if ids.is_empty() { &[PointKey::FIRST] } else { ids }.chunks(POINTS_PER_READ);
+        let parts = Vec::from_iter(parts.map(|part| Operation::Get(part.to_vec())));
+        let reads = stream::iter(parts).map(|get| self.read_by(request.collection, get, ends_at));
+        let (mut reads, mut best) = (reads.buffer_unordered(READS_AT_ONCE), Vec::new());
+        while let Some(found) = reads.try_next().await? {
+            for StoredVector { id, vector, payload, .. } in found {
+                if request.filter.as_ref().is_none_or(|filter| filter.matches(id, &payload)) {
+                    let stored =
+                        space.restore(&vector).map_err(|bad| Error::internal(bad.to_string()))?;
+                    best.push((space.precise_distance(&request.vector, &stored), id, payload));
+                }
+            }
+            best.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+            best.truncate(request.k);
+        }
+        let split = |(precise, id, payload)| {
+            (EngineHit { id, distance: narrowed(precise), payload: None }, (id, payload))
+        };
+        let (hits, payloads) = best.into_iter().map(split).unzip();
+        let partial = !missing_partitions.is_empty();
+        Ok((Answer { hits, partial, missing_partitions, ..Answer::default() }, payloads))
+    }
+}

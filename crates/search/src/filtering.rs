@@ -23,6 +23,8 @@ const MOST_SPARE: usize = 2000;
 pub(crate) struct Filtering {
     pub plan: Plan,
     pub spare: usize,
+    /// How many cells the last holder's scan had the router rank.
+    pub ranked: usize,
     /// Whether a vertex in doubt has been listed.
     has_doubts: bool,
 }

@@ -13,6 +13,7 @@
 //! `Walk::check_slice`.
 
 mod cells;
+mod filter;
 mod matches;
 mod results;
 mod rounding;
@@ -28,6 +29,7 @@ use trellis_graph::{AccessScratch, Accessor, Graphs, Hit, Scored, SlabId, Vertex
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, dot};
 
+use self::filter::Selected;
 use self::matches::MatchScan;
 use self::state::Candidate;
 use self::trigger::ReachedCells;
@@ -68,6 +70,7 @@ struct Notes {
     listed: Vec<Address>,
     /// The partitions that earlier slices have read.
     read: Vec<PartitionId>,
+    selected: Selected,
     matches: MatchScan,
     counts: Counts,
     // The rest carries nothing from one call to the next.

@@ -1,7 +1,6 @@
-//! A filtered search's plan, and its scan of the vertices that match.
+//! How a search goes on when few vertices match its filter.
 //!
-//! Where many vertices match, the search walks as any other does, and the rest only guide it. Otherwise it
-//! scores just the matches, cell by cell, nearest centroid first. It stops at a *horizon*: a few standard
+//! It scores just the matches, cell by cell, nearest centroid first. It stops at a *horizon*: a few standard
 //! deviations beyond the centroids of the cells that its best vertices have come from. That needs no
 //! knowledge of how many match or where, and every holder works it out alike.
 //!
@@ -9,40 +8,23 @@
 //! all that match.
 
 use rustc_hash::FxHashSet;
-use trellis_filter::Filter;
-use trellis_graph::Slab;
+use trellis_graph::{Slab, SlabId};
 use trellis_routing::add;
-use trellis_store::{SlotMask, Verdict};
-use trellis_types::{Address, CellId, PartitionId};
+use trellis_store::SlotMask;
+use trellis_types::{CellId, PartitionId};
 
 use super::{OutOfSlice, Walk};
 use crate::filtering::Plan;
 use crate::gain::CERTAIN;
-use crate::local_graph::LocalGraph;
 
-pub fn tune(name: &str, default: f32) -> f32 {
-    static ALL: std::sync::LazyLock<Vec<(String, f32)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter(|v| v.0.starts_with("F_"))
-            .map(|(k, v)| (k[2..].to_owned(), v.parse().unwrap()))
-            .collect()
-    });
-    ALL.iter().find(|v| v.0 == name).map_or(default, |v| v.1)
-}
-/// So many of the nearest cells show what share of the vertices match.
-const SAMPLED_CELLS: usize = 4;
-/// A search walks if at least this share match.
-const WALKED_SHARE: f32 = 0.07;
-/// A walk's slack shrinks by this power of that share, since it passes many vertices for each result.
-const SLACK_POWER: f32 = 0.4;
 /// The horizon lies this many standard deviations beyond the mean.
-const HORIZON_SIGMAS: f32 = 2.8;
+const HORIZON_SIGMAS: f32 = 2.3;
 /// Best vertices that share a few cells say little of the deviation. It is then taken to be nearer to this
-/// share of the spread of the near cells.
-const USUAL_DEVIATION: f32 = 0.6;
+/// many times the spread of the near cells.
+const USUAL_DEVIATION: f32 = 1.2;
 /// A cell within so many deviations of the horizon is worth less than a hand-off, by a factor of e for each
 /// such share of a deviation.
-const OUTSKIRTS: (f32, f32) = (1.3, 0.4);
+const OUTSKIRTS: (f32, f32) = (2.0, 0.4);
 /// The router first ranks so many cells, and four times as many whenever they run out, up to the most.
 const RANKED_CELLS: (usize, usize) = (64, 1024);
 /// A filter is *rare* on a server if its columns lead to at most so many slabs for each partition.
@@ -50,8 +32,6 @@ const RARE_SLABS: usize = 32;
 /// Rare matches are *scattered* if a slab has no more than this many on average. Any partition may have
 /// the best of them.
 const SCATTERED: usize = 4;
-/// Putting a filter to a slab takes as long as following this many edges, for each of its conditions.
-const EDGES_PER_CONDITION: usize = 12;
 
 /// One holder's part of the scan.
 #[derive(Default)]
@@ -76,78 +56,13 @@ struct Horizon {
     deviation: f32,
 }
 
-impl LocalGraph<'_, '_> {
-    #[inline(never)]
-    pub fn may_match(&self, filter: &Filter, vertex: Address) -> bool {
-        self.index_of(vertex.cell)
-            .is_some_and(|at| at.columns.verdict(filter, vertex) != Verdict::No)
-    }
-}
-
 impl Walk<'_, '_> {
-    /// Chooses between walking and scanning, unless an earlier holder has.
-    pub(super) fn plan_filter(&mut self) {
-        if let Plan::None = self.baton.progress.walk.filtering.plan {
-            self.baton.progress.walk.filtering.plan = Plan::Walk(self.matching_share());
-        }
-        match self.baton.progress.walk.filtering.plan {
-            Plan::Walk(share) if share >= tune("WALK", WALKED_SHARE) => {
-                self.notes.counts.rules.slack *= share.powf(tune("SLACK", SLACK_POWER))
-            }
-            _ => self.begin_scan(),
-        }
-    }
-
-    /// Has spare vertices listed from the start, if the columns here cannot decide the filter.
-    pub(super) fn expect_doubts(&mut self) {
-        let (walk, filter) = (&self.baton.progress.walk, self.baton.query.filter.as_ref());
-        let index = || walk.cells.near.iter().find_map(|near| self.graph.index_of(near.cell));
-        if walk.filtering.spare == 0
-            && filter.is_some_and(|filter| index().is_some_and(|at| !at.columns.can_decide(filter)))
-            && !self.baton.has_begun()
-        {
-            self.baton.widen();
-        }
-    }
-
-    fn matching_share(&mut self) -> f32 {
-        let near = self.baton.progress.walk.cells.near.iter();
-        let slabs = near.filter_map(|near| self.graph.access.slabs(near.cell).first());
-        let (mut matches, mut live) = (0, 1);
-        for slab in Vec::from_iter(slabs.take(SAMPLED_CELLS)) {
-            let counts = slab.counts();
-            matches += self.matching_slots(slab).map_or(0, |slots| slots.len()).min(counts.live());
-            live += counts.live();
-        }
-        matches as f32 / live as f32
-    }
-
-    /// The slots of a slab that may match, if there is a filter.
-    #[inline]
-    pub(super) fn matching_slots(&mut self, slab: &Slab) -> Option<SlotMask> {
-        let filter = self.baton.query.filter.as_ref()?;
-        self.slice_edges =
-            self.slice_edges.saturating_sub(EDGES_PER_CONDITION * filter.tests().len());
-        Some(self.graph.index_of(slab.id().cell)?.columns.select(filter, slab.id(), slab.slots()))
-    }
-
-    /// Begins the scan if a filtered walk has found too few matches, or has taken long. Returns whether it has.
-    pub(super) fn scan_if_matches_are_few(&mut self) -> bool {
-        let Plan::Walk(_) = self.baton.progress.walk.filtering.plan else { return false };
-        let gives_up =
-            self.is_short_of_matches() || self.steps() >= self.notes.counts.rules.most_steps;
-        if gives_up {
-            self.begin_scan();
-        }
-        gives_up
-    }
-
-    fn is_short_of_matches(&self) -> bool {
+    pub(super) fn is_short_of_matches(&self) -> bool {
         self.notes.beam.best.len()
             < self.baton.ranks_to_list().max(self.baton.judged()).min(self.baton.depth())
     }
 
-    fn begin_scan(&mut self) {
+    pub(super) fn begin_scan(&mut self) {
         let (layout, replicas) = (self.graph.layout, self.graph.replicas);
         if !self.baton.scans_matches() {
             self.baton.progress.walk.filtering.plan =
@@ -231,14 +146,12 @@ impl Walk<'_, '_> {
         };
         let weighed = Vec::from_iter(cells.chunk_by(PartialEq::eq).map(weighed));
         let mean: f64 = weighed.iter().map(|(weight, score)| weight * score).sum();
-        let usual = f64::from(tune("DEV", USUAL_DEVIATION) * self.baton.progress.walk.cells.spread);
+        let usual = f64::from(USUAL_DEVIATION * self.baton.progress.walk.cells.spread);
         let variance = |&(weight, score): &(f64, f64)| {
             weight * ((score - mean).powi(2) + weight * usual.powi(2))
         };
         let deviation = weighed.iter().map(variance).sum::<f64>().sqrt() as f32;
-        let sigmas = tune("Z", HORIZON_SIGMAS) * self.baton.progress.walk.effort.caution();
-        let farthest = weighed.iter().map(|at| at.1).fold(mean, f64::max) as f32;
-        let _ = farthest;
+        let sigmas = HORIZON_SIGMAS * self.baton.progress.walk.effort.caution();
         Horizon { score: (mean as f32 + sigmas * deviation).next_up(), deviation }
     }
 
@@ -255,7 +168,7 @@ impl Walk<'_, '_> {
                     .iter()
                     .inspect(|it| it.prefetch_header())
                     .zip(0..)
-                    .map(|(_, number)| trellis_graph::SlabId { cell, number }),
+                    .map(|(_, number)| SlabId { cell, number }),
             );
         }
         if scan.scanned.len() > done {
@@ -276,7 +189,9 @@ impl Walk<'_, '_> {
         if scan.asked >= RANKED_CELLS.1.min(layout.router.cell_count()) {
             return false;
         }
-        scan.asked = (4 * scan.asked).max(RANKED_CELLS.0);
+        let earlier = &mut self.baton.progress.walk.filtering.ranked;
+        scan.asked = (4 * scan.asked).max(*earlier).clamp(RANKED_CELLS.0, RANKED_CELLS.1);
+        *earlier = scan.asked;
         let routers = layout.former.iter().map(|former| &former.router).chain([&layout.router]);
         let orders =
             routers.map(|router| router.nearest_widely(self.scoring, self.point, scan.asked));
@@ -351,7 +266,7 @@ impl Walk<'_, '_> {
             if let Some(&(partition, _)) =
                 open.iter().find(|at| Some(at.0) == partition && at.1 <= score)
             {
-                let inside = (horizon.score - score) / horizon.deviation - tune("OUT", OUTSKIRTS.0);
+                let inside = (horizon.score - score) / horizon.deviation - OUTSKIRTS.0;
                 add(gains, partition, (inside / OUTSKIRTS.1).min(1.0).exp());
             }
         }

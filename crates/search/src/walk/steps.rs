@@ -112,10 +112,12 @@ impl Walk<'_, '_> {
 
     /// Moves the vertices that have passed the cut into the beam.
     fn admit_scored(&mut self, reach: f32) {
+        self.prefetch_verdicts();
         let Notes { beam, scored, counts, .. } = &mut *self.notes;
         counts.codes += scored.codes;
         counts.tombstones += scored.tombstones.iter().filter(|hit| hit.score < reach).count();
-        let barred = scored.live.extract_if(.., |hit| !may_return(self.baton, &self.graph, hit.address));
+        let barred =
+            scored.live.extract_if(.., |hit| !may_return(self.baton, &self.graph, hit.address));
         scored.tombstones.extend(barred);
         beam.admit_all(&scored.live, true, reach);
         beam.admit_all(&scored.tombstones, false, reach);

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use trellis_filter::{Span, covers};
-use trellis_vector::{prefetch, widest};
+use trellis_vector::{prefetch, prefetch_all, widest};
 
 use super::mask::SlotMask;
 
@@ -149,6 +149,27 @@ impl Column {
         })
     }
 
+    #[inline]
+    pub fn prefetch_rank(&self, slot: usize) {
+        self.ranks.get(slot).into_iter().for_each(prefetch);
+    }
+
+    #[inline]
+    pub fn prefetch_key(&self, slot: usize) {
+        self.keys.get(usize::from(self.rank(slot))).into_iter().for_each(prefetch);
+    }
+
+    /// Prefetches the first round of a search of the keys.
+    pub fn prefetch_probes(&self) {
+        self.keys.iter().step_by(self.keys.len().div_ceil(8).max(1)).for_each(prefetch);
+    }
+
+    pub fn prefetch_ranks_if_any(&self, spans: &[Span]) {
+        if runs(&self.keys, spans).next().is_some() {
+            prefetch_all(&self.ranks[..]);
+        }
+    }
+
     /// Whether any of a slot's keys is in `spans`, unless the slot is odd.
     #[inline]
     pub fn test(&self, slot: usize, spans: &[Span]) -> Option<bool> {
@@ -165,7 +186,6 @@ impl Column {
 
     /// Adds the slots that pass [`Self::test`], and the odd ones too if those are wanted.
     pub fn select(&self, spans: &[Span], with_odd: bool, slots: &mut SlotMask) {
-        prefetch(&self.ranks[..]);
         let mut found = runs(&self.keys, spans);
         let odd =
             (with_odd && self.odd_slots > 0).then_some(usize::from(ODD)..usize::from(ODD) + 1);

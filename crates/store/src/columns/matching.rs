@@ -10,7 +10,7 @@ use super::column::Column;
 use super::{Columns, Field, SlotMask};
 
 /// So few slots are tested one by one, which touches less memory than a pass over the column.
-const FEW_SLOTS: usize = 12;
+pub(super) const FEW_SLOTS: usize = 24;
 const ALL_KEYS: &[Span] = &[Span { first: 0, last: u64::MAX }];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,14 +24,14 @@ pub enum Verdict {
 impl Columns {
     /// The field of a test, and the keys of which a point needs one, if a column can answer the test.
     #[inline]
-    fn question<'a>(&self, test: &'a Test) -> Option<(&Field, &'a [Span])> {
+    pub(super) fn question<'a>(&self, test: &'a Test) -> Option<(&Field, &'a [Span])> {
         let (Test::In(path, _) | Test::HasValue(path)) = test else { return None };
         let field = self.fields.iter().find(|field| field.path == *path)?;
         Some((field, if let Test::In(_, set) = test { set.spans(field.kind) } else { ALL_KEYS }))
     }
 
     #[inline]
-    fn number_of(&self, slab: SlabId) -> usize {
+    pub(super) fn number_of(&self, slab: SlabId) -> usize {
         self.numbers.get(&slab).map_or(usize::MAX, |&number| number as usize)
     }
 
@@ -77,7 +77,7 @@ impl Columns {
     }
 
     /// Keeps the slots whose verdict is yes, and if `with_maybe` those in doubt too.
-    fn narrow(
+    pub(super) fn narrow(
         &self,
         (test, children): Condition,
         number: usize,

@@ -4,6 +4,7 @@
 //! are declared. So they cannot disagree with a checkpoint, and replicas need not agree on them: what a
 //! replica's columns cannot say about a point, its payload is read for. `matching` puts filters to them.
 
+mod batches;
 mod build;
 mod column;
 mod mask;

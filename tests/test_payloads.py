@@ -85,3 +85,24 @@ def test_an_export_keeps_payloads_that_come_late_and_are_large(cluster, client, 
     assert [text and json.loads(text) for text in texts] == payloads
     run("import", "restored")
     assert client.collection("restored").get(range(3000)).payloads == payloads
+
+
+def test_searches_take_filters_and_fields_can_be_declared_later(client):
+    shop = client.create("filtered", dim=1, id_type="string")
+    rows = range(100)
+    shop.upsert([f"p{n}" for n in rows], [[n] for n in rows], [{"ten": n // 10} for n in rows])
+    later = {"must": [{"key": "ten", "range": {"gte": np.int64(8)}}]}
+
+    def found(*query, **options):
+        return shop.search(*query, k=3, deadline=PATIENCE_S, **options).ids.tolist()
+
+    for kind in ["integer", None]:
+        shop.update(fields={"ten": kind})
+        assert shop.info().fields.get("ten") == kind
+        assert found([0], filter=later | {"must_not": {"has_id": ["p81"]}}) == ["p80", "p82", "p83"]
+        assert found([0], filter=later, group_by="ten") == ["p80", "p90"]
+    assert found(id="p0", max_distance=4) == ["p1", "p2"]
+    many = shop.search_many([[0], [200]], k=1, filter=later, deadline=PATIENCE_S)
+    assert many.ids.tolist() == [["p80"], ["p99"]]
+    with pytest.raises(ValueError, match="JSON"):
+        found([0], filter={"must": {"key": "ten", "range": {"lt": float("nan")}}})

@@ -58,6 +58,12 @@ def test_the_readme_and_the_python_guide_do_what_they_say(follow):
     assert '{"hits":[{"id":7,"distance":1.0}],"partial":false' in printed
 
 
+def test_the_guide_to_filters_gets_the_reply_that_it_shows(follow):
+    examples = blocks("docs/filters.md")
+    [reply] = re.findall(r"^# (\{.*)", "\n".join(examples), re.M)
+    assert reply in follow(examples)
+
+
 def test_the_api_guide_gets_the_reply_that_it_shows(follow):
     examples = blocks("docs/api.md")
     plain, with_payload = re.findall(r"^# (\{.*)", "\n".join(examples), re.M)

@@ -14,6 +14,7 @@
 //! | It is admitted, or shed. | `shedding`, `shares`, `coordinator` |
 //! | The router says where to begin. | `baton`, and the crate `routing` |
 //! | A holder walks its part of the graph. | `walk`, `beam`, `visited`, `local_graph`, `slices`, `job` |
+//! | A filter decides which vertices count, and whether to scan instead. | `filtering`, `walk/filter`, `walk/matches` |
 //! | The target recall sets how far it goes. | `effort` |
 //! | A costly search ends in time to reply. | `budget` |
 //! | The holder reads its best vertices' records. | `rerank`, `shortlist`, `result_set` |
@@ -31,6 +32,7 @@ mod coordinator;
 mod effort;
 mod engine;
 mod fair_queue;
+mod filtering;
 mod findings;
 mod forwarded_hit;
 mod gain;

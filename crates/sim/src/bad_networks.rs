@@ -132,7 +132,7 @@ fn tally(trial: Trial) -> (Tally, Tally) {
     for operation in &operations {
         let (answered, response) = operation.response().expect("every request is answered");
         match (&operation.call, response) {
-            (ClientCall::Search { .. }, _) => {
+            (ClientCall::Search { .. } | ClientCall::Filtered { .. }, _) => {
                 searches.count(matches!(response, Response::Hits(answer) if !answer.partial));
             }
             (ClientCall::Write(_), Response::Written(outcomes)) => {

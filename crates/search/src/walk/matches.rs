@@ -163,13 +163,9 @@ impl Walk<'_, '_> {
             && let Some((cell, _)) = scan.queue.pop_if(|next| next.1 <= horizon)
         {
             let slabs = if scan.scanned.insert(cell) { self.graph.access.slabs(cell) } else { &[] };
-            self.notes.to_scan.extend(
-                slabs
-                    .iter()
-                    .inspect(|it| it.prefetch_header())
-                    .zip(0..)
-                    .map(|(_, number)| SlabId { cell, number }),
-            );
+            self.notes
+                .to_scan
+                .extend((0..slabs.len() as u32).map(|number| SlabId { cell, number }));
         }
         if scan.scanned.len() > done {
             return true;

@@ -44,12 +44,13 @@ impl SearchTarget {
     ) -> Result<(EngineRequest, ReplyShape)> {
         search.validate()?;
         if search.id.is_none() {
+            let or_id =
+                if search.vector.is_empty() { "; give either `vector` or `id`" } else { "" };
             self.space
                 .check_query(&search.vector)
-                .map_err(|bad| Error::invalid(bad.to_string()))?;
+                .map_err(|bad| Error::invalid(format!("{bad}{or_id}")))?;
         }
         let filter = search.parse_filter(self.id_type)?.map(Arc::new);
-        let (vector, k) = (std::mem::take(&mut search.vector), search.k as usize);
         let refinements = Refinements::of(search, filter.as_deref(), (&self.space, self.id_type))?;
         let shape = ReplyShape {
             id_type: self.id_type,
@@ -57,6 +58,7 @@ impl SearchTarget {
             trace: search.trace,
             refinements,
         };
+        let (vector, k) = (std::mem::take(&mut search.vector), search.k as usize);
         let request = EngineRequest {
             beam: search.beam,
             is_exact: search.exact,

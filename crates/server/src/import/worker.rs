@@ -159,7 +159,8 @@ impl Worker {
         if rows.vectors.len() != rows.ids.len() * row_bytes {
             return Err(build_failed(trellis_import::Error::Malformed("the rows' length")));
         }
-        let schema = self.point_schema.clone();
+        // A backup may hold values of other types, from before their fields were declared.
+        let schema = PointSchema { id_type: self.point_schema.id_type, ..PointSchema::default() };
         let (points, rows) = on_pool(&self.pool, move || Ok((rows.points(&schema), rows))).await?;
         let mut points = points?.into_iter();
         let at_once = (self.route_bytes / row_bytes).max(1);

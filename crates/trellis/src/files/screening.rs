@@ -49,13 +49,15 @@ impl BadRows {
 pub(super) struct Rules {
     space: Space,
     points: PointSchema,
-    /// A backup may hold vectors that are too short for a new write.
+    /// A backup may hold vectors that are too short for a new write, or payloads from before their fields were declared.
     is_restore: bool,
 }
 
 impl Rules {
     pub fn new(settings: &CollectionSettings, is_restore: bool) -> Self {
-        Self { space: Space::new(settings.schema()), points: settings.point_schema(), is_restore }
+        let mut points = settings.point_schema();
+        points.fields.retain(|_, _| !is_restore);
+        Self { space: Space::new(settings.schema()), points, is_restore }
     }
 
     /// A good row's id and the bits of its key, or else the end of a line that begins with its place.

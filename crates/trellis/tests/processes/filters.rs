@@ -6,7 +6,7 @@ use trellis_client::{
     SearchRequest,
 };
 
-use crate::harness::{Cluster, PATIENT_MS, Vectors, eventually, hit_ids};
+use crate::harness::{Cluster, PATIENT_MS, Vectors, eventually, hit_ids, succeed};
 
 fn is(key: &str, value: impl Into<Value>) -> Value {
     json!({"key": key, "match": {"value": value.into()}})
@@ -47,6 +47,10 @@ fn each_option_narrows_a_search_and_a_bad_one_is_refused() {
         assert_eq!(filtered(json!({"must": is("shop.n", 3)})), [150, 151, 152]);
         assert_eq!(found(json!({"vector": [0], "group_by": "shop.n"})), [0, 50, 100]);
     }
+    let file = cluster.path("c.parquet");
+    succeed(cluster.command("export", "c").arg(&file));
+    succeed(cluster.command("import", "copy").arg(&file));
+    assert_eq!(b.describe("copy").ok()["fields"]["shop.n"], "keyword");
     assert_eq!(patch(json!({"target_recall": 0.75})).ok()["fields"]["price"], "float");
     assert_eq!(b.describe("c").ok()["target_recall"], 0.75);
     patch(json!({"target_recall": 2})).fails(400, "target_recall");

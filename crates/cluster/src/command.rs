@@ -44,8 +44,8 @@ pub enum MetadataCommand {
     Forget(CollectionId),
     /// Begins an import by reserving the collection's name.
     Reserve(Settings),
-    /// Divides a collection that is being imported into partitions. For each cell, `owners` gives
-    /// the index in `placements` of that cell's partition.
+    /// Divides a collection that is being imported into partitions. For each cell, the router gives
+    /// the index in `placements` of that cell's partition. Before format 7, `owners` did.
     LayOut {
         collection: CollectionId,
         router: BlobId,
@@ -300,7 +300,7 @@ impl Metadata {
         if self.collection_mut(collection)?.layout.is_some() {
             return Err(Rejection::OutOfOrder);
         }
-        if owners.is_empty() || owners.iter().any(|&owner| owner as usize >= placements.len()) {
+        if placements.is_empty() || owners.iter().any(|&owner| owner as usize >= placements.len()) {
             return Err(Rejection::BadPlacement);
         }
         placements.iter().try_for_each(|placement| self.check_placement(placement))?;

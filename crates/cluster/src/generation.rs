@@ -15,8 +15,8 @@ use crate::{Metadata, PartitionOrigin, Rejection, StoredFormerLayout, StoredLayo
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Generation {
     pub router: BlobId,
-    /// The partition of each new cell, as an index into the existing partitions followed by the new
-    /// ones.
+    /// Empty from format 7 on. It was the partition of each new cell, as an index into the existing
+    /// partitions followed by the new ones.
     pub owners: Vec<u32>,
     /// The placement and origin of each new partition. They all begin empty.
     pub partitions: Vec<(Vec<ServerId>, PartitionOrigin)>,

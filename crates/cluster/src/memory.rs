@@ -75,16 +75,23 @@ fn capacity_bytes(memory_bytes: u64, shapes: &[(usize, u64)]) -> u64 {
     (full_bytes - work_bytes - GROWTH_BYTES.min(share(GROWTH_SHARE))).min(share(PLACED_SHARE))
 }
 
-/// What a collection takes on every server, even with no vectors: its rotation and its router,
-/// which keeps its groups in tables of 64.
-pub fn collection_bytes(dim: usize, cells: usize) -> u64 {
-    (4 << 10) + dim as u64 * (310 + 6 * cells as u64)
+/// The most memory that a client's copy of a router takes. A larger router is sent as an outline.
+pub const CLIENT_ROUTER_BYTES: usize = 31_500_000;
+
+/// What a collection takes on every server, even with no vectors, if its router's blob has this size.
+///
+/// With its codes and its cells' owners, a router takes a quarter more than that. There are two while one
+/// generation follows another, and the map for clients is kept beside them.
+pub fn collection_bytes(dim: usize, router_bytes: u64) -> u64 {
+    let cells = router_bytes / (4 * dim as u64 + 2);
+    let loaded_bytes = router_bytes + cells * (5 * dim.next_multiple_of(32) as u64 / 8 + 32);
+    (4 << 10) + 316 * dim as u64 + 2 * loaded_bytes + router_bytes.min(CLIENT_ROUTER_BYTES as u64)
 }
 
 pub fn all_collections_bytes(metadata: &Metadata) -> u64 {
     let bytes = |collection: &crate::CollectionMetadata| {
-        let cells = collection.layout.as_ref().map_or(1, |layout| layout.owners.len());
-        collection_bytes(collection.schema.dim, cells)
+        let router = collection.layout.as_ref().and_then(|layout| layout.router);
+        collection_bytes(collection.schema.dim, router.map_or(0, |blob| blob.len))
     };
     metadata.collections.values().map(bytes).sum()
 }

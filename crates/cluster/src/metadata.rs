@@ -151,8 +151,8 @@ impl CollectionMetadata {
 pub struct StoredLayout {
     /// The blob that holds the router. It is absent if the collection has a single cell.
     pub router: Option<BlobId>,
-    /// The partition of every cell, including retired ones, indexed by cell id. A cell never
-    /// changes its partition.
+    /// The partition of every cell, if the router does not give that: if there is none, or it is from
+    /// before format 7.
     pub owners: Vec<PartitionId>,
     /// Every partition, oldest first.
     pub partitions: Vec<PartitionId>,

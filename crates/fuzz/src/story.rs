@@ -133,9 +133,9 @@ fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
     let router = format::encode(&*plan.router);
     let blobs = Blobs::new(Arc::new(disks[0].clone()), Metadata::router_owner(COLLECTION));
     let router = blobs.write(&router).expect("a sound disk");
-    let owners = plan.owners.clone();
     let placements = plan.placement.clone();
-    let lay_out = MetadataCommand::LayOut { collection: COLLECTION, router, owners, placements };
+    let lay_out =
+        MetadataCommand::LayOut { collection: COLLECTION, router, owners: Vec::new(), placements };
     change(cluster, 0, Request::Change(lay_out));
 
     options.servers = servers.iter().copied().zip(shared()).collect();

@@ -17,7 +17,9 @@ use trellis_graph::{Frame, LongVectors};
 use trellis_replica::{GrowthProgress, PartitionSummary, ReplicaFigures};
 use trellis_store::BlobId;
 use trellis_types::format::{self, Format, FormatVersion};
-use trellis_types::{ClockReading, CollectionId, Grantors, LayoutVersion, PartitionId, ServerId};
+use trellis_types::{
+    CellId, ClockReading, CollectionId, Grantors, LayoutVersion, PartitionId, ServerId,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Channel, Config, Output};
@@ -186,7 +188,7 @@ pub enum PeerCheckpointMessage {
 pub enum GrowthMessage {
     /// From the leader of the metadata, which asks for `Reports`. It may also offer the router of a
     /// generation that it has drafted.
-    Ask { offer: Option<(CollectionId, LayoutVersion, BlobId)> },
+    Ask { offer: Option<RouterOffer> },
     /// How far the sender has got with each collection.
     Reports(BTreeMap<CollectionId, GrowthReport>),
     /// Asks a partition's leader for one in so many of its points.
@@ -199,6 +201,21 @@ pub enum GrowthMessage {
         /// The frame of the points. A collection that has yet to grow has no router to hold it.
         frame: Frame,
     },
+    /// Asks a partition's leader for `Sizes`.
+    WantSizes(PartitionId),
+    /// The number of live vectors in each of a partition's cells.
+    Sizes(PartitionId, Vec<(CellId, u32)>),
+}
+
+/// The router of a generation that has been drafted.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RouterOffer {
+    pub collection: CollectionId,
+    /// The layout version at which servers should take it.
+    pub from: LayoutVersion,
+    pub router: BlobId,
+    /// How it differs from the router of that version.
+    pub difference: BlobId,
 }
 
 /// About the summaries of partitions.
@@ -281,6 +298,8 @@ pub struct GrowthReport {
     /// The layout version that the server uses for searches and writes.
     pub version: LayoutVersion,
     pub latest_router: Option<BlobId>,
+    /// Whether it is fetching or reading a router, and has not failed at that.
+    pub is_loading: bool,
     pub led: Vec<(PartitionId, GrowthProgress)>,
 }
 

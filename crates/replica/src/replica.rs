@@ -353,13 +353,10 @@ impl Replica {
 
     pub fn progress(&self) -> Option<GrowthProgress> {
         let finished = self.leader.as_ref()?.finished_version(&self.state);
-        let graph = &self.state.index.read().graph;
-        let size = |cell| graph.slabs(cell).iter().map(|s| s.counts().live() as u64).sum();
-        let cells = graph.cells().into_iter().map(|cell| (cell, size(cell)));
-        let cells = cells.filter(|&(_, size)| size > 0).collect();
+        let rows = self.state.index.read().graph.counts().live() as u64;
         let protocol = &self.state.protocol;
         let (writes, writes_ever) = (protocol.writes_in_generation, protocol.totals.writes);
-        Some(GrowthProgress { finished, writes, writes_ever, cells })
+        Some(GrowthProgress { finished, writes, writes_ever, rows })
     }
 
     pub fn figures(&self) -> ReplicaFigures {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_search::KeyTag;
 use trellis_types::payload::PayloadRef;
-use trellis_types::{CellId, LayoutVersion, Moment, PartitionId, PointKey, ServerId};
+use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey, ServerId};
 
 use crate::{IdPage, WriteLayout};
 
@@ -232,12 +232,5 @@ pub struct GrowthProgress {
     /// announced.
     pub writes: u64,
     pub writes_ever: u64,
-    /// The number of live vectors in each of the partition's cells that has any.
-    pub cells: Vec<(CellId, u64)>,
-}
-
-impl GrowthProgress {
-    pub fn rows(&self) -> u64 {
-        self.cells.iter().fold(0, |sum, &(_, rows)| sum.saturating_add(rows))
-    }
+    pub rows: u64,
 }

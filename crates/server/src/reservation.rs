@@ -108,21 +108,17 @@ impl Handle {
 }
 
 impl Reservation {
-    /// Records the collection's router and partitions in the metadata. For each cell, `owners`
-    /// gives its partition as an index into `placements`. Returns once this server uses the layout.
-    pub async fn lay_out(
-        &self,
-        router: &Router,
-        owners: Vec<u32>,
-        placements: Vec<Vec<ServerId>>,
-    ) -> Result<()> {
+    /// Records the collection's router and partitions in the metadata. The router's owners are indexes
+    /// into `placements`. Returns once this server uses the layout.
+    pub async fn lay_out(&self, router: &Router, placements: Vec<Vec<ServerId>>) -> Result<()> {
         let collection = self.collection;
         let blobs = self.handle.blobs(Metadata::router_owner(collection));
         let bytes = format::encode(router);
         let written = spawn_blocking(move || blobs.write(&bytes)).await;
         let written = written.expect("a panic aborts the server");
         let router = written.map_err(|error| Error::unavailable(error.to_string()))?;
-        let command = MetadataCommand::LayOut { collection, router, owners, placements };
+        let command =
+            MetadataCommand::LayOut { collection, router, owners: Vec::new(), placements };
         self.handle.commit(command).await?;
         self.handle.layout(collection).await.map(drop)
     }

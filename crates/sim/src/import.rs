@@ -122,11 +122,12 @@ impl Import {
             self.builders.push(members[0].0);
         }
         let collection = self.collection;
-        let router = format::encode(&router);
+        let router = format::encode(&router.with_owners(owners));
         let blobs = blobs(world, self.machine, Metadata::router_owner(collection));
         let router = blobs.write(&router).ok()?;
         self.step = ImportStep::Building(0);
-        let command = MetadataCommand::LayOut { collection, router, owners, placements };
+        let command =
+            MetadataCommand::LayOut { collection, router, owners: Vec::new(), placements };
         Some((self.machine, Request::Change(command)))
     }
 

@@ -7,8 +7,10 @@
 //! A *retired* cell is in no group, and so is never chosen as a home. It keeps its number and its
 //! centroid, because edges may still lead into it.
 
+mod difference;
 mod old_homes;
 mod order;
+mod outline;
 mod regroup;
 mod stored;
 mod train;
@@ -24,6 +26,7 @@ use trellis_types::format::Format;
 use trellis_types::{CellId, Schema};
 use trellis_vector::{Frame, Ranked, Scoring, Space, prefetch, sort_ranked, squared_distances};
 
+pub use self::difference::RouterDifference;
 use self::old_homes::OldHomes;
 pub use self::order::CellOrder;
 use self::order::scored_cell;
@@ -161,7 +164,7 @@ impl Router {
     pub fn memory_bytes(&self) -> usize {
         let levels = self.stored.levels.iter().map(|at| at.group_of.len() + at.centroids.len());
         let copies = 1 + usize::from(self.old_homes.is_some());
-        4 * self.stored.of_cells.len()
+        4 * (self.stored.of_cells.len() + self.cell_count())
             + copies * (4 * levels.sum::<usize>() + self.tree.memory_bytes())
     }
 

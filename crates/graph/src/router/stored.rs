@@ -103,6 +103,8 @@ impl Stored {
         if ![0, self.of_cells.len() / dim].contains(&self.owners.len()) {
             return None;
         }
+        // A list that is decoded grows by doubling.
+        self.of_cells.shrink_to_fit();
         let is_finite = |rows: &[f32]| rows.iter().all(|x| x.is_finite());
         let mut rows = &self.of_cells;
         for (at, Level { group_of, centroids, width }) in self.levels.iter().enumerate() {

@@ -192,3 +192,31 @@ fn cells_that_open_in_a_new_region_get_groups_of_their_own() {
     let is_lost = |&cell: &CellId| router.home(router.centroid(cell)) != cell;
     assert!((4000..8000).map(CellId).filter(is_lost).count() < 10);
 }
+
+#[test]
+fn a_difference_is_small_and_gives_the_very_same_router() {
+    let (old, _) = drawn(4000, |rng| near(&[0.0; 64], 1.0, rng));
+    let mut cells = [centroids(&old), vec![0.5; 3 * 64]].concat();
+    cells[700] = -0.0;
+    let new = old.with_cells(cells, |cell| cell.0 == 9).with_owners(vec![7; 4003]);
+    let (difference, whole) = (format::encode(&old.difference_to(&new)), format::encode(&new));
+    assert!(20 * difference.len() < whole.len());
+    let patched = |base: &Router| base.with_difference(format::decode(&difference).unwrap());
+    assert_eq!(format::encode(&patched(&old).unwrap()), whole);
+    assert!(patched(&Router::single(64)).is_none() && patched(&Router::single(3)).is_none());
+}
+
+#[test]
+fn an_outline_keeps_to_its_size_and_mostly_names_the_owner_of_the_home() {
+    let points = clustered(21_000);
+    let router = Router::of_cells(DIM, points[1000..].concat(), |cell| cell.0 % 5 == 0);
+    let parts = Router::train(DIM, &centroids(&router), 12);
+    let owners = Vec::from_iter(parts.homes(&centroids(&router)).iter().map(|part| part.0));
+    assert!(router.outline(&owners, router.memory_bytes()).is_none());
+    let outline = router.outline(&owners, 200_000).unwrap();
+    assert!((150_000..=200_000).contains(&outline.memory_bytes()), "{}", outline.memory_bytes());
+    let agrees = |point: &&Vec<f32>| {
+        outline.owners()[outline.home(point).0 as usize] == owners[router.home(point).0 as usize]
+    };
+    assert!(points[..1000].iter().filter(agrees).count() > 800);
+}

@@ -137,7 +137,7 @@ impl Plan {
         tracing::info!(shape.cells, shape.partitions, coverage, "planned an import");
 
         let placement = place::named(placement, |at| servers[at as usize].0);
-        Ok(Self { router: Arc::new(router), owners, placement })
+        Ok(Self { router: Arc::new(router.with_owners(owners.clone())), owners, placement })
     }
 
     /// About what share of the rows each partition will have, going by the sample's `vectors`.

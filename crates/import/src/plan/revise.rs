@@ -119,9 +119,10 @@ impl Plan {
             }
         }
         tracing::info!(shape.cells, opened = cells.len() - existing, coverage, "revised a plan");
+        let owners = Vec::from_iter(cells.iter().map(|cell| cell.owner));
         Self {
-            router: Arc::new(router_of(&self.router, &cells)),
-            owners: cells.iter().map(|cell| cell.owner).collect(),
+            router: Arc::new(router_of(&self.router, &cells).with_owners(owners.clone())),
+            owners,
             placement: place::named(placement, |at| names[at as usize]),
         }
     }

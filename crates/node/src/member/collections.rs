@@ -10,7 +10,7 @@ use trellis_graph::Router;
 use trellis_import::Plan;
 use trellis_replica::WriteLayout;
 use trellis_search::FormerLayout;
-use trellis_store::{BlobId, Error};
+use trellis_store::{BlobId, Blobs, Error};
 use trellis_types::format;
 use trellis_types::{CollectionId, PartitionId, Phase, ServerId};
 
@@ -53,7 +53,8 @@ impl Open {
 /// The results of this module's jobs.
 pub enum Done {
     /// The fetch has ended. A failure is not reported here, but shows when the blob cannot be read.
-    Fetched(BlobId),
+    /// It was of the second blob, if there is one, which is the router's difference from the present one.
+    Fetched(BlobId, Option<BlobId>),
     Read(BlobId, Result<Arc<Router>, Error>),
     Removed(Result<(), Error>),
 }
@@ -62,6 +63,11 @@ impl Routers {
     /// The router that was read last.
     pub fn latest_router(&self, id: CollectionId) -> Option<BlobId> {
         self.loaded.get(&id)?.last().map(|&(blob, _)| blob)
+    }
+
+    /// Whether a router is on its way. A fetch that makes no progress fails, which ends this.
+    pub fn is_loading(&self, id: CollectionId) -> bool {
+        self.busy.contains(&id) && !self.suspect.contains(&id)
     }
 
     pub fn retry_failures(&mut self) {
@@ -84,7 +90,7 @@ impl Routers {
             let importer = collection.importer.map(|ticket| ticket.server);
             let dim = collection.schema.dim;
             let mut router_in = |blob: Option<BlobId>| match blob {
-                Some(blob) => self.router(cx, id, blob, importer).filter(|r| r.dim() == dim),
+                Some(blob) => self.router(cx, id, blob, None, importer).filter(|r| r.dim() == dim),
                 None => Some(Arc::new(Router::single(dim))),
             };
             let Some(router) = router_in(layout.router) else { continue };
@@ -105,13 +111,14 @@ impl Routers {
         self.loaded.retain(|id, _| is_kept(id));
     }
 
-    /// Returns a router if it is in memory. Otherwise starts to fetch it, trying `source` first, so
-    /// that a later call will find it.
+    /// Returns a router if it is in memory. Otherwise starts to fetch it, or only its `difference`
+    /// from the present one, so that a later call will find it. It tries `source` first.
     pub fn router(
         &mut self,
         cx: &mut MemberContext,
         id: CollectionId,
         blob: BlobId,
+        difference: Option<BlobId>,
         source: Option<ServerId>,
     ) -> Option<Arc<Router>> {
         let known = self.loaded.get(&id).into_iter().flatten().find(|(known, _)| *known == blob);
@@ -121,16 +128,27 @@ impl Routers {
         let sources = source.into_iter().chain(cx.liveness.live_servers()).collect();
         let is_suspect = self.suspect.contains(&id);
         let purpose = if is_suspect { TransferPurpose::Repair } else { TransferPurpose::Start };
-        let then = move |_| JobResult::Collection(id, Done::Fetched(blob));
-        transfer::fetch(cx, Metadata::router_owner(id), vec![blob], sources, purpose, then);
+        let difference = difference.filter(|_| !is_suspect);
+        let then = move |_| JobResult::Collection(id, Done::Fetched(blob, difference));
+        let wanted = vec![difference.unwrap_or(blob)];
+        transfer::fetch(cx, Metadata::router_owner(id), wanted, sources, purpose, then);
         None
     }
 
     pub fn handle_done(&mut self, cx: &mut MemberContext, id: CollectionId, done: Done) {
         match done {
-            Done::Fetched(blob) => {
+            Done::Fetched(blob, difference) => {
                 let blobs = cx.blobs(Metadata::router_owner(id));
-                let read = move || Ok(Arc::new(format::decode(&blobs.read(&blob)?)?));
+                let present = cx.collections.get(&id).map(|open| open.layout.router.clone());
+                let read = move || {
+                    let made = present
+                        .zip(difference)
+                        .and_then(|(present, difference)| make(&blobs, blob, &present, difference));
+                    Ok(Arc::new(match made {
+                        Some(router) => router,
+                        None => format::decode(&blobs.read(&blob)?)?,
+                    }))
+                };
                 let read = move || JobResult::Collection(id, Done::Read(blob, read()));
                 return cx.spawn(Lane::Transfer, read);
             }
@@ -176,14 +194,25 @@ impl Routers {
     ) {
         let schema = cx.metadata.collections[&id].schema;
         let positions: BTreeMap<_, _> = agreed.partitions.iter().zip(0..).collect();
-        let cells =
-            agreed.owners.iter().map(|owner| positions.get(owner).copied().unwrap_or(0)).collect();
+        let last = agreed.partitions.len().saturating_sub(1) as u32;
+        let cells: Arc<[u32]> = match router.owners() {
+            [] => agreed
+                .owners
+                .iter()
+                .map(|owner| positions.get(owner).copied().unwrap_or(0))
+                .collect(),
+            owners => owners.iter().map(|&position| position.min(last)).collect(),
+        };
         let layout = Arc::new(WriteLayout {
             collection: id,
             space: Arc::new(router.space(schema)),
             router,
             fields: cx.metadata.collections[&id].point_schema.fields.clone(),
-            owners: agreed.owners.clone(),
+            owners: cells
+                .iter()
+                .filter_map(|&at| agreed.partitions.get(at as usize))
+                .copied()
+                .collect(),
             partitions: agreed.partitions.clone(),
             first_partitions: agreed.first_partitions,
             version: agreed.version,
@@ -203,4 +232,11 @@ impl Routers {
             cx.spawn(Lane::Transfer, remove);
         }
     }
+}
+
+/// Makes a router from the `present` one and their `difference`, and stores it. A blob is named by its
+/// hash, which shows whether the result is the `wanted` router.
+fn make(blobs: &Blobs, wanted: BlobId, present: &Router, difference: BlobId) -> Option<Router> {
+    let router = present.with_difference(format::decode(&blobs.read(&difference).ok()?).ok()?)?;
+    (blobs.write(&format::encode(&router)).ok()? == wanted).then_some(router)
 }

@@ -67,7 +67,7 @@ pub fn admit_collection<'a>(
     let room = Room::of(&cx.metadata, cx);
     for server in cx.liveness.live_servers() {
         let bytes = |(settings, placement): &(&Settings, &[ServerId])| {
-            collection_bytes(settings.schema.dim, 1)
+            collection_bytes(settings.schema.dim, 0)
                 + u64::from(placement.contains(&server)) * REPLICA_BYTES
         };
         if all.iter().map(bytes).sum::<u64>() as i64 > room.free_bytes(server) {
@@ -87,7 +87,7 @@ pub fn must_wait<'a>(
     new: &'a Settings,
     under_way: impl Iterator<Item = &'a Settings>,
 ) -> bool {
-    let bytes = |settings: &Settings| collection_bytes(settings.schema.dim, 1) + REPLICA_BYTES;
+    let bytes = |settings: &Settings| collection_bytes(settings.schema.dim, 0) + REPLICA_BYTES;
     let servers = &cx.metadata.servers;
     let least_bytes = servers.values().map(|server| server.memory_bytes).min().unwrap_or(0);
     let share_bytes = least_bytes / CREATING_DIVISOR / servers.len().max(1) as u64;

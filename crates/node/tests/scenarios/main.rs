@@ -8,6 +8,7 @@ mod dead_servers;
 mod erasure;
 mod far_groups;
 mod freshness;
+mod generations;
 mod golden;
 mod identity;
 mod lone_disks;

@@ -1,10 +1,10 @@
 //! What a server tells operators and clients about itself and its cluster.
 
 use futures::future::join_all;
-use trellis_api::proto::{CellMap, PartitionRoute, Routes, RoutesRequest, ServerRoute};
+use trellis_api::proto::{PartitionRoute, Routes, RoutesRequest, ServerRoute};
 use trellis_api::{
-    ClusterSettings, ClusterStatus, CollectionSettings, DrainReport, Error, Health,
-    PartitionStatus, Result, ServerStatus,
+    ClusterSettings, ClusterStatus, DrainReport, Error, Health, PartitionStatus, Result,
+    ServerStatus,
 };
 use trellis_cluster::Metadata;
 use trellis_node::Status;
@@ -145,6 +145,7 @@ impl Service {
         let (answered_by, servers) = (api_view.server.0, servers.collect());
         let cluster = self.handle.metadata()?.cluster.to_string();
         let mut routes = Routes { answered_by, servers, cluster, ..Default::default() };
+        self.maps.retain(|id| view.collections.contains_key(id));
         if request.collection.is_empty() {
             return Ok(routes);
         }
@@ -172,25 +173,8 @@ impl Service {
         let is_readable = request.format >= format::FormatVersion::FLOOR.0.into();
         routes.map_version = Some(version);
         if request.map_version != Some(version) && is_readable && !request.omit_map {
-            let trellis_types::Schema { dim, metric, datatype } = layout.space.schema();
-            let target_recall = collection.target_recall;
-            let settings = CollectionSettings {
-                metric,
-                datatype,
-                target_recall,
-                ..CollectionSettings::new(dim as u32)
-            };
-            // Reserve three times the router's size: it is encoded into a buffer that grows by
-            // doubling, and then copied into the reply.
-            let router_bytes = layout.starting_router().cell_count() * dim * size_of::<f32>();
-            call.reserve(3 * router_bytes).await?;
-            let encode = move || CellMap {
-                version,
-                settings: Some(settings.into()),
-                router: format::encode(&**layout.starting_router()).into(),
-                cells: layout.cells.to_vec(),
-            };
-            routes.map = Some(call.offload(encode).await?);
+            routes.map =
+                Some(self.maps.get(call, id, version, layout, collection.target_recall).await?);
         }
         Ok(routes)
     }

@@ -6,6 +6,7 @@ use trellis_api::{CheckReport, Error, ErrorCode, Result};
 use trellis_node::{Operation, WritePathReply};
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
+use super::maps::Maps;
 use super::metrics::Metrics;
 use super::usage::UsageClients;
 use crate::Handle;
@@ -14,11 +15,17 @@ pub struct Service {
     pub handle: Arc<Handle>,
     pub metrics: Metrics,
     pub peers: UsageClients,
+    pub maps: Maps,
 }
 
 impl Service {
     pub fn new(handle: Arc<Handle>) -> Self {
-        Self { handle, metrics: Metrics::default(), peers: UsageClients::default() }
+        Self {
+            handle,
+            metrics: Metrics::default(),
+            peers: UsageClients::default(),
+            maps: Maps::default(),
+        }
     }
 
     pub async fn check(&self, name: &str) -> Result<CheckReport> {

@@ -103,7 +103,7 @@ impl Orchestrator {
             worker::on_pool(&worker::pool(usize::MAX)?, plan).await?;
         drop(loan);
         let partitions = placement.len() as u32;
-        reservation.lay_out(&router, owners.clone(), placement.clone()).await?;
+        reservation.lay_out(&router, placement.clone()).await?;
         let layout = self.handle.layout(collection).await?;
         let sizes = shares.into_iter().map(|share| (share * bytes as f64) as u64);
         room::claim(&self.handle, layout.partitions.iter().copied().zip(sizes).collect()).await?;

@@ -6,6 +6,7 @@
 //! serving.
 
 mod draft;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,14 +16,15 @@ use trellis_cluster::{METADATA_GROUP, MetadataCommand};
 use trellis_graph::SlotState;
 use trellis_import::{Shape, Tolerance};
 use trellis_replica::GrowthProgress;
-use trellis_types::{CollectionId, LayoutVersion, Moment, PartitionId, Phase, ServerId};
+use trellis_types::{CellId, CollectionId, LayoutVersion, Moment, PartitionId, Phase, ServerId};
 
 use self::draft::{Draft, PlanAdditions};
+use self::survey::Survey;
 use super::MemberContext;
 use super::changes::MetadataChanges;
 use super::collections::{Open, Routers};
 use crate::job::JobResult;
-use crate::wire::{GrowthMessage, GrowthReport, Message};
+use crate::wire::{GrowthMessage, GrowthReport, Message, RouterOffer};
 use crate::{Channel, Lane};
 
 /// How often servers are asked for their progress: the first while a generation is being made, and
@@ -32,6 +34,8 @@ const ASK_IDLE_EVERY: Duration = Duration::from_secs(1);
 /// A collection that has had no write for this long counts as idle, and is then held to a tighter
 /// tolerance.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
+/// A survey fetches the size of every cell, so the next one waits this long for each.
+const REST_PER_CELL: Duration = Duration::from_micros(50);
 /// A collection is emptying if within [`IDLE_AFTER`] it has lost one row in this many.
 const ROWS_PER_LOSS: u64 = 32;
 
@@ -43,6 +47,8 @@ pub struct Grower {
     writes: BTreeMap<CollectionId, (u64, Moment)>,
     /// The count of rows to which each collection last fell, and when.
     lows: BTreeMap<CollectionId, (u64, Moment)>,
+    /// When each collection may next be surveyed.
+    survey_at: BTreeMap<CollectionId, Moment>,
     /// The generation that is being prepared. There is one at a time, because each holds a sample
     /// in memory.
     draft: Option<Draft>,
@@ -53,6 +59,8 @@ pub struct Grower {
 pub enum Done {
     /// The answer for a server that asked for a sample.
     Sampled(ServerId, GrowthMessage),
+    /// The survey, if it shows that the collection has drifted.
+    Judged(CollectionId, LayoutVersion, Option<Box<Survey>>),
     Revised(CollectionId, LayoutVersion, Option<PlanAdditions>),
 }
 
@@ -66,8 +74,11 @@ impl Grower {
         }
         self.writes.retain(|id, _| cx.metadata.collections.contains_key(id));
         self.lows.retain(|id, _| cx.metadata.collections.contains_key(id));
-        let mut is_busy = false;
-        for (id, collection) in cx.metadata.clone().visible_collections() {
+        self.survey_at.retain(|id, _| cx.metadata.collections.contains_key(id));
+        let (metadata, mut is_busy) = (cx.metadata.clone(), false);
+        let mut collections = Vec::from_iter(metadata.visible_collections());
+        collections.sort_by_key(|(id, _)| self.survey_at.get(id));
+        for (id, collection) in collections {
             let Some(version) = collection.layout.as_ref().map(|l| l.version) else { continue };
             is_busy |= !version.is_stable();
             let tolerance = if self.is_idle(cx, id) { Tolerance::IDLE } else { Tolerance::BUSY };
@@ -75,26 +86,38 @@ impl Grower {
             if !version.is_stable() {
                 changes.propose_unasked(cx, MetadataCommand::Advance(id, version));
             } else if let (None, Some(open)) = (&self.draft, cx.collections.get(&id)) {
-                let rows = progress.iter().map(|progress| progress.rows()).sum();
-                let draft = Draft::begin(cx, open, &progress, tolerance);
+                let rows = progress.iter().map(|progress| progress.rows).sum();
+                let is_rested = self.survey_at.get(&id).is_none_or(|&at| cx.now >= at);
+                let survey =
+                    is_rested.then(|| Survey::begin(cx, open, &progress, tolerance)).flatten();
                 // A plan that is made shortly before the deletes end keeps cells that they go on to
                 // empty, and the deletes that are left are too few to bring another plan.
                 let must_wait =
                     self.is_emptying(cx.now, id, rows) && has_spare_cells(cx, open, rows);
-                self.draft = draft.filter(|_| !must_wait);
+                if let Some(survey) = survey.filter(|_| !must_wait) {
+                    self.draft = Some(Draft::new(cx.now, &open.layout, survey));
+                    let rest = ASK_IDLE_EVERY + REST_PER_CELL * open.cells.len() as u32;
+                    self.survey_at.insert(id, cx.now + rest);
+                }
             }
         }
         self.advance_draft(cx);
         let offer = self.draft.as_ref().and_then(Draft::offer);
-        let router_at = |server, id| self.report_of(server, id)?.latest_router;
-        if let Some((id, _, router)) = offer
-            && cx.liveness.heartbeats().all(|(server, _)| router_at(server, id) == Some(router))
-            && let Some(command) = self.draft.as_mut().and_then(|draft| draft.proposal(cx))
-        {
-            changes.propose_unasked(cx, command);
+        if let Some((offer, draft)) = offer.zip(self.draft.as_mut()) {
+            let report = |(server, _)| self.reports.get(&server)?.get(&offer.collection);
+            let reports = Vec::from_iter(cx.liveness.heartbeats().map(report));
+            if reports.iter().flatten().any(|report| report.is_loading) {
+                draft.note_progress(cx.now);
+            }
+            let has_it = |report: &GrowthReport| report.latest_router == Some(offer.router);
+            if reports.iter().all(|report| report.is_some_and(has_it))
+                && let Some(command) = draft.proposal(cx)
+            {
+                changes.propose_unasked(cx, command);
+            }
         }
         if cx.now >= self.ask_at {
-            let is_busy = is_busy || self.draft.is_some();
+            let is_busy = is_busy || offer.is_some();
             self.ask_at = cx.now + if is_busy { ASK_BUSY_EVERY } else { ASK_IDLE_EVERY };
             for server in cx.liveness.live_servers() {
                 cx.send(server, Message::Growth(GrowthMessage::Ask { offer }));
@@ -176,10 +199,11 @@ impl Grower {
     ) {
         match message {
             GrowthMessage::Ask { offer } => {
-                if let Some((id, version, router)) = offer
+                if let Some(RouterOffer { collection: id, from: version, router, difference }) =
+                    offer
                     && cx.collections.get(&id).is_some_and(|open| open.layout.version == version)
                 {
-                    routers.router(cx, id, router, Some(from));
+                    routers.router(cx, id, router, Some(difference), Some(from));
                 }
                 cx.send(from, Message::Growth(GrowthMessage::Reports(reports(cx, routers))));
             }
@@ -188,12 +212,26 @@ impl Grower {
                 self.sample(cx, from, partition, one_in)
             }
             GrowthMessage::Sample { partition, one_in, points, frame } => {
-                if let Some(draft) = &mut self.draft
-                    && draft.add_sample(cx.now, partition, one_in, points, frame)
-                {
-                    self.advance_draft(cx);
+                self.add_to_survey(cx, |survey| survey.add_sample(partition, one_in, points, frame))
+            }
+            GrowthMessage::WantSizes(partition) => {
+                if let Some(sizes) = cell_sizes(cx, partition) {
+                    cx.send(from, Message::Growth(GrowthMessage::Sizes(partition, sizes)));
                 }
             }
+            GrowthMessage::Sizes(partition, sizes) => {
+                self.add_to_survey(cx, |survey| survey.add_sizes(partition, &sizes))
+            }
+        }
+    }
+
+    /// `add` returns whether it was given the answer that the survey was waiting for.
+    fn add_to_survey(&mut self, cx: &mut MemberContext, add: impl FnOnce(&mut Survey) -> bool) {
+        if let Some(draft) = &mut self.draft
+            && draft.survey().is_some_and(add)
+        {
+            draft.note_progress(cx.now);
+            self.advance_draft(cx);
         }
     }
 
@@ -203,8 +241,14 @@ impl Grower {
                 self.is_sampling = false;
                 cx.send_on(Channel::Bulk, asker, Message::Growth(sample));
             }
+            Done::Judged(id, from, survey) => {
+                if let Some(draft) = self.draft.take_if(|draft| draft.awaits_job(id, from)) {
+                    self.draft = survey.map(|survey| draft.judged(cx.now, survey));
+                    self.advance_draft(cx);
+                }
+            }
             Done::Revised(id, from, additions) => {
-                if let Some(draft) = self.draft.take_if(|draft| draft.is_revising(id, from)) {
+                if let Some(draft) = self.draft.take_if(|draft| draft.awaits_job(id, from)) {
                     self.draft = additions.and_then(|additions| draft.revised(cx, additions));
                 }
             }
@@ -234,12 +278,19 @@ fn has_spare_cells(cx: &MemberContext, open: &Open, rows: u64) -> bool {
     open.layout.router.cells_in_use() > Shape::new(rows, cx.liveness.live_servers().len()).cells
 }
 
+fn cell_sizes(cx: &MemberContext, partition: PartitionId) -> Option<Vec<(CellId, u32)>> {
+    let graph = &cx.partitions.index(partition)?.read().graph;
+    let size = |cell| graph.slabs(cell).iter().map(|slab| slab.counts().live() as u32).sum();
+    Some(graph.cells().into_iter().map(|cell| (cell, size(cell))).collect())
+}
+
 fn reports(cx: &MemberContext, routers: &Routers) -> BTreeMap<CollectionId, GrowthReport> {
     let progress = |&partition| Some((partition, cx.partitions.progress(partition)?));
     let reports = cx.collections.iter().map(|(&id, open)| {
         let led = open.layout.partitions.iter().filter_map(progress).collect();
         let version = open.layout.version;
-        (id, GrowthReport { version, latest_router: routers.latest_router(id), led })
+        let (latest_router, is_loading) = (routers.latest_router(id), routers.is_loading(id));
+        (id, GrowthReport { version, latest_router, is_loading, led })
     });
     reports.collect()
 }

@@ -1,0 +1,143 @@
+//! What a generation is planned from. A survey first asks each partition for its cells' sizes. If those
+//! show that the collection has drifted, it asks each for a sample of its points.
+
+use trellis_graph::{Frame, Router};
+use trellis_import::{Plan, Shape, Tolerance};
+use trellis_replica::GrowthProgress;
+use trellis_types::{CellId, PartitionId, ServerId};
+
+use super::draft::{can_store_router, servers_for_new_partitions};
+use crate::member::collections::Open;
+use crate::member::{MemberContext, balance};
+use crate::wire::GrowthMessage;
+
+/// A generation reads every record, so one begins only after at least one write for every this many
+/// vectors.
+const ROWS_PER_WRITE: u64 = 32;
+/// The sample may take the server's memory divided by this.
+const MEMORY_PER_SAMPLE_BYTE: u64 = 8;
+/// One partition's sample must fit in a message.
+const MAX_MESSAGE_BYTES: u64 = 32 << 20;
+
+pub struct Survey {
+    pub plan: Plan,
+    shape: Shape,
+    tolerance: Tolerance,
+    is_outgrown: bool,
+    partitions: Vec<PartitionId>,
+    /// How many of the partitions have yet to answer. They are asked one at a time, from the end.
+    unanswered: usize,
+    sizes: Vec<u64>,
+    /// Whether the sizes have been judged, so that the partitions are now asked for samples.
+    pub is_sampling: bool,
+    one_in: u32,
+    points: Vec<f32>,
+}
+
+impl Survey {
+    /// Begins a survey, if the collection may need a new generation.
+    pub fn begin(
+        cx: &MemberContext,
+        open: &Open,
+        progress: &[&GrowthProgress],
+        tolerance: Tolerance,
+    ) -> Option<Box<Self>> {
+        let (growth, layout) = (cx.config.growth?, &open.layout);
+        let (collection, dim) = (layout.collection, layout.router.dim());
+        let rows_of = |progress: &&GrowthProgress| progress.rows;
+        let rows: u64 = progress.iter().map(rows_of).sum();
+        let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
+        let shape = Shape::new(rows * growth.magnification, cx.liveness.live_servers().len());
+        // A collection is outgrown if its partitions were made for far fewer servers. Moving
+        // replicas cannot mend that, so it needs a generation even without new writes.
+        let is_outgrown = shape.outgrows(layout.partitions.len())
+            && rows >= growth.min_writes
+            && cx.metadata.draining.is_empty();
+        if rows == 0 || !is_outgrown && writes < growth.min_writes.max(rows / ROWS_PER_WRITE) {
+            return None;
+        }
+        // Servers' sizes are uneven while replicas move, and that is no reason to move vectors too.
+        if !can_store_router(cx) || balance::is_sharing_out(cx) {
+            return None;
+        }
+        servers_for_new_partitions(cx, collection)?;
+        let largest_bytes = progress.iter().map(rows_of).max()? * 4 * dim as u64;
+        let sample_bytes = cx.config.server.memory_bytes / MEMORY_PER_SAMPLE_BYTE;
+        let one_in = rows.div_ceil(shape.sample_rows(dim, sample_bytes as usize));
+        let one_in = one_in.max(largest_bytes.div_ceil(MAX_MESSAGE_BYTES)) as u32;
+        Some(Box::new(Self {
+            plan: open.plan(|partition| cx.metadata.voters(partition)),
+            shape,
+            tolerance,
+            is_outgrown,
+            partitions: layout.partitions.clone(),
+            unanswered: layout.partitions.len(),
+            sizes: vec![0; layout.owners.len()],
+            is_sampling: false,
+            one_in,
+            points: Vec::new(),
+        }))
+    }
+
+    fn asked(&self) -> Option<PartitionId> {
+        self.partitions[..self.unanswered].last().copied()
+    }
+
+    /// What to ask next, and of which partition, unless all have answered.
+    pub fn question(&self) -> Option<(PartitionId, GrowthMessage)> {
+        self.asked().map(|partition| match self.is_sampling {
+            true => (partition, GrowthMessage::WantSample { partition, one_in: self.one_in }),
+            false => (partition, GrowthMessage::WantSizes(partition)),
+        })
+    }
+
+    /// Adds a partition's sizes if they are valid and were asked for. Returns whether they were.
+    pub fn add_sizes(&mut self, of: PartitionId, sizes: &[(CellId, u32)]) -> bool {
+        let is_awaited = !self.is_sampling
+            && self.asked() == Some(of)
+            && sizes.iter().all(|(cell, _)| (cell.0 as usize) < self.sizes.len());
+        if is_awaited {
+            sizes.iter().for_each(|&(cell, rows)| self.sizes[cell.0 as usize] = rows.into());
+            self.unanswered -= 1;
+        }
+        is_awaited
+    }
+
+    /// Goes on to sampling, if the sizes call for a generation. It passes over every cell.
+    pub fn judged(mut self: Box<Self>) -> Option<Box<Self>> {
+        (self.is_sampling, self.unanswered) = (true, self.partitions.len());
+        let has_rows = self.sizes.iter().any(|&rows| rows > 0);
+        let has_drifted = self.plan.has_drifted(self.shape, &self.sizes, self.tolerance);
+        (has_rows && (self.is_outgrown || has_drifted)).then_some(self)
+    }
+
+    /// As [`Self::add_sizes`], for a sample.
+    pub fn add_sample(
+        &mut self,
+        of: PartitionId,
+        one_in: u32,
+        new: Vec<f32>,
+        frame: Frame,
+    ) -> bool {
+        let router = &self.plan.router;
+        let is_awaited = self.is_sampling
+            && (self.asked(), one_in) == (Some(of), self.one_in)
+            && new.len().is_multiple_of(router.dim())
+            && new.iter().all(|x| x.is_finite())
+            && frame.is_well_formed(router.dim());
+        if is_awaited {
+            if router.frame().is_empty() && !frame.is_empty() {
+                self.plan.router = Router::clone(router).in_frame(frame).into();
+            }
+            self.points.extend(new);
+            self.unanswered -= 1;
+        }
+        is_awaited
+    }
+
+    /// The next generation's plan, whose new partitions may be on these servers.
+    pub fn revise(&self, servers: &[(ServerId, Option<&str>)]) -> Option<Plan> {
+        let Self { plan, shape, sizes, points, tolerance, .. } = self;
+        (!points.is_empty()).then(|| plan.revise(*shape, sizes, points, servers, *tolerance))
+    }
+}

@@ -1,7 +1,12 @@
 //! Coverage, the objective that placement maximises: how much of each query's neighbourhood its
 //! best server holds.
 
+use std::array::from_fn;
+
+use rayon::prelude::*;
+
 use super::neighbourhood::{Share, WHOLE};
+use super::place::Placement;
 
 const MAX_BONUS: f32 = u8::MAX as f32 - WHOLE;
 /// The bonus for a server that is the best for no query has two parts, like a PI controller's
@@ -9,6 +14,9 @@ const MAX_BONUS: f32 = u8::MAX as f32 - WHOLE;
 /// second alone, the placement overshoots and oscillates.
 const PROMPT_BONUS: f32 = 20.0;
 const ACCRUING_BONUS: f32 = 150.0;
+
+/// The servers' loads are judged by about this many queries.
+const LOAD_QUERIES: usize = 100_000;
 
 /// Rows are padded to a multiple of this many servers, so that a row's maximum is computed in whole
 /// SIMD registers.
@@ -71,6 +79,52 @@ impl Coverage {
         shares.iter().map(gain).sum()
     }
 
+    /// For each of `choices`, the [gain](Self::gain) of moving `shares` there from partition `from`, plus
+    /// an amount that is the same for all. It reads each query's row once, however many choices there are.
+    pub fn gains(
+        &self,
+        shares: &[Share],
+        placement: &Placement,
+        from: u32,
+        choices: &[u32],
+    ) -> Vec<u32> {
+        let mask = CoverageChange::new(&placement[from as usize], &[], self.stride).loser_mask;
+        // By how much each server would raise the query's best holding, if it alone had the share.
+        let mut rises = vec![[0; LANES]; shares.len() * self.stride / LANES];
+        let (all, width) = (self.held.as_chunks::<LANES>().0, self.stride / LANES);
+        for (rises, share) in rises.chunks_exact_mut(width).zip(shares) {
+            let (held, mut bests) = (&all[share.query as usize * width..][..width], [0; LANES]);
+            for ((without, held), mask) in
+                rises.iter_mut().zip(held).zip(mask.as_chunks::<LANES>().0)
+            {
+                *without = from_fn(|lane| held[lane].wrapping_sub(mask[lane] & share.weight));
+                bests = from_fn(|lane| without[lane].max(bests[lane]));
+            }
+            let best = bests.into_iter().fold(0, u8::max);
+            for rises in rises {
+                *rises = rises.map(|held| held.wrapping_add(share.weight).saturating_sub(best));
+            }
+        }
+        let mut of_servers = vec![Vec::<u8>::new(); self.bonuses.len()];
+        let gain = |&to: &u32| {
+            let mut most = vec![0; shares.len()];
+            for &server in &placement[to as usize] {
+                let own = &mut of_servers[server as usize];
+                if own.is_empty() {
+                    own.extend(
+                        rises
+                            .as_flattened()
+                            .chunks_exact(self.stride)
+                            .map(|row| row[server as usize]),
+                    );
+                }
+                most.iter_mut().zip(&*own).for_each(|(most, &rise)| *most = rise.max(*most));
+            }
+            most.into_iter().fold(0u32, |sum, rise| sum.wrapping_add(rise.into()))
+        };
+        choices.iter().map(gain).collect()
+    }
+
     /// Gives each server that is the best for few queries a bonus, which counts as holding more of
     /// every neighbourhood.
     ///
@@ -80,11 +134,12 @@ impl Coverage {
     pub fn favour_the_idle(&mut self, adjustments: usize) {
         let servers = self.bonuses.len();
         let mut loads = vec![0.0; servers];
-        for query in 0..self.best.len() {
+        let queries = (0..self.best.len()).step_by(self.best.len().div_ceil(LOAD_QUERIES).max(1));
+        for query in queries.clone() {
             let best = self.holdings(query).max();
             let winners =
                 || self.holdings(query).enumerate().filter(|&(_, held)| Some(held) == best);
-            let share = servers as f32 / (winners().count() * self.best.len()) as f32;
+            let share = servers as f32 / (winners().count() * queries.len()) as f32;
             winners().for_each(|(server, _)| loads[server] += share);
         }
         let wish = |(accrued, load): (&mut f32, &f32)| {
@@ -95,12 +150,13 @@ impl Coverage {
         let least = wishes.iter().copied().fold(f32::MAX, f32::min);
         let bonuses: Vec<u8> =
             wishes.iter().map(|wish| (wish - least).round().min(MAX_BONUS) as u8).collect();
-        for (held, best) in self.held.chunks_exact_mut(self.stride).zip(&mut self.best) {
+        let rows = self.held.par_chunks_exact_mut(self.stride).zip(&mut self.best);
+        rows.with_min_len(4096).for_each(|(held, best)| {
             for (held, (old, new)) in held.iter_mut().zip(self.bonuses.iter().zip(&bonuses)) {
                 *held = *held - old + new;
             }
             *best = held.iter().copied().fold(0, u8::max);
-        }
+        });
         self.bonuses = bonuses;
     }
 
@@ -136,8 +192,7 @@ impl CoverageChange {
             let mut bests = [0; LANES];
             let masks = self.loser_mask.as_chunks::<LANES>().0;
             for (held, mask) in held.as_chunks::<LANES>().0.iter().zip(masks) {
-                bests =
-                    std::array::from_fn(|lane| bests[lane].max(held[lane] - (mask[lane] & weight)));
+                bests = from_fn(|lane| bests[lane].max(held[lane] - (mask[lane] & weight)));
             }
             best = bests.into_iter().fold(0, u8::max);
         }

@@ -5,6 +5,7 @@ mod cut;
 mod neighbourhood;
 mod place;
 mod rebalance;
+mod regroup;
 mod relocate;
 mod revise;
 
@@ -132,7 +133,8 @@ impl Plan {
         let mut owners = cut::cut(&neighbourhoods, shape.partitions, &mut rng);
         let mut placement = place::deal(shape.partitions, &zones);
         place::anneal(&mut placement, &neighbourhoods, &owners, &zones, |_, _| 0.0, &mut rng);
-        let coverage = place::regroup(&mut owners, &neighbourhoods, &placement, servers.len());
+        let coverage =
+            regroup::regroup(&mut owners, &neighbourhoods, &placement, servers.len(), &mut rng);
         place::choose_builders(&mut placement, servers.len());
         tracing::info!(shape.cells, shape.partitions, coverage, "planned an import");
 

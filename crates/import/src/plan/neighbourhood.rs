@@ -1,8 +1,9 @@
 //! A model of where queries will search. Each sampled point stands for a query, whose
 //! *neighbourhood* is its nearest cells, each weighted by its expected share of the results.
 
+use arrayvec::ArrayVec;
 use rayon::prelude::*;
-use trellis_graph::Router;
+use trellis_graph::{NEAR_CELLS, Router};
 use trellis_vector::Scoring;
 
 /// The last of a neighbourhood's cells gets `exp(-DECAY)` times the share of the first.
@@ -18,10 +19,14 @@ pub struct Share {
     pub weight: u8,
 }
 
+/// A query's cells and their shares, its home first.
+pub type Neighbourhood = ArrayVec<(u32, u8), NEAR_CELLS>;
+
 /// The neighbourhoods of a sample of queries.
 pub struct Neighbourhoods {
-    /// For each query, its cells and their shares, its home first.
-    pub cells: Vec<Vec<(u32, u8)>>,
+    /// In order of their homes. Cells with close numbers are mostly near each other, so a pass over
+    /// the cells finds their queries in the cache.
+    pub cells: Vec<Neighbourhood>,
     /// How many of the queries each cell is the home of, which estimates its size.
     pub sizes: Vec<u32>,
 }
@@ -29,7 +34,8 @@ pub struct Neighbourhoods {
 impl Neighbourhoods {
     pub fn of_points(router: &Router, points: &[f32]) -> Self {
         let cells = points.par_chunks_exact(router.dim()).map(|point| shares(router, point));
-        let cells: Vec<_> = cells.collect();
+        let mut cells: Vec<_> = cells.collect();
+        cells.par_sort_unstable_by_key(|near| near[0].0);
         let mut sizes = vec![0; router.cell_count()];
         for near in &cells {
             sizes[near[0].0 as usize] += 1;
@@ -37,14 +43,16 @@ impl Neighbourhoods {
         Self { cells, sizes }
     }
 
-    /// For each cell, the nearest three cells of every query whose home it is. The list includes
-    /// the cell itself.
-    pub fn adjacent(&self) -> Vec<Vec<u32>> {
+    /// For each cell, the nearest three cells of every query whose home it is, with weights that add up
+    /// to one. The list includes the cell itself.
+    pub fn adjacent(&self) -> Vec<Vec<(u32, f32)>> {
         let mut adjacent = vec![Vec::new(); self.sizes.len()];
         for near in &self.cells {
-            adjacent[near[0].0 as usize].extend(near.iter().take(3).map(|&(cell, _)| cell));
+            let weight = 1.0 / (3.0 * self.sizes[near[0].0 as usize] as f32);
+            adjacent[near[0].0 as usize]
+                .extend(near.iter().take(3).map(|&(cell, _)| (cell, weight)));
         }
-        adjacent
+        adjacent.into_par_iter().map(totals).collect()
     }
 
     /// Samples about `limit` of the queries. Returns each group of cells' shares in their
@@ -71,10 +79,17 @@ impl Neighbourhoods {
     }
 }
 
+/// Each number that has any weights, with their sum.
+pub fn totals(mut weights: Vec<(u32, f32)>) -> Vec<(u32, f32)> {
+    weights.sort_unstable_by_key(|weight| weight.0);
+    let sum = |same: &[(u32, f32)]| (same[0].0, same.iter().map(|weight| weight.1).sum());
+    weights.chunk_by(|a, b| a.0 == b.0).map(sum).collect()
+}
+
 /// A query's nearest cells and their shares. The nearer a query is to a cell's boundary, the more
 /// of its neighbours lie beyond it, so a cell's share decays with how much farther its centroid is
 /// than the nearest. The decay is scaled to the spread of this query's own distances.
-fn shares(router: &Router, point: &[f32]) -> Vec<(u32, u8)> {
+fn shares(router: &Router, point: &[f32]) -> Neighbourhood {
     let near = router.near_cells(Scoring::L2, point);
     let first = near[0].1;
     let span = (near[near.len() - 1].1 - first).max(f32::MIN_POSITIVE);

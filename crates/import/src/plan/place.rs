@@ -23,14 +23,6 @@ const BONUS_ADJUSTMENTS: usize = 50;
 const FIRST_TEMPERATURE: f32 = 0.02;
 const LAST_TEMPERATURE: f32 = 0.002;
 
-const REGROUP_QUERIES: usize = 2_000_000;
-const REGROUP_PASSES: usize = 6;
-const ADJUSTMENTS_PER_PASS: usize = 3;
-/// The weight of the penalty for uneven partitions. A cell accepts a loss of coverage of a tenth of
-/// this, to move to a partition that is smaller by a tenth. The unit is the cell's own share of all
-/// neighbourhoods.
-const STIFFNESS: f32 = 1.0;
-
 /// The servers of each partition, as positions in `zones`, which numbers each server's zone.
 pub type Placement = Vec<Vec<u32>>;
 
@@ -104,53 +96,6 @@ pub fn anneal(
             coverage.shift(&shares[a], &[to], &[from]);
         }
     }
-}
-
-/// Moves cells between partitions now that their servers are known, because a cut between two
-/// partitions on the same server costs nothing. Returns the coverage that results.
-pub fn regroup(
-    owners: &mut [u32],
-    neighbourhoods: &Neighbourhoods,
-    placement: &Placement,
-    servers: usize,
-) -> f32 {
-    let (shares, queries) = neighbourhoods.by_group(REGROUP_QUERIES, owners.len(), |cell| cell);
-    let mut coverage = Coverage::new(queries, servers);
-    let scale = placement.len() as f32 / neighbourhoods.cells.len() as f32;
-    let size = |cell: usize| neighbourhoods.sizes[cell] as f32 * scale;
-    let mut fills = vec![0.0; placement.len()];
-    for (cell, &owner) in owners.iter().enumerate() {
-        coverage.shift(&shares[cell], &[], &placement[owner as usize]);
-        fills[owner as usize] += size(cell);
-    }
-
-    let adjacent = neighbourhoods.adjacent();
-    let unit = WHOLE * queries as f32 / placement.len() as f32 * STIFFNESS;
-    for _ in 0..REGROUP_PASSES {
-        for (cell, shares) in shares.iter().enumerate() {
-            if cell % owners.len().div_ceil(ADJUSTMENTS_PER_PASS) == 0 {
-                coverage.favour_the_idle(REGROUP_PASSES * ADJUSTMENTS_PER_PASS);
-            }
-            let from = owners[cell] as usize;
-            fills[from] -= size(cell);
-            let mut choices: Vec<_> =
-                adjacent[cell].iter().map(|&other| owners[other as usize] as usize).collect();
-            choices.sort_unstable();
-            choices.dedup();
-            let mut best = (0.0, from);
-            for to in choices {
-                let gain = coverage.gain(shares, &placement[from], &placement[to]) as f32;
-                let worth = gain - unit * size(cell) * (fills[to] - fills[from]);
-                if worth > best.0 {
-                    best = (worth, to);
-                }
-            }
-            coverage.shift(shares, &placement[from], &placement[best.1]);
-            owners[cell] = best.1 as u32;
-            fills[best.1] += size(cell);
-        }
-    }
-    coverage.mean()
 }
 
 /// Chooses each partition's builder, by moving it to the front of the partition's servers. Every

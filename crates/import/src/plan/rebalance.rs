@@ -75,16 +75,16 @@ pub fn rebalance(
             let origin = origins.get(cell).copied();
             fills.add(owners[cell], -size(cell));
             let random = (0..RANDOM_CHOICES).map(|_| rng.random_range(0..placement.len() as u32));
-            let neighbours = adjacent[cell].iter().map(|&other| owners[other as usize]);
+            let neighbours = adjacent[cell].iter().map(|&(other, _)| owners[other as usize]);
             let mut choices: Vec<u32> = neighbours.chain(origin).chain(random).collect();
             choices.sort_unstable();
             choices.dedup();
-            let affinity = |&to: &u32| {
-                let gain = coverage.gain(&shares[cell], from, &placement[to as usize]) as f32;
+            let gains = coverage.gains(&shares[cell], placement, owners[cell], &choices);
+            let affinity = |(&to, gain): (&u32, u32)| {
                 let staying = if origin == Some(to) { moving_cost } else { 0.0 };
-                gain / (WHOLE * queries as f32 * size(cell)) + staying - fills.repulsion(to)
+                gain as f32 / (WHOLE * queries as f32 * size(cell)) + staying - fills.repulsion(to)
             };
-            let mut affinities: Vec<f32> = choices.iter().map(affinity).collect();
+            let mut affinities: Vec<f32> = choices.iter().zip(gains).map(affinity).collect();
             owners[cell] = choices[draw(&mut affinities, temperature, rng) as usize];
             coverage.shift(&shares[cell], from, &placement[owners[cell] as usize]);
             fills.add(owners[cell], size(cell));

@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use trellis_graph::Router;
 use trellis_standin::{DIM, RowStream, Standin};
 use trellis_types::{CellId, Datatype, Metric, Schema, format};
-use trellis_vector::{ColumnTable, Scoring, Space, lowest, squared_distance};
+use trellis_vector::{ColumnTable, Scoring, Space, squared_distance};
 
 #[global_allocator]
 static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
@@ -100,29 +100,30 @@ fn rows(kind: &str, stream: RowStream, count: usize) -> Vec<f32> {
 fn measure_accuracy(router: &Router, scoring: Scoring, queries: &[f32]) {
     /// So many centroids fit in a core's cache.
     const PART: usize = 1024;
-    let mut truths = vec![[f32::INFINITY; 16]; queries.len() / DIM];
+    let mut truths = vec![[f32::INFINITY; 256]; queries.len() / DIM];
     for cells in Vec::from_iter((0..router.cell_count() as u32).map(CellId)).chunks(PART) {
         let rows = Vec::from_iter(cells.iter().flat_map(|&cell| router.centroid(cell)).copied());
         let table = ColumnTable::new(DIM, &rows);
         queries.par_chunks(DIM).zip(&mut truths).for_each(|(point, truth)| {
-            for near in lowest(&table.scores(scoring, point), 16) {
-                let score = scoring.score(point, router.centroid(cells[near.number() as usize]));
-                if score < truth[15] {
-                    truth[15] = score;
-                    truth.sort_by(f32::total_cmp);
+            for (&cell, rough) in cells.iter().zip(table.scores(scoring, point)) {
+                if rough < truth[255] {
+                    let score = scoring.score(point, router.centroid(cell));
+                    let rank = truth[..255].partition_point(|&better| better < score);
+                    truth.copy_within(rank..255, rank + 1);
+                    truth[rank] = score;
                 }
             }
         });
     }
-    let mut found = [0; 3];
-    for (point, truth) in queries.chunks(DIM).zip(&truths) {
-        let near = router.near_cells(scoring, point);
-        for (found, count) in found.iter_mut().zip([1, 4, 16]) {
-            *found += near.iter().take(count).filter(|near| near.1 <= truth[count - 1]).count();
-        }
-    }
-    let share = |at: usize, count: usize| 100.0 * found[at] as f64 / (count * truths.len()) as f64;
-    println!("found of the nearest 1, 4, 16: {:.1?}%", [share(0, 1), share(1, 4), share(2, 16)]);
+    let found = |count: usize| {
+        let found = |(point, truth): (&[f32], &[f32; 256])| {
+            let near = router.nearest(scoring, point, count);
+            near.iter().filter(|near| near.1 <= truth[count - 1]).count()
+        };
+        100.0 * queries.chunks(DIM).zip(&truths).map(found).sum::<usize>() as f64
+            / (count * truths.len()) as f64
+    };
+    println!("found of the nearest 1, 4, 16, 256: {:.1?}%", [1, 4, 16, 256].map(found));
 }
 
 /// Prints the median time of a call, over batches of them.

@@ -4,6 +4,7 @@
 use std::array::from_fn;
 
 use rayon::prelude::*;
+use trellis_vector::prefetch;
 
 use super::neighbourhood::{Share, WHOLE};
 use super::place::Placement;
@@ -57,7 +58,10 @@ impl Coverage {
     pub fn shift(&mut self, shares: &[Share], from: &[u32], to: &[u32]) -> i32 {
         let change = CoverageChange::new(from, to, self.stride);
         let mut gain = 0;
-        for &Share { query, weight } in shares {
+        for (nth, &Share { query, weight }) in shares.iter().enumerate() {
+            if let Some(later) = self.prefetch_after(shares, nth) {
+                prefetch(&self.best[later]);
+            }
             let held = &mut self.held[query as usize * self.stride..][..self.stride];
             let best = &mut self.best[query as usize];
             let before = std::mem::replace(best, change.best_after(held, *best, weight));
@@ -92,7 +96,8 @@ impl Coverage {
         // By how much each server would raise the query's best holding, if it alone had the share.
         let mut rises = vec![[0; LANES]; shares.len() * self.stride / LANES];
         let (all, width) = (self.held.as_chunks::<LANES>().0, self.stride / LANES);
-        for (rises, share) in rises.chunks_exact_mut(width).zip(shares) {
+        for (rises, (nth, share)) in rises.chunks_exact_mut(width).zip(shares.iter().enumerate()) {
+            self.prefetch_after(shares, nth);
             let (held, mut bests) = (&all[share.query as usize * width..][..width], [0; LANES]);
             for ((without, held), mask) in
                 rises.iter_mut().zip(held).zip(mask.as_chunks::<LANES>().0)
@@ -123,6 +128,15 @@ impl Coverage {
             most.into_iter().fold(0u32, |sum, rise| sum.wrapping_add(rise.into()))
         };
         choices.iter().map(gain).collect()
+    }
+
+    /// Prefetches the row of a query some way after the `nth`, and returns that query.
+    #[inline(always)]
+    fn prefetch_after(&self, shares: &[Share], nth: usize) -> Option<usize> {
+        const AHEAD: usize = 32;
+        let query = shares.get(nth + AHEAD)?.query as usize;
+        prefetch(&self.held[query * self.stride]);
+        Some(query)
     }
 
     /// Gives each server that is the best for few queries a bonus, which counts as holding more of

@@ -13,7 +13,7 @@ use super::neighbourhood::{Neighbourhoods, WHOLE};
 use super::place::{Placement, REPLICAS};
 
 const SWEEPS: usize = 40;
-const MAX_QUERIES: usize = 500_000;
+const QUERIES: usize = 500_000;
 /// Besides the partitions of adjacent cells, a cell considers moving to this many partitions drawn
 /// at random.
 const RANDOM_CHOICES: usize = 8;
@@ -55,7 +55,7 @@ pub fn rebalance(
     placement: &Placement,
     rng: &mut SmallRng,
 ) -> f32 {
-    let (shares, queries) = neighbourhoods.by_group(MAX_QUERIES, owners.len(), |cell| cell);
+    let (shares, queries) = neighbourhoods.by_cell(QUERIES);
     let size = |cell: usize| neighbourhoods.sizes[cell] as f32 / neighbourhoods.cells.len() as f32;
     let mut fills = Fills::new(placement);
     let mut coverage = Coverage::new(queries, fills.of_servers.len());

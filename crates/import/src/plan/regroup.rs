@@ -9,9 +9,8 @@ use super::cut::draw;
 use super::neighbourhood::{Neighbourhoods, WHOLE, totals};
 use super::place::Placement;
 
-/// It uses this many of the sample's queries, or this many for each cell if that is more.
-const QUERIES: (usize, usize) = (2_000_000, 8);
-const PASSES: usize = 40;
+const QUERIES: usize = 2_000_000;
+const PASSES: usize = 24;
 /// A pass has this many batches. The moves of one batch's cells are weighed in parallel.
 const BATCHES: usize = 31;
 // Temperatures and penalties are in units of a cell's own share of all neighbourhoods.
@@ -32,8 +31,7 @@ pub fn regroup(
     servers: usize,
     rng: &mut SmallRng,
 ) -> f32 {
-    let (cells, limit) = (owners.len(), QUERIES.0.max(QUERIES.1 * owners.len()));
-    let (shares, queries) = neighbourhoods.by_group(limit, cells, |cell| cell);
+    let (cells, (shares, queries)) = (owners.len(), neighbourhoods.by_cell(QUERIES));
     let mut coverage = Coverage::new(queries, servers);
     let scale = placement.len() as f32 / neighbourhoods.cells.len() as f32;
     // A cell that the sample missed is small, but not empty.
@@ -68,7 +66,7 @@ pub fn regroup(
             let weighed: Vec<_> = (batch..cells)
                 .into_par_iter()
                 .step_by(BATCHES)
-                .with_min_len(4)
+                .with_min_len(16)
                 .filter_map(weigh)
                 .collect();
             for (cell, choices, mut worths) in weighed {

@@ -238,5 +238,7 @@ impl Routers {
 /// hash, which shows whether the result is the `wanted` router.
 fn make(blobs: &Blobs, wanted: BlobId, present: &Router, difference: BlobId) -> Option<Router> {
     let router = present.with_difference(format::decode(&blobs.read(&difference).ok()?).ok()?)?;
-    (blobs.write(&format::encode(&router)).ok()? == wanted).then_some(router)
+    let mut copy = blobs.receiver(&wanted).ok()?;
+    copy.write(&format::encode(&router)).ok()?;
+    copy.finish().is_ok().then_some(router)
 }

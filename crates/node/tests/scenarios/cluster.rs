@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::{Metadata, Settings};
 use trellis_node::{
-    ApiView, Config, Input, Job, Lane, Node, Operation, Output, Reply, Request, RequestId, Write,
-    WriteOutcome, WritePathReply,
+    ApiView, Channel, Config, Input, Job, Lane, Node, Operation, Output, Reply, Request, RequestId,
+    Write, WriteOutcome, WritePathReply,
 };
 use trellis_search::View;
 use trellis_store::MemoryDisk;
@@ -52,6 +52,8 @@ pub struct Cluster {
     pub delayed: Vec<(Moment, String, Bytes)>,
     /// If set, each server sends only so many bytes a second to each other.
     pub link_bytes_per_s: Option<usize>,
+    /// Whether that limits only the connections for bulk data.
+    pub only_bulk_is_slow: bool,
     pub links: BTreeMap<(String, String), SlowLink>,
     /// The length of the collection's vectors, if it is not `DIM`.
     pub dim: Option<usize>,
@@ -165,8 +167,9 @@ impl Cluster {
                         if self.lost_text.is_some_and(|text| {
                             String::from_utf8_lossy(&message).contains(text)
                         }) => {}
-                    Output::Send { to, message, is_urgent, .. }
-                        if self.link_bytes_per_s.is_some() =>
+                    Output::Send { to, message, is_urgent, channel, .. }
+                        if self.link_bytes_per_s.is_some()
+                            && (channel == Channel::Bulk || !self.only_bulk_is_slow) =>
                     {
                         self.sent.push(message.clone());
                         let link = self.links.entry((address.clone(), to.to_string())).or_default();

@@ -11,8 +11,9 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
 use trellis_api::{Error, Result, proto};
-use trellis_types::ServerId;
+use trellis_routing::LoadBiases;
 use trellis_types::timing::{ROUTES_PERIOD, ROUTES_TIMEOUT};
+use trellis_types::{Moment, ServerId};
 
 use crate::access::{Access, Dialer};
 use crate::call::{Failure, MAX_TRIES};
@@ -36,6 +37,8 @@ pub struct Routes {
     detector: SharedDetector,
     /// The known servers, by id. Never empty.
     servers: ArcSwap<BTreeMap<ServerId, Arc<Server>>>,
+    /// The biases, and when they last changed.
+    biases: ArcSwap<(LoadBiases, Moment)>,
     round_robin: AtomicUsize,
     pub layouts: Arc<Layouts>,
     refresh_now: Arc<Notify>,
@@ -86,6 +89,7 @@ impl Routes {
             dialer,
             detector,
             servers,
+            biases: ArcSwap::default(),
             round_robin: 0.into(),
             layouts,
             refresh_now: Arc::default(),
@@ -106,8 +110,11 @@ impl Routes {
     ) -> Option<Arc<Server>> {
         if !self.pinned {
             let (servers, now) = (self.servers.load(), health::now());
-            let load_score =
-                |id| servers.get(&id).filter(|_| !tried.contains(&id))?.health.load_score(now);
+            let biases = &self.biases.load().0;
+            let load_score = |id| {
+                let server = servers.get(&id).filter(|_| !tried.contains(&id))?;
+                Some(server.health.load_score(now)? + biases.of(id))
+            };
             match self.layouts.advise(collection, vector, load_score) {
                 Advice::StartAt(id) => return servers.get(&id).cloned(),
                 Advice::Fetch => self.refresh_now.notify_one(),
@@ -235,6 +242,11 @@ impl Routes {
     }
 
     fn learn_servers(&self, reply: &proto::Routes) {
+        let (biases, now) = (self.biases.load(), health::now());
+        if now >= biases.1 + ROUTES_PERIOD / 2 {
+            let loads = reply.servers.iter().filter_map(|s| Some((ServerId(s.id), s.load?)));
+            self.biases.store(Arc::new((biases.0.after(loads.collect()), now)));
+        }
         let known = self.servers.load();
         let mut servers = BTreeMap::new();
         for route in &reply.servers {

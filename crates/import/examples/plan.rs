@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use trellis_cluster::memory::CLIENT_ROUTER_BYTES;
 use trellis_graph::Router;
 use trellis_import::{Plan, Shape, Tolerance};
-use trellis_routing::{RoutingLayout, ServerGains, ServingReplicas, preference};
+use trellis_routing::{LoadBiases, RoutingLayout, ServerGains, ServingReplicas, preference};
 use trellis_standin::{DIM, RowStream, Standin};
 use trellis_types::{Datatype, LayoutVersion, Metric, PartitionId, Schema, ServerId, format};
 use trellis_vector::Scoring;
@@ -103,9 +103,10 @@ fn judge(plan: &Plan, servers: usize, of_client: Arc<Router>) {
          neighbourhood; the busiest begins {busiest:.3} times the mean",
         client.router.memory_bytes() as f64 / 1e6
     );
-    let work = [(0.0, 0.0), (0.7, 0.0), (0.7, 0.1)]
-        .map(|load| busiest_work(&whole, servers, &neighbourhoods, load));
-    println!("the busiest does {work:.3?} times the mean work, when idle and at a load of 0.7");
+    let cases = [(0.0, false), (0.7, false), (0.7, true)];
+    let work = cases
+        .map(|(load, is_biased)| busiest_work(&whole, servers, &neighbourhoods, load, is_biased));
+    println!("the busiest works {work:.3?} times the mean: when idle, at 70%, and with biases too");
 }
 
 /// A model of the servers' work, in which searches take their loads into account. A search goes on while
@@ -114,15 +115,16 @@ fn busiest_work(
     layout: &RoutingLayout,
     servers: usize,
     searches: &[Vec<(PartitionId, f32)>],
-    (load, ki): (f32, f32),
+    load: f32,
+    is_biased: bool,
 ) -> f32 {
     let (mut total, mut recent) = (vec![0.0; servers], vec![1.0; servers]);
-    let mut acc = vec![0.0f32; servers];
-    for searches in searches.chunks(1000) {
+    let mut biases = LoadBiases::default();
+    for (round, searches) in searches.chunks(500).enumerate() {
         let scale = load * servers as f32 / recent.iter().sum::<f32>();
         let loads = Vec::from_iter(recent.iter().map(|work| scale * work));
-        for s in 0..servers {
-            acc[s] = (0.99 * acc[s] + ki * (loads[s] - load)).clamp(-0.5, 0.5);
+        if round % 10 == 0 {
+            biases = biases.after((0..).map(ServerId).zip(loads.clone()).collect());
         }
         recent.iter_mut().for_each(|work| *work *= 0.9);
         for shares in searches {
@@ -131,9 +133,9 @@ fn busiest_work(
             while let gains = ServerGains::new(layout, &left)
                 && gains.total() > enough
             {
-                let by_load = |server: ServerId| {
-                    Some(preference(loads[server.0 as usize] + acc[server.0 as usize]))
-                };
+                // Only the client has biases.
+                let bias = |server| if is_biased && work == 1.0 { biases.of(server) } else { 0.0 };
+                let by_load = |at: ServerId| Some(preference(loads[at.0 as usize] + bias(at)));
                 let server =
                     gains.best_of(layout.servers_of(left[0].0), by_load).expect("all are up");
                 left.retain(|share| !layout.servers_of(share.0).contains(&server));
@@ -142,6 +144,5 @@ fn busiest_work(
             }
         }
     }
-    eprintln!("total {}", total.iter().sum::<f32>());
     total.iter().copied().fold(0.0, f32::max) * servers as f32 / total.iter().sum::<f32>()
 }

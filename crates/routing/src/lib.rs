@@ -9,9 +9,11 @@
 mod detector;
 mod hedge;
 mod layout;
+mod load_biases;
 mod server_gains;
 
 pub use detector::{Diagnosis, FailureDetector};
 pub use hedge::{Hedger, OWN_PAUSE};
 pub use layout::{CellRanking, FormerLayout, NEAR_CELLS, NearCell, RoutingLayout, ServingReplicas};
+pub use load_biases::LoadBiases;
 pub use server_gains::{ServerGains, add, preference};

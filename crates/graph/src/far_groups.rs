@@ -41,6 +41,10 @@ impl FarGroups {
         self.cells.is_empty() && self.tight.is_empty()
     }
 
+    pub(crate) fn any_cell(&self) -> Option<CellId> {
+        self.cells.first().or(self.tight.first().map(|tight| &tight.0)).copied()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let Self { cells, anchor, codes, tight } = self;
         size_of_val(&cells[..]) + size_of_val(&anchor[..]) + codes.len() + size_of_val(&tight[..])

@@ -6,8 +6,8 @@
 //! results only by a replica of its own partition.
 
 use serde::{Deserialize, Serialize};
-use trellis_types::Address;
 use trellis_types::format::Since;
+use trellis_types::{Address, CellId};
 use trellis_vector::{Scorer, Scoring, code_bytes, encode, mean};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
@@ -51,6 +51,11 @@ impl LongVectors {
 
     pub fn is_empty(&self) -> bool {
         self.addresses.is_empty() && self.far_groups.is_empty()
+    }
+
+    /// One of its partition's cells, unless it is empty.
+    pub fn any_cell(&self) -> Option<CellId> {
+        self.addresses.first().map(|address| address.cell).or_else(|| self.far_groups.any_cell())
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -9,6 +9,10 @@ use crate::request::EngineRequest;
 pub(crate) const MAX_BEAM: usize = 10_000;
 /// A search for fewer results walks as one for this many does. Fewer are too small a sample.
 pub(crate) const FEWEST_JUDGED: usize = 10;
+/// Among more cells than this, a fallback costs far more than a long walk. So walks may grow longer, by a
+/// power of the number of cells, and a flat one is not cut short.
+pub(crate) const CHEAP_CELLS: usize = 1024;
+const STEPS_BY_CELLS: f32 = 0.3;
 /// The share of misses that the default target permits.
 const USUAL_MISSES: f32 = 0.05;
 /// No search is more rigorous than this, or less so than its negative.
@@ -48,20 +52,23 @@ impl Effort {
         (k..=MAX_BEAM).contains(&self.width) && self.rigour.abs() <= MOST_RIGOUR
     }
 
-    /// The rules for a search that takes so many of its best vertices for the results. Each has a
-    /// usual value, a power of the number of results, and a power of how many times stricter it is.
-    pub fn rules(&self, judged: usize) -> Rules {
+    /// The rules for a search among so many `cells`, which treats `judged` vertices as the results.
+    /// Each has a usual value, a power of the number of results, and a power of how many times stricter it is.
+    pub fn rules(&self, judged: usize, cells: usize) -> Rules {
+        let growth = (cells as f32 / CHEAP_CELLS as f32).max(1.0).powf(STEPS_BY_CELLS);
         let size = (judged as f32 / FEWEST_JUDGED as f32).ln();
         let scaled = |usual: f32, by_size: f32, by_rigour: f32| {
             usual * (by_size * size + by_rigour * self.rigour).exp()
         };
         Rules {
-            slack: scaled(0.33, -0.3, 0.2),
-            most_steps: scaled(1000.0, 0.5, 0.3) as usize,
+            judged,
+            slack: scaled(0.38, -0.3, if self.rigour < 0.0 { 0.35 } else { 0.2 }),
+            most_steps: scaled(1000.0 * growth, 0.5, 0.3) as usize,
             far: scaled(2.5, 0.1, -0.1),
             patience: scaled(24.0, 0.0, 0.4) as usize,
             patience_per_cell: scaled(2.0, 0.0, 0.3),
-            votes: scaled(10.0, 1.0, -0.7),
+            margin: scaled(0.15, 0.0, 0.4),
+            votes: scaled(16.0, 1.0, -0.7),
         }
     }
 
@@ -79,6 +86,7 @@ impl Effort {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Rules {
+    pub judged: usize,
     /// How far beyond the last result vertices are expanded, as a share of the walk's scale.
     pub slack: f32,
     pub most_steps: usize,
@@ -87,6 +95,8 @@ pub(crate) struct Rules {
     /// The fallback scans so many cells, and so many more for each up to the last useful one.
     pub patience: usize,
     pub patience_per_cell: f32,
+    /// How far its horizon lies beyond the useful cells, as a share of the scale.
+    pub margin: f32,
     /// How many votes of remote candidates are worth a hand-off.
     pub votes: f32,
 }

@@ -4,6 +4,8 @@
 //! the vertex whose edge led to it, and from how much farther its cell is than the results' cells. Each
 //! edge to such a candidate has up to one vote, the less the worse that guess is than the last result.
 
+use std::mem::take;
+
 use trellis_routing::{RoutingLayout, add};
 use trellis_types::CellId;
 use trellis_vector::prefetch;
@@ -18,8 +20,10 @@ pub(crate) const WORTH_A_HAND_OFF: f32 = 1.0;
 pub(crate) const CERTAIN: f32 = 1e5;
 /// The gain of a cell that must be scanned, or of a long vector that beats the last result.
 const NEEDED: f32 = 2.0;
-/// A candidate's guess has this share of how much worse its centroid scores than the results' do.
+/// A candidate's guess has this share of how much worse its centroid scores than the home's. Where the
+/// results lie in far cells, centroids say little, so this share of their own excess is forgiven.
 const CENTROID_WEIGHT: f32 = 0.5;
+const FORGIVEN: f32 = 0.5;
 /// A vote falls by a factor of e for each such share of the walk's scale. That of a long vector falls
 /// faster, since its code has been scored.
 const VOTE_DECAY: f32 = 0.15;
@@ -48,8 +52,10 @@ pub(crate) struct Standing {
 pub(crate) struct Ballot {
     /// A direct-mapped cache of what each cell adds to its candidates' scores.
     penalties: Vec<(CellId, f32)>,
-    /// By the partition's position in the layout.
+    /// By the partition's position in the layout. All are zero between two counts.
     votes: Vec<f32>,
+    /// The positions that have votes.
+    voted: Vec<usize>,
 }
 
 /// Sets the baton's gains, best first, and adds those of a walk's `remote` edges that matter to its
@@ -60,7 +66,7 @@ pub(crate) fn estimate(
     point: &[f32],
     Standing { last, scale, ceiling, rules }: Standing,
     (remote, visited): (&[Candidate], &Visited),
-    Ballot { penalties, votes }: &mut Ballot,
+    Ballot { penalties, votes, voted }: &mut Ballot,
 ) {
     let scoring = baton.scoring(layout);
     // A second try needs more than k vertices, because the first found some that gave no hit.
@@ -73,8 +79,9 @@ pub(crate) fn estimate(
     let is_known = |cell: CellId| (cell.0 as usize) < layout.router.cell_count();
     let found = best.iter().take(FEWEST_JUDGED).map(|found| found.address.cell);
     let found = found.filter(|&cell| is_known(cell) && !remote.is_empty());
-    let excess = |cell| scoring.score(point, layout.router.centroid(cell)) - cells.home_score;
-    let usual = cells.home_score + found.map(excess).sum::<f32>() / FEWEST_JUDGED as f32;
+    let centroid = |cell| scoring.score(point, layout.router.centroid(cell));
+    let excess: f32 = found.map(|cell| centroid(cell) - cells.home_score).sum();
+    let usual = cells.home_score + FORGIVEN * excess / FEWEST_JUDGED as f32;
     let penalty = |centroid_score: f32| weight * (centroid_score - usual).max(0.0);
     let known = remote.iter().filter(|edge| is_known(edge.address.cell));
     penalties.clear();
@@ -87,13 +94,12 @@ pub(crate) fn estimate(
         }
     }
     candidates.reserve(remote.len());
-    candidates.extend(known.map(|&Candidate { address, score }| {
+    candidates.extend(known.map(|&Candidate { address, score, sightings }| {
         let cached = &mut penalties[address.cell.0 as usize % CELLS_REMEMBERED];
         if cached.0 != address.cell || cached.1.is_nan() {
-            *cached =
-                (address.cell, penalty(scoring.score(point, layout.router.centroid(address.cell))));
+            *cached = (address.cell, penalty(centroid(address.cell)));
         }
-        Candidate { address, score: score + cached.1 }
+        Candidate { address, score: score + cached.1, sightings }
     }));
     let cut = last + KEPT_SCALES * scale;
     candidates.retain(|candidate| candidate.score <= cut);
@@ -101,28 +107,28 @@ pub(crate) fn estimate(
     // A long walk has shown that its results are hard to find.
     let per_vote = (expanded.len() as f32 / USUAL_STEPS).max(1.0).sqrt() / rules.votes;
     let vote = |score: f32, decay: f32| ((last - score) / (decay * scale)).min(0.0).exp();
-    votes.clear();
     votes.resize(layout.partitions.len(), 0.0);
-    for Candidate { address, score } in &*candidates {
-        let position = layout.cells.get(address.cell.0 as usize);
-        if let Some(votes) = position.and_then(|&position| votes.get_mut(position as usize)) {
-            *votes += vote(*score, VOTE_DECAY) * f32::from(visited.sightings(*address).max(1));
+    for Candidate { address, score, sightings } in candidates {
+        *sightings = visited.sightings(*address).max(1);
+        let Some(&position) = layout.cells.get(address.cell.0 as usize) else { continue };
+        if let Some(votes) = votes.get_mut(position as usize) {
+            voted.extend((*votes == 0.0).then_some(position as usize));
+            *votes += vote(*score, VOTE_DECAY) * f32::from(*sightings);
         }
     }
     // A candidate in a searched partition has no vote. It stays in the baton, so that a later holder
     // that happens to have the partition can follow it.
-    let voted = layout.partitions.iter().zip(&*votes).filter(|&(_, &votes)| votes > 0.0);
+    let counted =
+        voted.drain(..).map(|at| (layout.partitions[at].id, per_vote * take(&mut votes[at])));
     gains.clear();
-    gains.extend(
-        voted.map(|(at, votes)| (at.id, per_vote * votes)).filter(|at| !searched.contains(&at.0)),
-    );
+    gains.extend(counted.filter(|at| at.1 > 0.0 && !searched.contains(&at.0)));
 
     let entries = cells.near.iter().filter(|near| near.is_entry && !near.is_held);
     let entries = entries.map(|near| {
         (near.cell, per_vote * ENTRY_VOTES * vote(last + penalty(near.score), VOTE_DECAY))
     });
     let hinted = cells.hints.iter().filter(|hint| hint.1 < ceiling).map(|hint| hint.0);
-    let to_scan = hinted.chain(cells.due(best, &rules)).map(|cell| (cell, NEEDED));
+    let to_scan = hinted.map(|cell| (cell, NEEDED)).chain(cells.due(best, &rules));
     let long =
         walk.long.iter().map(|long| (long.address.cell, NEEDED * vote(long.score, LONG_DECAY)));
     let home = walk.homes.first().map(|&home| (home, CERTAIN));

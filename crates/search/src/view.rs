@@ -33,7 +33,7 @@ pub struct CollectionView {
     pub layout: RoutingLayout,
     pub target_recall: f32,
     /// The far groups of each partition that has reported any, and under the dot product its
-    /// longest vectors.
+    /// longest vectors. The lists are in the order of their partitions, and none is empty.
     pub long: Vec<Arc<LongVectors>>,
     /// Under the dot product, until when `long` is sure to have each partition's longest vectors. After
     /// that a search must find them elsewhere. It is empty under other metrics.

@@ -45,7 +45,7 @@ use crate::visited::Visited;
 
 /// The slack is as the rules give it with so many sightings of each leader.
 const USUAL_SIGHTINGS: f32 = 4.0;
-/// A walk pauses for the trigger after one part in this many of the steps that it is allowed.
+/// A walk pauses for the trigger after each of this many parts of the steps that it is allowed.
 const EARLY_PARTS: usize = 4;
 
 /// A walk's state from one slice to the next, in buffers that a thread reuses for its next walk.
@@ -305,7 +305,7 @@ impl Walk<'_, '_> {
         let (has_paused, counts) = (self.is_out_of_steps(), &mut self.notes.counts);
         let goes_on = has_paused && counts.step_limit < counts.rules.most_steps;
         if goes_on {
-            counts.step_limit += counts.rules.most_steps - counts.rules.most_steps / EARLY_PARTS;
+            counts.step_limit += counts.rules.most_steps / EARLY_PARTS;
         }
         goes_on
     }

@@ -1,8 +1,9 @@
 //! The cells that a search scans, on whichever servers have them.
 //!
-//! Every search scans its home, so that a query close to a saved vector finds it whatever its edges.
-//! It also scans any cell of which it has a *hint* that beats the last result. The *fallback* scans
-//! cells in the router's order, until a long run of them has had none of the best vertices.
+//! A search scans its home unless its walk shows the query to be an ordinary one, so that a query close
+//! to a saved outlier finds it whatever its edges. It also scans any cell of which it has a *hint* that
+//! beats the last result. The *fallback* scans cells in the router's order, until their centroids are well
+//! beyond those of the best vertices' cells, or a long run of them has had none of those vertices.
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,12 @@ const RANKED_CELLS: (usize, usize) = (128, 8192);
 const PATIENCE_FOR_UNLISTED: usize = 6;
 /// It is also longer in proportion if cells have fewer vertices than this.
 const SMALL_CELL: usize = 700;
+/// Whatever its patience, it ends at a *horizon*, but not before so many cells. That is where centroids trail
+/// the home's by this many times as much as the last useful one does, and by the rules' margin more.
+const HORIZON: (usize, f32) = (12, 2.0);
+/// The gain of all of its cells together. Each one's falls with its rank, so that the baton makes no
+/// hand-off for the last few of many.
+const FALLBACK_GAIN: f32 = 100.0;
 /// It skips a cell whose border is farther than this share of the last result's distance.
 const BORDER_SHARE: f32 = 0.7;
 /// A walk with a fixed beam scans no more of a cell's slabs once it has had this many live vertices.
@@ -43,9 +50,12 @@ pub(crate) struct CellQueue {
     /// Unscanned cells, each with the best score that a vertex in it is thought to have.
     pub hints: Vec<(CellId, f32)>,
     pub has_unlisted_groups: bool,
-    /// The fallback's order, and how many cells each router was asked for. That is zero before it begins.
-    ranked: Vec<CellId>,
+    /// The fallback's order with the centroids' scores, and how many cells each router was asked for. That is
+    /// zero before it begins.
+    ranked: Vec<(CellId, f32)>,
     asked: usize,
+    /// Whether the order is one router's by distance, so that it can have a horizon.
+    has_horizon: bool,
     /// The cells that have been scanned, in ascending order, and how many vertices they had.
     scanned: Vec<CellId>,
     slots: usize,
@@ -57,6 +67,8 @@ pub(crate) struct Near {
     pub score: f32,
     /// Whether it is near enough for a walk to begin there.
     pub is_entry: bool,
+    /// Whether it is the home, or a little noise could have made it so.
+    may_be_home: bool,
     /// Whether a holder has had the cell, and whether an edge has led into it.
     pub is_held: bool,
     pub is_reached: bool,
@@ -76,13 +88,29 @@ impl CellQueue {
         self.near.reserve(nearest.len());
         for (rank, &NearCell { cell, score, must_scan }) in nearest.iter().enumerate() {
             if self.near[..known].iter().all(|near| near.cell != cell) {
-                let is_entry = rank < ENTRY_CELLS;
-                self.near.push(Near { cell, score, is_entry, is_held: false, is_reached: false });
+                let (is_entry, is_held, is_reached) = (rank < ENTRY_CELLS, false, false);
+                self.near.push(Near {
+                    cell,
+                    score,
+                    is_entry,
+                    may_be_home: must_scan,
+                    is_held,
+                    is_reached,
+                });
             }
-            if must_scan {
+            if must_scan && known > 0 {
                 self.require(cell);
             }
         }
+    }
+
+    /// Has the cells scanned that may be the home. Returns whether that is news.
+    pub fn require_homes(&mut self) -> bool {
+        let positions = 0..self.near.len();
+        positions
+            .filter(|&at| self.near[at].may_be_home && self.require(self.near[at].cell))
+            .count()
+            > 0
     }
 
     /// Has a cell scanned whatever the results are. Returns whether that is news.
@@ -95,6 +123,11 @@ impl CellQueue {
 
     pub fn is_falling_back(&self) -> bool {
         self.asked > 0
+    }
+
+    /// The near cells, and then the fallback's order if it has begun.
+    pub fn nearest(&self) -> impl Iterator<Item = CellId> {
+        self.near.iter().map(|near| near.cell).chain(self.ranked.iter().map(|ranked| ranked.0))
     }
 
     fn is_scanned(&self, cell: CellId) -> bool {
@@ -113,14 +146,26 @@ impl CellQueue {
         let least =
             rules.patience * if self.has_unlisted_groups { PATIENCE_FOR_UNLISTED } else { 1 };
         let least = least.max(least * SMALL_CELL * self.scanned.len() / self.slots.max(1));
-        let last = self.ranked.iter().rposition(|cell| useful.binary_search(cell).is_ok());
-        least + last.map_or(0, |last| (rules.patience_per_cell * (last + 1) as f32) as usize)
+        let Some(last) = self.ranked.iter().rposition(|at| useful.binary_search(&at.0).is_ok())
+        else {
+            return least;
+        };
+        let patience = least + (rules.patience_per_cell * (last + 1) as f32) as usize;
+        let scale = best.get(rules.judged - 1).map_or(f32::INFINITY, |found| found.score.max(0.0));
+        let horizon = HORIZON.1 * (self.ranked[last].1 - self.home_score) + rules.margin * scale;
+        let within = self.ranked.partition_point(|at| at.1 - self.home_score <= horizon);
+        match self.has_horizon && !self.has_unlisted_groups && within < self.ranked.len() {
+            true => patience.min(within.max(HORIZON.0)),
+            false => patience,
+        }
     }
 
-    /// The cells that the fallback has yet to scan, in order.
-    pub fn due(&self, best: &[Found], rules: &Rules) -> Vec<CellId> {
+    /// The cells that the fallback has yet to scan, in order, each with its [gain](crate::gain).
+    pub fn due(&self, best: &[Found], rules: &Rules) -> Vec<(CellId, f32)> {
         let count = if self.is_falling_back() { self.patience(best, rules) } else { 0 };
-        self.ranked.iter().copied().take(count).filter(|&cell| !self.is_scanned(cell)).collect()
+        let gain = |rank| 2.0 * FALLBACK_GAIN * (count - rank) as f32 / (count * count) as f32;
+        let due = self.ranked.iter().take(count).enumerate().filter(|at| !self.is_scanned(at.1.0));
+        due.map(|(rank, &(cell, _))| (cell, gain(rank))).collect()
     }
 }
 
@@ -143,7 +188,7 @@ impl Walk<'_, '_> {
         }
         // The first cells may well show that the later ones are not needed.
         let mut due = cells.due(&beam.best, &counts.rules);
-        due.retain(|&cell| self.graph.partition_here(cell).is_some());
+        due.retain(|&(cell, _)| self.graph.partition_here(cell).is_some());
         due.truncate(8 + cells.scanned.len() / 4);
         let is_used_up = (cells.asked / 2..cells.patience(&beam.best, &counts.rules))
             .contains(&cells.ranked.len());
@@ -151,7 +196,7 @@ impl Walk<'_, '_> {
             self.rank_more_cells();
             return true;
         }
-        due.iter().rev().for_each(|&cell| self.queue_cell(cell));
+        due.iter().rev().for_each(|&(cell, _)| self.queue_cell(cell));
         !due.is_empty()
     }
 
@@ -193,7 +238,8 @@ impl Walk<'_, '_> {
         let in_turn =
             (0..count).flat_map(|rank| orders.iter().filter_map(move |order| order.get(rank)));
         let (cells, mut known) = (&mut self.baton.progress.walk.cells, FxHashSet::default());
-        cells.ranked = in_turn.map(|&(cell, _)| cell).filter(|&cell| known.insert(cell)).collect();
+        cells.ranked = in_turn.copied().filter(|&(cell, _)| known.insert(cell)).collect();
+        cells.has_horizon = self.scoring == Scoring::L2 && !is_changing;
         cells.asked = count;
     }
 

@@ -19,6 +19,9 @@ use crate::view::CollectionView;
 const FRESH_OVERLOOKED: usize = 200;
 /// How many of its nearest cells are scanned in a partition with misplaced vectors.
 const MISPLACED_CELLS: usize = 16;
+/// If more partitions than this have lists of far groups, a search scores only those of its near cells, and then
+/// as many as this of its fallback's cells.
+const MOST_LISTS: usize = 48;
 /// A far group's best vertex is taken to score within this many standard deviations of its code.
 const GROUP_SIGMAS: f32 = 3.0;
 /// A clump's best vertex is taken to score this share better than its anchor.
@@ -59,7 +62,7 @@ impl Walk<'_, '_> {
         let sigmas = factor * self.baton.progress.walk.effort.sigmas(self.baton.query.k);
         let (baton, notes) = (&*self.baton, &mut *self.notes);
         let (walk, k) = (&baton.progress.walk, baton.query.k);
-        let rules = walk.effort.rules(baton.judged());
+        let rules = walk.effort.rules(baton.judged(), self.graph.layout.router.cells_in_use());
         let early = walk.expanded.len() + rules.most_steps / EARLY_PARTS;
         let step_limit = if walk.effort.is_fixed { usize::MAX } else { early };
         (notes.counts, notes.reached) = (
@@ -196,7 +199,7 @@ impl Walk<'_, '_> {
         for (list, is_edge) in [(&mut candidates, true), (&mut long, false)] {
             list.retain(|candidate| {
                 let Some(partition) = self.graph.partition_here(candidate.address.cell) else {
-                    self.notes.visited.insert(candidate.address, 0);
+                    self.notes.visited.insert(candidate.address, candidate.sightings);
                     return true;
                 };
                 self.baton.progress.walk.mark_searched(partition);
@@ -273,14 +276,23 @@ impl Walk<'_, '_> {
         !self.notes.seeds.is_empty()
     }
 
-    /// Once in a search, takes hints from the lists of [far groups](trellis_graph::FarGroups), and
-    /// returns whether it has. Such a group is an island that its cell's centroid says nothing of.
+    /// Takes hints from the lists of [far groups](trellis_graph::FarGroups) if that is due, and returns whether
+    /// it has. Such a group is an island that its cell's centroid says nothing of.
     pub(super) fn take_hints(&mut self, lists: &[Arc<LongVectors>]) -> bool {
-        if !take(&mut self.notes.counts.wants_hints) {
+        let (layout, cells) = (self.graph.layout, &mut self.baton.progress.walk.cells);
+        let are_few = lists.len() <= MOST_LISTS;
+        // Few lists have all been scored before any fallback.
+        if !take(&mut self.notes.counts.wants_hints) || are_few && cells.is_falling_back() {
             return false;
         }
-        let (cells, ceiling) = (&mut self.baton.progress.walk.cells, self.notes.beam.ceiling());
-        for groups in lists.iter().map(|list| &list.far_groups).filter(|groups| !groups.is_empty())
+        let partition_of = |list: &Arc<LongVectors>| layout.partition_of(list.any_cell()?);
+        let mut chosen = Vec::from_iter((0..lists.len()).take_while(|_| are_few));
+        for cell in cells.nearest().take_while(|_| !are_few) {
+            let found = lists.binary_search_by_key(&layout.partition_of(cell), partition_of).ok();
+            chosen.extend(found.filter(|at| chosen.len() < MOST_LISTS && !chosen.contains(at)));
+        }
+        let ceiling = self.notes.beam.ceiling();
+        for groups in chosen.into_iter().map(|at| &lists[at].far_groups).filter(|it| !it.is_empty())
         {
             cells.has_unlisted_groups |= groups.cell_if_full().is_some();
             cells.hints.extend(groups.better_than(

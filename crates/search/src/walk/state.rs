@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use trellis_routing::{RoutingLayout, add};
 use trellis_store::VectorIndex;
 use trellis_types::{Address, CellId, Moment, PartitionId};
+use trellis_vector::Scoring;
 
 use super::cells::CellQueue;
 use crate::baton::{Baton, Purpose};
@@ -87,6 +88,8 @@ impl WalkState {
 pub(crate) struct Candidate {
     pub address: Address,
     pub score: f32,
+    /// How many edges had led to it when the baton left its last holder.
+    pub sightings: u8,
 }
 
 impl Baton {
@@ -132,7 +135,7 @@ impl Baton {
         let scores = collection.long.iter().flat_map(|list| list.scores(&point));
         let new = scores.filter(|(address, _)| is_new(address.cell));
         let (kept, long) = (self.depth(), &mut self.progress.walk.long);
-        long.extend(new.map(|(address, score)| Candidate { address, score }));
+        long.extend(new.map(|(address, score)| Candidate { address, score, sightings: 0 }));
         if long.len() > kept {
             long.select_nth_unstable_by(kept, |a, b| a.score.total_cmp(&b.score));
             long.truncate(kept);
@@ -162,8 +165,7 @@ impl Baton {
         (home, scoring.score(point, router.centroid(home)))
     }
 
-    /// Sets the homes for `generation`, and has them scanned. `first` is the home under the starting
-    /// router, with its score.
+    /// Sets the homes for `generation`. `first` is the home under the starting router, with its score.
     fn set_homes(
         &mut self,
         layout: &RoutingLayout,
@@ -179,7 +181,13 @@ impl Baton {
         let second = next.first().map(|near_cell| near_cell.cell).filter(|&cell| cell != first.0);
         let walk = &mut self.progress.walk;
         (walk.homes, walk.generation) = ([first.0].into_iter().chain(second).collect(), generation);
-        walk.homes.iter().for_each(|&home| _ = walk.cells.require(home));
+        // In a plain search, the trigger decides whether the home is scanned.
+        let is_nearest = walk.cells.near.first().is_some_and(|near| near.cell == first.0);
+        if walk.effort.is_fixed || scoring == Scoring::Dot || layout.former.is_some() || !is_nearest
+        {
+            walk.homes.iter().for_each(|&home| _ = walk.cells.require(home));
+            walk.cells.require_homes();
+        }
         // The new router's near cells are added so that vectors which have just been reassigned,
         // and are fresh, are found. A linking search can skip those: each will find this vertex
         // when it is linked itself.

@@ -52,7 +52,7 @@ impl Walk<'_, '_> {
         let known = remote.len();
         remote.extend(scored.elsewhere.iter().map(|&at| {
             let source = stride[ends.partition_point(|&end| end <= at)];
-            Candidate { address: batch[at as usize].address(), score: source.score() }
+            Candidate { address: batch[at as usize].address(), score: source.score(), sightings: 1 }
         }));
         let leaving = remote[known..].iter().map(|candidate| candidate.address);
         reached.extend(scored.reached.iter().copied());

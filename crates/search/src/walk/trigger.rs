@@ -1,20 +1,30 @@
 //! The trigger: the signs that edges have been a poor guide, so that the search must scan cells.
 
+use std::ops::Range;
+
 use trellis_types::CellId;
 use trellis_vector::{Scoring, squared_distance};
 
 use super::Walk;
 use crate::beam::UNMEASURED;
+use crate::effort::CHEAP_CELLS;
 
 /// An island's leaders have this many sightings, and an unreached centroid scores within this share of
 /// the scale of the home's.
-const ISLAND: (f32, f32) = (7.0, 0.3);
-/// The near centroids are alike if they differ by these shares of the scale, at the walk's pause and at
-/// its end. The last is far nearer than the results if it leads them by [`ENGULFED`].
-const FLAT: (f32, f32) = (0.12, 0.22);
+const ISLAND: (f32, f32) = (7.5, 0.25);
+/// The near centroids are alike if they differ by this share of the scale, once a walk has had all of its
+/// steps. The last is far nearer than the results if it leads them by [`ENGULFED`].
+const FLAT: f32 = 0.24;
 const ENGULFED: f32 = 0.3;
 /// The results lead clearly if the last near centroid scores this many scales worse than the first.
 const CLEAR_LEAD: f32 = 20.0;
+/// A query that is nearer to its results than to any centroid is beside a cluster, and not between some.
+/// It must be this many times as far from them to count as far.
+const BESIDE: f32 = 1.6;
+/// A query is ordinary if it is under this share of the way to being far from its results, and if their scale
+/// is about its squared distance from the home's centroid. That leaves out clumps, curves and hubs.
+const ORDINARY_FARNESS: f32 = 0.6;
+const ORDINARY_SCALE: Range<f32> = 0.5..1.25;
 /// Two results are near duplicates if their squared distance is under this share of the scale.
 const COPY_SHARE: f32 = 0.05;
 /// Even in many dimensions, a centroid is seldom nearer than this share of its vectors' squared distance.
@@ -57,14 +67,16 @@ impl ReachedCells {
 }
 
 impl Walk<'_, '_> {
-    /// Begins the fallback if any sign calls for it, and returns whether it has.
+    /// Begins the fallback if any sign calls for it, or else has the home scanned unless the query is an
+    /// ordinary one. Returns whether it has done either.
     pub(super) fn doubt_edges(&mut self) -> bool {
         let walk = &self.baton.progress.walk;
         if walk.effort.is_fixed || walk.cells.is_falling_back() {
             return false;
         }
         let scale = self.scale();
-        let has_doubts = self.is_far(scale)
+        let farness = self.farness(scale);
+        let has_doubts = self.is_far(farness, scale)
             || self.are_centroids_tied()
             || self.is_on_island(scale)
             || self.is_flat(scale)
@@ -73,14 +85,27 @@ impl Walk<'_, '_> {
             || self.is_among_copies(scale);
         if has_doubts {
             self.rank_more_cells();
+            self.notes.counts.wants_hints = true;
         }
-        has_doubts
+        let cells = &mut self.baton.progress.walk.cells;
+        let is_ordinary =
+            farness < ORDINARY_FARNESS && ORDINARY_SCALE.contains(&(scale / cells.home_score));
+        has_doubts || !is_ordinary && cells.require_homes()
     }
 
     /// Whether the query is much farther from its results than they are from their own neighbours.
-    /// Their edges then say little about what else is as near to it. Fresh vertices and exact copies
-    /// have no radius, and no useful edges.
-    fn is_far(&mut self, scale: f32) -> bool {
+    /// Their edges then say little about what else is as near to it.
+    fn is_far(&self, farness: f32, scale: f32) -> bool {
+        let cells = &self.baton.progress.walk.cells;
+        let is_beside = self.notes.beam.score_at(self.baton.judged()) < cells.home_score;
+        // Under the dot product, slight differences in length make any tight cluster seem far.
+        let leads_clearly = self.scoring == Scoring::Dot && cells.spread > CLEAR_LEAD * scale;
+        farness > if is_beside { BESIDE } else { 1.0 } && !leads_clearly
+    }
+
+    /// The scale over the results' radius, as a share of what the rules allow. Fresh vertices and exact
+    /// copies have no radius, and no useful edges.
+    fn farness(&mut self, scale: f32) -> f32 {
         let (best, access) = (&mut self.notes.beam.best, &self.graph.access);
         let count = self.baton.judged().min(best.len());
         access.prefetch_details(best[..count].iter().map(|found| found.address));
@@ -98,10 +123,7 @@ impl Walk<'_, '_> {
             }
         }
         let radius = if 2 * known > count { (logarithms / known as f32).exp() } else { 0.0 };
-        // Under the dot product, slight differences in length make any tight cluster seem far.
-        let leads_clearly = self.scoring == Scoring::Dot
-            && self.baton.progress.walk.cells.spread > CLEAR_LEAD * scale;
-        scale > self.notes.counts.rules.far * radius && !leads_clearly
+        scale / (self.notes.counts.rules.far * radius)
     }
 
     /// Whether near duplicates fill half of the results. They count as one, so the walk has judged by
@@ -144,9 +166,10 @@ impl Walk<'_, '_> {
     fn is_flat(&self, scale: f32) -> bool {
         let (cells, last) =
             (&self.baton.progress.walk.cells, self.notes.beam.score_at(self.baton.judged()));
-        let is_over = self.steps() >= self.notes.counts.rules.most_steps;
-        let flat = if is_over { FLAT.1 } else { FLAT.0 };
-        (is_over || self.is_out_of_steps())
+        let used = (self.steps() as f32 / self.notes.counts.rules.most_steps as f32).min(1.0);
+        let (flat, is_cheap) =
+            (FLAT * used.sqrt(), self.graph.layout.router.cells_in_use() <= CHEAP_CELLS);
+        (used == 1.0 || self.is_out_of_steps() && is_cheap)
             && (cells.spread < flat * scale
                 || cells.home_score + cells.spread < last - ENGULFED * scale)
     }

@@ -61,13 +61,11 @@ impl Effort {
             usual * (by_size * size + by_rigour * self.rigour).exp()
         };
         Rules {
-            judged,
             slack: scaled(0.38, -0.3, if self.rigour < 0.0 { 0.35 } else { 0.2 }),
             most_steps: scaled(1000.0 * growth, 0.5, 0.3) as usize,
             far: scaled(2.5, 0.1, -0.1),
             patience: scaled(24.0, 0.0, 0.4) as usize,
             patience_per_cell: scaled(2.0, 0.0, 0.3),
-            margin: scaled(0.15, 0.0, 0.4),
             votes: scaled(16.0, 1.0, -0.7),
         }
     }
@@ -86,7 +84,6 @@ impl Effort {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Rules {
-    pub judged: usize,
     /// How far beyond the last result vertices are expanded, as a share of the walk's scale.
     pub slack: f32,
     pub most_steps: usize,
@@ -95,8 +92,6 @@ pub(crate) struct Rules {
     /// The fallback scans so many cells, and so many more for each up to the last useful one.
     pub patience: usize,
     pub patience_per_cell: f32,
-    /// How far its horizon lies beyond the useful cells, as a share of the scale.
-    pub margin: f32,
     /// How many votes of remote candidates are worth a hand-off.
     pub votes: f32,
 }

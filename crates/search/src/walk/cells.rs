@@ -2,8 +2,8 @@
 //!
 //! A search scans its home unless its walk shows the query to be an ordinary one, so that a query close
 //! to a saved outlier finds it whatever its edges. It also scans any cell of which it has a *hint* that
-//! beats the last result. The *fallback* scans cells in the router's order, until their centroids are well
-//! beyond those of the best vertices' cells, or a long run of them has had none of those vertices.
+//! beats the last result. The *fallback* scans cells in the router's order, until a long run of them has
+//! had none of the best vertices.
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -25,9 +25,6 @@ const RANKED_CELLS: (usize, usize) = (128, 8192);
 const PATIENCE_FOR_UNLISTED: usize = 6;
 /// It is also longer in proportion if cells have fewer vertices than this.
 const SMALL_CELL: usize = 700;
-/// Whatever its patience, it ends at a *horizon*, but not before so many cells. That is where centroids trail
-/// the home's by this many times as much as the last useful one does, and by the rules' margin more.
-const HORIZON: (usize, f32) = (12, 2.0);
 /// The gain of all of its cells together. Each one's falls with its rank, so that the baton makes no
 /// hand-off for the last few of many.
 const FALLBACK_GAIN: f32 = 100.0;
@@ -50,12 +47,9 @@ pub(crate) struct CellQueue {
     /// Unscanned cells, each with the best score that a vertex in it is thought to have.
     pub hints: Vec<(CellId, f32)>,
     pub has_unlisted_groups: bool,
-    /// The fallback's order with the centroids' scores, and how many cells each router was asked for. That is
-    /// zero before it begins.
-    ranked: Vec<(CellId, f32)>,
+    /// The fallback's order, and how many cells each router was asked for. That is zero before it begins.
+    ranked: Vec<CellId>,
     asked: usize,
-    /// Whether the order is one router's by distance, so that it can have a horizon.
-    has_horizon: bool,
     /// The cells that have been scanned, in ascending order, and how many vertices they had.
     scanned: Vec<CellId>,
     slots: usize,
@@ -127,7 +121,7 @@ impl CellQueue {
 
     /// The near cells, and then the fallback's order if it has begun.
     pub fn nearest(&self) -> impl Iterator<Item = CellId> {
-        self.near.iter().map(|near| near.cell).chain(self.ranked.iter().map(|ranked| ranked.0))
+        self.near.iter().map(|near| near.cell).chain(self.ranked.iter().copied())
     }
 
     fn is_scanned(&self, cell: CellId) -> bool {
@@ -146,26 +140,16 @@ impl CellQueue {
         let least =
             rules.patience * if self.has_unlisted_groups { PATIENCE_FOR_UNLISTED } else { 1 };
         let least = least.max(least * SMALL_CELL * self.scanned.len() / self.slots.max(1));
-        let Some(last) = self.ranked.iter().rposition(|at| useful.binary_search(&at.0).is_ok())
-        else {
-            return least;
-        };
-        let patience = least + (rules.patience_per_cell * (last + 1) as f32) as usize;
-        let scale = best.get(rules.judged - 1).map_or(f32::INFINITY, |found| found.score.max(0.0));
-        let horizon = HORIZON.1 * (self.ranked[last].1 - self.home_score) + rules.margin * scale;
-        let within = self.ranked.partition_point(|at| at.1 - self.home_score <= horizon);
-        match self.has_horizon && !self.has_unlisted_groups && within < self.ranked.len() {
-            true => patience.min(within.max(HORIZON.0)),
-            false => patience,
-        }
+        let last = self.ranked.iter().rposition(|cell| useful.binary_search(cell).is_ok());
+        least + last.map_or(0, |last| (rules.patience_per_cell * (last + 1) as f32) as usize)
     }
 
     /// The cells that the fallback has yet to scan, in order, each with its [gain](crate::gain).
     pub fn due(&self, best: &[Found], rules: &Rules) -> Vec<(CellId, f32)> {
         let count = if self.is_falling_back() { self.patience(best, rules) } else { 0 };
         let gain = |rank| 2.0 * FALLBACK_GAIN * (count - rank) as f32 / (count * count) as f32;
-        let due = self.ranked.iter().take(count).enumerate().filter(|at| !self.is_scanned(at.1.0));
-        due.map(|(rank, &(cell, _))| (cell, gain(rank))).collect()
+        let due = self.ranked.iter().take(count).enumerate().filter(|at| !self.is_scanned(*at.1));
+        due.map(|(rank, &cell)| (cell, gain(rank))).collect()
     }
 }
 
@@ -238,8 +222,7 @@ impl Walk<'_, '_> {
         let in_turn =
             (0..count).flat_map(|rank| orders.iter().filter_map(move |order| order.get(rank)));
         let (cells, mut known) = (&mut self.baton.progress.walk.cells, FxHashSet::default());
-        cells.ranked = in_turn.copied().filter(|&(cell, _)| known.insert(cell)).collect();
-        cells.has_horizon = self.scoring == Scoring::L2 && !is_changing;
+        cells.ranked = in_turn.map(|&(cell, _)| cell).filter(|&cell| known.insert(cell)).collect();
         cells.asked = count;
     }
 

@@ -178,11 +178,12 @@ fn tight_groups_that_came_after_the_cells_were_made_are_found() {
 }
 
 pub fn tell_of_groups(rig: &mut Rig) {
-    let lists = Vec::from_iter(rig.layout.partitions.iter().map(|placement| {
+    let mut lists = Vec::from_iter(rig.layout.partitions.iter().map(|placement| {
         let (mut list, index) = (LongVectors::default(), replicas(rig, placement.id).next());
         list.far_groups = FarGroups::of(&index.unwrap().read().graph, &rig.layout.router);
         Arc::new(list)
     }));
+    lists.retain(|list| !list.is_empty());
     let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
     collections.for_each(|collection| collection.long = lists.clone());
 }
@@ -270,6 +271,40 @@ fn later_groups_that_their_partitions_have_no_room_to_list_are_found() {
     // Searches among the first groups do no more for it.
     let ordinary = perturbed(&centres[..FIRST * DIM], 0.03, 950_000);
     assert!(mean(&answers(&mut rig, &ordinary, |request| request), work) < 10_000.0);
+}
+
+#[test]
+fn later_groups_are_found_when_too_many_partitions_have_lists_to_score_them_all() {
+    const FIRST: usize = 400;
+    let centres = noise(0..FIRST as u64 + 300);
+    let rows = Vec::from_iter(centres.chunks(DIM).take(FIRST).flat_map(|at| at.repeat(250)));
+    let (options, ids) = (BuildOptions::new(SCHEMA, 20), Vec::from_iter(0..250 * FIRST as u64));
+    let mut rig = rig_of(&build_in_process(&options, &ids, &perturbed(&rows, 0.03, 1000)).unwrap());
+    let later = perturbed(&centres[FIRST * DIM..].repeat(10), 0.03, 500_000);
+    for (id, row) in (1 << 20..).zip(later.chunks(DIM)) {
+        let vertex = insert(&rig, id, 1, row);
+        let holders = replicas(&rig, partition_of(&rig, vertex.cell));
+        holders.for_each(|shared| assert!(shared.write().graph.link(vertex, &[])));
+    }
+    let faint = Vec::from_iter(centres[FIRST * DIM..].iter().map(|x| 0.5 * x));
+    let queries = perturbed(&faint, 1.5, 900_000);
+    let nearest = exact_neighbours(Metric::L2, DIM, &centres, &queries, 1);
+    let found = |rig: &mut Rig| {
+        let replies = answers(rig, &queries, |request| request).into_iter().zip(&nearest);
+        replies.filter(|(reply, truth)| reply.hits[0].distance < 1.02 * truth[0].distance).count()
+    };
+    let untold = found(&mut rig);
+    tell_of_groups(&mut rig);
+    let lists = rig.views[&ServerId(1)].collections[&COLLECTION].long.len();
+    let told = found(&mut rig);
+    assert!(lists > 64 && told >= 294 && told > untold, "{lists} lists, {told}, {untold}");
+}
+
+#[test]
+fn most_ordinary_searches_scan_no_cell() {
+    let found = answers(&mut rig_of(&BUILT), &QUERIES, |request| request);
+    let scanning = mean(&found, |answer| answer.trace.scanned.min(1));
+    assert!(scanning < 0.4 && recall(&found, 10) >= 0.97, "{scanning}, {}", recall(&found, 10));
 }
 
 #[test]

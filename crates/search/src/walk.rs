@@ -220,6 +220,7 @@ impl Walk<'_, '_> {
             self.expand_frontier()?;
             let has_more = self.look_for_misplaced()
                 || self.scan_if_confined()
+                || self.doubt_home()
                 || self.queue_promising_cell()
                 || self.seed_fresh_beside_results()
                 || self.take_hints(&collection.long)

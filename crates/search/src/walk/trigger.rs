@@ -67,16 +67,23 @@ impl ReachedCells {
 }
 
 impl Walk<'_, '_> {
-    /// Begins the fallback if any sign calls for it, or else has the home scanned unless the query is an
-    /// ordinary one. Returns whether it has done either.
+    /// Has the home scanned unless the query is an ordinary one. Returns whether that is news.
+    pub(super) fn doubt_home(&mut self) -> bool {
+        let scale = self.scale();
+        let is_ordinary = ORDINARY_SCALE
+            .contains(&(scale / self.baton.progress.walk.cells.home_score))
+            && self.farness(scale) < ORDINARY_FARNESS;
+        !is_ordinary && self.baton.progress.walk.cells.require_homes()
+    }
+
+    /// Begins the fallback if any sign calls for it, and returns whether it has.
     pub(super) fn doubt_edges(&mut self) -> bool {
         let walk = &self.baton.progress.walk;
         if walk.effort.is_fixed || walk.cells.is_falling_back() {
             return false;
         }
         let scale = self.scale();
-        let farness = self.farness(scale);
-        let has_doubts = self.is_far(farness, scale)
+        let has_doubts = self.is_far(scale)
             || self.are_centroids_tied()
             || self.is_on_island(scale)
             || self.is_flat(scale)
@@ -87,16 +94,13 @@ impl Walk<'_, '_> {
             self.rank_more_cells();
             self.notes.counts.wants_hints = true;
         }
-        let cells = &mut self.baton.progress.walk.cells;
-        let is_ordinary =
-            farness < ORDINARY_FARNESS && ORDINARY_SCALE.contains(&(scale / cells.home_score));
-        has_doubts || !is_ordinary && cells.require_homes()
+        has_doubts
     }
 
     /// Whether the query is much farther from its results than they are from their own neighbours.
     /// Their edges then say little about what else is as near to it.
-    fn is_far(&self, farness: f32, scale: f32) -> bool {
-        let cells = &self.baton.progress.walk.cells;
+    fn is_far(&mut self, scale: f32) -> bool {
+        let (farness, cells) = (self.farness(scale), &self.baton.progress.walk.cells);
         let is_beside = self.notes.beam.score_at(self.baton.judged()) < cells.home_score;
         // Under the dot product, slight differences in length make any tight cluster seem far.
         let leads_clearly = self.scoring == Scoring::Dot && cells.spread > CLEAR_LEAD * scale;

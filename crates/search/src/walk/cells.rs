@@ -147,7 +147,8 @@ impl CellQueue {
     /// The cells that the fallback has yet to scan, in order, each with its [gain](crate::gain).
     pub fn due(&self, best: &[Found], rules: &Rules) -> Vec<(CellId, f32)> {
         let count = if self.is_falling_back() { self.patience(best, rules) } else { 0 };
-        let gain = |rank| 2.0 * FALLBACK_GAIN * (count - rank) as f32 / (count * count) as f32;
+        let first = 2.0 * FALLBACK_GAIN / count.min(self.ranked.len()) as f32;
+        let gain = |rank| first * (count - rank) as f32 / count as f32;
         let due = self.ranked.iter().take(count).enumerate().filter(|at| !self.is_scanned(*at.1));
         due.map(|(rank, &cell)| (cell, gain(rank))).collect()
     }

@@ -1,5 +1,6 @@
 //! Whole clusters in virtual time, and a model of the lease protocol.
 
+mod ambushes;
 mod cluster;
 mod disks;
 mod failover;

@@ -12,16 +12,16 @@ use trellis_types::{PartitionId, ServerId};
 use super::cluster::{Cluster, SYNC, ms};
 use super::host::Disk;
 use crate::wire::{GroupMessage, Packet};
-use crate::{GroupId, RequiredWitnesses, Urgency};
+use crate::{GroupId, Urgency};
 
-const SERVERS: usize = 5;
-const GROUPS: [GroupId; 2] = [PartitionId(0), PartitionId(1)];
+pub(super) const SERVERS: usize = 5;
+pub(super) const GROUPS: [GroupId; 2] = [PartitionId(0), PartitionId(1)];
 
-struct Trial {
-    cluster: Cluster,
-    placement: BTreeMap<GroupId, Vec<usize>>,
+pub(super) struct Trial {
+    pub(super) cluster: Cluster,
+    pub(super) placement: BTreeMap<GroupId, Vec<usize>>,
     /// Whether every server that does not vote in a group is to be a read replica of it.
-    has_read_replicas: bool,
+    pub(super) has_read_replicas: bool,
 }
 
 impl Trial {
@@ -39,7 +39,7 @@ impl Trial {
         (0..SERVERS).filter(|_| self.has_read_replicas).collect()
     }
 
-    fn load(&mut self, steps: u32) {
+    pub(super) fn load(&mut self, steps: u32) {
         let read_replicas = self.read_replicas();
         let cluster = &mut self.cluster;
         for _ in 0..steps {
@@ -137,7 +137,7 @@ impl Trial {
     }
 
     /// Heals everything, and waits until each group is whole, in its place, and takes writes.
-    fn recover(&mut self) {
+    pub(super) fn recover(&mut self) {
         self.heal();
         let read_replicas = self.read_replicas();
         for (&group, servers) in &self.placement {
@@ -243,93 +243,6 @@ fn a_volume_that_is_rolled_back_amid_random_faults_never_loses_a_write() {
     assert!(found_out > 0, "the trial did too little");
 }
 
-/// Gives each server other notaries, by telling it that random servers are being drained.
-fn shuffle_notaries(cluster: &mut Cluster) {
-    let size = cluster.servers.len();
-    for server in Vec::from_iter((0..size).filter(|&server| cluster.is_running(server))) {
-        let draining = (0..size as u32).map(ServerId).filter(|_| cluster.rng.random()).collect();
-        let required = RequiredWitnesses { draining, ..Default::default() };
-        cluster.act(server, |process| process.groups.require_witnesses(required));
-    }
-}
-
-/// Splits the network in two at random, but with `together` on one side and `apart` on the other.
-fn split(cluster: &mut Cluster, together: &[usize], apart: &[usize]) {
-    let (size, share) = (cluster.servers.len(), cluster.rng.random());
-    let is_inside =
-        |s: &usize| together.contains(s) || !apart.contains(s) && cluster.rng.random_bool(share);
-    let inside = Vec::from_iter((0..size).filter(is_inside));
-    cluster.cuts.clear();
-    cluster.cut_off(&inside);
-}
-
-/// A voter works beside one other, or both. Its volume then goes back, often amid a power cut that leaves
-/// its peers with only what they had synced, and it meets only the third.
-fn ambush(trial: &mut Trial) {
-    let size = trial.cluster.servers.len();
-    let mut voters = trial.placement[&GROUPS[0]].clone();
-    voters.shuffle(&mut trial.cluster.rng);
-    let [victim, mate, third] = voters[..] else { panic!("a group has three voters") };
-    let mut snapshots = Vec::new();
-    for _ in 0..trial.cluster.rng.random_range(1..4) {
-        let cluster = &mut trial.cluster;
-        match cluster.rng.random_bool(0.7) {
-            true => split(cluster, &[victim, mate], &[third]),
-            false => split(cluster, &voters, &[]),
-        }
-        cluster.mishaps = [0.0, 0.0, 0.1][cluster.rng.random_range(0..3)];
-        match cluster.rng.random_range(0..6) {
-            0 | 1 => shuffle_notaries(cluster),
-            2 => {
-                let mut servers = Vec::from_iter(0..size);
-                servers.shuffle(&mut cluster.rng);
-                trial.placement.insert(GROUPS[0], servers[..3].into());
-            }
-            3 => cluster.leaders(GROUPS[0]).into_iter().for_each(|leader| {
-                let to = ServerId(voters[cluster.rng.random_range(0..3)] as u32);
-                cluster.act(leader, |process| process.groups.transfer_leadership(GROUPS[0], to))
-            }),
-            _ => {}
-        }
-        for _ in 0..3 {
-            snapshots.push(trial.cluster.servers[victim].disk.clone());
-            let steps = [1, 2, 10, 40, 60][trial.cluster.rng.random_range(0..5)];
-            trial.load(steps);
-        }
-    }
-    let cluster = &mut trial.cluster;
-    if cluster.rng.random() {
-        (0..size).for_each(|server| cluster.kill(server));
-    }
-    split(cluster, &[victim, third], &[mate]);
-    let old = snapshots.swap_remove(cluster.rng.random_range(0..snapshots.len()));
-    cluster.restart_with(victim, old);
-    for server in Vec::from_iter((0..size).filter(|&server| !cluster.is_running(server))) {
-        cluster.start(server);
-    }
-    trial.load(180);
-    if trial.cluster.rng.random_bool(0.3) {
-        trial.cluster.kill(victim);
-    }
-}
-
-#[test]
-fn a_volume_that_goes_back_and_meets_only_the_third_replica_never_loses_a_write() {
-    for seed in seeds() {
-        println!("seed {seed}");
-        let mut cluster = Cluster::new([3, 4, 5, 6, 9][seed as usize % 5], seed);
-        cluster.create(GROUPS[0], &[0, 1, 2]);
-        let placement = BTreeMap::from([(GROUPS[0], vec![0, 1, 2])]);
-        let has_read_replicas = cluster.servers.len() == SERVERS && seed % 2 == 0;
-        let mut trial = Trial { cluster, placement, has_read_replicas };
-        for _ in 0..6 {
-            trial.recover();
-            ambush(&mut trial);
-        }
-        trial.recover();
-    }
-}
-
 /// `has_read_replicas` is asked before each fault.
 fn run(seed: u64, has_read_replicas: impl Fn(&mut Cluster) -> bool) -> Cluster {
     let mut trial = Trial::new(seed);
@@ -348,7 +261,7 @@ fn run(seed: u64, has_read_replicas: impl Fn(&mut Cluster) -> bool) -> Cluster {
     trial.cluster
 }
 
-fn seeds() -> Range<u64> {
+pub(super) fn seeds() -> Range<u64> {
     let Ok(range) = std::env::var("TRELLIS_SEEDS") else { return 0..40 };
     let (start, end) = range.split_once("..").expect("a range such as 0..100");
     start.parse().unwrap()..end.parse().unwrap()

@@ -72,6 +72,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [read-leases.md](read-leases.md): how every replica can answer searches without ever being stale.
 - [old-disks.md](old-disks.md): detecting a disk that has come back empty or as an old copy.
 - [notaries.md](notaries.md): committees that vouch for a disk, so that a live majority serves by itself.
+- [copysets.md](copysets.md): fewer pairs of servers share a partition, against more hand-offs.
 - [slow-servers.md](slow-servers.md): routing around a server that is slow, losing packets, partly cut off, or starting.
 - [recovery.md](recovery.md): repairing damaged files, and surviving full disks, without an operator.
 - [metadata.md](metadata.md): what the cluster's metadata holds, and why searches and writes never wait for it.

@@ -3,6 +3,7 @@
 mod coverage;
 mod cut;
 mod neighbourhood;
+mod pairs;
 mod place;
 mod rebalance;
 mod regroup;

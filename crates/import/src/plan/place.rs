@@ -10,6 +10,7 @@ use trellis_types::ServerId;
 
 use super::coverage::Coverage;
 use super::neighbourhood::{Neighbourhoods, WHOLE};
+use super::pairs::Pairs;
 
 /// How many servers keep each partition, if there are that many.
 pub const REPLICAS: usize = 3;
@@ -72,6 +73,7 @@ pub fn anneal(
     let unit = WHOLE * queries as f32 / partitions as f32;
     let mean_shares = shares.iter().map(Vec::len).sum::<usize>().div_ceil(partitions).max(1);
     let swaps = (SWAPS_PER_REPLICA * replicas * partitions).min(MAX_EFFORT / mean_shares);
+    let mut pairs = Pairs::of(placement, zones.len());
     for swap in 0..swaps {
         if swap % (swaps / BONUS_ADJUSTMENTS) == 0 {
             coverage.favour_the_idle(BONUS_ADJUSTMENTS);
@@ -87,13 +89,16 @@ pub fn anneal(
             unit * FIRST_TEMPERATURE * (LAST_TEMPERATURE / FIRST_TEMPERATURE).powf(cooled);
         let gain =
             coverage.shift(&shares[a], &[from], &[to]) + coverage.gain(&shares[b], &[to], &[from]);
-        let added_cost = cost(a, to) - cost(a, from) + cost(b, from) - cost(b, to);
+        let for_pairs = pairs.shift(&placement[a], from, to) + pairs.shift(&placement[b], to, from);
+        let added_cost = cost(a, to) - cost(a, from) + cost(b, from) - cost(b, to) + for_pairs;
         if rng.random::<f32>() < ((gain as f32 - unit * added_cost) / temperature).exp() {
             coverage.shift(&shares[b], &[to], &[from]);
             placement[a][i] = to;
             placement[b][j] = from;
         } else {
             coverage.shift(&shares[a], &[to], &[from]);
+            pairs.shift(&placement[b], from, to);
+            pairs.shift(&placement[a], to, from);
         }
     }
 }

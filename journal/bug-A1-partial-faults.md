@@ -203,3 +203,21 @@ servers, with 15% loss and deadlines of 0.4 and 3 s. Each is from four seeds, an
 Neither was kept. A third of the items fail even through the nearest of these relays, as they do if the link is broken, and through the farthest nothing is gained.
 Meanwhile a detour outlasts the loss by up to 18 s, so both mends failed more writes after the link had healed. Copies also double the traffic, and have every
 answer sent twice. Nor was the rule against slow relays undone: without it, one slow server stalled writes for up to 6 s soon after any short cut, while this case needs two lasting faults at once.
+
+## Measured again, with notaries
+
+Nothing here was mended, and all of the tests that are expected to fail were run again. These figures are in virtual time.
+
+| Case | Before | Now |
+|---|---|---|
+| A zone begins to lose packets: the median time until writes resume | 1.65 to 1.74 s | 1.69 s |
+| The seeds in which that takes over 2 s | 2 of 60 | 4 of 55, at 2.03 to 2.55 s |
+| The same under `dot` | Not measured | In all of 5 seeds, writes still stall after 4 s |
+| A lossy link among five servers: written items that fail after the grace period | A few in 300 seeds | None of 14,290, in 40 seeds of 6 s |
+| A lossy link whose only relay is 20 ms away: written items that fail | 55% | 52% of 8,489 |
+| The same link broken | 33% | 34% of 8,513 |
+| A write that a leader holds as it turns slow | 2.3 s | 2.46 s |
+| A very slow server amid stalls: writes resume after | 2.1 to 2.4 s | 2.35 s |
+| One that is little slower than the stalls: the slowest write | 0.5 s | 0.40 s |
+
+Through the distant relay, 80% of the searches failed too, whether the link was lossy or broken. That was not traced.

@@ -212,7 +212,7 @@ Nothing here was mended, and all of the tests that are expected to fail were run
 |---|---|---|
 | A zone begins to lose packets: the median time until writes resume | 1.65 to 1.74 s | 1.69 s |
 | The seeds in which that takes over 2 s | 2 of 60 | 4 of 55, at 2.03 to 2.55 s |
-| The same under `dot` | Not measured | In all of 5 seeds, writes still stall after 4 s |
+| The same under `dot` | Counted in the row above, so this is worse. The cause was not traced. | In all of 5 seeds, writes still stall after 4 s |
 | A lossy link among five servers: written items that fail after the grace period | A few in 300 seeds | None of 14,290, in 40 seeds of 6 s |
 | A lossy link whose only relay is 20 ms away: written items that fail | 55% | 52% of 8,489 |
 | The same link broken | 33% | 34% of 8,513 |

@@ -53,9 +53,9 @@ A notary that is down gives way to a running server at once. With nobody to repl
 
 | Committee | It is dropped after | Why |
 |---|---|---|
-| Four or five | 10 s | Servers do not lose power in the same instant, and the first to fall silent may be among those that return. |
+| Five | 10 s | Servers do not lose power in the same instant, and the first to fall silent may be among those that return. |
 | Three | `rebuild_after_s` | Three is the least of which a restart can miss any one. |
-| Two | 0.2 s if its connection closed, and otherwise 10 s | A restart needs both, so this is as it was. |
+| Two or four | 0.2 s if its connection closed, and otherwise 10 s | One fewer lowers R and leaves W. Four were at first kept for 10 s, and three of five servers that restarted soon after two had ended then waited, where before they did not. |
 
 ## What cannot be had
 

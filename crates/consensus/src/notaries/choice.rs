@@ -124,9 +124,10 @@ impl Choice {
         let (peers, down_ticks) = (candidates.peers, self.outage(server).down_ticks);
         match size {
             ..=1 => false,
-            // A restart needs both of two. One whose connection has closed has probably stopped.
-            2 if candidates.is_leaving => !peers.is_heard(server),
-            2 if peers.has_hung_up(server) => down_ticks >= BRIEF_TICKS,
+            // One fewer leaves the write quorum as it is, and spares a restart one answer. A server
+            // whose connection has closed has probably stopped.
+            2 | 4 if candidates.is_leaving => !peers.is_heard(server),
+            2 | 4 if peers.has_hung_up(server) => down_ticks >= BRIEF_TICKS,
             // Three are the fewest of which a restart can do without any one.
             3 => down_ticks >= candidates.dead_ticks.max(LONG_TICKS),
             _ => down_ticks >= LONG_TICKS,

@@ -138,6 +138,15 @@ fn it_serves_after_two_die_together_for_good() {
 }
 
 #[test]
+fn it_serves_after_two_end_and_all_others_restart_a_moment_later() {
+    assert_serves(&[5, 6, 9], |cluster, a, b, _| {
+        [a, b].into_iter().for_each(|server| cluster.hang_up(server));
+        cluster.run_for(ms(300));
+        cluster.cut_power(|_| false);
+    });
+}
+
+#[test]
 fn it_serves_after_a_zone_dies() {
     assert_serves(&[3, 5, 6, 9], |cluster, a, _, _| {
         (a % 3..cluster.servers.len()).step_by(3).for_each(|server| cluster.kill(server));

@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 use trellis_graph::Hit;
 use trellis_types::Address;
-use trellis_vector::{Ranked, lowest_below, sort_ranked};
+use trellis_vector::{Lowest, Ranked};
 
 use crate::shortlist::MAX_LISTED;
 
@@ -32,7 +32,7 @@ pub(crate) struct Beam {
     pub best: Vec<Found>,
     /// How many of the best are kept.
     depth: usize,
-    /// Every vertex that was admitted. `arrivals` and `frontier` name them by position.
+    /// Every vertex that was admitted. The frontier has their scores.
     admitted: Vec<Address>,
     /// The score of each vertex that may yet be expanded, and infinity for any other.
     frontier: Vec<f32>,
@@ -45,7 +45,9 @@ pub(crate) struct Beam {
     ceilings: Vec<f32>,
     /// How many of the last contenders have yet to be merged into those and the best.
     unmerged: usize,
-    arrivals: Vec<Ranked>,
+    // These are only buffers.
+    scores: Vec<f32>,
+    lowest: Lowest,
     places: Vec<usize>,
 }
 
@@ -112,9 +114,14 @@ impl Beam {
 
     /// Merges the new vertices into the best. That costs far less than inserting each in turn.
     pub fn merge(&mut self) {
+        if self.unmerged == 0 {
+            return;
+        }
         let (worst, ceiling, sigmas) = (self.worst(), self.ceiling(), self.sigmas);
         let new = &self.contenders[self.contenders.len() - std::mem::take(&mut self.unmerged)..];
-        least(new.iter().map(|hit| hit.score), worst, self.depth, &mut self.arrivals);
+        self.scores.clear();
+        self.scores.extend(new.iter().map(|hit| hit.score));
+        let better = self.lowest.below(&self.scores, self.depth, worst).iter();
         let found = |key: &Ranked| Found {
             address: new[key.number() as usize].address,
             score: key.score(),
@@ -122,22 +129,13 @@ impl Beam {
             length: UNMEASURED,
             sightings: 0,
         };
-        merge(
-            &mut self.best,
-            self.arrivals.iter().map(found),
-            self.depth,
-            &mut self.places,
-            |found| found.score,
-        );
+        merge(&mut self.best, better.map(found), self.depth, &mut self.places, |found| found.score);
         let k = self.ceilings.len();
-        least(new.iter().map(|hit| hit.score + sigmas * hit.sigma), ceiling, k, &mut self.arrivals);
-        merge(
-            &mut self.ceilings,
-            self.arrivals.iter().map(|key| key.score()),
-            k,
-            &mut self.places,
-            |&score| score,
-        );
+        self.scores.iter_mut().zip(new).for_each(|(score, hit)| *score += sigmas * hit.sigma);
+        let lower = self.lowest.below(&self.scores, k, ceiling).iter();
+        merge(&mut self.ceilings, lower.map(|key| key.score()), k, &mut self.places, |&score| {
+            score
+        });
         if self.contenders.len() > 2 * MAX_LISTED {
             let mut all = std::mem::take(&mut self.contenders);
             all.select_nth_unstable_by(MAX_LISTED, |a, b| self.floor(a).total_cmp(&self.floor(b)));
@@ -148,8 +146,8 @@ impl Beam {
     }
 
     /// The best `count` vertices of the frontier that score at most `reach`, in order.
-    pub fn next(&self, count: usize, reach: f32) -> Vec<Ranked> {
-        lowest_below(&self.frontier, count, reach.next_up())
+    pub fn next(&mut self, count: usize, reach: f32) -> &[Ranked] {
+        self.lowest.below(&self.frontier, count, reach.next_up())
     }
 
     /// Takes one of those out of the frontier.
@@ -158,24 +156,6 @@ impl Beam {
         self.frontier[next.number() as usize] = f32::INFINITY;
         self.admitted[next.number() as usize]
     }
-}
-
-/// Sets `least` to the first `count` of the scores that are under `limit`, with their positions.
-#[inline]
-fn least(
-    scores: impl ExactSizeIterator<Item = f32>,
-    limit: f32,
-    count: usize,
-    least: &mut Vec<Ranked>,
-) {
-    least.resize(scores.len(), Ranked::new(0.0, 0));
-    let (slots, mut kept) = (&mut least[..], 0);
-    for (position, score) in (0..).zip(scores) {
-        slots[kept] = Ranked::new(score, position);
-        kept += usize::from(score < limit);
-    }
-    sort_ranked(&mut slots[..kept]);
-    least.truncate(kept.min(count));
 }
 
 /// Merges two sorted lists, and keeps the first `count`. It works from the back, where the room is.
@@ -191,13 +171,14 @@ fn merge<T: Copy>(
     places.extend(new.clone().map(|item| kept.partition_point(|old| score(old) <= score(&item))));
     let (mut old, mut ahead) = (kept.len(), new.len());
     kept.extend(new.clone());
+    let (all, places) = (&mut kept[..], &places[..]);
     while ahead > 0 {
         // This also copies where a new item will go, which saves a branch.
-        kept[old + ahead - 1] = kept[old.saturating_sub(1)];
+        all[old + ahead - 1] = all[old.saturating_sub(1)];
         let is_new = places[ahead - 1] == old;
         (old, ahead) = (old - usize::from(!is_new), ahead - usize::from(is_new));
     }
-    new.zip(&*places).enumerate().for_each(|(ahead, (item, place))| kept[place + ahead] = item);
+    new.zip(places).enumerate().for_each(|(ahead, (item, place))| all[place + ahead] = item);
     kept.truncate(count);
 }
 

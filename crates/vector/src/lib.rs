@@ -36,9 +36,7 @@ pub use one_to_many::squared_distances;
 pub use scorer::{
     Cut, Estimates, ROW_HEAD_BYTES, ROW_PREFIX_BYTES, RoundedAnchor, Scorer, ScorerSet, blur_sigma,
 };
-pub use select::{
-    Ranked, likely_cut, lowest, lowest_below, positions_below, set_bits, sort_ranked,
-};
+pub use select::{Lowest, Ranked, lowest, set_bits, sort_ranked};
 pub use simd::{prefetch, prefetch_all, prefetch_beyond};
 pub use space::{BadVector, Space, fingerprint, narrowed};
 pub use table::{CodeTable, TableBlock, TableQuery};

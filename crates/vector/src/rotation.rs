@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::simd::widest;
 
 const ROUNDS: u64 = 3;
+const LANES: usize = 16;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Rotation {
@@ -77,15 +78,27 @@ impl Rotation {
 widest! {
     fn hadamard(block: &mut [f32], factors: &[f32]) {
         block.iter_mut().zip(factors).for_each(|(x, factor)| *x *= factor);
-        // The narrow passes are spelled out so that each is compiled for its width.
-        butterflies(block, 1);
-        butterflies(block, 2);
-        butterflies(block, 4);
-        butterflies(block, 8);
-        for level in 4..block.len().ilog2() {
+        // The narrow passes stay within a register.
+        for lanes in block.as_chunks_mut().0 {
+            *lanes = within::<8>(within::<4>(within::<2>(within::<1>(*lanes))));
+        }
+        let done = if block.len() >= LANES { LANES.ilog2() } else { 0 };
+        for level in done..block.len().ilog2() {
             butterflies(block, 1 << level);
         }
     }
+}
+
+/// As [`butterflies`], to the bit.
+#[inline(always)]
+fn within<const WIDTH: usize>(lanes: [f32; LANES]) -> [f32; LANES] {
+    let mut next = lanes;
+    for at in 0..LANES {
+        let sign = u32::from(at & WIDTH != 0) << 31;
+        next[at] = lanes[at ^ WIDTH] + f32::from_bits(lanes[at].to_bits() ^ sign);
+    }
+    // Otherwise the compiler may vectorise across registers, with gathers.
+    std::hint::black_box(next)
 }
 
 #[inline(always)]

@@ -4,6 +4,7 @@
 use std::hint::black_box;
 use std::ops::AddAssign;
 
+use crate::kernel::{LANES, with_kernel};
 use crate::simd::widest;
 
 const SIGN: u32 = 1 << 31;
@@ -38,27 +39,42 @@ impl Ranked {
 
 /// The `count` lowest scores with their positions, in order. Of equal scores the earlier is first.
 pub fn lowest(scores: &[f32], count: usize) -> Vec<Ranked> {
-    let (cut, mut positions) = (likely_cut(scores, count), Vec::with_capacity(4 * count));
-    match cut < f32::INFINITY {
-        true => positions_below(scores, cut.next_up(), &mut positions),
-        false => positions.extend(0..scores.len() as u32),
+    let mut lowest = Lowest::default();
+    if lowest.below(scores, count, f32::INFINITY).len() < count.min(scores.len()) {
+        lowest.positions = Vec::from_iter(0..scores.len() as u32);
+        lowest.rank(scores, count);
     }
-    first_of(scores, positions, count)
+    lowest.ranked
 }
 
-/// As [`lowest`], among the scores that are under `limit`.
-pub fn lowest_below(scores: &[f32], count: usize, limit: f32) -> Vec<Ranked> {
-    let mut positions = Vec::with_capacity(4 * count);
-    positions_below(scores, likely_cut(scores, count).next_up().min(limit), &mut positions);
-    first_of(scores, positions, count)
+/// Buffers for picking the lowest scores again and again.
+#[derive(Default)]
+pub struct Lowest {
+    positions: Vec<u32>,
+    ranked: Vec<Ranked>,
 }
 
-fn first_of(scores: &[f32], positions: Vec<u32>, count: usize) -> Vec<Ranked> {
-    let mut ranked =
-        Vec::from_iter(positions.into_iter().map(|at| Ranked::new(scores[at as usize], at)));
-    sort_ranked(&mut ranked);
-    ranked.truncate(count);
-    ranked
+impl Lowest {
+    /// As [`lowest`], among the scores that are under `limit`.
+    pub fn below(&mut self, scores: &[f32], count: usize, limit: f32) -> &[Ranked] {
+        positions_below(scores, limit, &mut self.positions);
+        if self.positions.len() > MOST_COUNTED.max(2 * count) {
+            positions_below(
+                scores,
+                likely_cut(scores, count).next_up().min(limit),
+                &mut self.positions,
+            );
+        }
+        self.rank(scores, count)
+    }
+
+    fn rank(&mut self, scores: &[f32], count: usize) -> &[Ranked] {
+        self.ranked.clear();
+        self.ranked.extend(self.positions.iter().map(|&at| Ranked::new(scores[at as usize], at)));
+        sort_ranked(&mut self.ranked);
+        self.ranked.truncate(count);
+        &self.ranked
+    }
 }
 
 widest! {
@@ -107,7 +123,7 @@ widest! {
     ///
     /// The scores are split into `2 * count` groups or a few more, and the selection runs on only
     /// the lowest of each.
-    pub fn likely_cut(scores: &[f32], count: usize) -> f32 {
+    fn likely_cut(scores: &[f32], count: usize) -> f32 {
         let groups = (2 * count + 1).next_multiple_of(16);
         if scores.len() < groups {
             return f32::INFINITY;
@@ -137,25 +153,23 @@ widest! {
     }
 }
 
-widest! {
-    /// Sets `positions` to those of the scores that are below `cut`.
-    pub fn positions_below(scores: &[f32], cut: f32, positions: &mut Vec<u32>) {
-        const RUN: usize = 64;
-        positions.clear();
-        let (runs, rest) = scores.as_chunks::<RUN>();
-        let mut last = [f32::INFINITY; RUN];
-        last[..rest.len()].copy_from_slice(rest);
-        for (first, run) in (0..).step_by(RUN).zip(runs.iter().chain([&last])) {
-            let mut below = 0u64;
-            for (at, &score) in run.iter().enumerate() {
-                below |= u64::from(score < cut) << at;
+/// Sets `positions` to those of the scores that are below `cut`, with no branch on any score.
+fn positions_below(scores: &[f32], cut: f32, positions: &mut Vec<u32>) {
+    let ((runs, rest), mut last) = (scores.as_chunks::<LANES>(), [f32::INFINITY; LANES]);
+    last[..rest.len()].copy_from_slice(rest);
+    positions.resize(scores.len() + LANES, 0);
+    with_kernel(
+        0,
+        #[inline(always)]
+        |kernel| {
+            let (room, mut count) = (&mut positions[..], 0);
+            for (first, &run) in (0..).step_by(LANES).zip(runs.iter().chain([&last])) {
+                let next = room[count..].first_chunk_mut().expect("room for a run");
+                count += kernel.list(kernel.below(run, cut), first, next);
             }
-            while below != 0 {
-                positions.push(first + below.trailing_zeros());
-                below &= below - 1;
-            }
-        }
-    }
+            positions.truncate(count);
+        },
+    );
 }
 
 /// The positions of a word's set bits, ascending.

@@ -10,8 +10,9 @@ mod scoring;
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use trellis_types::{Address, CellId};
-use trellis_vector::{Estimates, Scoring, dot};
+use trellis_vector::{Estimates, Scoring, dot, prefetch};
 
 pub use self::partitions::Graphs;
 use self::partitions::{Partitions, Sought};
@@ -129,10 +130,27 @@ impl<'a> Accessor<'a> {
         (self.graphs.of)(cell).map_or(&[], |graph| graph.slabs(cell))
     }
 
+    /// As [`Self::slabs`], but by their cards, which a walk has in its cache.
+    pub fn slabs_met(&self, cell: CellId) -> impl Iterator<Item = &'a Slab> + Clone {
+        (0..).map_while(move |number| self.slab_of(SlabId { cell, number }.address(0)))
+    }
+
+    /// Prefetches the cards and the headers of these cells' first slabs.
+    pub fn prefetch_cells(&mut self, cells: impl Iterator<Item = CellId>) {
+        let Buffers { partitions, sought, keys, .. } = &mut self.buffers;
+        keys.clear();
+        keys.extend(
+            cells.flat_map(|cell| [0, 1].map(|number| VertexKey::new(SlabId { cell, number }, 0))),
+        );
+        let sought =
+            partitions.seek(self.graphs, keys, &mut Vec::from_iter(0..keys.len() as u32), sought);
+        sought.iter().filter_map(|at| at.card.slab(keys[at.position as usize])).for_each(prefetch);
+    }
+
     /// Appends a few vertices from which to start a walk in a cell. They are spread over its slots.
     pub fn entries(&self, cell: CellId, entries: &mut Vec<Address>) {
-        let slabs = self.slabs(cell);
-        let step = slabs.iter().map(|slab| slab.slots()).sum::<usize>().div_ceil(ENTRIES);
+        let slabs = self.slabs_met(cell);
+        let step = slabs.clone().map(|slab| slab.slots()).sum::<usize>().div_ceil(ENTRIES);
         let mut first = 0;
         for slab in slabs {
             let is_dense = slab.counts().free == 0;
@@ -148,7 +166,7 @@ impl<'a> Accessor<'a> {
 
     /// Appends a cell's fresh vertices, to which no edge leads yet.
     pub fn fresh(&self, cell: CellId, fresh: &mut Vec<Address>) {
-        for slab in self.slabs(cell) {
+        for slab in self.slabs_met(cell) {
             fresh.extend(slab.fresh().map(|index| slab.id().address(index)));
         }
     }
@@ -196,11 +214,11 @@ impl<'a> Accessor<'a> {
         self.slab_of(address).filter(|slab| slab.has(index)).map(|slab| (slab, index))
     }
 
-    /// Prefetches the places and the radii of these vertices.
+    /// Prefetches the radii of these vertices.
     pub fn prefetch_details(&self, addresses: impl IntoIterator<Item = Address>) {
-        for (slab, index) in addresses.into_iter().filter_map(|address| self.locate(address)) {
-            slab.prefetch_details(index);
-        }
+        let found = addresses.into_iter().filter_map(|address| self.locate(address));
+        let radii: SmallVec<[_; 32]> = found.map(|(slab, index)| slab.radius_at(index)).collect();
+        radii.iter().for_each(|&radius| prefetch(radius));
     }
 
     /// A vertex's [radius](crate::Graph::radius), or zero if there is none.

@@ -89,9 +89,12 @@ impl Accessor<'_> {
                 cut,
                 estimates,
             );
+            // Any of these may be expanded next.
+            estimates
+                .passed()
+                .for_each(|(at, ..)| scorers.slab(rows.get(first + at).1.scorer).prefetch_header());
             for (at, score, sigma) in estimates.passed() {
                 let (row, queued) = rows.get(first + at);
-                scorers.slab(queued.scorer).prefetch_header();
                 let hit = Hit { address: batch[queued.position as usize].address(), score, sigma };
                 match row.state() {
                     SlotState::Fresh | SlotState::Linked => scored.live.push(hit),

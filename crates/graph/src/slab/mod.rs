@@ -19,7 +19,9 @@ use std::ops::Range;
 
 use aligned_vec::{AVec, ConstAlign};
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scorer, Scoring, code_bytes, decode, encode, fingerprint, prefetch};
+use trellis_vector::{
+    Scorer, Scoring, code_bytes, decode, encode, fingerprint, prefetch, prefetch_all,
+};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::radius::Radius;
@@ -275,7 +277,12 @@ impl Slab {
 
     #[inline]
     pub(crate) fn prefetch_details(&self, index: usize) {
-        prefetch(&self.radii[self.position(index)]);
+        prefetch(self.radius_at(index));
+    }
+
+    #[inline]
+    pub(crate) fn radius_at(&self, index: usize) -> &Radius {
+        &self.radii[self.position(index)]
     }
 
     /// The estimated scores of these slots, whatever their states. An erased slot's is infinite.
@@ -323,6 +330,7 @@ impl Slab {
     /// The indexes of the live vertices whose points have this fingerprint.
     pub fn with_fingerprint(&self, wanted: u16) -> impl Iterator<Item = usize> {
         const RUN: usize = 128;
+        prefetch_all(&*self.fingerprints);
         // Nearly every run has no match, and `contains` rules a run out with SIMD comparisons.
         let runs = self.fingerprints.chunks(RUN).enumerate();
         runs.filter(move |(_, run)| run.contains(&wanted))

@@ -133,7 +133,6 @@ impl Walk<'_, '_> {
         }
         wanted.truncate(length);
         self.notes.counts.shortlist.is_read_at_once = self.baton.progress.walk.filtering.spare > 0;
-        self.graph.access.prefetch_details(wanted.iter().map(|hit| hit.address));
         wanted.iter().for_each(|hit| self.list(hit.address, hit.score, hit.sigma));
         self.notes.beam.contenders = wanted;
     }

@@ -43,6 +43,8 @@ impl Walk<'_, '_> {
         self.expect_doubts();
         self.unpack();
         self.look_in_homes();
+        let near = self.baton.progress.walk.cells.near.iter().filter(|near| !near.is_held);
+        self.graph.access.prefetch_cells(near.map(|near| near.cell));
         self.seed_candidates();
         self.seed_near_cells(is_first_holder);
         if self.baton.query.is_shadow || self.baton.query.is_exact {
@@ -238,7 +240,7 @@ impl Walk<'_, '_> {
                 self.graph.access.entries(near.cell, &mut seeds);
             }
             // Few edges lead into a clump. Each has an anchor, besides that of its cell.
-            let anchors = self.graph.access.slabs(near.cell).iter().flat_map(|slab| slab.anchors());
+            let anchors = self.graph.access.slabs_met(near.cell).flat_map(|slab| slab.anchors());
             let scores = anchors.skip(1).map(|anchor| self.scoring.score(self.point, anchor));
             let best = scores.filter(|_| !walk.effort.is_fixed).reduce(f32::min);
             walk.cells.hints.extend(best.map(|best| (near.cell, best - CLUMP_SHARE * best.abs())));

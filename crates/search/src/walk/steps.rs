@@ -1,5 +1,6 @@
 //! The walk's inner loop: choose the best vertices, follow their edges, and score what is new.
 
+use smallvec::SmallVec;
 use trellis_vector::{Cut, Ranked};
 
 use super::state::Candidate;
@@ -9,6 +10,8 @@ use crate::request::Reason;
 /// The most vertices that are expanded together. A walk spends most of its time waiting for memory,
 /// and in a batch the cache misses overlap.
 const STRIDE: usize = 16;
+/// A round also costs in proportion to the results, so a search for many takes strides of up to this.
+const LONGEST_STRIDE: usize = 128;
 /// The most steps that a search may take. Only a fixed beam among almost nothing but tombstones
 /// takes this many.
 const MAX_STEPS: usize = 100_000;
@@ -17,10 +20,13 @@ const SEEDS_AT_ONCE: usize = 512;
 impl Walk<'_, '_> {
     /// Expands vertices, best first, until none within reach is left.
     pub(super) fn expand_frontier(&mut self) -> Result<(), OutOfSlice> {
+        let longest = (self.baton.progress.walk.effort.width / 4).clamp(STRIDE, LONGEST_STRIDE);
         while !self.is_out_of_steps() {
             let (reach, steps) = (self.reach(), self.steps());
             // The first strides are short, because each of them finds far better vertices.
-            let stride = self.notes.beam.next(STRIDE.min(2 + steps / 2), reach);
+            let stride = SmallVec::<[_; STRIDE]>::from_slice(
+                self.notes.beam.next(longest.min(2 + steps / 2), reach),
+            );
             if stride.is_empty() {
                 break;
             }

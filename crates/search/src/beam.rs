@@ -167,6 +167,9 @@ fn merge<T: Copy>(
     places: &mut Vec<usize>,
     score: impl Fn(&T) -> f32,
 ) {
+    if new.len() == 0 {
+        return;
+    }
     places.clear();
     places.extend(new.clone().map(|item| kept.partition_point(|old| score(old) <= score(&item))));
     let (mut old, mut ahead) = (kept.len(), new.len());
@@ -203,7 +206,8 @@ mod tests {
         }
         assert_eq!([1, 2, 3, 4].map(|rank| beam.score_at(rank)), [-2.5, 3.0, 7.0, f32::INFINITY]);
         assert_eq!(beam.ceiling(), 3.5);
-        beam.take(beam.next(1, 5.0)[0]);
+        let first = beam.next(1, 5.0)[0];
+        beam.take(first);
         assert!(beam.next(9, 5.0).iter().map(|next| next.score()).eq([0.0, 3.0]));
     }
 }

@@ -150,7 +150,7 @@ impl Reranking {
                 return Need::Nothing;
             }
             if let Some(cache) = cache {
-                batch.iter().for_each(|(_, handle)| cache.prefetch(handle));
+                cache.prefetch(batch.iter().map(|(_, handle)| handle));
                 batch.retain(|(_, handle)| {
                     let Some(cached) = cache.get(handle, record) else { return true };
                     work.cache_hits += 1;

@@ -5,12 +5,13 @@
 //! promise rests on an edge. Seeds and scans, on which promises do rest, get an exact answer.
 
 use rustc_hash::FxHashSet;
-use trellis_graph::VertexKey;
+use trellis_graph::{SLAB_SLOTS, SlabId, VertexKey};
 use trellis_types::Address;
 use trellis_vector::widest;
 
 /// The filter's first size, which an ordinary walk never outgrows. It has a word for each vertex.
 const FIRST_WORDS: usize = 1 << 12;
+const FEW_SLABS: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct Visited {
@@ -18,9 +19,7 @@ pub(crate) struct Visited {
     /// By word, how many edges have led to a vertex again. That only tunes the walk, so it may wrap.
     repeats: Vec<u8>,
     len: usize,
-    /// The vertices that must never be new again. They move to `indexed` only when a seed or a scan asks.
-    kept: Vec<Address>,
-    indexed: FxHashSet<Address>,
+    kept: Kept,
     /// The word and the bits of each edge of a batch.
     probes: Vec<[u32; 2]>,
 }
@@ -29,8 +28,6 @@ impl Visited {
     /// Call this before each walk.
     pub fn clear(&mut self) {
         self.kept.clear();
-        self.indexed.clear();
-        self.indexed.shrink_to(FIRST_WORDS);
         self.rebuild(FIRST_WORDS);
     }
 
@@ -40,7 +37,7 @@ impl Visited {
         self.make_room(edges.len());
         self.probes.resize(self.probes.len().max(edges.len()), [0; 2]);
         probe_all(edges, &mut self.probes);
-        let count = sift(edges, ends, &self.probes, &mut self.words, &mut self.repeats);
+        let count = sift(edges, ends, &mut self.probes, &mut self.words, &mut self.repeats);
         edges.truncate(count);
         self.len += count;
     }
@@ -48,22 +45,27 @@ impl Visited {
     /// Notes which of the new targets the walk has taken up. Any other may be forgotten.
     #[inline]
     pub fn keep(&mut self, vertices: impl Iterator<Item = Address>) {
-        self.kept.extend(vertices);
+        self.kept.recent.extend(vertices);
     }
 
     pub fn forget_all_but_kept(&mut self) {
         self.rebuild(self.words.len());
     }
 
-    /// Keeps a vertex, to which so many edges have led elsewhere. Returns whether it was not yet kept.
+    /// Keeps a vertex, to which so many edges have led elsewhere.
+    #[inline]
+    pub fn add(&mut self, vertex: Address, sightings: u8) {
+        self.make_room(1);
+        self.mark(vertex, sightings.saturating_sub(1));
+        self.kept.recent.push(vertex);
+    }
+
+    /// As [`Self::add`], and returns whether the vertex was not yet kept.
     pub fn insert(&mut self, vertex: Address, sightings: u8) -> bool {
         self.make_room(1);
-        if self.mark(vertex, sightings.saturating_sub(1)) {
-            self.kept.push(vertex);
-            return true;
-        }
-        self.indexed.extend(self.kept.drain(..));
-        self.indexed.insert(vertex)
+        let is_new = self.mark(vertex, sightings.saturating_sub(1)) || !self.kept.has(vertex);
+        self.kept.recent.extend(is_new.then_some(vertex));
+        is_new
     }
 
     /// About how many edges have led to a vertex that has been met, counting at least one.
@@ -92,7 +94,7 @@ impl Visited {
 
     #[cold]
     fn rebuild(&mut self, words: usize) {
-        let kept = self.kept.iter().chain(&self.indexed);
+        let kept = self.kept.recent.iter().chain(&self.kept.indexed);
         let kept = Vec::from_iter(kept.map(|&vertex| (vertex, self.sightings(vertex) - 1)));
         self.words.clear();
         self.words.resize(words, 0);
@@ -103,29 +105,66 @@ impl Visited {
     }
 }
 
+/// An exact set that is written far more often than it is asked. Hashing every vertex would take as long
+/// as the filter does, so it is a plain list until it has been asked about many slabs.
+#[derive(Default)]
+struct Kept {
+    recent: Vec<Address>,
+    indexed: FxHashSet<Address>,
+    /// The slab last asked about, how many of the recent vertices have been read for it, and its slots
+    /// among those.
+    focus: Option<(SlabId, usize, [u64; SLAB_SLOTS / 64])>,
+    slabs_asked: usize,
+}
+
+impl Kept {
+    fn clear(&mut self) {
+        self.recent.clear();
+        (self.indexed, self.focus, self.slabs_asked) = Default::default();
+    }
+
+    fn has(&mut self, vertex: Address) -> bool {
+        let (slab, index) = SlabId::of(vertex);
+        self.slabs_asked += usize::from(self.focus.take_if(|focus| focus.0 != slab).is_some());
+        if self.slabs_asked > FEW_SLABS {
+            self.indexed.extend(self.recent.drain(..));
+            return self.indexed.contains(&vertex);
+        }
+        let (_, read, slots) = self.focus.get_or_insert_with(|| (slab, 0, [0; _]));
+        for run in self.recent[std::mem::replace(read, self.recent.len())..].chunks(32) {
+            if run.iter().fold(false, |any, other| any | (other.cell == slab.cell)) {
+                for (other, index) in run.iter().map(|&other| SlabId::of(other)) {
+                    let is_own = (other.cell == slab.cell) & (other.number == slab.number);
+                    slots[index / 64] |= u64::from(is_own) << (index % 64);
+                }
+            }
+        }
+        slots[index / 64] >> (index % 64) & 1 == 1
+    }
+}
+
 /// As arguments, the slices are known not to overlap.
 #[inline(never)]
 fn sift(
     edges: &mut [VertexKey],
     ends: &mut [u32],
-    probes: &[[u32; 2]],
+    probes: &mut [[u32; 2]],
     words: &mut [u32],
     repeats: &mut [u8],
 ) -> usize {
     let mask = words.len().checked_sub(1).expect("it has been cleared");
-    let (repeats, mut start, mut count) = (&mut repeats[..=mask], 0, 0);
-    for end in ends {
-        let own = start..*end as usize;
-        for (edge, &[at, bits]) in own.clone().zip(&probes[own]) {
-            let at = at as usize & mask;
-            let is_old = words[at] & bits == bits;
-            words[at] |= bits;
-            repeats[at] = repeats[at].wrapping_add(is_old.into());
-            edges[count] = edges[edge];
-            count += usize::from(!is_old);
-        }
-        (start, *end) = (*end as usize, count as u32);
+    let (repeats, probes, mut count) = (&mut repeats[..=mask], &mut probes[..edges.len()], 0);
+    for (edge, [at, bits]) in probes.iter_mut().enumerate() {
+        let word = *at as usize & mask;
+        let is_new = *bits & !words[word] != 0;
+        words[word] |= *bits;
+        repeats[word] = repeats[word].wrapping_add(u8::from(!is_new));
+        edges[count] = edges[edge];
+        count += usize::from(is_new);
+        // The probe is used up, and keeps how many edges are left so far.
+        *at = count as u32;
     }
+    ends.iter_mut().for_each(|end| *end = probes[..*end as usize].last().map_or(0, |last| last[0]));
     count
 }
 

@@ -62,7 +62,7 @@ fn main() -> Result {
     let (mut handles, mut buffer) = (Vec::new(), Vec::new());
     time("12 cache hits", 100_000, |round| {
         handles.extend(random_handles(&records, round));
-        handles.iter().for_each(|handle| cache.prefetch(handle));
+        cache.prefetch(&handles);
         for handle in handles.drain(..) {
             black_box(cache.get(&handle, &mut buffer).ok_or("a block is not cached")?);
         }

@@ -37,6 +37,6 @@ pub use scorer::{
     Cut, Estimates, ROW_HEAD_BYTES, ROW_PREFIX_BYTES, RoundedAnchor, Scorer, ScorerSet, blur_sigma,
 };
 pub use select::{Lowest, Ranked, lowest, set_bits, sort_ranked};
-pub use simd::{prefetch, prefetch_all, prefetch_beyond};
+pub use simd::{prefetch, prefetch_addresses, prefetch_all, prefetch_beyond};
 pub use space::{BadVector, Space, fingerprint, narrowed};
 pub use table::{CodeTable, TableBlock, TableQuery};

@@ -42,7 +42,7 @@ pub fn lowest(scores: &[f32], count: usize) -> Vec<Ranked> {
     let mut lowest = Lowest::default();
     if lowest.below(scores, count, f32::INFINITY).len() < count.min(scores.len()) {
         lowest.positions = Vec::from_iter(0..scores.len() as u32);
-        lowest.rank(scores, count);
+        lowest.rank(scores, scores.len(), count);
     }
     lowest.ranked
 }
@@ -57,21 +57,22 @@ pub struct Lowest {
 impl Lowest {
     /// As [`lowest`], among the scores that are under `limit`.
     pub fn below(&mut self, scores: &[f32], count: usize, limit: f32) -> &[Ranked] {
-        positions_below(scores, limit, &mut self.positions);
-        if self.positions.len() > MOST_COUNTED.max(2 * count) {
-            positions_below(
-                scores,
-                likely_cut(scores, count).next_up().min(limit),
-                &mut self.positions,
-            );
+        let mut listed = positions_below(scores, limit, &mut self.positions);
+        if listed > MOST_COUNTED.max(2 * count) {
+            let cut = likely_cut(scores, count).next_up().min(limit);
+            listed = positions_below(scores, cut, &mut self.positions);
         }
-        self.rank(scores, count)
+        self.rank(scores, listed, count)
     }
 
-    fn rank(&mut self, scores: &[f32], count: usize) -> &[Ranked] {
+    fn rank(&mut self, scores: &[f32], listed: usize, count: usize) -> &[Ranked] {
         self.ranked.clear();
-        self.ranked.extend(self.positions.iter().map(|&at| Ranked::new(scores[at as usize], at)));
-        sort_ranked(&mut self.ranked);
+        self.ranked.extend(
+            self.positions[..listed].iter().map(|&at| Ranked::new(scores[at as usize], at)),
+        );
+        if self.ranked.len() > 1 {
+            sort_ranked(&mut self.ranked);
+        }
         self.ranked.truncate(count);
         &self.ranked
     }
@@ -82,8 +83,7 @@ widest! {
     /// it, by counting how many values are below each.
     pub fn sort_ranked(ranked: &mut [Ranked]) {
         match ranked.len() {
-            0..=1 => {}
-            2..=16 => sort_by_counting::<16>(ranked),
+            0..=16 => sort_by_counting::<16>(ranked),
             17..=32 => sort_by_counting::<32>(ranked),
             33..=MOST_COUNTED => sort_by_counting::<MOST_COUNTED>(ranked),
             _ => ranked.sort_unstable(),
@@ -153,23 +153,28 @@ widest! {
     }
 }
 
-/// Sets `positions` to those of the scores that are below `cut`, with no branch on any score.
-fn positions_below(scores: &[f32], cut: f32, positions: &mut Vec<u32>) {
-    let ((runs, rest), mut last) = (scores.as_chunks::<LANES>(), [f32::INFINITY; LANES]);
-    last[..rest.len()].copy_from_slice(rest);
-    positions.resize(scores.len() + LANES, 0);
+/// Writes the positions of the scores that are below `cut`, and returns how many they are.
+fn positions_below(scores: &[f32], cut: f32, positions: &mut Vec<u32>) -> usize {
+    let (runs, rest) = scores.as_chunks::<LANES>();
+    positions.resize(positions.len().max(scores.len()), 0);
+    let mut count = 0;
     with_kernel(
         0,
         #[inline(always)]
         |kernel| {
-            let (room, mut count) = (&mut positions[..], 0);
-            for (first, &run) in (0..).step_by(LANES).zip(runs.iter().chain([&last])) {
-                let next = room[count..].first_chunk_mut().expect("room for a run");
-                count += kernel.list(kernel.below(run, cut), first, next);
+            let (room, mut listed) = (&mut positions[..], 0);
+            for (nth, &run) in runs.iter().enumerate() {
+                let next = room[listed..].first_chunk_mut().expect("room for a run");
+                listed += kernel.list(kernel.below(run, cut), (nth * LANES) as u32, next);
             }
-            positions.truncate(count);
+            for (at, &score) in (scores.len() - rest.len()..).zip(rest) {
+                room[listed] = at as u32;
+                listed += usize::from(score < cut);
+            }
+            count = listed;
         },
     );
+    count
 }
 
 /// The positions of a word's set bits, ascending.

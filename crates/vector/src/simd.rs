@@ -60,6 +60,14 @@ fn prefetch_first<T: ?Sized>(bytes: usize, value: &T) {
     }
 }
 
+/// Prefetches whatever lies at these addresses, if anything does.
+#[inline(always)]
+pub fn prefetch_addresses(addresses: std::ops::Range<usize>) {
+    for line in addresses.start / LINE..addresses.end.div_ceil(LINE) {
+        prefetch_line(std::ptr::without_provenance(line * LINE));
+    }
+}
+
 /// Prefetches the cache line of the item at position `ahead`, even if that is beyond the slice.
 #[inline(always)]
 pub fn prefetch_beyond<T>(items: &[T], ahead: usize) {

@@ -81,8 +81,8 @@ impl Walk<'_, '_> {
         let scores = hits.map(|found| self.graph.layout.space.to_score(found.hit.distance));
         notes.beam.reset((k, baton.depth(), COARSE_FACTOR * sigmas), &walk.best, scores);
         notes.counts.shortlist.sigmas = sigmas;
-        walk.expanded.iter().for_each(|&vertex| _ = notes.visited.insert(vertex, 0));
-        walk.best.iter().for_each(|found| _ = notes.visited.insert(found.address, found.sightings));
+        walk.expanded.iter().for_each(|&vertex| notes.visited.add(vertex, 0));
+        walk.best.iter().for_each(|found| notes.visited.add(found.address, found.sightings));
         self.baton.progress.walk.expanded.reserve(rules.most_steps / EARLY_PARTS);
     }
 
@@ -201,7 +201,7 @@ impl Walk<'_, '_> {
         for (list, is_edge) in [(&mut candidates, true), (&mut long, false)] {
             list.retain(|candidate| {
                 let Some(partition) = self.graph.partition_here(candidate.address.cell) else {
-                    self.notes.visited.insert(candidate.address, candidate.sightings);
+                    self.notes.visited.add(candidate.address, candidate.sightings);
                     return true;
                 };
                 self.baton.progress.walk.mark_searched(partition);

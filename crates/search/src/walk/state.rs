@@ -77,7 +77,8 @@ impl WalkState {
 
     #[inline]
     pub fn mark_searched(&mut self, partition: PartitionId) {
-        if !self.searched.contains(&partition) {
+        // Where it is in the list is too random for the branch predictor.
+        if self.searched.iter().fold(true, |is_new, &other| is_new & (other != partition)) {
             self.searched.push(partition);
         }
     }

@@ -1,6 +1,7 @@
 //! The walk's inner loop: choose the best vertices, follow their edges, and score what is new.
 
 use smallvec::SmallVec;
+use trellis_graph::DEFAULT_MAX_DEGREE;
 use trellis_vector::{Cut, Ranked};
 
 use super::state::Candidate;
@@ -20,9 +21,11 @@ const SEEDS_AT_ONCE: usize = 512;
 impl Walk<'_, '_> {
     /// Expands vertices, best first, until none within reach is left.
     pub(super) fn expand_frontier(&mut self) -> Result<(), OutOfSlice> {
-        let longest = (self.baton.progress.walk.effort.width / 4).clamp(STRIDE, LONGEST_STRIDE);
         while !self.is_out_of_steps() {
             let (reach, steps) = (self.reach(), self.steps());
+            let wanted = self.baton.progress.walk.effort.width / 4;
+            let longest =
+                wanted.min(self.slice_edges / DEFAULT_MAX_DEGREE).clamp(STRIDE, LONGEST_STRIDE);
             // The first strides are short, because each of them finds far better vertices.
             let stride = SmallVec::<[_; STRIDE]>::from_slice(
                 self.notes.beam.next(longest.min(2 + steps / 2), reach),

@@ -404,7 +404,7 @@ impl Rig {
             }
         }
         if let Some(cache) = self.warm_cache.as_ref().filter(|_| !cached.is_empty()) {
-            cached.iter().for_each(|(_, record)| cache.prefetch(record));
+            cache.prefetch(cached.iter().map(|(_, record)| record));
             let mut buffer = Vec::new();
             for (id, record) in cached {
                 let record = cache.get(&record, &mut buffer).expect("the cache is warm");

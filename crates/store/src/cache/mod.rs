@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
 use trellis_vector::prefetch;
 
 use self::arena::{Arena, CHUNK_FRAMES, map_chunk};
@@ -94,12 +95,15 @@ impl BlockCache {
         Self { arena, state: Mutex::default(), preloading: RwLock::default() }
     }
 
-    /// Prefetches a cached record into the CPU's cache, so that the memory waits of several lookups
-    /// overlap.
-    pub fn prefetch(&self, handle: &RecordHandle) {
-        if let Some((slot, part)) = parts_of(handle).next() {
-            self.arena.read(slot, |page| prefetch(&page[part]));
-        }
+    /// Prefetches cached records into the CPU's cache. Their waits for memory overlap only if no lock
+    /// is taken between them, so each step is a loop of its own.
+    pub fn prefetch<'a>(&self, handles: impl IntoIterator<Item = &'a RecordHandle>) {
+        let parts: SmallVec<[_; 32]> =
+            handles.into_iter().filter_map(|at| parts_of(at).next()).collect();
+        parts.iter().for_each(|&(slot, _)| prefetch(slot));
+        let frames = parts.iter().filter_map(|(slot, part)| Some((slot.frame()?, part)));
+        frames.clone().for_each(|(frame, _)| self.arena.prefetch_lock(frame));
+        frames.for_each(|(frame, part)| self.arena.prefetch(frame, part));
     }
 
     /// Counts a use of the record, and copies it into `buffer` if it is cached.

@@ -72,11 +72,6 @@ impl Slots {
         self.pages[page].frame().is_some()
     }
 
-    /// Prefetches a slot that is about to be looked up into the CPU's cache.
-    pub fn prefetch(&self, page: usize) {
-        self.pages.get(page).into_iter().for_each(trellis_vector::prefetch);
-    }
-
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&*self.pages)
     }

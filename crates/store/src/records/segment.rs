@@ -116,7 +116,6 @@ impl Segment {
 
     pub(super) fn handle(self: &Arc<Self>, row: u32) -> Option<RecordHandle> {
         let (block, index) = (row / self.layout.block_rows, row % self.layout.block_rows);
-        self.slots.prefetch(block as usize * usize::from(self.layout.block_pages));
         (row < self.entry.rows).then(|| RecordHandle {
             segment: self.clone(),
             block,

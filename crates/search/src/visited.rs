@@ -130,7 +130,7 @@ impl Kept {
             self.indexed.extend(self.recent.drain(..));
             return self.indexed.contains(&vertex);
         }
-        let (_, read, slots) = self.focus.get_or_insert_with(|| (slab, 0, [0; _]));
+        let (_, read, slots) = self.focus.get_or_insert((slab, 0, [0; _]));
         for run in self.recent[std::mem::replace(read, self.recent.len())..].chunks(32) {
             if run.iter().fold(false, |any, other| any | (other.cell == slab.cell)) {
                 for (other, index) in run.iter().map(|&other| SlabId::of(other)) {

@@ -97,8 +97,8 @@ impl<'a> RowQueue<'a> {
     }
 
     #[inline(never)]
-    pub fn prefetch(&self, range: Range<usize>) {
-        let rows = self.rows[range].iter().map(|queued| self.bytes(queued));
+    pub fn prefetch(&self) {
+        let rows = self.rows.iter().map(|queued| self.bytes(queued));
         match self.row_bytes {
             32 | 64 => rows.for_each(|row| prefetch_beyond(row, 0)),
             _ => rows.for_each(prefetch_all),

@@ -46,11 +46,6 @@ impl<'a> Scorers<'a> {
         self.of_cards.resize(cards, NONE);
     }
 
-    #[inline]
-    pub fn slab(&self, scorer: u32) -> &'a Slab {
-        self.slabs[scorer as usize]
-    }
-
     /// The scorer of a card, and whether an edge had led into its slab before. Call [`Self::finish`]
     /// before using the scorer.
     #[inline]
@@ -94,7 +89,9 @@ impl<'a> Scorers<'a> {
                 None => self.unfinished.push((scorer, 0)),
             }
         }
-        self.unfinished.iter().for_each(|&(scorer, _)| self.slab(scorer).prefetch_header());
+        self.unfinished
+            .iter()
+            .for_each(|&(scorer, _)| self.slabs[scorer as usize].prefetch_header());
         let anchor = |(scorer, anchor): (u32, u8)| self.slabs[scorer as usize].anchor(anchor);
         self.unfinished.iter().for_each(|&one| prefetch(anchor(one)));
         self.unfinished.drain(..).for_each(|one| self.set.prepare(one.0, anchor(one)));

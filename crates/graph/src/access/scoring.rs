@@ -1,7 +1,7 @@
 //! Scoring a batch of vertices.
 //!
-//! Nearly every row is a cache miss, and so is the card of every new slab. The cards come while the
-//! other slabs' rows do, and the new slabs' rows while their scorers are prepared.
+//! Nearly every row is a cache miss, and so is the card of every new slab. So a batch waits twice: for
+//! its cards, and then for its rows. New slabs' scorers are prepared during the second wait.
 //!
 //! Prefetches are always in loops of their own. One that misses the TLB holds up all that follows it,
 //! so only those that are a few instructions apart overlap.
@@ -43,8 +43,7 @@ impl Accessor<'_> {
         let Buffers { partitions, sought, scorers, rows, odd, .. } = &mut self.buffers;
         rows.fill(batch, &mut scored.elsewhere);
         let sought = partitions.seek(self.graphs, batch, &mut scored.elsewhere, sought);
-        let (early, row_bytes) = (rows.len(), Row::bytes(self.point.len()));
-        rows.prefetch(0..early);
+        let row_bytes = Row::bytes(self.point.len());
         scorers.allow_for(partitions.cards);
         for &Sought { card, number, position } in sought {
             let key = batch[position as usize];
@@ -61,7 +60,7 @@ impl Accessor<'_> {
                 false => odd.push((slab, key.index(), scorer, position)),
             }
         }
-        rows.prefetch(early..rows.len());
+        rows.prefetch();
     }
 
     /// Queues the rows that are not plain. Only their slabs know where they are, and only they know
@@ -89,10 +88,6 @@ impl Accessor<'_> {
                 cut,
                 estimates,
             );
-            // Any of these may be expanded next.
-            estimates
-                .passed()
-                .for_each(|(at, ..)| scorers.slab(rows.get(first + at).1.scorer).prefetch_header());
             for (at, score, sigma) in estimates.passed() {
                 let (row, queued) = rows.get(first + at);
                 let hit = Hit { address: batch[queued.position as usize].address(), score, sigma };

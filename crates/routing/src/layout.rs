@@ -165,7 +165,10 @@ impl RoutingLayout {
         count: usize,
     ) -> Vec<(CellId, f32)> {
         let router = self.starting_router();
-        let mut cells = router.nearest(scoring, point, count);
+        let mut cells = match count {
+            NEAR_CELLS => router.near_cells(scoring, point).to_vec(),
+            _ => router.nearest(scoring, point, count),
+        };
         if scoring == Scoring::Dot {
             // A query's length does not affect its results, which are at least as long as the best
             // centroids. So a short query is stretched to that length before distances are

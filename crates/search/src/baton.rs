@@ -2,7 +2,7 @@
 //!
 //! It has three parts: the [`Query`], its [`Progress`], and the notes of the present [`Visit`].
 
-use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
 use trellis_routing::RoutingLayout;
 use trellis_store::{PayloadWish, SharedIndex, VectorIndex};
-use trellis_types::{Address, CollectionId, Datatype, Grantors, MAX_K, PartitionId, PointKey};
+use trellis_types::{Address, CollectionId, Grantors, MAX_K, PartitionId, PointKey};
 use trellis_vector::Scoring;
 
 use crate::effort::Effort;
@@ -19,6 +19,7 @@ use crate::forwarded_hit::ForwardedHits;
 use crate::lease_checks::CheckHandle;
 use crate::message::{SearchTicket, ThreadId};
 use crate::provisional::{PendingHit, Resolution};
+use crate::query_points::QueryPoints;
 use crate::read_positions::{ReadPositions, ReplicaRead};
 use crate::request::{EngineRequest, LinkingRequest, Reason};
 use crate::result_set::ResultSet;
@@ -96,6 +97,7 @@ pub(crate) struct Progress {
 /// What the present holder notes during one visit. It does not travel.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Visit {
+    pub points: OnceCell<Arc<QueryPoints>>,
     /// The grantors of the replicas that the present holder has just read.
     pub leases_used: Vec<Arc<Grantors>>,
     /// The first round of [probes](crate::probes) since the search reached this server.
@@ -201,26 +203,6 @@ impl Baton {
         match self.query.purpose {
             Purpose::Hits => layout.space.scoring(),
             Purpose::Linking => Scoring::L2,
-        }
-    }
-
-    pub fn point(&self, layout: &RoutingLayout) -> Vec<f32> {
-        match self.query.purpose {
-            Purpose::Hits => layout.space.query_point(&self.query.vector),
-            Purpose::Linking => self.query.vector.clone(),
-        }
-    }
-
-    /// The point that the query would have if it were saved, given its [`Self::point`]. The two
-    /// differ if saving would round the query.
-    pub fn own_point<'a>(&self, layout: &RoutingLayout, point: &'a [f32]) -> Cow<'a, [f32]> {
-        let is_rounded = layout.space.schema().datatype == Datatype::F16;
-        match self.query.purpose == Purpose::Hits
-            && self.scoring(layout) == Scoring::L2
-            && is_rounded
-        {
-            true => layout.space.point(&self.query.vector).into(),
-            false => point.into(),
         }
     }
 

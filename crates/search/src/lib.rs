@@ -44,6 +44,7 @@ mod message;
 mod payloads;
 mod probes;
 mod provisional;
+mod query_points;
 mod raw;
 mod read_positions;
 mod recall_monitor;

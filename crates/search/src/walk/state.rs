@@ -1,13 +1,12 @@
 //! The part of a baton that walks keep: what they have found, and where they have yet to look.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::{RoutingLayout, add};
 use trellis_store::VectorIndex;
 use trellis_types::{Address, CellId, Moment, PartitionId};
-use trellis_vector::Scoring;
+use trellis_vector::{Scoring, squared_distance};
 
 use super::cells::CellQueue;
 use crate::baton::{Baton, Purpose};
@@ -22,6 +21,8 @@ use crate::view::CollectionView;
 /// query has two homes, and the ranking of cells covers only the first. With this token gain, a
 /// search that cannot begin anywhere names both partitions in its partial reply.
 const SECOND_HOME_SHARE: f32 = 1e-3;
+/// A squared distance that makes no difference to a ranking of cells, as a share of their spacing.
+const SLIGHT_ROUNDING: f32 = 1e-5;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WalkState {
@@ -106,14 +107,16 @@ impl Baton {
     /// Asks the router where to begin.
     fn rank_cells(&mut self, layout: &RoutingLayout) {
         let (scoring, point) = (self.scoring(layout), self.point(layout));
-        let ranking = layout.rank_cells(scoring, &point);
+        // The home is that of the query as it would be saved. One lookup serves for both, unless
+        // rounding has moved the query far.
+        let own = self.own_point(layout, &point);
+        let is_near = squared_distance(&own, &point) <= SLIGHT_ROUNDING * layout.router.spacing();
+        let ranking = layout.rank_cells(scoring, if is_near { &own } else { &point });
         self.progress.walk.cells = CellQueue::new(&ranking.near_cells);
         self.progress.walk.gains = ranking.shares;
         let nearest = ranking.near_cells[0];
-        let first = match self.own_point(layout, &point) {
-            Cow::Owned(own) if own != point => self.first_home(layout, &point),
-            _ => (nearest.cell, nearest.score),
-        };
+        let first =
+            if is_near { (nearest.cell, nearest.score) } else { self.first_home(layout, &point) };
         self.set_homes(layout, first, layout.version.searched_generation(), &point);
         let WalkState { homes, gains, .. } = &mut self.progress.walk;
         let others = homes.iter().filter(|&&home| home != nearest.cell);

@@ -6,7 +6,7 @@
 //! | `memory` | `memory` | keeps the memory budget, and maintains the block cache |
 //! | `control` | `control`, `peers` | drives the [`Node`]: Raft, writes, metadata, recovery |
 //! | `log`, `lookup`, `transfer`, `background`, `plan` | `jobs` | the node's blocking jobs |
-//! | `search-N` | `searcher` | the API, batons, and reads for searches |
+//! | `search-N` | `searcher` | drivers have the API, batons and reads, and share the walks with workers |
 //! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
 
 mod api;

@@ -30,6 +30,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [second-baton.md](second-baton.md): when to hedge a search with a second baton, and which searches to refuse in an overload.
 - [scheduler.md](scheduler.md): one table and one fair queue for all that waits on a search thread.
 - [lease-rounds.md](lease-rounds.md): confirming leases by rounds that a whole server shares, while the baton goes on.
+- [drivers-and-workers.md](drivers-and-workers.md): why few threads have connections, and the rest share their walks.
 - [fixed-costs.md](fixed-costs.md): messages, wake-ups and the event loop around a walk.
 - [overload-and-slow-servers.md](overload-and-slow-servers.md): merging duplicate mechanisms for hedging, failure detection and load shedding.
 - [client-batches.md](client-batches.md): when a busy client lets searches linger, what the generator costs, and the batch call.

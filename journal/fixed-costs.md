@@ -16,11 +16,22 @@ Polling pays only if an event usually comes within the time that a wake-up costs
 To try it again, have `Driver::run` call `yield_now` for that long while it is idle and its inbox is empty.
 
 ## Where the time is
-`perf record` of the search threads with the new walk, on ten servers of three threads. The host was so overloaded that most searches were shed, so this shows only where to look.
+`perf record -g` of the search threads, in µs a search, with 1.5M × 96 on 16 cores of a busy host and no LTO. The first two columns are five servers of three threads at 25,000 a second, with a beam of 16 and 0.2 hand-offs.
+The first had writes too, but its kernel rows are from a run with none. The last is ten servers of two threads, flat out at 32,000 a second, with default settings and 0.85 hand-offs.
 
-| Walk, router and store | Kernel | Allocating and copying | Driver and tokio | API | Engine and scheduler | Encoding | Leases |
-|---|---|---|---|---|---|---|---|
-| 35% | 18% | 9% | 8% | 4% | 3% | 3% | 2% |
+| | An engine on each thread | [Drivers and workers](drivers-and-workers.md) | Later, on ten servers |
+|---|--:|--:|--:|
+| The walk | 130 | 104 | 192 |
+| Reranking from the cache | 13 | 10 | 12 |
+| Rotating and routing | 12 | 9 | 9 |
+| Kernel: sending to servers, and all receiving | 24 | 14 | 30 |
+| Kernel: sending to clients | 9 | 6 | 7 |
+| Kernel: sleeping, and waking other threads | 9 | 7 | 4 |
+| HTTP/2, gRPC and the API | 16 | 9 | 13 |
+| Encoding and decoding batons | 7 | 4 | 14 |
+| Leases | 3 | 4 | 7 |
 
-Still to do: a search clones its baton for its coordinator and again for each walk, it allocates its small lists, and a baton's arrays are encoded an element at a time.
-The 2 ms and 24 searches of a [round of probes](lease-rounds.md), and the driver's turn of 400 µs, were chosen with the old walk.
+Everything is two or three times as slow as in a loop of its own, because each part finds the caches cold. No row outside the walk is large, but with the engine and the allocator they add up to 90 µs in the
+middle column and 140 in the last. A hand-off brings two or three messages, and its visit counts towards a round of probes, so fewer hand-offs are now worth more than any of these rows.
+
+A search still clones its baton for its coordinator, for 0.9 µs, and for each walk, for about 2. Removing the second would mean beginning the search again whenever a walk loses its progress.

@@ -23,3 +23,6 @@ A visit has one `State`, from which its class, its place in the queue, its timer
 bound in bytes, in which linking counts as a key, and so leaves clients the reserve.
 
 This was not meant to save time, and its speed was not measured by itself.
+
+**One state had no timer.** Simulator seed 14300616 refused a search 15 ms after its deadline. A request got its deadline's timer only with its first turn, and a shadow search's flow has few turns. A queued request now
+has a timer too, at three quarters of its deadline, by when it is sure to be shed.

@@ -275,7 +275,9 @@ impl Walk<'_, '_> {
             if matching.as_ref().is_some_and(|slots| self.seed_if_few(slab, slots)) {
                 continue;
             }
-            if self.seed_all_but_equals(slab) {
+            if matching.as_ref().is_none_or(|slots| slots.len() >= EQUALS.0)
+                && self.seed_all_but_equals(slab)
+            {
                 self.score_seeds()?;
                 continue;
             }

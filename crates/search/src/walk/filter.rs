@@ -17,7 +17,7 @@ const SAMPLED_CELLS: usize = 4;
 /// A search walks if at least this share match.
 const WALKED_SHARE: f32 = 0.07;
 /// A walk's slack shrinks by this power of that share, since it passes many vertices for each result.
-const SLACK_POWER: f32 = 0.7;
+const SLACK_POWER: f32 = 0.55;
 /// Putting a filter to a slab takes as long as following this many edges, for each of its conditions.
 const EDGES_PER_CONDITION: usize = 12;
 /// The filter is put to so many slabs at once.
@@ -68,8 +68,9 @@ impl Walk<'_, '_> {
     /// Begins the scan if a filtered walk has found too few matches, or has taken long. Returns whether it has.
     pub(super) fn scan_if_matches_are_few(&mut self) -> bool {
         let Plan::Walk(_) = self.baton.progress.walk.filtering.plan else { return false };
-        let gives_up =
-            self.is_short_of_matches() || self.steps() >= self.notes.counts.rules.most_steps;
+        let is_long = self.steps() >= self.notes.counts.rules.most_steps
+            && !self.baton.progress.walk.cells.is_falling_back();
+        let gives_up = self.is_short_of_matches() || is_long;
         if gives_up {
             self.begin_scan();
         }

@@ -26,7 +26,7 @@ const USUAL_DEVIATION: f32 = 1.2;
 /// such share of a deviation.
 const OUTSKIRTS: (f32, f32) = (2.0, 0.4);
 /// The router first ranks so many cells, and four times as many whenever they run out, up to the most.
-const RANKED_CELLS: (usize, usize) = (64, 1024);
+const RANKED_CELLS: (usize, usize) = (256, 1024);
 /// A filter is *rare* on a server if its columns lead to at most so many slabs for each partition.
 const RARE_SLABS: usize = 32;
 /// Rare matches are *scattered* if a slab has no more than this many on average. Any partition may have
@@ -108,6 +108,7 @@ impl Walk<'_, '_> {
             let has_more = self.look_for_misplaced()
                 || self.queue_promising_cell()
                 || self.queue_cells_within_horizon()
+                || self.queue_fallback_cells()
                 || self.doubt_codes();
             if !has_more {
                 break;

@@ -5,6 +5,7 @@ mod deadlines;
 mod effort;
 mod exact;
 mod faults;
+mod filters;
 mod generations;
 mod keys;
 mod later_groups;

@@ -1,0 +1,87 @@
+//! Filtered searches.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use trellis_filter::Filter;
+use trellis_graph::SlotState;
+use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
+use trellis_search::EngineRequest;
+use trellis_standin::{DIM, ExactSearch};
+use trellis_store::{Record, VectorIndex};
+use trellis_types::payload::Payload;
+use trellis_types::{FieldType, Moment};
+
+use crate::effort::noise;
+use crate::rig::{Rig, request};
+use crate::{SCHEMA, ids, replicas};
+
+const ROWS: u64 = 20_000;
+static VECTORS: LazyLock<Vec<f32>> = LazyLock::new(|| noise(0..ROWS));
+
+/// A point's `id` says nothing of its vector, and its `side` is its first component.
+static INDEXES: LazyLock<(Arc<Plan>, Vec<VectorIndex>)> = LazyLock::new(|| {
+    let shape = Some(Shape { cells: 300, partitions: 32 });
+    let options = BuildOptions { shape, ..BuildOptions::new(SCHEMA, 8) };
+    let built = build_in_process(&options, &Vec::from_iter(0..ROWS), &VECTORS).unwrap();
+    let fields = [("id".into(), FieldType::Integer), ("side".into(), FieldType::Float)].into();
+    let with_payloads = |mut index: VectorIndex| {
+        for address in Vec::from_iter(index.graph.addresses(SlotState::Linked)) {
+            let old = index.locate(address).unwrap().read().unwrap();
+            let json =
+                &format!(r#"{{"id":{},"side":{}}}"#, old.id, value("side", old.id.to_integer()));
+            let stored = Payload { id_text: "", json }.encode();
+            index.replace_record(address, Record::new(old.id, old.version, &old.vector, &stored));
+        }
+        index.with_columns(&fields)
+    };
+    let indexes = built.partitions.iter().map(|at| with_payloads(at.index().unwrap())).collect();
+    (built.plan, indexes)
+});
+
+fn value(key: &str, id: u64) -> f64 {
+    if key == "id" { id as f64 } else { VECTORS[id as usize * DIM].into() }
+}
+
+fn below(key: &str, bound: f64, query: &[f32]) -> EngineRequest {
+    let json = format!(r#"{{"must":{{"key":"{key}","range":{{"lt":{bound}}}}}}}"#);
+    let filter = Some(Filter::parse(&json, &|_| unreachable!()).unwrap().into());
+    EngineRequest { filter, deadline: Duration::from_secs(10), ..request(query, 10) }
+}
+
+#[test]
+fn replies_are_full_and_keep_their_recall_however_many_match_and_wherever_they_lie() {
+    let (mut rig, queries) = (Rig::new(SCHEMA, &INDEXES.0, &INDEXES.1), noise(ROWS..ROWS + 100));
+    let exact = ExactSearch { metric: SCHEMA.metric, dim: DIM, queries: &queries, k: 10 };
+    let fill = |first: u64, out: &mut [f32]| {
+        out.copy_from_slice(&VECTORS[first as usize * DIM..][..out.len()])
+    };
+    for key in ["id", "side"] {
+        let mut values = Vec::from_iter((0..ROWS).map(|id| value(key, id)));
+        values.sort_by(f64::total_cmp);
+        for matches in [30, 200, 1000, 2000, 10_000] {
+            let (bound, mut found) = (values[matches - 1].midpoint(values[matches]), 0);
+            let truths = exact.run(0..ROWS, fill, |_, id| value(key, id) < bound);
+            for (query, truth) in queries.chunks(DIM).zip(truths) {
+                let answer = rig.search(below(key, bound, query)).unwrap();
+                assert!(!answer.partial && answer.hits.len() == 10, "{:?}", answer.trace);
+                assert!(ids(&answer).iter().all(|&id| value(key, id) < bound));
+                found += truth.iter().filter(|near| ids(&answer).contains(&near.id)).count();
+            }
+            assert!(found >= 950, "{found} of 1000, with {matches} matches by {key}");
+        }
+    }
+}
+
+#[test]
+fn a_short_reply_has_every_match_and_is_partial_without_any_one_partition() {
+    let (rig, search) =
+        (|| Rig::new(SCHEMA, &INDEXES.0, &INDEXES.1), below("id", 7.0, &VECTORS[..DIM]));
+    let answer = rig().search(search.clone()).unwrap();
+    assert_eq!((answer.hits.len(), answer.partial), (7, false));
+    for lost in rig().layout.partitions.iter().map(|placement| placement.id) {
+        let mut rig = rig();
+        replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
+        assert_eq!(rig.search(search.clone()).unwrap().missing_partitions, [lost]);
+    }
+}

@@ -48,6 +48,17 @@ Three idle servers with 100,000 vectors of 960 floats. Times include the start o
 | Rebuilding an emptied server, 452 MiB, three times | 7.9 to 8.1 s | 1.7 to 1.9 s |
 | Filling a fourth, 341 MiB, once | 23.4 s | 4.1 s |
 
+Under the main job, skewed, at 14,000 searches a second: 1M vectors on five servers, on 16 cores of a busy host, one run each at 87f674f1.
+
+| | p99, ms | Failed |
+|---|---|---|
+| Steady, 8 s | 10.5 | none |
+| A server is killed, emptied and rebuilt, 12 s | 12.9 | none |
+| Five more join on the same cores, 30 s | 38 | 0.29% |
+| Those ten, with nothing left to move, 12 s | 30 | 0.04% |
+
+So **doubling missed the bound of 15 ms**. Most of that is not upkeep: ten servers took 11 cores and four times the hand-offs, and reassignments ran at about their floor.
+
 ## Wrong guesses
 - We expected a backfill of overwrites, and growth by upserts, to make a lone client's searches partial, as at d7f54cc. At 3b96171f none of 296 and 445 was. Their medians
   were 7 to 16 ms, before and after: that load is the clients' own linking, which the budget does not pace.

@@ -38,6 +38,17 @@ slowest load took 3.3 s against 2.9, in one noisy run each. Replicas that share 
 - A round first asks each partition which of its cells that one has edges into, and sends it only those slots. The question carries the epoch, so no edge can appear between the answer and
   the slots. Two planted bugs weaken that, `unannounced-epoch` and `unreported-reference`, and `write_path/reclaiming.rs` catches both. The saving was not measured, since in a collection that fits one host most partitions are near each other.
 
+## On a real server
+One server with 10M vectors in eight partitions, at idle priority on a busy host, so only CPU time means anything. It saved 1,245 inserts and 669 deletes a second for ten
+minutes, and refused the rest of 1,500 and 750 or let them time out, since its linking was behind. By `perf`, in percent of a core:
+
+| Sweeps and freeing | Surveys | Checkpoints on the control thread | In the background | Scrub and removing files |
+|---|---|---|---|---|
+| 0.52 | 0.39 | 0.02 | 0.72 | 0.14 |
+
+Rounds began only half way through, and no search for orphans was whole. Tombstones peaked at 3.2% of the vectors. In a second run, with 2,500 deletes and 1,000 inserts offered each second, they stayed between
+2.5% and 3% for five minutes, and the disk between 4,374 and 4,401 MiB. No server was run with 30M.
+
 ## Not built
 - **Scanning on the leader's background thread**, and logging the edges. It would save followers 180 µs a slab, under 1% of a core. But a scan must then name the rounds that it covered, and it holds slabs that writes must copy.
 - **Listing a merge's records before the capture**, a slab at a time, which needs no copy at all. A slot can be freed and reused in between, and a mistake there loses records.

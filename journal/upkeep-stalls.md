@@ -29,7 +29,8 @@ The longest that are left are listing a round's tombstones, 0.8 ms, and beginnin
 looking up each entry's slots by binary search, 0.53% of a core, which is now a hash table. The floor for finding is reading 112 KB of edges, perhaps 25 µs.
 
 **Layers are folded at half of the lowest, and not a quarter.** Up to just after the first fold, an insert wrote 1,839 bytes against 2,275, and it comes at about 600,000 inserts against 290,000. The
-slowest load took 3.3 s against 2.9, in one noisy run each. Replicas that share an import's files do so twice as long.
+slowest load took 3.3 s against 2.9, in one noisy run each. Replicas that share an import's files do so twice as long. That let a churned replica pass 1.25 times its fresh size, as a test
+showed, so the limit now falls back to a quarter as the segments fill with garbage. The figures are from before that.
 
 ## Rounds
 - A lap takes as long as a round's worth of the partition's own deletes, so a delete costs the same at any rate. At 100M that is 41 slabs a second for a server, or 1% of a core at the times above.
@@ -46,7 +47,7 @@ minutes, and refused the rest of 1,500 and 750 or let them time out, since its l
 |---|---|---|---|---|
 | 0.52 | 0.39 | 0.02 | 0.72 | 0.14 |
 
-Rounds began only half way through, and no search for orphans was whole. Tombstones peaked at 3.2% of the vectors. In a second run, with 2,500 deletes and 1,000 inserts offered each second, they stayed between
+Rounds began only half way through, and no search for orphans was whole. Tombstones peaked at 3.2% of the vectors. In a second run, which saved 1,028 of 2,500 deletes and 435 of 1,000 inserts a second, they stayed between
 2.5% and 3% for five minutes, and the disk between 4,374 and 4,401 MiB. No server was run with 30M.
 
 ## Not built

@@ -33,7 +33,8 @@ const MAX_LISTED: usize = 1 << 15;
 /// How many bad segments a checkpoint may keep. There are only so many numbers for segments.
 const MAX_SPARED: usize = 16;
 /// All layers are folded into one when the upper ones together reach this share of the lowest's
-/// size, or sooner with less [`CheckpointOptions::patience`].
+/// size, or sooner with less [`CheckpointOptions::patience`]. It is halved by the time that the segments
+/// have half of the garbage that they may, so that the two together waste no more than a quarter.
 const MAX_UPPER_SHARE: f64 = 0.5;
 
 /// What has been saved or captured of a graph. Replaying these layers, then these journals, and
@@ -73,6 +74,7 @@ impl Default for CheckpointOptions {
 pub struct IndexCapture {
     options: CheckpointOptions,
     outline: Outline,
+    live: usize,
     saved: SavedLayers,
     records: Records,
     /// A large graph is listed in the background.
@@ -137,13 +139,14 @@ impl VectorIndex {
             false => Err(unlisted),
         };
         let image = options.afresh.then(|| self.graph.clone());
-        IndexCapture { options, outline: Outline::of(&self.graph), saved, records, listing, image }
+        let (outline, live) = (Outline::of(&self.graph), self.graph.counts().live());
+        IndexCapture { options, outline, live, saved, records, listing, image }
     }
 }
 
 impl IndexCapture {
     pub fn write(self, blobs: &Blobs) -> Result<IndexCheckpoint> {
-        let Self { options, outline, saved, records, listing, image } = self;
+        let Self { options, outline, live, saved, records, listing, image } = self;
         let Listing { vertices, is_whole, has_equal_points, graph_bytes } =
             listing.unwrap_or_else(|unlisted| unlisted.list(&saved, &records, options.patience));
         let records = records.writing_digests(has_equal_points);
@@ -160,7 +163,8 @@ impl IndexCapture {
         let layers = match image {
             Some(graph) => vec![write_image(blobs, &graph, &merge.moves)?],
             None => {
-                write_changes(blobs, &outline, &saved, &merge.moves, options.patience, graph_bytes)?
+                let patience = options.patience * (1.0 - merge.garbage_level(live)).max(0.5);
+                write_changes(blobs, &outline, &saved, &merge.moves, patience, graph_bytes)?
             }
         };
         let manifest = Manifest::new(layers, merge.entries());

@@ -132,6 +132,12 @@ impl Merge {
         self.kept.iter().chain(&self.written).map(|segment| segment.entry).collect()
     }
 
+    /// How near the segments will be to their limit on garbage, from 0 to 1.
+    pub fn garbage_level(&self, live: usize) -> f64 {
+        let rows: f64 = self.entries().iter().map(|entry| f64::from(entry.rows)).sum();
+        ((1.0 - live as f64 / rows.max(1.0)) / MAX_GARBAGE_SHARE).clamp(0.0, 1.0)
+    }
+
     /// Makes the new places valid. The old ones stay valid until [`Self::finish`].
     pub fn begin(&self, records: &mut Records) {
         let current = |kept| records.segments.iter().any(|segment| Arc::ptr_eq(segment, kept));

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{ApiView, Config, Input, LinkingTicket, Node, Reply, Request, RequestId};
+use trellis_node::{ApiView, Config, Input, Node, Reply, Request, RequestId};
 use trellis_search::{Engine, Read, SearchTicket, ThreadId, View};
 use trellis_store::{MemoryDisk, PAGE_BYTES};
 use trellis_types::Moment;
@@ -40,7 +40,6 @@ struct FuzzedServer {
     api_view: Option<Arc<ApiView>>,
     view: Arc<View>,
     engine: Option<Engine>,
-    linkings: BTreeMap<SearchTicket, LinkingTicket>,
 }
 
 impl<'a> Cluster<'a> {
@@ -57,8 +56,8 @@ impl<'a> Cluster<'a> {
             config.log_bytes = 16 << 10;
             let seed = disk.used_bytes() + position as u64;
             let node = Node::open(config, Arc::new(disk.clone()), seed, now).ok();
-            let (inputs, api_view, view, engine, linkings) = Default::default();
-            FuzzedServer { node, inputs, api_view, view, engine, linkings }
+            let (inputs, api_view, view, engine) = Default::default();
+            FuzzedServer { node, inputs, api_view, view, engine }
         };
         let servers = disks.iter().enumerate().map(start).collect();
         let (in_flight, requests, replies, full_answers) = Default::default();
@@ -132,10 +131,6 @@ impl FuzzedServer {
                     network.extend(to.parse().map(|to| (Plane::Control, to, message.into())));
                 }
                 Output::Job(job) => self.inputs.push(Input::Done(job.run())),
-                Output::Link(ticket, request) => {
-                    let engine = self.engine.as_mut().expect("only a member links");
-                    self.linkings.insert(engine.link(request, now), ticket);
-                }
                 Output::Reply(_, reply) => replies.push(reply),
                 Output::View(view) => self.view = view,
                 Output::ApiView(api_view) => {
@@ -182,10 +177,7 @@ impl FuzzedServer {
                 Output::Answer { result, .. } => {
                     full_answers += usize::from(result.is_ok_and(|answer| !answer.partial));
                 }
-                Output::Neighbours { ticket, neighbours } => {
-                    let ticket = self.linkings.remove(&ticket).expect("one answer");
-                    self.inputs.push(Input::Linked(ticket, neighbours));
-                }
+                Output::Neighbours { .. } => {}
             }
         }
         full_answers

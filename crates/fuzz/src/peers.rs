@@ -16,8 +16,7 @@ pub fn control(script: &[u8]) {
     play(Plane::Control, script, *MESSAGES.get_or_init(|| play(Plane::Control, &[], 1)));
 }
 
-/// Edits the search threads' messages: the batons of ordinary and linking searches, and the reports
-/// on their progress.
+/// Edits the search threads' messages: the batons, and the reports on their progress.
 pub fn batons(script: &[u8]) {
     static MESSAGES: OnceLock<usize> = OnceLock::new();
     play(Plane::Search, script, *MESSAGES.get_or_init(|| play(Plane::Search, &[], 1)));

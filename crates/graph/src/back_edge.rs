@@ -54,7 +54,7 @@ enum Rules {
 pub(crate) type Slot<'a> = (&'a Slab, usize);
 
 /// Room for decoded points.
-pub(crate) struct Points(AVec<f32, ConstAlign<POINTS_ALIGN>>);
+pub struct Points(AVec<f32, ConstAlign<POINTS_ALIGN>>);
 
 impl Default for Points {
     fn default() -> Self {
@@ -63,7 +63,7 @@ impl Default for Points {
 }
 
 impl Points {
-    pub fn room(&mut self, floats: usize) -> &mut [f32] {
+    pub(crate) fn room(&mut self, floats: usize) -> &mut [f32] {
         self.0.resize(self.0.len().max(floats), 0.0);
         &mut self.0[..floats]
     }

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
 use trellis_types::format::Since;
-use trellis_vector::{Scoring, prefetch};
+use trellis_vector::{Scoring, prefetch, widest};
 
 use crate::back_edge::{Newcomer, Points, Slot, Splice};
 use crate::graph::Graph;
@@ -51,26 +51,34 @@ struct Kept {
     unit: f32,
 }
 
+/// The vertex whose edges are being chosen.
+#[derive(Clone, Copy)]
+pub struct Linked<'a> {
+    pub vertex: Address,
+    pub point: &'a [f32],
+    pub scoring: Scoring,
+    /// Whether another server may revise the choice.
+    pub goes_on: bool,
+}
+
 impl EdgeChoice {
-    /// Chooses again for `vertex`, which is at `point`, with the `nearby` vertices as further
-    /// candidates. `graph_of` gives the graph that would have a vertex, if that is here, and `locate`
+    /// Chooses again, with the `nearby` vertices as further
+    /// candidates. None may have been given before. `graph_of` gives the graph that would have a vertex, if that is here, and `locate`
     /// is a quicker way to [find](Graph::find) it there.
     pub fn revise<'a>(
         &mut self,
-        (vertex, point, scoring): (Address, &[f32], Scoring),
+        Linked { vertex, point, scoring, goes_on }: Linked,
         nearby: impl IntoIterator<Item = Address>,
         graph_of: impl Fn(Address) -> Option<&'a Graph>,
         locate: impl Fn(Address) -> Option<(&'a Slab, usize)>,
+        points: &mut Points,
     ) {
         let live = |at| locate(at).filter(|&(slab, index)| slab.state(index).is_live());
-        let is_new = |&at: &Address| {
-            at != vertex && self.kept.iter().all(|kept| kept.edge.neighbour.address != at)
-        };
-        let new = Vec::from_iter(nearby.into_iter().filter(is_new).filter_map(live));
+        let new = Vec::from_iter(nearby.into_iter().filter(|&at| at != vertex).filter_map(live));
         let Some((any, _)) = new.first() else { return };
         new.iter().copied().for_each(prefetch_to_measure);
 
-        let (dim, mut points) = (point.len(), Points::default());
+        let dim = point.len();
         self.degree = any.max_degree();
         self.kept.truncate(self.offsets.len() / dim);
         let mut all = std::mem::take(&mut self.kept);
@@ -90,17 +98,19 @@ impl EdgeChoice {
         }));
 
         let candidates = rows.chunks_exact(dim).zip(all.iter().map(|kept| kept.radius));
-        let chosen = prune(point, candidates, self.degree + RESERVES, scoring);
-        self.offsets.resize(chosen.len() * dim, 0);
-        self.kept.extend(chosen.iter().zip(self.offsets.chunks_mut(dim)).map(
-            |(chosen, offset)| {
-                let mut kept = all[chosen.position];
-                kept.edge.neighbour.distance = chosen.distance;
-                kept.unit = pack(&rows[chosen.position * dim..][..dim], point, offset);
-                kept
-            },
-        ));
-        self.plan_back_edges((vertex, point), live, &locate, &mut points);
+        let reserves = if goes_on { RESERVES } else { 0 };
+        let chosen = prune(point, candidates, self.degree + reserves, scoring);
+        self.kept.extend(chosen.iter().map(|chosen| {
+            all[chosen.position].edge.neighbour.distance = chosen.distance;
+            all[chosen.position]
+        }));
+        self.offsets.resize(if goes_on { chosen.len() * dim } else { 0 }, 0);
+        for ((kept, chosen), offset) in
+            self.kept.iter_mut().zip(chosen).zip(self.offsets.chunks_mut(dim))
+        {
+            kept.unit = pack(&rows[chosen.position * dim..][..dim], point, offset);
+        }
+        self.plan_back_edges((vertex, point), live, &locate, points);
     }
 
     fn plan_back_edges<'a>(
@@ -142,16 +152,18 @@ fn prefetch_to_measure((slab, index): Slot) {
     prefetch(slab.main_anchor());
 }
 
-/// Writes the offset of `point` from `origin`, and returns its unit.
-fn pack(point: &[f32], origin: &[f32], offset: &mut [u8]) -> f32 {
-    let gaps = || point.iter().zip(origin).map(|(p, q)| p - q);
-    let largest = f32::from_bits(gaps().map(|x| x.abs().to_bits()).fold(0, u32::max));
-    let unit = (largest / (ZERO - 1.0)).max(f32::MIN_POSITIVE);
-    let scale = unit.recip();
-    for (byte, gap) in offset.iter_mut().zip(gaps()) {
-        *byte = (gap * scale + (ROUNDER + ZERO)).to_bits() as u8;
+widest! {
+    /// Writes the offset of `point` from `origin`, and returns its unit.
+    fn pack(point: &[f32], origin: &[f32], offset: &mut [u8]) -> f32 {
+        let gaps = || point.iter().zip(origin).map(|(p, q)| p - q);
+        let largest = f32::from_bits(gaps().map(|x| x.abs().to_bits()).fold(0, u32::max));
+        let unit = (largest / (ZERO - 1.0)).max(f32::MIN_POSITIVE);
+        let scale = unit.recip();
+        for (byte, gap) in offset.iter_mut().zip(gaps()) {
+            *byte = (gap * scale + (ROUNDER + ZERO)).to_bits() as u8;
+        }
+        unit
     }
-    unit
 }
 
 fn unpack(offset: &[u8], unit: f32, origin: &[f32], point: &mut [f32]) {

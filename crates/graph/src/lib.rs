@@ -26,8 +26,8 @@ mod slab;
 mod sweep;
 
 pub use access::{AccessScratch, Accessor, Graphs, Hit, Scored};
-pub use back_edge::Splice;
-pub use edge_choice::{EdgeChoice, LinkCandidate};
+pub use back_edge::{Points, Splice};
+pub use edge_choice::{EdgeChoice, LinkCandidate, Linked};
 pub use far_groups::{FarGroups, GroupSurvey};
 pub use graph::Graph;
 pub use journal::Journal;

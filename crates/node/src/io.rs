@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_cluster::{Endpoint, Metadata};
-use trellis_replica::{Beat, LinkingTicket, RequestId, WriteLayout};
-use trellis_search::{LinkCandidate, LinkingRequest, View};
+use trellis_replica::{Beat, RequestId, WriteLayout};
+use trellis_search::View;
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, ServerId};
 
@@ -20,14 +20,11 @@ pub enum Input {
     Disconnected(Endpoint),
     Request(RequestId, Request),
     Done(Done),
-    /// The answer to [`Output::Link`]. It is `None` if the search failed.
-    Linked(LinkingTicket, Option<Vec<LinkCandidate>>),
     /// A search could not read this blob.
     Damaged(BlobId),
     /// The busy share of the search threads, from 0 to 1.
     Load(f32),
-    /// The part of that load which is for clients' searches, and not for linking or the recall
-    /// monitor.
+    /// The part of that load which is for clients' searches, and not for the recall monitor.
     SearchLoad(f32),
     /// The beat on which to propose log entries, so that writes share them. There is none at first.
     Beat(Option<Beat>),
@@ -43,8 +40,6 @@ pub enum Output {
     Send { to: Endpoint, channel: Channel, message: Bytes, is_urgent: bool },
     /// A job to run on any thread, and to answer with [`Input::Done`]. Jobs may end in any order.
     Job(Job),
-    /// A linking search to run, and to answer with [`Input::Linked`].
-    Link(LinkingTicket, LinkingRequest),
     /// The reply to a request. Every request gets exactly one.
     Reply(RequestId, Reply),
     /// The view that searches should use from now on.

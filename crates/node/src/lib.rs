@@ -30,6 +30,6 @@ pub use node::{Failure, Node};
 pub use request::{Reply, Request, rejected};
 pub use status::{PartitionStatus, ServerStatus, Status};
 pub use trellis_replica::{
-    Beat, CheckSummary, EraseWithin, Error, Lane, LinkingTicket, Operation, Refusal, RequestId,
-    StoredVector, Write, WriteOutcome, WritePathReply, Written,
+    Beat, CheckSummary, EraseWithin, Error, Lane, Operation, Refusal, RequestId, StoredVector,
+    Write, WriteOutcome, WritePathReply, Written,
 };

@@ -33,6 +33,11 @@ pub(crate) struct EntryPace {
 }
 
 impl EntryPace {
+    /// The time between beats, which is zero if there are none.
+    pub fn period(&self) -> Duration {
+        self.beat.map_or(Duration::ZERO, |beat| beat.period)
+    }
+
     /// Counts an entry as proposed now, or says until when it must wait.
     pub fn admit(&mut self, now: Moment) -> Result<(), Moment> {
         match self.beat.map(|beat| beat.after(self.admitted_at)) {

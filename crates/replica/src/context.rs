@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_search::LinkingRequest;
 use trellis_store::Gate;
 use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
@@ -18,7 +17,7 @@ use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::topology::TopologyCache;
 use crate::upkeep::{Booking, Chore, UpkeepBudget};
 use crate::window::ServerWindows;
-use crate::{Error, LinkingTicket, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
+use crate::{Error, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
 
 /// Messages for one server are packed into packets of about this size.
 const PACKET_BYTES: usize = 64 << 10;
@@ -33,9 +32,6 @@ pub enum Output {
     /// A job to run on any thread. Give its result to
     /// [`Partitions::handle_done`](crate::Partitions).
     Job(ReplicaJob),
-    /// A linking search to run. Give its result to
-    /// [`Partitions::handle_neighbours`](crate::Partitions).
-    Link(LinkingTicket, LinkingRequest),
     /// Every request gets exactly one. A request that fails has changed nothing.
     Reply(RequestId, Result<WritePathReply, Error>),
     /// The replica's files could not be read, and must be repaired or rebuilt.
@@ -69,7 +65,8 @@ pub(crate) struct WriteContext {
     next_round: Moment,
     pub entry_pace: EntryPace,
     pub writes_seen: u64,
-    messages: BTreeMap<ServerId, Vec<ReplicaMessage>>,
+    /// The messages for each server, and when they must leave.
+    messages: BTreeMap<ServerId, (Moment, Vec<ReplicaMessage>)>,
     outputs: Vec<Output>,
     next_number: u64,
     wake: Moment,
@@ -126,11 +123,21 @@ impl WriteContext {
     }
 
     pub fn send(&mut self, to: ServerId, message: ReplicaMessage) {
+        self.send_by(to, message, Moment::ZERO);
+    }
+
+    /// As [`Self::send`], but the message may wait for a beat to share a packet.
+    pub fn send_lazily(&mut self, to: ServerId, message: ReplicaMessage) {
+        self.send_by(to, message, self.now + self.entry_pace.period());
+    }
+
+    fn send_by(&mut self, to: ServerId, message: ReplicaMessage, by: Moment) {
         if to == self.me {
-            self.loopback.push_back(message);
-        } else {
-            self.messages.entry(to).or_default().push(message);
+            return self.loopback.push_back(message);
         }
+        let (due, messages) = self.messages.entry(to).or_insert((by, Vec::new()));
+        *due = by.min(*due);
+        messages.push(message);
     }
 
     pub fn respond(&mut self, ticket: ItemTicket, response: ItemResponse) {
@@ -197,7 +204,7 @@ impl WriteContext {
 
     /// Packs the turn's messages into packets, and returns all of the turn's outputs.
     pub fn end_poll(&mut self) -> Vec<Output> {
-        for (to, messages) in std::mem::take(&mut self.messages) {
+        for (to, (_, messages)) in self.messages.extract_if(.., |_, (due, _)| *due <= self.now) {
             let (mut packed, mut bytes) = (Vec::new(), 0);
             let mut messages = messages.into_iter().peekable();
             while let Some(message) = messages.next() {
@@ -210,6 +217,7 @@ impl WriteContext {
                 }
             }
         }
+        self.wake = self.messages.values().map(|&(due, _)| due).fold(self.wake, Moment::min);
         std::mem::take(&mut self.outputs)
     }
 }

@@ -1,11 +1,13 @@
 //! Work that reads the disk or the whole graph, and so must not run on the thread that applies writes.
 
+use trellis_search::LinkScratch;
 use trellis_store::{Columns, Error, Result, WholeRecord};
 use trellis_types::{PartitionId, ServerId};
 
 use crate::check::CheckResponse;
 use crate::fetch::Fetch;
 use crate::leader::{Holdings, LeaderEvent};
+use crate::linker::LinkSearch;
 use crate::message::ReplicaMessage;
 use crate::salvage::Survey;
 
@@ -23,6 +25,8 @@ pub enum Lane {
     Log,
     /// A few reads or a small write, for which somebody waits.
     Quick,
+    /// A few walks that find edges for new vertices. Each goes through the gate.
+    Link,
     /// Reading or writing one chunk of a blob that is being copied.
     Transfer,
     /// Loads, checkpoints and audits, which may take seconds.
@@ -52,6 +56,8 @@ pub(crate) enum Product {
     Surveyed(u64, Survey),
     /// For the build with this number.
     Columns(u64, Columns),
+    /// Linking searches whose visits are over. They are for no replica in particular.
+    Visited(Vec<LinkSearch>, Box<LinkScratch>),
     /// An answer to send.
     Message(ServerId, ReplicaMessage),
     /// For the custodian whose job has this number.
@@ -59,6 +65,13 @@ pub(crate) enum Product {
     /// A read has failed, and nothing is left to do but to report that.
     Damaged(Error),
     Nothing,
+}
+
+impl Done {
+    /// How many walks the job has made, from which a simulation tells how long it took.
+    pub fn walks(&self) -> usize {
+        if let Product::Visited(searches, _) = &self.product { searches.len() } else { 0 }
+    }
 }
 
 impl ReplicaJob {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use trellis_graph::LinkCandidate;
+use trellis_search::LinkBaton;
 use trellis_store::WholeRecord;
 use trellis_types::format::Since;
 use trellis_types::{CellId, PartitionId, PointKey, ServerId};
@@ -11,6 +13,7 @@ use trellis_types::{CellId, PartitionId, PointKey, ServerId};
 use crate::Refusal;
 use crate::check::{CheckRequest, CheckResponse};
 use crate::leader::RevivalMessage;
+use crate::linker::{LinkSearch, LinkingTicket};
 use crate::salvage::{Found, Wanted};
 use crate::state::{BackEdge, DirectoryEntry, IdPage, OutboxAck, OutboxBatch};
 
@@ -52,6 +55,10 @@ pub(crate) enum ReplicaMessage {
     Overdue { partition: PartitionId },
     /// To the leader of `to`, from one that has linked a vertex. It gets no answer.
     BackEdge { to: PartitionId, back_edge: BackEdge },
+    /// A linking search, for a visit.
+    Link(LinkSearch),
+    /// To a linking search's first server: the edges that it chose, unless it failed.
+    Linked { ticket: LinkingTicket, edges: Option<Vec<LinkCandidate>> },
 }
 
 impl ReplicaMessage {
@@ -65,6 +72,8 @@ impl ReplicaMessage {
             Self::Response { response: ItemResponse::Fetched(Some(record)), .. }
             | Self::Fetched { record, .. } => record_bytes(record),
             Self::Response { response: ItemResponse::Listed(page), .. } => 16 * page.ids.len(),
+            Self::Link(search) => LinkBaton::bytes(search.baton.dim()),
+            Self::Linked { edges, .. } => 24 * edges.as_ref().map_or(0, Vec::len),
             Self::Batch { batch, .. } => batch.messages.iter().map(|m| m.bytes()).sum(),
             Self::SalvageResponse { found, .. } => match found {
                 Found::Records(records) => {

@@ -332,6 +332,7 @@ impl Replica {
                     cx.gate.open();
                 }
             }
+            Product::Visited(..) => unreachable!("it is for the linker"),
             Product::Message(to, message) => cx.send(to, message),
             Product::Holdings(job, holdings) => {
                 if let Some(custodian) = &mut self.custodian {

@@ -14,14 +14,13 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::Parser;
 use rayon::prelude::*;
-use trellis_graph::LINKING_CANDIDATES;
 use trellis_import::{BuildOptions, Plan, build_in_process};
-use trellis_search::{Answer, EngineRequest, LinkingRequest};
+use trellis_search::{Answer, EngineRequest};
 use trellis_standin::{DIM, ExactSearch, RowStream, Standin};
 use trellis_store::{Blobs, Disk, Manifest, RealDisk, SharedIndex, VectorIndex};
 use trellis_types::{Address, CellId, PartitionId, Schema, ServerId};
 
-use self::rig::{COLLECTION, Rig, request, thread_micros};
+use self::rig::{Rig, request, thread_micros};
 
 #[global_allocator]
 static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
@@ -98,8 +97,8 @@ fn main() -> Result<()> {
             let first = rig.layout.first_server(query, |_| Some(0.0)).expect("a server");
             let (vertex, point) =
                 (Address { cell: CellId(0), slot: 0 }, rig.layout.space.point(query));
-            let (collection, count, began) = (COLLECTION, LINKING_CANDIDATES, thread_micros());
-            rig.link_via(first, LinkingRequest { collection, vertex, point, count });
+            let began = thread_micros();
+            rig.link_via(first, vertex, point);
             thread_micros() - began
         };
         println!("linking: {}", times(queries.map_init(rig, link).collect()));

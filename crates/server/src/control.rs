@@ -115,7 +115,7 @@ impl Control {
     }
 
     /// The share of the search threads' steps since the last call that were for clients, and not
-    /// for linking or shadow searches.
+    /// for shadow searches.
     fn clients_share(&mut self) -> f32 {
         let work = self.handle.searchers().work();
         let before = std::mem::replace(&mut self.work, work);
@@ -209,12 +209,6 @@ impl Control {
                 self.peers.send(to, channel, message, is_urgent)
             }
             Output::Job(job) => self.jobs.run(job),
-            Output::Link(ticket, request) => {
-                let inbox = self.handle.inbox.clone();
-                self.handle
-                    .searchers()
-                    .link(request, move |found| inbox.input(Input::Linked(ticket, found)));
-            }
             Output::Reply(id, reply) => {
                 let caller = self.callers.remove(&id).expect("a request is answered once");
                 // The caller may have stopped waiting.

@@ -151,6 +151,11 @@ impl Gate for WalkGate {
         self.admit(self.lock());
     }
 
+    fn walk(&self, walk: &mut dyn FnMut()) {
+        let _pass = self.enter();
+        walk()
+    }
+
     fn ease(&self) {
         let state = self.lock();
         if state.delay < PATIENCE {

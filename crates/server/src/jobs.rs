@@ -41,6 +41,7 @@ impl Jobs {
         for (lane, name, threads) in [
             (Lane::Log, "log", 1),
             (Lane::Quick, "lookup", 4),
+            (Lane::Link, "link", search_threads),
             (Lane::Transfer, "transfer", 2),
             (Lane::Slow, "background", search_threads.clamp(2, 4)),
             (Lane::Plan, "plan", 1),
@@ -49,8 +50,15 @@ impl Jobs {
             for _ in 0..threads {
                 let (queue, inbox) = (queue.clone(), inbox.clone());
                 thread::Builder::new().name(name.into()).spawn(move || {
-                    let can_wait = matches!(lane, Lane::Transfer | Lane::Slow);
-                    if can_wait { Priority::Background } else { Priority::Prompt }.assume();
+                    match lane {
+                        Lane::Transfer | Lane::Slow => Priority::Background,
+                        Lane::Link => Priority::Search,
+                        _ => Priority::Prompt,
+                    }
+                    .assume();
+                    if lane == Lane::Link {
+                        trellis_allocator::keep_spares();
+                    }
                     if lane == Lane::Slow {
                         trellis_store::RealDisk::write_in_background();
                     }

@@ -4,13 +4,16 @@
 //! supplies the gate, as it does the disk.
 
 /// Keeps graph walks out of a server's replicas while they change. Only the thread that writes the
-/// replicas may call these methods.
+/// replicas may call these methods, except for [`walk`](Self::walk).
 pub trait Gate: std::fmt::Debug + Send + Sync {
     /// Waits until no walk is running, and keeps new ones out until [`open`](Self::open). A later
     /// call to `close` may also let waiting walks run for a while before it returns.
     fn close(&self);
 
     fn open(&self);
+
+    /// Runs a walk on any other thread, once the gate is open.
+    fn walk(&self, walk: &mut dyn FnMut());
 
     /// Opens the gate before a short piece of work that changes no replica, unless closing it has
     /// lately been slow.
@@ -29,6 +32,10 @@ impl Gate for NoGate {
     fn close(&self) {}
 
     fn open(&self) {}
+
+    fn walk(&self, walk: &mut dyn FnMut()) {
+        walk()
+    }
 
     fn ease(&self) {}
 

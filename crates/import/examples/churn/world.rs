@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use trellis_graph::{
-    AccessScratch, Accessor, EdgeChoice, Graph, Graphs, LINKING_CANDIDATES, Neighbour, Radius,
-    Router, Scored, SlabId, SlotState,
+    AccessScratch, Accessor, EdgeChoice, Graph, Graphs, LINKING_CANDIDATES, Linked, Neighbour,
+    Points, Radius, Router, Scored, SlabId, SlotState,
 };
 use trellis_types::{Address, CellId};
 use trellis_vector::{Cut, Ranked, Scoring};
@@ -99,14 +99,14 @@ impl World {
         let mut lap = |spent: &mut Duration| {
             *spent += std::mem::replace(&mut began, Instant::now()).elapsed()
         };
-        let mut choice = EdgeChoice::default();
+        let (mut choice, mut points) = (EdgeChoice::default(), Points::default());
         for visit in 0..SERVERS {
             let server = |at: Address| self.partition_of_cell[at.cell.0 as usize] % SERVERS;
             let is_here = |at| server(at) == (server(address) + visit) % SERVERS;
             let graph_of = |at: Address| is_here(at).then(|| self.graph(at.cell));
             let nearby = found.iter().take(LINKING_CANDIDATES).map(|found| found.1);
-            choice
-                .revise((address, &point, scoring), nearby, graph_of, |at| graph_of(at)?.find(at));
+            let linked = Linked { vertex: address, point: &point, scoring, goes_on: true };
+            choice.revise(linked, nearby, graph_of, |at| graph_of(at)?.find(at), &mut points);
         }
         let edges = choice.edges();
         lap(&mut self.spent[0]);

@@ -23,7 +23,6 @@ impl Member {
             Input::Message(bytes) => self.handle_envelope(&bytes, true),
             Input::Request(id, request) => self.handle_request(id, request),
             Input::Done(Done(job_result)) => self.handle_job_result(*job_result),
-            Input::Linked(ticket, found) => cx.partitions.handle_neighbours(ticket, found, now),
             Input::Disconnected(endpoint) => {
                 let is_direct = |&to: &ServerId| cx.messenger.relay_routes.relay_for(to).is_none();
                 let servers = cx.messenger.servers_at(&endpoint).filter(is_direct);
@@ -201,7 +200,6 @@ impl Member {
             match step {
                 Step::Send { to, message } => cx.send(to, Message::Replica(message)),
                 Step::Job(job) => cx.spawn(job.lane, move || JobResult::Partitions(job.run())),
-                Step::Link(ticket, request) => cx.outputs.push(Output::Link(ticket, request)),
                 Step::Reply(id, reply) => {
                     cx.reply(id, reply.map_or_else(Reply::Failed, Reply::Operated))
                 }

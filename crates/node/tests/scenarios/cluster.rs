@@ -198,9 +198,6 @@ impl Cluster {
                             self.give(&address, Input::Done(job.run()));
                         }
                     }
-                    Output::Link(ticket, _) => {
-                        self.give(&address, Input::Linked(ticket, Some(Vec::new())))
-                    }
                     Output::Reply(id, reply) => assert!(self.replies.insert(id, reply).is_none()),
                     Output::ApiView(api_view) => {
                         self.hosts.get_mut(&address).unwrap().api_view = api_view

@@ -25,7 +25,7 @@ pub(super) fn send(
             && let Some(back_edge) = BackEdge::along(edge, vertex, epoch)
             && let Some(leader) = turn.cx.topology.leader(to)
         {
-            turn.cx.send(leader, ReplicaMessage::BackEdge { to, back_edge });
+            turn.cx.send_lazily(leader, ReplicaMessage::BackEdge { to, back_edge });
             edge.back_edge = None;
         }
     }

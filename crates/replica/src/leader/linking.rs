@@ -4,29 +4,30 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use trellis_graph::{LINKING_CANDIDATES, SlotState as Slot};
-use trellis_search::{LinkCandidate, LinkingRequest};
-use trellis_types::{Address, Moment, PartitionId};
+use trellis_graph::{LinkCandidate, SlotState as Slot};
+use trellis_search::LinkBaton;
+use trellis_types::{Address, Moment};
 
 use super::{LEADERS, LeaderTurn, back_edges};
-use crate::Output;
 use crate::context::WriteContext;
+use crate::linker::{LOST_AFTER, LinkSearch, LinkingTicket};
 use crate::message::{BacklogLevel, ReplicaMessage};
 use crate::state::{PartitionCommand, PartitionState};
 
 /// About how many linking searches a server runs at once. They are divided among its leaders in
 /// proportion to their backlogs, because writers wait for the partition that is furthest behind.
-const MAX_SEARCHES: usize = 192;
+const MAX_SEARCHES: usize = 768;
 const MIN_SEARCHES: usize = 4;
-/// A search takes about as much memory as this many points. So a server with little
-/// memory runs fewer searches for long vectors.
-const SEARCH_POINTS: usize = 16;
+/// Vertices that are linked together know little of each other's edges. So beyond
+/// [`FIRST_WINDOW`], a leader runs one search for this many of its vertices.
+const VERTICES_PER_SEARCH: usize = 64;
+const FIRST_WINDOW: usize = 32;
 /// A search that takes this long, which is half the time that it is allowed, has been queueing.
 /// While cells are changing, the searches of all servers may start on the same three.
-const SLOW_SEARCH: Duration = Duration::from_millis(500);
+const SLOW_SEARCH: Duration = LOST_AFTER.checked_div(2).unwrap();
 /// How many vertices may be between the start of their search and their `Connect` command's effect.
 const MAX_UNDER_WAY: usize = 512;
-/// How long linking pauses after a search has failed, which usually means that it was shed.
+/// How long linking pauses after a search has failed, which usually means that a server has.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// Upserts are held back once this many vertices wait to be linked for the first time, until half
 /// as many do.
@@ -36,14 +37,7 @@ const CONGESTED_FRESH: usize = 1024;
 const BUSY_FRESH: usize = 128;
 const CONGESTION_REMINDER: Duration = Duration::from_millis(250);
 
-/// Identifies one linking search.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkingTicket {
-    pub(crate) partition: PartitionId,
-    number: u64,
-}
-
-/// How many searches a leader may run, given how long they take. As in TCP, it grows by one for each
+/// How many searches a leader may run, given how long they take. It grows by a quarter in each
 /// round of quick searches, and shrinks to a fraction after a slow one.
 struct SearchWindow {
     size: f32,
@@ -52,14 +46,14 @@ struct SearchWindow {
 
 impl Default for SearchWindow {
     fn default() -> Self {
-        Self { size: 4.0 * MIN_SEARCHES as f32, shrunk_at: Moment::ZERO }
+        Self { size: FIRST_WINDOW as f32, shrunk_at: Moment::ZERO }
     }
 }
 
 impl SearchWindow {
     fn record(&mut self, began: Moment, is_found: bool, now: Moment) {
         if now - began < SLOW_SEARCH {
-            self.size = (self.size + f32::from(is_found) / self.size).min(MAX_SEARCHES as f32);
+            self.size = (self.size + f32::from(is_found) / 4.0).min(MAX_SEARCHES as f32);
         } else if began >= self.shrunk_at {
             // Searches that began earlier say nothing about the present size.
             self.size = (self.size / if is_found { 2.0 } else { 4.0 }).max(1.0);
@@ -114,6 +108,8 @@ impl Linking {
         self.window.record(began, found.is_some(), turn.cx.now);
         let state = turn.state;
         let graph = &state.index.read().graph;
+        let most = FIRST_WINDOW + graph.counts().live() / VERTICES_PER_SEARCH;
+        self.window.size = self.window.size.min(most as f32);
         if !graph.state(vertex).is_live() || graph.point(vertex).as_ref() != Some(&point) {
             return; // It was deleted during the search, and its slot may have been reused.
         }
@@ -141,7 +137,7 @@ impl Linking {
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
-        let search_bytes = SEARCH_POINTS * size_of::<f32>() * state.layout.space.schema().dim;
+        let search_bytes = LinkBaton::bytes(state.layout.space.schema().dim);
         let most = (cx.work_bytes / search_bytes).min(MAX_SEARCHES);
         let least = (most / LEADERS).clamp(1, MIN_SEARCHES);
         let share = most * self.backlog() / cx.linking_backlog.max(1);
@@ -169,9 +165,12 @@ impl Linking {
         let Some(point) = graph.point(vertex).filter(|_| wanted) else { return };
         let ticket = LinkingTicket { partition: state.partition, number: cx.number() };
         self.searches.insert(ticket, (vertex, point.clone(), cx.now));
-        let collection = state.layout.collection;
-        let request = LinkingRequest { collection, vertex, point, count: LINKING_CANDIDATES };
-        cx.output(Output::Link(ticket, request));
+        let (collection, baton) =
+            (state.layout.collection, Box::new(LinkBaton::new(vertex, point)));
+        cx.send(
+            cx.me,
+            ReplicaMessage::Link(LinkSearch { origin: cx.me, ticket, collection, baton }),
+        );
     }
 
     fn report_congestion(&mut self, cx: &mut WriteContext, state: &PartitionState) {

@@ -33,7 +33,7 @@ mod relisting;
 use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
-use trellis_search::LinkCandidate;
+use trellis_graph::LinkCandidate;
 use trellis_store::{Error, Result, WholeRecord};
 use trellis_types::{LayoutVersion, Moment, PartitionId, PointKey};
 
@@ -41,7 +41,6 @@ pub(crate) use self::custodian::{Custodian, RevivalMessage};
 use self::directory_owner::{DirectoryOwner, LookedUp};
 use self::donor::Donor;
 use self::linking::Linking;
-pub use self::linking::LinkingTicket;
 use self::orphans::Orphans;
 use self::outbox_sender::OutboxSender;
 use self::proposals::Proposals;
@@ -52,6 +51,7 @@ use self::reclaim_scheduler::ReclaimScheduler;
 pub(crate) use self::relisting::Holdings;
 use crate::context::WriteContext;
 use crate::job::{Lane, Product};
+use crate::linker::LinkingTicket;
 use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket};
 use crate::state::{
     BackEdge, DirectoryEntry, OutboxAck, OutboxBatch, PartitionCommand, PartitionState, StateEvent,

@@ -55,6 +55,10 @@ impl Partitions {
             ReplicaMessage::BackEdge { to, back_edge } => {
                 self.tell_leader(to, LeaderEvent::BackEdge(back_edge));
             }
+            ReplicaMessage::Link(search) => self.linker.enqueue(&self.cx, search),
+            ReplicaMessage::Linked { ticket, edges } => {
+                self.tell_leader(ticket.partition, LeaderEvent::Neighbours(ticket, edges));
+            }
             ReplicaMessage::Revival { from, to, message } => {
                 let replica = self.replicas.get_mut(&to);
                 if !replica.is_some_and(|local| local.handle_revival(&mut self.cx, from, message)) {

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use trellis_consensus::{GroupEvent, Groups};
 use trellis_graph::LongVectors;
-use trellis_search::LinkCandidate;
 use trellis_store::{Gate, SharedIndex};
 use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::{CollectionId, Grantors, LayoutVersion, Moment, PartitionId, ServerId, misfit};
@@ -18,14 +17,16 @@ use crate::check::Check;
 use crate::context::WriteContext;
 use crate::erasure::EraseWithin;
 use crate::gateway::Gateway;
+use crate::job::Product;
 use crate::leader::LeaderEvent;
+use crate::linker::Linker;
 use crate::long_vectors::PartitionSummary;
 use crate::replica::Replica;
 use crate::salvage::Salvage;
 use crate::upkeep::UpkeepBudget;
 use crate::{
-    Beat, Done, Error, GrowthProgress, LinkingTicket, Output, ReplicaCapture, ReplicaCheckpoint,
-    ReplicaFigures, ReplicaPacket, Stored, Topology, WriteLayout,
+    Beat, Done, Error, GrowthProgress, Output, ReplicaCapture, ReplicaCheckpoint, ReplicaFigures,
+    ReplicaPacket, Stored, Topology, WriteLayout,
 };
 
 /// A server still counts as saving for this long after a checkpoint, since the next begins only at
@@ -38,6 +39,7 @@ pub struct Partitions {
     layouts: BTreeMap<CollectionId, Arc<WriteLayout>>,
     replicas: BTreeMap<PartitionId, Replica>,
     gateway: Gateway,
+    linker: Linker,
     checks: Vec<Check>,
     /// How far the replicas may still grow.
     spare_bytes: u64,
@@ -57,6 +59,7 @@ impl Partitions {
             layouts: BTreeMap::new(),
             replicas: BTreeMap::new(),
             gateway: Gateway::default(),
+            linker: Linker::default(),
             checks: Vec::new(),
             spare_bytes: u64::MAX,
             saving_until: Moment::ZERO,
@@ -110,6 +113,7 @@ impl Partitions {
         for check in self.checks.iter_mut().filter(|check| is_same(&check.layout)) {
             check.set_layout(&mut self.cx, layout.clone());
         }
+        self.linker.set_layout(&layout);
         self.gateway.set_layout(&mut self.cx, &layout);
         self.cx.resume_soon();
         self.layouts.insert(layout.collection, layout);
@@ -122,6 +126,7 @@ impl Partitions {
         for partition in own.map(|(&partition, _)| partition).collect::<Vec<_>>() {
             self.remove(partition);
         }
+        self.linker.forget(collection);
         self.gateway.forget(&mut self.cx, &layout);
         for check in self.checks.extract_if(.., |check| check.layout.collection == collection) {
             self.cx.reply(check.request, Err(Error::not_served()));
@@ -338,21 +343,11 @@ impl Partitions {
 
     pub fn handle_done(&mut self, done: Done, now: Moment) {
         self.cx.note_event(now);
-        if let Some(replica) = self.replicas.get_mut(&done.partition) {
+        if let Product::Visited(searches, scratch) = done.product {
+            self.linker.handle_visited(&mut self.cx, searches, scratch);
+        } else if let Some(replica) = self.replicas.get_mut(&done.partition) {
             replica.handle_done(&mut self.cx, done.product);
         }
-    }
-
-    /// Takes the result of a linking search. The host must call this for every search, with `None`
-    /// if the search failed.
-    pub fn handle_neighbours(
-        &mut self,
-        ticket: LinkingTicket,
-        found: Option<Vec<LinkCandidate>>,
-        now: Moment,
-    ) {
-        self.cx.note_event(now);
-        self.tell_leader(ticket.partition, LeaderEvent::Neighbours(ticket, found));
     }
 
     /// Proposes and sends what the turn's events call for. Drain `groups` afterwards.
@@ -378,6 +373,11 @@ impl Partitions {
             replica.poll(&mut self.cx, groups);
         }
         self.handle_loopback();
+        // A leader has a turn in every round, so this needs no timer of its own.
+        while let Some(ticket) = self.linker.next_overdue(now) {
+            self.tell_leader(ticket.partition, LeaderEvent::Neighbours(ticket, None));
+        }
+        self.linker.poll(&mut self.cx, &self.replicas);
         self.cx.end_poll()
     }
 

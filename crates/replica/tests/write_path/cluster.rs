@@ -1,5 +1,5 @@
 //! A small cluster in virtual time. Messages are delayed, reordered and lost, jobs and linking
-//! searches take a while, and servers crash. A linking search is answered by brute force.
+//! searches take a while, and servers crash.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use trellis_graph::{EdgeChoice, Router, SlotState};
+use trellis_graph::Router;
 use trellis_replica::{
-    CheckSummary, Done, Error, LinkingTicket, Operation, Output, RequestId, StoredVector, Write,
+    CheckSummary, Done, Error, Lane, Operation, Output, ReplicaJob, RequestId, StoredVector, Write,
     WriteLayout, WritePathReply, Written,
 };
-use trellis_search::{KeyTag, LinkCandidate, LinkingRequest};
+use trellis_search::KeyTag;
 use trellis_store::{MemoryDisk, SharedIndex};
 use trellis_types::{
     CollectionId, Datatype, Metric, Moment, PartitionId, PointKey, Schema, ServerId,
 };
-use trellis_vector::{Scoring, Space, squared_distance};
+use trellis_vector::Space;
 
 use crate::server::{Item, Server, Traffic};
 
@@ -31,7 +31,6 @@ const STEP: Duration = Duration::from_millis(1);
 enum Arrival {
     Traffic(ServerId, Traffic),
     Done(Done),
-    Neighbours(LinkingTicket, Option<Vec<LinkCandidate>>),
 }
 
 pub struct Cluster {
@@ -50,14 +49,13 @@ pub struct Cluster {
     pub disk_hung: BTreeSet<ServerId>,
     /// A linking search answers with what it saw up to this long ago.
     pub search_time: Duration,
-    pub searches_fail: bool,
-    /// If set, all linking searches queue for one thread, which takes this long over each. Those
-    /// that would wait for longer than a second expire, and are counted.
+    /// While this is set, no linking search is walked.
+    pub searches_stall: bool,
+    stalled: Vec<(ServerId, ReplicaJob)>,
+    /// If set, all linking searches queue for one thread, which takes this long over each walk.
     pub search_cost: Option<Duration>,
-    pub expired_searches: usize,
+    pub walks: usize,
     searcher_busy_until: Moment,
-    /// Whether linking searches miss fresh vertices, as real ones may, since no edge leads to them.
-    pub searches_miss_fresh: bool,
     /// The API key that requests are made with.
     pub key: KeyTag,
     pub replies: BTreeMap<RequestId, Result<WritePathReply, Error>>,
@@ -111,11 +109,11 @@ impl Cluster {
             disk_full: BTreeSet::new(),
             disk_hung: BTreeSet::new(),
             search_time: STEP,
-            searches_fail: false,
+            searches_stall: false,
+            stalled: Vec::new(),
             search_cost: None,
-            expired_searches: 0,
+            walks: 0,
             searcher_busy_until: Moment::ZERO,
-            searches_miss_fresh: false,
             key: KeyTag::default(),
             replies: BTreeMap::new(),
             arrivals: BTreeMap::new(),
@@ -280,6 +278,9 @@ impl Cluster {
 
     pub fn step(&mut self) {
         self.now += STEP;
+        std::mem::take(&mut self.stalled)
+            .into_iter()
+            .for_each(|(id, job)| self.run_link_job(id, job));
         while let Some(due) = self.arrivals.first_entry().filter(|next| next.key().0 <= self.now) {
             let (to, arrival) = due.remove();
             let Some(Server { groups, partitions, .. }) = self.servers.get_mut(&to) else {
@@ -293,9 +294,6 @@ impl Cluster {
                     partitions.handle_packet(from, message, self.now)
                 }
                 Arrival::Done(done) => partitions.handle_done(done, self.now),
-                Arrival::Neighbours(ticket, found) => {
-                    partitions.handle_neighbours(ticket, found, self.now)
-                }
             }
         }
         for id in self.servers.keys().copied().collect::<Vec<_>>() {
@@ -321,24 +319,8 @@ impl Cluster {
                     self.servers.get_mut(&id).unwrap().install(snapshot, &source);
                 }
             }
+            Item::Other(Output::Job(job)) if job.lane == Lane::Link => self.run_link_job(id, job),
             Item::Other(Output::Job(job)) => self.schedule(id, 3 * STEP, Arrival::Done(job.run())),
-            Item::Other(Output::Link(ticket, request)) if self.search_cost.is_some() => {
-                let cost = self.search_cost.unwrap_or_default();
-                let ends = self.searcher_busy_until.max(self.now) + cost;
-                let expires = self.now + Duration::from_secs(1);
-                let found = (ends <= expires).then(|| self.nearest(&request));
-                match found {
-                    Some(_) => self.searcher_busy_until = ends,
-                    None => self.expired_searches += 1,
-                }
-                self.counter += 1;
-                let arrival = Arrival::Neighbours(ticket, found);
-                self.arrivals.insert((ends.min(expires), self.counter), (id, arrival));
-            }
-            Item::Other(Output::Link(ticket, request)) => {
-                let found = (!self.searches_fail).then(|| self.nearest(&request));
-                self.schedule(id, self.search_time, Arrival::Neighbours(ticket, found));
-            }
             Item::Other(Output::Reply(request, reply)) => {
                 assert!(self.replies.insert(request, reply).is_none(), "a second reply");
             }
@@ -346,28 +328,19 @@ impl Cluster {
         }
     }
 
-    fn nearest(&self, request: &LinkingRequest) -> Vec<LinkCandidate> {
-        let &LinkingRequest { vertex, ref point, count, .. } = request;
-        let indexes = self.placement.keys().filter_map(|&p| self.searchable(p).next());
-        let indexes = Vec::from_iter(indexes.map(|index| index.read()));
-        let mut found = Vec::new();
-        for graph in indexes.iter().map(|index| &index.graph) {
-            let fresh = graph.addresses(SlotState::Fresh).filter(|_| !self.searches_miss_fresh);
-            let live = graph.addresses(SlotState::Linked).chain(fresh);
-            found.extend(live.map(|at| (squared_distance(&graph.point(at).unwrap(), point), at)));
+    fn run_link_job(&mut self, id: ServerId, job: ReplicaJob) {
+        if self.searches_stall {
+            return self.stalled.push((id, job));
         }
-        found.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let mut choice = EdgeChoice::default();
-        for graph in indexes.iter().map(|index| &index.graph) {
-            let nearby = found.iter().take(count).map(|found| found.1);
-            choice.revise(
-                (vertex, point, Scoring::L2),
-                nearby,
-                |_| Some(graph),
-                |at| graph.find(at),
-            );
-        }
-        choice.edges()
+        let done = job.run();
+        self.walks += done.walks();
+        let Some(cost) = self.search_cost else {
+            return self.schedule(id, self.search_time, Arrival::Done(done));
+        };
+        self.searcher_busy_until =
+            self.searcher_busy_until.max(self.now) + cost * done.walks() as u32;
+        self.counter += 1;
+        self.arrivals.insert((self.searcher_busy_until, self.counter), (id, Arrival::Done(done)));
     }
 
     fn schedule(&mut self, to: ServerId, at_most: Duration, arrival: Arrival) {

@@ -1,10 +1,14 @@
 //! A vertex ends up with edges, whatever happens to the searches that look for them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use trellis_graph::SlotState;
+use trellis_replica::Write;
+use trellis_types::PartitionId;
 
 use crate::cluster::Cluster;
+use crate::hot_ids::vector_in;
 use crate::{assert_sound, deletes, insert, save};
 
 fn vertices_without_edges(cluster: &Cluster) -> usize {
@@ -20,15 +24,58 @@ fn vertices_without_edges(cluster: &Cluster) -> usize {
 
 #[test]
 fn vertices_get_their_edges_however_long_linking_searches_keep_failing() {
-    // With two vertices, each is alone in its partition. With a hundred, none is.
-    for count in [2, 100] {
+    // With one more vertex, each is alone in its partition.
+    for count in [1, 100] {
         let mut cluster = Cluster::new(11);
-        cluster.searches_fail = true;
-        insert(&mut cluster, 0..count);
+        let insert_into = |cluster: &mut Cluster, ids: Range<u64>, partition| {
+            let writes =
+                ids.map(|id| Write::upsert(id.into(), vector_in(cluster, partition))).collect();
+            save(cluster, writes);
+        };
+        insert_into(&mut cluster, 0..1, 3);
+        assert_sound(&mut cluster, 1);
+        cluster.searches_stall = true;
+        insert_into(&mut cluster, 1..1 + count, 1);
+        // Only the write path's messages are held up, so every baton that is handed off is lost.
+        let usual = std::mem::replace(&mut cluster.write_delay, Duration::from_secs(1_000_000));
+        cluster.searches_stall = false;
         cluster.run_for(Duration::from_secs(10));
-        cluster.searches_fail = false;
-        assert_sound(&mut cluster, count as usize);
+        let fresh = cluster.searchable(PartitionId(1)).next().unwrap().read().graph.counts().fresh;
+        assert!(fresh > 0);
+        cluster.write_delay = usual;
+        assert_sound(&mut cluster, 1 + count as usize);
         assert_eq!(vertices_without_edges(&cluster), 0, "of {count}");
+    }
+}
+
+#[test]
+fn a_late_back_edge_is_not_added_to_a_slot_that_was_freed_meanwhile() {
+    let mut cluster = Cluster::new(15);
+    insert(&mut cluster, 0..400);
+    assert_sound(&mut cluster, 400);
+    cluster.searches_stall = true;
+    insert(&mut cluster, 400..500);
+    let usual = std::mem::replace(&mut cluster.write_delay, Duration::from_secs(60));
+    cluster.searches_stall = false;
+    cluster.run_for(Duration::from_millis(20));
+    cluster.write_delay = usual;
+    save(&mut cluster, deletes(400..500));
+    assert_sound(&mut cluster, 400);
+    cluster.run_for(Duration::from_secs(60));
+    assert_sound(&mut cluster, 400);
+}
+
+#[test]
+fn each_of_many_copies_has_edges_out_of_their_clump() {
+    let mut cluster = Cluster::new(16);
+    insert(&mut cluster, 0..300);
+    let (vector, partition) = (vector_in(&mut cluster, 1), PartitionId(1));
+    save(&mut cluster, (300..1300).map(|id| Write::upsert(id.into(), vector.clone())).collect());
+    assert_sound(&mut cluster, 1300);
+    let graph = &cluster.searchable(partition).next().unwrap().read().graph;
+    for vertex in graph.addresses(SlotState::Linked) {
+        let outside = graph.neighbours(vertex).filter(|&to| graph.point(to) != graph.point(vertex));
+        assert!(outside.count() >= 10, "{vertex:?}");
     }
 }
 
@@ -39,11 +86,9 @@ fn a_vertex_is_linked_again_if_all_of_its_neighbours_were_deleted_during_its_sea
     assert_sound(&mut cluster, 50);
     // The searches are answered up to a minute late, with the vertices that are about to be deleted.
     cluster.search_time = Duration::from_secs(60);
-    cluster.searches_miss_fresh = true;
     insert(&mut cluster, 50..52);
     cluster.run_for(Duration::from_millis(20));
     cluster.search_time = Duration::ZERO;
-    cluster.searches_miss_fresh = false;
     save(&mut cluster, deletes(0..50));
     assert_sound(&mut cluster, 2);
     assert_eq!(vertices_without_edges(&cluster), 0);
@@ -52,16 +97,19 @@ fn a_vertex_is_linked_again_if_all_of_its_neighbours_were_deleted_during_its_sea
 #[test]
 fn leaders_whose_searches_all_queue_for_one_thread_run_no_more_than_it_can_finish() {
     const COUNT: usize = 600;
-    let mut cluster = Cluster::new(14);
+    let mut unhindered = Cluster::new(14);
+    insert(&mut unhindered, 0..COUNT as u64);
+    assert_sound(&mut unhindered, COUNT);
+    let (mut cluster, needed) = (Cluster::new(14), unhindered.walks);
     cluster.search_cost = Some(Duration::from_millis(20));
     insert(&mut cluster, 0..COUNT as u64);
     // The thread is kept busy, too.
-    cluster.run_for(Duration::from_millis(22 * COUNT as u64));
+    cluster.run_for(Duration::from_millis(22 * needed as u64));
     for &partition in cluster.placement.keys() {
         let graph = &cluster.searchable(partition).next().unwrap().read().graph;
         assert_eq!(graph.addresses(SlotState::Fresh).count(), 0);
     }
-    assert!(cluster.expired_searches < COUNT / 5, "{}", cluster.expired_searches);
+    assert!(cluster.walks < needed + needed / 5, "{} for {needed}", cluster.walks);
 }
 
 #[test]

@@ -132,7 +132,7 @@ fn a_partition_that_returns_after_long_answers_with_no_dangling_edge() {
             owners[to.cell.0 as usize] == other && freed.state(to) == SlotState::Free
         };
         // Otherwise good edges to the slots' new tenants would be made, and look like the old ones.
-        cluster.searches_fail = is_refilled;
+        cluster.searches_stall = is_refilled;
         let mut revoked = 0;
         for _ in 0..1000 {
             cluster.run_for(Duration::from_millis(10));
@@ -144,7 +144,7 @@ fn a_partition_that_returns_after_long_answers_with_no_dangling_edge() {
             }
         }
         assert!(revoked > 0 && !targets(&cluster, lost).iter().any(is_freed));
-        cluster.searches_fail = false;
+        cluster.searches_stall = false;
         let live = cluster.list().unwrap().len();
         assert_sound(&mut cluster, live);
         assert!(cluster.searchable(other).all(|index| index.read().revoked.sources().count() == 0));

@@ -8,9 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Slab, SlabId, SlotState};
-use trellis_graph::{FarGroups, LINKING_CANDIDATES, LongVectors, Longest};
+use trellis_graph::{FarGroups, LongVectors, Longest};
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
-use trellis_search::LinkingRequest;
 use trellis_store::{
     Blobs, BlockCache, Manifest, MemoryDisk, SegmentWriter, SharedIndex, VectorIndex,
 };
@@ -18,7 +17,7 @@ use trellis_types::{Address, CellId, Metric, PartitionId, Schema, ServerId};
 use trellis_vector::Space;
 
 use crate::case::Case;
-use crate::rig::{COLLECTION, Rig, cache_of};
+use crate::rig::{Rig, cache_of};
 
 /// How many vertices are linked at once. Their searches see each other only as fresh vertices.
 const LINKED_TOGETHER: usize = 128;
@@ -182,9 +181,7 @@ impl World {
         let choose = |rig: &mut Rig, &vertex: &Address| {
             let point = self.replica(vertex.cell).read().graph.point(vertex).expect("a vertex");
             let leader = self.plan.builder(self.plan.owners[vertex.cell.0 as usize]);
-            let (collection, count) = (COLLECTION, LINKING_CANDIDATES);
-            let request = LinkingRequest { collection, vertex, point, count };
-            rig.link_via(leader, request).expect("all servers are up")
+            rig.link_via(leader, vertex, point).expect("all servers are up")
         };
         for vertices in vertices.chunks(LINKED_TOGETHER) {
             let each = vertices.par_iter().with_min_len(32);

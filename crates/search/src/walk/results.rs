@@ -142,10 +142,16 @@ impl Walk<'_, '_> {
         let (query, graph) = (&self.baton.query, &self.graph);
         let Some(vertex) = query.ignore else { return };
         self.baton.progress.results.neighbours.revise(
-            (vertex, self.point, graph.layout.space.scoring()),
+            trellis_graph::Linked {
+                vertex,
+                point: self.point,
+                scoring: graph.layout.space.scoring(),
+                goes_on: true,
+            },
             self.notes.beam.best.iter().take(query.k).map(|found| found.address),
             |at| Some(&graph.index_of(at.cell)?.graph),
             |at| graph.access.locate(at),
+            &mut Default::default(),
         );
     }
 

@@ -4,10 +4,10 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
-use trellis_search::{Answer, Engine, EngineRequest, LinkingRequest, Read};
+use trellis_search::{Answer, Engine, EngineRequest, Read};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::VectorIndex;
-use trellis_types::{Address, CellId, Metric, Moment, Schema, ServerId};
+use trellis_types::{Metric, Moment, Schema, ServerId};
 
 use crate::effort::{noise, work};
 use crate::rig::{COLLECTION, Rig, request};
@@ -445,10 +445,9 @@ fn a_baton_that_has_expired_in_the_queue_is_not_walked() {
     let mut rig = rig_of(&BUILT);
     rig.views.get_mut(&SERVER).unwrap().loads.remove(&SERVER);
     rig.queue_time = Duration::from_secs(2);
-    let (vertex, point) = (Address { cell: CellId(0), slot: 0 }, QUERIES[..DIM].to_vec());
-    let request = LinkingRequest { collection: COLLECTION, vertex, point, count: 64 };
-    assert_eq!(rig.link_via(SERVER, request), None);
-    assert!(rig.engines.values().all(|engine| engine.work().background_steps == 0));
+    let ended = rig.search_via(SERVER, request(&QUERIES[..DIM], 10));
+    assert_eq!(ended, Err(trellis_search::SearchError::DeadlineExceeded));
+    assert!(rig.engines.values().all(|engine| engine.work().steps == 0));
 }
 
 #[test]

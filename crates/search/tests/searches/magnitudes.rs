@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trellis_graph::{FarGroups, Graph, Longest, Router};
 use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
-use trellis_search::{Answer, EngineRequest, LinkingRequest, ServingReplicas, recall};
+use trellis_search::{Answer, EngineRequest, ServingReplicas, recall};
 use trellis_store::{BlockCache, Located, Reader, VectorIndex};
 use trellis_types::format::FormatVersion;
 use trellis_types::{Address, CellId, Datatype, Metric, Moment, Schema, ServerId};
@@ -784,16 +784,11 @@ fn linking_among_equal_points_does_not_scan_the_collection() {
     let times = Vec::from_iter((0..16).map(|month| 1.5e9 + 2_592_000.0 * month as f32));
     let rows = rows_of(32_000, 1, |noise| noise.tagged(&times));
     let Collection { mut rig, .. } = Collection::old(&rows, Metric::L2);
-    // Each scan of a slab then takes a microsecond.
-    let engines = std::mem::take(&mut rig.engines).into_iter();
-    rig.engines = engines.map(|(id, engine)| (id, engine.with_slice(1))).collect();
-    rig.slice_time = Duration::from_micros(1);
     for row in &rows[..10] {
         let (vertex, point) = (Address { cell: CellId(0), slot: 0 }, rig.layout.space.point(row));
-        let linking = LinkingRequest { collection: COLLECTION, vertex, point, count: 96 };
-        assert!(!rig.link_via(ServerId(1), linking).unwrap().is_empty());
+        assert!(!rig.link_via(ServerId(1), vertex, point).unwrap().is_empty());
     }
-    assert!(rig.now - Moment::ZERO < 10 * 15 * rig.slice_time, "{:?}", rig.now);
+    assert!(rig.link_scanned < 10 * rows.len() / 4, "{}", rig.link_scanned);
 }
 
 #[test]
@@ -810,9 +805,8 @@ fn linking_does_not_take_the_vectors_of_one_large_tenant_for_copies() {
     let router = Arc::new(Router::single(17).in_frame(frame));
     let plan = Plan { router, owners: vec![0], placement: vec![vec![ServerId(1)]] };
     let (vertex, point) = (vertex.unwrap(), space.point(&rows[8999]));
-    let linking =
-        LinkingRequest { collection: COLLECTION, vertex, point: point.clone(), count: 96 };
-    let found = Rig::new(schema, &plan, &[index]).link_via(ServerId(1), linking).unwrap();
+    let found =
+        Rig::new(schema, &plan, &[index]).link_via(ServerId(1), vertex, point.clone()).unwrap();
     let own = found.iter().filter(|found| found.neighbour.distance < 1e4).count();
     assert!(found.len() == 8 && own > 4, "{found:?}");
 }

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use trellis_import::Plan;
 use trellis_search::{
-    Answer, CollectionView, Engine, EngineRequest, LinkCandidate, LinkingRequest, Output, Read,
-    RecordReadId, RoutingLayout, SearchError, SearchMessage, SearchTicket, ServingReplicas,
-    ThreadId, View,
+    Answer, CollectionView, Engine, EngineRequest, LinkBaton, LinkCandidate, LinkMap, LinkScratch,
+    Output, Read, RecordReadId, RoutingLayout, SearchError, SearchMessage, SearchTicket,
+    ServingReplicas, ThreadId, View,
 };
 use trellis_store::{BlockCache, RecordHandle, SharedIndex, VectorIndex};
 use trellis_types::format;
-use trellis_types::{CollectionId, Moment, PartitionId, Schema, ServerId};
+use trellis_types::{Address, CollectionId, Moment, PartitionId, Schema, ServerId};
 
 pub const COLLECTION: CollectionId = CollectionId(1);
 
@@ -44,7 +44,9 @@ pub struct Rig {
     pub warm_cache: Option<Arc<BlockCache>>,
     in_flight: VecDeque<(ServerId, SearchMessage)>,
     answers: BTreeMap<(ServerId, SearchTicket), Result<Answer, SearchError>>,
-    neighbours: Option<Vec<LinkCandidate>>,
+    link_scratch: LinkScratch,
+    /// How many slots linking searches have scanned.
+    pub link_scanned: usize,
 }
 
 pub fn request(vector: &[f32], k: usize) -> EngineRequest {
@@ -142,7 +144,8 @@ impl Rig {
             warm_cache: None,
             in_flight: VecDeque::new(),
             answers: BTreeMap::new(),
-            neighbours: None,
+            link_scratch: LinkScratch::default(),
+            link_scanned: 0,
         }
     }
 
@@ -272,14 +275,29 @@ impl Rig {
         std::mem::replace(&mut self.stalled_reads, stalled).expect("they were stalled")
     }
 
+    /// Runs a linking search that begins on `via`.
     pub fn link_via(
         &mut self,
         via: ServerId,
-        request: LinkingRequest,
+        vertex: Address,
+        point: Vec<f32>,
     ) -> Option<Vec<LinkCandidate>> {
-        self.engines.get_mut(&via).expect("a server").link(request, self.now);
-        self.run(via);
-        std::mem::take(&mut self.neighbours)
+        let layout = &self.layout;
+        let partitions = Vec::from_iter(layout.partitions.iter().map(|at| at.id));
+        let owners = layout.cells.iter().map(|&at| layout.partitions[at as usize].id);
+        let map =
+            LinkMap::new(owners, partitions, vec![layout.router.clone()], layout.space.scoring());
+        let (mut baton, mut next) = (LinkBaton::new(vertex, point), Some(via));
+        while let Some(server) = next {
+            let local = self.views[&server].collections[&COLLECTION].local.iter();
+            let leased = local.filter(|(_, replica)| replica.is_searchable(self.now));
+            let locked = Vec::from_iter(leased.map(|(&id, replica)| (id, replica.read())));
+            let graphs = Vec::from_iter(locked.iter().map(|(id, index)| (*id, &index.graph)));
+            self.link_scanned += baton.visit(server, &map, &graphs, &mut self.link_scratch);
+            next =
+                baton.next_server(|id| layout.servers_of(id).iter().copied(), vertex.slot.into());
+        }
+        baton.edges()
     }
 
     /// Runs until nothing is left to happen. Time passes only while everything waits.
@@ -400,7 +418,7 @@ impl Rig {
                     assert!(earlier.is_none(), "a search was answered twice");
                 }
                 Output::Wake { .. } | Output::Confirming(_) => {}
-                Output::Neighbours { neighbours, .. } => self.neighbours = neighbours,
+                Output::Neighbours { .. } => {}
             }
         }
         if let Some(cache) = self.warm_cache.as_ref().filter(|_| !cached.is_empty()) {

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use trellis_graph::{Neighbour, SlotState};
-use trellis_search::{EngineRequest, LinkingRequest};
+use trellis_search::EngineRequest;
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::SlotSet;
 use trellis_types::{Address, CellId, Metric, Moment, PartitionId, ServerId};
 use trellis_vector::squared_distance;
 
-use crate::rig::{COLLECTION, Rig, request};
+use crate::rig::{Rig, request};
 use crate::{
     BASE, BUILT, QUERIES, ROWS, build, home_partition, ids, insert, partition_of, queries, recall,
     replicas, rig_of,
@@ -97,9 +97,7 @@ fn linking_chooses_edges_to_near_points_in_several_partitions_and_plans_the_edge
     let mut rig = rig_of(&BUILT);
     let query = &QUERIES[..DIM];
     let (vertex, point) = (insert(&rig, ROWS, 1, query), rig.layout.space.point(query));
-    let linking =
-        LinkingRequest { collection: COLLECTION, vertex, point: point.clone(), count: 64 };
-    let edges = rig.link_via(ServerId(1), linking).unwrap();
+    let edges = rig.link_via(ServerId(1), vertex, point.clone()).unwrap();
     let neighbours = Vec::from_iter(edges.iter().map(|edge| edge.neighbour));
 
     assert!(edges.iter().filter_map(|edge| edge.back_edge?).count() > 5, "{edges:?}");
@@ -117,14 +115,12 @@ fn linking_tells_a_vertex_that_is_alone_from_a_search_that_failed() {
     let mut rig = rig_of(&build(&BASE[..DIM]));
     let point = rig.layout.space.point(&BASE[..DIM]);
     let vertex = Address { cell: rig.layout.router.home(&point), slot: 0 };
-    let linking =
-        || LinkingRequest { collection: COLLECTION, vertex, point: point.clone(), count: 8 };
     let via = rig.layout.partitions[0].servers[0];
-    assert!(rig.link_via(via, linking()).is_some_and(|found| found.is_empty()));
+    assert!(rig.link_via(via, vertex, point.clone()).is_some_and(|found| found.is_empty()));
 
     let partition = partition_of(&rig, vertex.cell);
     replicas(&rig, partition).for_each(|replica| replica.set_lease_until(Moment::ZERO));
-    assert!(rig.link_via(via, linking()).is_none());
+    assert!(rig.link_via(via, vertex, point.clone()).is_none());
 }
 
 #[test]
@@ -167,12 +163,8 @@ fn a_revoked_edge_is_followed_neither_on_its_own_server_nor_after_a_hand_off() {
             for shared in replicas(rig, owner) {
                 shared.write().revoked = [(partition, slots.clone())].into_iter().collect();
             }
-            let linking =
-                LinkingRequest { collection: COLLECTION, vertex, point: point.clone(), count: 64 };
-            rig.link_via(via, linking)
-                .unwrap()
-                .iter()
-                .any(|found| found.neighbour.address == tenant)
+            let wide = EngineRequest { beam: Some(64), ..request(query, 10) };
+            rig.search_via(via, wide).unwrap().hits.iter().any(|hit| hit.id == (ROWS + 1).into())
         };
         assert!(is_found_if_revoked_for(&mut rig, PartitionId(u32::MAX)), "{shares_server}");
         assert!(!is_found_if_revoked_for(&mut rig, from), "shares a server: {shares_server}");

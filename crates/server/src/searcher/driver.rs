@@ -19,8 +19,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep;
 use trellis_node::Input;
 use trellis_search::{
-    Answer, Engine, LinkCandidate, Output, Read, RecordReadId, SearchError, SearchTicket, ThreadId,
-    View,
+    Answer, Engine, Output, Read, RecordReadId, SearchError, SearchTicket, ThreadId, View,
 };
 use trellis_store::Reader;
 use trellis_types::Moment;
@@ -69,7 +68,6 @@ pub(super) struct Driver {
     /// How many of the engine's jobs have yet to come back.
     lent: usize,
     answers: FxHashMap<SearchTicket, Callback<Result<Answer, SearchError>>>,
-    linkings: FxHashMap<SearchTicket, Callback<Option<Vec<LinkCandidate>>>>,
 }
 
 impl Driver {
@@ -94,7 +92,6 @@ impl Driver {
             may_have_jobs: false,
             lent: 0,
             answers: FxHashMap::default(),
-            linkings: FxHashMap::default(),
         }
     }
 
@@ -212,9 +209,6 @@ impl Driver {
                     spans.begin_search(ticket, mark);
                 }
             }
-            (SearcherEvent::Link(request, reply), Some((engine, _))) => {
-                self.linkings.insert(engine.link(request, arrived), reply);
-            }
             (SearcherEvent::Message(message), Some((engine, spans))) => {
                 let visit = message.begins_visit();
                 if engine.handle_message(view, message, if visit.is_some() { arrived } else { now })
@@ -228,7 +222,6 @@ impl Driver {
             }
             (SearcherEvent::Returned(returned), _) => self.take_back(view, returned, now),
             (SearcherEvent::Search(_, reply), None) => reply(Err(SearchError::UnknownCollection)),
-            (SearcherEvent::Link(_, reply), None) => reply(None),
             (SearcherEvent::Message(..) | SearcherEvent::PeerLost(_), None) => {}
             // Every turn looks for the answers.
             (SearcherEvent::Probed, _) => {}
@@ -301,9 +294,7 @@ impl Driver {
                     spans.answer(ticket, &result, mark());
                     self.answers.remove(&ticket).expect("one answer for each search")(result);
                 }
-                Output::Neighbours { ticket, neighbours } => {
-                    self.linkings.remove(&ticket).expect("one answer for each search")(neighbours);
-                }
+                Output::Neighbours { .. } => {}
             }
         }
         self.reader.submit();

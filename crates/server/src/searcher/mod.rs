@@ -25,8 +25,8 @@ use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_api::SearchParts;
 use trellis_search::{
-    Answer, EngineRequest, KeyTag, KeyTags, LinkCandidate, LinkingRequest, Probes, SearchError,
-    SearchMessage, Shedder, ThreadId, WorkCounts, WriteQuota,
+    Answer, EngineRequest, KeyTag, KeyTags, Probes, SearchError, SearchMessage, Shedder, ThreadId,
+    WorkCounts, WriteQuota,
 };
 use trellis_store::Reader;
 use trellis_types::{Moment, ServerId};
@@ -71,7 +71,6 @@ struct Shared {
 #[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
 enum SearcherEvent {
     Search(EngineRequest, Callback<Result<Answer, SearchError>>),
-    Link(LinkingRequest, Callback<Option<Vec<LinkCandidate>>>),
     Message(SearchMessage),
     PeerLost(ServerId),
     /// Another thread has run a job of this driver's.
@@ -147,7 +146,6 @@ pub struct Searchers {
     workers_busy_nanos: Arc<AtomicU64>,
     runtimes: Vec<runtime::Handle>,
     next_for_api: AtomicUsize,
-    next_for_links: AtomicUsize,
     next_for_others: AtomicUsize,
     load: Mutex<LoadMeter>,
     write_quotas: Mutex<BTreeMap<KeyTag, WriteQuota>>,
@@ -217,17 +215,6 @@ impl Searchers {
     /// Takes a connection whose first byte, still unread, is [`BATON_PREFIX`].
     pub fn accept_batons(&self, stream: Stream, permit: ConnectionPermit) {
         self.any().send(SearcherEvent::Ungreeted(stream, permit));
-    }
-
-    pub fn link(
-        &self,
-        request: LinkingRequest,
-        reply: impl FnOnce(Option<Vec<LinkCandidate>>) + Send + 'static,
-    ) {
-        // A few in a row go to one thread, and share its wake-up and the packets of their hand-offs.
-        const TOGETHER: usize = 8;
-        let run = self.next_for_links.fetch_add(1, Ordering::Relaxed) / TOGETHER;
-        self.drivers[run % self.drivers.len()].send(SearcherEvent::Link(request, Box::new(reply)));
     }
 
     fn any(&self) -> &Searcher {

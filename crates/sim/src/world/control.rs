@@ -74,22 +74,15 @@ impl World {
                 self.transmit(server, machine_at(&to), SimConnection::Control, message);
             }
             Output::Job(job) => {
-                let accesses = match job.lane() {
-                    Lane::Log | Lane::Quick | Lane::Transfer => 1,
-                    Lane::Slow | Lane::Plan => 10,
-                };
-                let delay = self.rng.delay(accesses * self.machines[server].disk_delay);
+                let disk_delay = self.machines[server].disk_delay;
+                let delay = self.rng.delay(match job.lane() {
+                    Lane::Link => HANDOVER,
+                    Lane::Log | Lane::Quick | Lane::Transfer => disk_delay,
+                    Lane::Slow | Lane::Plan => 10 * disk_delay,
+                });
                 let number = self.take_number();
                 self.process(server).jobs.insert(number, job);
                 self.schedule(server, delay, ServerEvent::Job(number));
-            }
-            Output::Link(ticket, request) => {
-                let delay = self.rng.delay(HANDOVER);
-                self.schedule(
-                    server,
-                    delay,
-                    ServerEvent::Search(SearchEvent::Link(ticket, request)),
-                );
             }
             Output::Reply(id, reply) if id.0 >= FIRST_OPERATOR_REQUEST => {
                 self.operator_replies.insert(id, reply);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_node::{Input, LinkingTicket};
-use trellis_search::{EngineRequest, LinkingRequest, RecordReadId};
+use trellis_node::Input;
+use trellis_search::{EngineRequest, RecordReadId};
 use trellis_store::RecordHandle;
 use trellis_types::ServerId;
 
@@ -48,7 +48,6 @@ pub enum SearchEvent {
         operation: usize,
         request: EngineRequest,
     },
-    Link(LinkingTicket, LinkingRequest),
     Message(Bytes),
     Read(RecordReadId, RecordHandle),
     PeerLost(ServerId),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{ApiView, Job, LinkingTicket, Node};
+use trellis_node::{ApiView, Job, Node};
 use trellis_search::{Engine, SearchTicket, View};
 use trellis_store::MemoryDisk;
 use trellis_types::timing::GRANT;
@@ -135,7 +135,6 @@ pub struct SimSearcher {
     pub alarm: Time,
     pub is_resume_scheduled: bool,
     pub searches: BTreeMap<SearchTicket, usize>,
-    pub linkings: BTreeMap<SearchTicket, LinkingTicket>,
 }
 
 impl Process {

@@ -27,14 +27,13 @@ impl World {
             if let Some(edges) = self.scenario.slice_edges {
                 engine = engine.with_slice(edges);
             }
-            let (searches, linkings) = (BTreeMap::new(), BTreeMap::new());
+            let searches = BTreeMap::new();
             self.process(machine).searcher = Some(SimSearcher {
                 server,
                 engine,
                 alarm: Time::MAX,
                 is_resume_scheduled: false,
                 searches,
-                linkings,
             });
         }
     }
@@ -53,9 +52,6 @@ impl World {
         match search {
             SearchEvent::Request { operation, request } => {
                 searcher.searches.insert(engine.search(request, moment), operation);
-            }
-            SearchEvent::Link(ticket, request) => {
-                searcher.linkings.insert(engine.link(request, moment), ticket);
             }
             SearchEvent::Message(bytes) => {
                 let message = format::decode(&bytes).expect("a peer's message");
@@ -178,10 +174,7 @@ impl World {
                 self.respond(operation, result.map_or_else(failed, Response::Hits));
             }
             Output::Wake { .. } | Output::Confirming(_) => {}
-            Output::Neighbours { ticket, neighbours } => {
-                let ticket = self.searcher(server).linkings.remove(&ticket).expect("one answer");
-                self.give(server, Input::Linked(ticket, neighbours));
-            }
+            Output::Neighbours { .. } => {}
         }
     }
 }

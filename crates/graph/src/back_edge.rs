@@ -13,7 +13,7 @@ use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
 use trellis_types::format::Since;
-use trellis_vector::{Ranked, prefetch, squared_distances};
+use trellis_vector::{Ranked, prefetch, sort_ranked, squared_distances};
 
 use crate::graph::Graph;
 use crate::linking::{Neighbour, demoted};
@@ -79,11 +79,11 @@ pub(crate) struct Newcomer<'a> {
 
 impl Splice {
     /// Works out where an edge from a live vertex goes, or returns `None` if it should not be added.
-    /// `locate` finds the targets that are at hand.
+    /// Given a target and its position, `locate` finds it if it is at hand.
     pub(crate) fn plan<'a>(
         from: Slot,
         to: Newcomer,
-        locate: impl Fn(Address) -> Option<Slot<'a>>,
+        locate: impl Fn(usize, Address) -> Option<Slot<'a>>,
         points: &mut Points,
     ) -> Option<Self> {
         let Neighbour { address, distance } = to.neighbour;
@@ -92,7 +92,8 @@ impl Splice {
             return None;
         }
         let measured = MeasuredEdges::new(from, to, locate, Rules::Present, points);
-        measured.plan(|target| measured.edges.iter().all(|edge| edge.target != *target))
+        let at_hand = Overfull::from_iter(measured.edges.iter().map(|edge| edge.target.packed()));
+        measured.plan(|target| !at_hand.contains(&target.packed()))
     }
 }
 
@@ -102,7 +103,8 @@ impl Graph {
     pub fn add_back_edge(&mut self, from: Address, to: Neighbour) {
         let Some(slot) = self.slab_for_back_edge(from, to.address) else { return };
         let (new, points) = (Newcomer { neighbour: to, given: None }, &mut Points::default());
-        let measured = MeasuredEdges::new(slot, new, |at| self.slot(at), Rules::OfFormat3, points);
+        let measured =
+            MeasuredEdges::new(slot, new, |_, at| self.slot(at), Rules::OfFormat3, points);
         if let Some(splice) = measured.plan(|target| !self.holds(target.cell)) {
             self.place_back_edge(from, to, Some(splice));
         }
@@ -135,7 +137,7 @@ impl Graph {
         };
         let plan = || {
             let new = Newcomer { neighbour: to, given: None };
-            fitted(Splice::plan((slab, index), new, |at| self.slot(at), &mut Points::default())?)
+            fitted(Splice::plan((slab, index), new, |_, at| self.slot(at), &mut Points::default())?)
         };
         if let Some((splice, evicted)) = planned.and_then(fitted).or_else(plan) {
             self.set_radius(from, splice.radius);
@@ -193,7 +195,7 @@ impl<'p> MeasuredEdges<'p> {
     fn new<'a>(
         (own, own_index): Slot,
         Newcomer { neighbour: to, given }: Newcomer,
-        locate: impl Fn(Address) -> Option<Slot<'a>>,
+        locate: impl Fn(usize, Address) -> Option<Slot<'a>>,
         rules: Rules,
         points: &'p mut Points,
     ) -> Self {
@@ -208,7 +210,7 @@ impl<'p> MeasuredEdges<'p> {
                 if let Some((point, radius)) = given.filter(|_| target == to.address) {
                     end.copy_from_slice(point);
                     (true, radius)
-                } else if let Some((slab, index)) = locate(target) {
+                } else if let Some((slab, index)) = locate(position, target) {
                     slab.decode(index, end);
                     (slab.state(index).is_live(), slab.radius(index).get().unwrap_or(0.0))
                 } else {
@@ -225,7 +227,7 @@ impl<'p> MeasuredEdges<'p> {
             // An edge to a copy keeps their ring whole, and leads no nearer to anything else.
             ranked.retain(|edge| lengths[edge.number() as usize] > 0.0);
         }
-        ranked.sort_unstable();
+        sort_ranked(&mut ranked);
         let from = own.id().address(own_index);
         Self { from, to, targets, max_degree, rules, edges, lengths, points: ends, dim, ranked }
     }
@@ -237,7 +239,11 @@ impl<'p> MeasuredEdges<'p> {
             return None;
         }
         let mut targets = self.targets.clone();
-        self.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
+        let by_length =
+            (0..).zip(&self.lengths).map(|(number, &length)| Ranked::new(length, number));
+        let mut by_length = Overfull::from_iter(by_length);
+        sort_ranked(&mut by_length);
+        self.sort(&mut targets, &by_length, is_remote(&to.address).then_some(to.distance));
         let evicted = is_full.then(|| {
             // A pseudo-random draw among the edges decides whether a local or a remote edge is
             // evicted. Only local edges can be shown to be covered, so if only covered edges were
@@ -252,7 +258,7 @@ impl<'p> MeasuredEdges<'p> {
         targets.retain(|&mut target| Some(target) != evicted);
         let position = targets.iter().position(|&target| target == to.address)? as u8;
         let radius = match self.rules {
-            Rules::Present => self.radius(evicted, targets.len()),
+            Rules::Present => self.radius(&by_length, evicted, targets.len()),
             Rules::OfFormat3 => Radius::UNKNOWN,
         };
         Some(Splice { position, evicted, radius })
@@ -261,12 +267,8 @@ impl<'p> MeasuredEdges<'p> {
     /// Sorts the measured edges by length, within the positions that they occupy in `targets`. If
     /// the new edge, which is last, is remote, `stated` is its squared length, and the edge is
     /// moved to the position that suits that length.
-    fn sort(&self, targets: &mut [Address], stated: Option<f32>) {
-        let by_length =
-            (0..).zip(&self.lengths).map(|(number, &length)| Ranked::new(length, number));
-        let mut by_length = Overfull::from_iter(by_length);
-        by_length.sort_unstable();
-        for (edge, ranked) in self.edges.iter().zip(&by_length) {
+    fn sort(&self, targets: &mut [Address], by_length: &[Ranked], stated: Option<f32>) {
+        for (edge, ranked) in self.edges.iter().zip(by_length) {
             targets[edge.position] = self.edges[ranked.number() as usize].target;
         }
         if let Some(distance) = stated {
@@ -313,9 +315,9 @@ impl<'p> MeasuredEdges<'p> {
         self.ranked[rank].number() as usize
     }
 
-    fn radius(&self, evicted: Option<Address>, degree: usize) -> Radius {
-        let kept =
-            self.edges.iter().zip(&self.lengths).filter(|(edge, _)| Some(edge.target) != evicted);
-        Radius::of_sample(&Overfull::from_iter(kept.map(|(_, &length)| length)), degree)
+    fn radius(&self, by_length: &[Ranked], evicted: Option<Address>, degree: usize) -> Radius {
+        let is_kept = |edge: &&Ranked| Some(self.edges[edge.number() as usize].target) != evicted;
+        let kept = by_length.iter().filter(is_kept).map(|edge| edge.score());
+        Radius::of_sample(&Overfull::from_iter(kept), degree)
     }
 }

@@ -13,7 +13,7 @@ use crate::back_edge::{Newcomer, Points, Slot, Splice};
 use crate::graph::Graph;
 use crate::linking::{Neighbour, prune};
 use crate::radius::Radius;
-use crate::slab::Slab;
+use crate::slab::{DEGREE_LIMIT, Slab};
 
 /// How many candidates travel beside the chosen. A later server's may cover some of those.
 const RESERVES: usize = 9;
@@ -128,13 +128,16 @@ impl EdgeChoice {
             unplanned.filter_map(|edge| Some((live(edge.neighbour.address)?, edge))),
         );
         // The walk has expanded each source, so the rows of its targets are in the cache.
+        let mut targets = Vec::with_capacity(sources.len() * DEGREE_LIMIT);
         for &((slab, index), _) in &sources {
-            slab.neighbours(index).filter_map(&locate).for_each(prefetch_to_measure);
+            targets.extend(slab.neighbours(index).map(&locate));
         }
-        for (source, edge) in sources {
-            let neighbour = Neighbour { address: vertex, ..edge.neighbour };
-            edge.back_edge =
-                Some(Splice::plan(source, Newcomer { neighbour, given }, &locate, points));
+        targets.iter().flatten().copied().for_each(prefetch_to_measure);
+        let mut targets = &targets[..];
+        for (source @ (slab, index), edge) in sources {
+            let own = targets.split_off(..slab.neighbours(index).len()).expect("they were listed");
+            let to = Newcomer { neighbour: Neighbour { address: vertex, ..edge.neighbour }, given };
+            edge.back_edge = Some(Splice::plan(source, to, |position, _| own[position], points));
         }
     }
 

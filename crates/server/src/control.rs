@@ -28,9 +28,9 @@ use crate::priority::Priority;
 /// in sequence.
 const TURN_SPACING: Duration = Duration::from_micros(500);
 /// While writes are [paced](Pacer), the time between turns, and between log entries. An entry needs
-/// six turns to settle and be acked, which leaves four to spare before the next.
+/// six turns to settle and be acked, which leaves two to spare before the next.
 const PACED_TURNS: Duration = Duration::from_millis(2);
-const PACED_ENTRIES: Duration = Duration::from_millis(20);
+const PACED_ENTRIES: Duration = Duration::from_millis(16);
 /// The burst allowance: after an idle period, turns run without pauses until they are this far
 /// ahead of their even spacing. So a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);

@@ -1,6 +1,6 @@
 //! Decides when a server's writes keep to the cluster's [`Beat`](trellis_node::Beat).
 //!
-//! The beat saves most of what writes cost the control thread, and makes each take some 50 ms. That
+//! The beat saves most of what writes cost the control thread, and makes each take some 45 ms. That
 //! is a good trade while searches need the processors, and for a stream that comes at its own rate.
 //! But it would starve clients that wait for one reply before they send again. So a steady stream is
 //! paced on trial, and let go if it slackens. See journal/beat.md.
@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 /// How often [`Pacer::observe`] is to be called.
-pub const WINDOW: Duration = Duration::from_millis(260);
+pub const WINDOW: Duration = Duration::from_millis(256);
 /// Searches need the processors once they keep the search threads this busy.
 const CROWDED_LOAD: f32 = 0.15;
 /// The fewest writes a second, of those that a server sees, that are paced when it is crowded and

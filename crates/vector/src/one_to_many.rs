@@ -13,6 +13,11 @@ pub fn squared_distances(point: &[f32], others: &[&[f32]], distances: &mut [f32]
         // SAFETY: the CPU has the feature.
         return unsafe { avx512(point, others, distances) };
     }
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the CPU has the feature.
+        return unsafe { avx2(point, others, distances) };
+    }
     for (distance, other) in distances.iter_mut().zip(others) {
         *distance = squared_distance(point, other);
     }
@@ -27,7 +32,7 @@ fn avx512(point: &[f32], others: &[&[f32]], distances: &mut [f32]) {
 
     use crate::kernel::{TOGETHER, unrolled};
 
-    let (whole, rest) = point.as_chunks::<16>();
+    let (whole, _) = point.as_chunks::<16>();
     for (others, distances) in others.chunks(TOGETHER).zip(distances.chunks_mut(TOGETHER)) {
         let last = others.len() - 1;
         let rows = unrolled(|nth| &others[nth.min(last)].as_chunks::<16>().0[..whole.len()]);
@@ -58,6 +63,51 @@ fn avx512(point: &[f32], others: &[&[f32]], distances: &mut [f32]) {
             None => _ = unrolled(|nth| distances[nth.min(last)] = totals[nth]),
         }
     }
+    add_rest(point, others, distances);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn avx2(point: &[f32], others: &[&[f32]], distances: &mut [f32]) {
+    use std::arch::x86_64::*;
+
+    use zerocopy::transmute;
+
+    let (whole, _) = point.as_chunks::<16>();
+    for (others, distances) in others.chunks(4).zip(distances.chunks_mut(4)) {
+        let row =
+            |nth: usize| &others[nth.min(others.len() - 1)].as_chunks::<16>().0[..whole.len()];
+        let (rows, mut sums) = ([row(0), row(1), row(2), row(3)], [[_mm256_setzero_ps(); 2]; 4]);
+        for (at, &part) in whole.iter().enumerate() {
+            for (sum, row) in sums.iter_mut().zip(rows) {
+                let (part, other): ([__m256; 2], [__m256; 2]) =
+                    (transmute!(part), transmute!(row[at]));
+                for half in 0..2 {
+                    let gap = _mm256_sub_ps(part[half], other[half]);
+                    sum[half] = _mm256_add_ps(sum[half], _mm256_mul_ps(gap, gap));
+                }
+            }
+        }
+        let to_four = |[a, b]: [__m256; 2], [c, d]: [__m256; 2]| {
+            let (a, c) = (_mm256_add_ps(a, b), _mm256_add_ps(c, d));
+            _mm256_add_ps(
+                _mm256_permute2f128_ps::<0x20>(a, c),
+                _mm256_permute2f128_ps::<0x31>(a, c),
+            )
+        };
+        let (a, c) = (to_four(sums[0], sums[1]), to_four(sums[2], sums[3]));
+        let twos = _mm256_add_ps(_mm256_shuffle_ps::<0x44>(a, c), _mm256_shuffle_ps::<0xee>(a, c));
+        let ones: [f32; 8] = transmute!(_mm256_add_ps(twos, _mm256_movehdup_ps(twos)));
+        distances.iter_mut().zip([0, 4, 2, 6]).for_each(|(distance, lane)| *distance = ones[lane]);
+    }
+    add_rest(point, others, distances);
+}
+
+/// Adds the components that do not fill a register.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn add_rest(point: &[f32], others: &[&[f32]], distances: &mut [f32]) {
+    let (_, rest) = point.as_chunks::<16>();
     for (at, a) in (point.len() - rest.len()..).zip(rest) {
         for (distance, other) in distances.iter_mut().zip(others) {
             *distance += (a - other[at]) * (a - other[at]);
@@ -75,6 +125,13 @@ mod tests {
             let all = Vec::from_iter(trellis_golden::floats(1).take(dim * (count + 1)));
             let (points, mut together) = (Vec::from_iter(all.chunks(dim)), vec![0.0; count]);
             squared_distances(points[0], &points[1..], &mut together);
+            #[cfg(target_arch = "x86_64")]
+            if is_x86_feature_detected!("avx2") {
+                let mut narrower = vec![0.0; count];
+                // SAFETY: the CPU has the feature.
+                unsafe { avx2(points[0], &points[1..], &mut narrower) };
+                assert_eq!(narrower, together);
+            }
             assert!(
                 points[1..].iter().map(|other| squared_distance(other, points[0])).eq(together)
             );

@@ -13,7 +13,7 @@ use trellis_types::{Moment, ServerId};
 use super::{Member, MemberEnding, admission, known_voters, metadata_voter};
 use crate::job::JobResult;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
-use crate::{Done, Error, Input, Output, Reply, Request, RequestId};
+use crate::{Done, Error, Input, Reply, Request, RequestId};
 
 impl Member {
     pub fn handle(&mut self, input: Input, now: Moment) {

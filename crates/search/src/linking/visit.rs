@@ -5,7 +5,7 @@ use trellis_graph::{
     VertexKey,
 };
 use trellis_types::{Address, CellId, PartitionId, ServerId};
-use trellis_vector::{Cut, Ranked, Scoring};
+use trellis_vector::{Cut, Ranked, Scoring, sort_ranked};
 
 use super::{
     ENTRY_CELLS, FIRST_EDGE_DISCOUNT, LinkBaton, LinkMap, NearCell, is_short, last_judged,
@@ -19,8 +19,8 @@ const STRIDE: usize = 16;
 /// slots. Only tombstones and oversized cells bring it near these.
 const MOST_STEPS: usize = 6 * LINKING_CANDIDATES;
 const MOST_SCANNED: usize = 16_384;
-/// An edge to another server is forgotten if its source has less of a vote.
-const LEAST_VOTE: f32 = 0.3;
+/// An edge to another server is forgotten if it has less of a vote.
+const LEAST_VOTE: f32 = 0.25;
 /// The number of an earlier holder's candidate.
 const CARRIED: u32 = u32::MAX;
 
@@ -228,7 +228,7 @@ impl LinkWalk {
         self.best.extend(live.drain(..).map(admit));
         // A stable sort merges two sorted runs. Of equal scores the earliest stays, so a vertex that a
         // scan finds again is not expanded again.
-        self.best[known..].sort_unstable();
+        sort_ranked(&mut self.best[known..]);
         self.best.sort();
         self.best.dedup_by_key(|found| found.score().to_bits());
         self.best.truncate(LINKING_CANDIDATES);
@@ -241,7 +241,10 @@ impl LinkWalk {
         voting.filter(|&(_, vote)| vote >= LEAST_VOTE).flat_map(move |(edges, vote)| {
             let votes =
                 move |lead| vote * (f32::from(self.visited.sightings(lead)) - FIRST_EDGE_DISCOUNT);
-            edges.iter().map(move |&(lead, _)| (lead, votes(lead)))
+            edges
+                .iter()
+                .map(move |&(lead, _)| (lead, votes(lead)))
+                .filter(|lead| lead.1 >= LEAST_VOTE)
         })
     }
 }

@@ -10,7 +10,7 @@ use trellis_store::VectorIndex;
 use trellis_types::{Metric, Moment, Schema, ServerId};
 
 use crate::effort::{noise, work};
-use crate::rig::{COLLECTION, Rig, request};
+use crate::rig::{Rig, request};
 use crate::{BUILT, QUERIES, SCHEMA, assert_needs_more_time, ids, insert, queries, rig_of};
 
 const SERVER: ServerId = ServerId(1);

@@ -164,7 +164,7 @@ fn a_revoked_edge_is_followed_neither_on_its_own_server_nor_after_a_hand_off() {
                 shared.write().revoked = [(partition, slots.clone())].into_iter().collect();
             }
             let wide = EngineRequest { beam: Some(64), ..request(query, 10) };
-            rig.search_via(via, wide).unwrap().hits.iter().any(|hit| hit.id == (ROWS + 1).into())
+            rig.search_via(via, wide).unwrap().hits.iter().any(|hit| hit.id == ROWS + 1)
         };
         assert!(is_found_if_revoked_for(&mut rig, PartitionId(u32::MAX)), "{shares_server}");
         assert!(!is_found_if_revoked_for(&mut rig, from), "shares a server: {shares_server}");

@@ -14,7 +14,7 @@ use crate::history::Time;
 
 /// The longest that one thread takes to receive what another has sent it.
 pub(super) const HANDOVER: Duration = Duration::from_micros(200);
-const BEAT: Duration = Duration::from_millis(20);
+const BEAT: Duration = Duration::from_millis(16);
 const MAX_SPINS: u32 = 1000;
 
 impl World {

@@ -68,9 +68,11 @@ pub(crate) enum Product {
 }
 
 impl Done {
-    /// How many walks the job has made, from which a simulation tells how long it took.
-    pub fn walks(&self) -> usize {
-        if let Product::Visited(searches, _) = &self.product { searches.len() } else { 0 }
+    /// For each walk that the job has made, how many its search has had. A simulation takes the job's
+    /// time from that.
+    pub fn walks(&self) -> Vec<usize> {
+        let Product::Visited(searches, _) = &self.product else { return Vec::new() };
+        searches.iter().map(|search| search.baton.visits()).collect()
     }
 }
 

@@ -18,7 +18,7 @@ use crate::message::ReplicaMessage;
 use crate::replica::Replica;
 
 /// A search has failed if it has not come back this long after it left its first server.
-pub(crate) const LOST_AFTER: Duration = Duration::from_secs(1);
+pub(crate) const LOST_AFTER: Duration = Duration::from_secs(2);
 const VISITS_PER_JOB: usize = 16;
 const MAX_JOBS: usize = 16;
 

@@ -18,13 +18,14 @@ use crate::state::{PartitionCommand, PartitionState};
 /// proportion to their backlogs, because writers wait for the partition that is furthest behind.
 const MAX_SEARCHES: usize = 768;
 const MIN_SEARCHES: usize = 4;
-/// Vertices that are linked together know little of each other's edges. So beyond
-/// [`FIRST_WINDOW`], a leader runs one search for this many of its vertices.
+/// Vertices that are linked together know little of each other's edges. So beyond four
+/// times [`FIRST_WINDOW`], a leader runs one search for this many of its vertices.
 const VERTICES_PER_SEARCH: usize = 64;
-const FIRST_WINDOW: usize = 32;
-/// A search that takes this long, which is half the time that it is allowed, has been queueing.
+const FIRST_WINDOW: usize = 16;
+/// A search that takes this long, which is a quarter of the time that it is allowed, has been queueing.
 /// While cells are changing, the searches of all servers may start on the same three.
-const SLOW_SEARCH: Duration = LOST_AFTER.checked_div(2).unwrap();
+const SLOW_SEARCH: Duration = LOST_AFTER.checked_div(4).unwrap();
+const WARY_FOR: Duration = Duration::from_secs(10);
 /// How many vertices may be between the start of their search and their `Connect` command's effect.
 const MAX_UNDER_WAY: usize = 512;
 /// How long linking pauses after a search has failed, which usually means that a server has.
@@ -37,8 +38,8 @@ const CONGESTED_FRESH: usize = 1024;
 const BUSY_FRESH: usize = 128;
 const CONGESTION_REMINDER: Duration = Duration::from_millis(250);
 
-/// How many searches a leader may run, given how long they take. It grows by a quarter in each
-/// round of quick searches, and shrinks to a fraction after a slow one.
+/// How many searches a leader may run, given how long they take. As in TCP, it doubles in each
+/// round of quick searches, shrinks to a fraction after a slow one, and then grows by one a round for a while.
 struct SearchWindow {
     size: f32,
     shrunk_at: Moment,
@@ -53,7 +54,9 @@ impl Default for SearchWindow {
 impl SearchWindow {
     fn record(&mut self, began: Moment, is_found: bool, now: Moment) {
         if now - began < SLOW_SEARCH {
-            self.size = (self.size + f32::from(is_found) / 4.0).min(MAX_SEARCHES as f32);
+            let is_wary = self.shrunk_at > Moment::ZERO && now - self.shrunk_at < WARY_FOR;
+            let growth = f32::from(is_found) / if is_wary { self.size } else { 1.0 };
+            self.size = (self.size + growth).min(MAX_SEARCHES as f32);
         } else if began >= self.shrunk_at {
             // Searches that began earlier say nothing about the present size.
             self.size = (self.size / if is_found { 2.0 } else { 4.0 }).max(1.0);
@@ -108,7 +111,7 @@ impl Linking {
         self.window.record(began, found.is_some(), turn.cx.now);
         let state = turn.state;
         let graph = &state.index.read().graph;
-        let most = FIRST_WINDOW + graph.counts().live() / VERTICES_PER_SEARCH;
+        let most = 4 * FIRST_WINDOW + graph.counts().live() / VERTICES_PER_SEARCH;
         self.window.size = self.window.size.min(most as f32);
         if !graph.state(vertex).is_live() || graph.point(vertex).as_ref() != Some(&point) {
             return; // It was deleted during the search, and its slot may have been reused.

@@ -54,7 +54,8 @@ pub struct Cluster {
     stalled: Vec<(ServerId, ReplicaJob)>,
     /// If set, all linking searches queue for one thread, which takes this long over each walk.
     pub search_cost: Option<Duration>,
-    pub walks: usize,
+    /// See [`Done::walks`].
+    pub walks: Vec<usize>,
     searcher_busy_until: Moment,
     /// The API key that requests are made with.
     pub key: KeyTag,
@@ -112,7 +113,7 @@ impl Cluster {
             searches_stall: false,
             stalled: Vec::new(),
             search_cost: None,
-            walks: 0,
+            walks: Vec::new(),
             searcher_busy_until: Moment::ZERO,
             key: KeyTag::default(),
             replies: BTreeMap::new(),
@@ -333,12 +334,12 @@ impl Cluster {
             return self.stalled.push((id, job));
         }
         let done = job.run();
-        self.walks += done.walks();
+        self.walks.extend(done.walks());
         let Some(cost) = self.search_cost else {
             return self.schedule(id, self.search_time, Arrival::Done(done));
         };
         self.searcher_busy_until =
-            self.searcher_busy_until.max(self.now) + cost * done.walks() as u32;
+            self.searcher_busy_until.max(self.now) + cost * done.walks().len() as u32;
         self.counter += 1;
         self.arrivals.insert((self.searcher_busy_until, self.counter), (id, Arrival::Done(done)));
     }

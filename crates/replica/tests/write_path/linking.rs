@@ -97,19 +97,21 @@ fn a_vertex_is_linked_again_if_all_of_its_neighbours_were_deleted_during_its_sea
 #[test]
 fn leaders_whose_searches_all_queue_for_one_thread_run_no_more_than_it_can_finish() {
     const COUNT: usize = 600;
-    let mut unhindered = Cluster::new(14);
-    insert(&mut unhindered, 0..COUNT as u64);
-    assert_sound(&mut unhindered, COUNT);
-    let (mut cluster, needed) = (Cluster::new(14), unhindered.walks);
+    let mut cluster = Cluster::new(14);
     cluster.search_cost = Some(Duration::from_millis(20));
     insert(&mut cluster, 0..COUNT as u64);
-    // The thread is kept busy, too.
-    cluster.run_for(Duration::from_millis(22 * needed as u64));
-    for &partition in cluster.placement.keys() {
-        let graph = &cluster.searchable(partition).next().unwrap().read().graph;
-        assert_eq!(graph.addresses(SlotState::Fresh).count(), 0);
+    let began = cluster.now;
+    let has_fresh = |cluster: &Cluster| {
+        let mut replicas = cluster.placement.keys().flat_map(|&id| cluster.searchable(id));
+        replicas.any(|index| index.read().graph.counts().fresh > 0)
+    };
+    while has_fresh(&cluster) {
+        cluster.step();
+        let searches = cluster.walks.iter().filter(|&&visits| visits == 1).count();
+        assert!(searches < COUNT + COUNT / 5, "too many searches were given up");
+        // The thread is kept busy, too.
+        assert!(cluster.now - began < Duration::from_millis(22) * cluster.walks.len() as u32);
     }
-    assert!(cluster.walks < needed + needed / 5, "{} for {needed}", cluster.walks);
 }
 
 #[test]

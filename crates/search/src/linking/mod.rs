@@ -96,6 +96,10 @@ impl LinkBaton {
         Self { vertex, point, progress: Progress::default() }
     }
 
+    pub fn visits(&self) -> usize {
+        self.progress.holders.len()
+    }
+
     pub fn dim(&self) -> usize {
         self.point.len()
     }

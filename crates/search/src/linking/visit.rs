@@ -98,7 +98,9 @@ impl LinkBaton {
         walk.scan(access, vertex, vertex.cell);
         if is_short(walk.best.len(), walk.seen) {
             for cell in graphs.iter().flat_map(|(_, graph)| graph.cells()) {
-                walk.scan(access, vertex, cell);
+                if is_short(walk.best.len(), walk.seen) {
+                    walk.scan(access, vertex, cell);
+                }
             }
         }
         walk.follow_edges(access, vertex);

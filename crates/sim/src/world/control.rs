@@ -7,7 +7,7 @@ use trellis_node::{Beat, Input, Lane, Output};
 use trellis_search::View;
 use trellis_types::Moment;
 
-use super::event_queue::{ControlEvent, SearchEvent, ServerEvent};
+use super::event_queue::{ControlEvent, ServerEvent};
 use super::network::SimConnection;
 use super::{FIRST_OPERATOR_REQUEST, World, machine_at};
 use crate::history::Time;

@@ -2,12 +2,12 @@
 //! them. Unlike the simulator it has no randomness and checks no promises, so that a run takes
 //! milliseconds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_node::{ApiView, Config, Input, Node, Reply, Request, RequestId};
-use trellis_search::{Engine, Read, SearchTicket, ThreadId, View};
+use trellis_search::{Engine, Read, ThreadId, View};
 use trellis_store::{MemoryDisk, PAGE_BYTES};
 use trellis_types::Moment;
 use trellis_types::format;

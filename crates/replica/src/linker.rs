@@ -115,12 +115,12 @@ impl Linker {
             let is_alike = |(_, search): &mut (_, LinkSearch)| search.collection == collection;
             let batch = std::iter::from_fn(|| Some(self.waiting.pop_front_if(is_alike)?.1));
             let mut searches = Vec::from_iter(batch.take(VISITS_PER_JOB));
-            // A replica that is behind would do no harm, but its vertices' epochs may be too old to use.
+            // A replica that is behind does no harm, since its epoch is behind too. One that has yet to
+            // catch up is left out only because few of its vertices would be admitted.
             let usable =
                 replicas.values().map(|replica| (&replica.state, replica.leader.is_some()));
             let usable = usable.filter(|&(state, leads)| {
-                state.layout.collection == collection
-                    && (leads || state.index.is_searchable(cx.now))
+                state.layout.collection == collection && (leads || state.index.has_had_lease())
             });
             let indexes =
                 Vec::from_iter(usable.map(|(state, _)| (state.partition, state.index.clone())));

@@ -220,6 +220,7 @@ impl LinkWalk {
     fn admit_scored(&mut self, vertex: Address) {
         let Scored { live, tombstones, .. } = &mut self.scored;
         tombstones.extend(live.extract_if(.., |hit| hit.address == vertex));
+        self.visited.keep(live.iter().chain(&*tombstones).map(|hit| hit.address));
         self.seen = self.seen.saturating_add(live.len());
         let mut admit = |hit: Hit| {
             self.admitted.push((hit.address, false));

@@ -100,6 +100,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [load-generator.md](load-generator.md): measuring recall and latency while the collection is being written to.
 
 ## Where it stands
+- [beat.md](beat.md): all of a cluster's leaders propose at the same moment, and when a stream of writes is paced.
+- [linking.md](linking.md): a baton of its own for linking, pruning where the candidates are, and back-edges that are planned once.
 - [write-cost.md](write-cost.md): where a write's CPU goes, pacing log entries, and sending an intent's message before it settles.
 - [packets.md](packets.md): piggybacking acknowledgements, batching writes into fewer packets, and why batons are not batched.
 - [scaling.md](scaling.md): 100M vectors, 40 machines and 200 servers, and why a search costs more in a larger cluster.

@@ -35,7 +35,7 @@ entries also hold a `Deliver`, which must settle anyway. It took a lone write's 
 With the old crowded spacing it took p50 and p99 from 84 and 114 ms to 78 and 109. With turns 0.5 ms apart, its one run was slower than the one without it,
 in a period when all threads took a tenth more CPU. All of these are single runs.
 
-**2. A server's leaders propose together** (`replica/src/entry_pace.rs`). An insert waits for about fifteen turns, but for only two entries, and a delete for three.
+**2. A server's leaders propose together** (since replaced by the [beat](beat.md)). An insert waits for about fifteen turns, but for only two entries, and a delete for three.
 So waiting at the entries buys more batching for each millisecond of latency.
 
 **3. Turns are spaced half as far.** Steps 2 and 3 cost about 7% more than the old crowded spacing, within the spread of the windows, and bring p99 well under 100 ms.

@@ -5,7 +5,6 @@ mod cut;
 mod neighbourhood;
 mod pairs;
 mod place;
-mod rebalance;
 mod regroup;
 mod relocate;
 mod revise;
@@ -21,6 +20,7 @@ use trellis_types::{CellId, Schema, ServerId};
 use trellis_vector::{Frame, Space};
 
 use self::neighbourhood::Neighbourhoods;
+use self::regroup::Regrouping;
 pub use self::revise::Tolerance;
 use crate::error::{Error, Result, expect};
 
@@ -135,7 +135,7 @@ impl Plan {
         let mut placement = place::deal(shape.partitions, &zones);
         place::anneal(&mut placement, &neighbourhoods, &owners, &zones, |_, _| 0.0, &mut rng);
         let coverage =
-            regroup::regroup(&mut owners, &neighbourhoods, &placement, servers.len(), &mut rng);
+            Regrouping::OF_IMPORT.run(&mut owners, &neighbourhoods, &placement, &mut rng);
         place::choose_builders(&mut placement, servers.len());
         tracing::info!(shape.cells, shape.partitions, coverage, "planned an import");
 

@@ -55,12 +55,6 @@ impl Neighbourhoods {
         adjacent.into_par_iter().map(totals).collect()
     }
 
-    /// As [`Self::by_group`] for single cells, with more than `limit` queries if they are very many.
-    pub fn by_cell(&self, limit: usize) -> (Vec<Vec<Share>>, usize) {
-        const QUERIES_PER_CELL: usize = 16;
-        self.by_group(limit.max(QUERIES_PER_CELL * self.sizes.len()), self.sizes.len(), |cell| cell)
-    }
-
     /// Samples about `limit` of the queries. Returns each group of cells' shares in their
     /// neighbourhoods, and the number of queries sampled.
     pub fn by_group(

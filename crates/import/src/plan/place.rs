@@ -50,6 +50,26 @@ pub fn deal(partitions: usize, zones: &[u32]) -> Placement {
     placement
 }
 
+/// Adds partitions until there are `wanted`, each on the servers that have the fewest. Only servers
+/// `0..zones.len()` are eligible, and `zones` numbers their zones. Ties go to servers that share
+/// few partitions so far.
+pub fn add_partitions(placement: &mut Placement, wanted: usize, zones: &[u32], rng: &mut SmallRng) {
+    while placement.len() < wanted && zones.len() >= REPLICAS.min(placement[0].len()) {
+        let mut chosen: Vec<u32> = Vec::new();
+        for _ in 0..REPLICAS.min(zones.len()) {
+            let free = (0..zones.len() as u32).filter(|server| !chosen.contains(server));
+            let best = free.min_by_key(|server| {
+                let same_zone = |&other: &u32| zones[other as usize] == zones[*server as usize];
+                let held = || placement.iter().filter(|servers| servers.contains(server));
+                let shared = held().flatten().filter(|other| chosen.contains(other)).count();
+                (chosen.iter().any(same_zone), held().count(), shared, rng.random::<u32>())
+            });
+            chosen.extend(best);
+        }
+        placement.push(chosen);
+    }
+}
+
 /// Anneals by swapping pairs of replicas, which keeps each server's count. `cost` is the penalty
 /// for putting a partition on a server, in the units of temperature.
 pub fn anneal(

@@ -14,7 +14,7 @@ use trellis_types::{CellId, ServerId};
 use trellis_vector::{Clustering, Scoring, kmeans, squared_distance};
 
 use super::neighbourhood::Neighbourhoods;
-use super::rebalance::{add_partitions, rebalance};
+use super::regroup::Regrouping;
 use super::{Plan, Shape, place, zones};
 
 /// Cell sizes are in units of the shape's mean cell. The sizes that trigger a revision, those
@@ -104,11 +104,15 @@ impl Plan {
         let mut placement: place::Placement =
             self.placement.iter().map(|held| held.iter().map(&mut number).collect()).collect();
         let mut rng = SmallRng::seed_from_u64(cells.len() as u64);
-        add_partitions(&mut placement, shape.partitions, &zones(servers), &mut rng);
+        place::add_partitions(&mut placement, shape.partitions, &zones(servers), &mut rng);
         let mut owners: Vec<u32> = cells.iter().map(|cell| cell.owner).collect();
         let existing = self.owners.len();
-        let coverage =
-            rebalance(&mut owners, existing, moving_cost, &neighbourhoods, &placement, &mut rng);
+        let coverage = Regrouping::of_revision(existing, moving_cost).run(
+            &mut owners,
+            &neighbourhoods,
+            &placement,
+            &mut rng,
+        );
 
         for (at, owner) in owners.into_iter().enumerate() {
             if at >= existing {

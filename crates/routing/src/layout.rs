@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+pub use trellis_graph::NEAR_CELLS;
 use trellis_graph::Router;
 use trellis_types::{CellId, LayoutVersion, PartitionId, Phase, ServerId};
 use trellis_vector::{Scoring, Space};
 
 use crate::{ServerGains, add, preference};
 
-/// How many of the query's nearest cells a search starts with, and chooses its first server by.
-pub const NEAR_CELLS: usize = 16;
 /// A cell must be scanned if it is one of the nearest three and its centroid scores within
 /// this factor of the home's.
 const MUST_SCAN_FACTOR: f32 = 1.02;

@@ -9,8 +9,6 @@ mod rounded;
 mod set;
 mod sigma;
 
-use std::array::from_fn;
-
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub use self::rounded::RoundedAnchor;
@@ -19,15 +17,12 @@ pub use self::sigma::blur_sigma;
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
 use crate::distance::{Scoring, dot, precise_dot};
 use crate::kernel::{Kernel, TOGETHER, with_kernel};
-use crate::simd::{prefetch_beyond, widest};
+use crate::simd::prefetch_beyond;
+use crate::table::round_to_weights;
 
 /// How far ahead a scan prefetches its rows. The hardware's own prefetcher stops at each page
 /// boundary.
 const SCAN_AHEAD_BYTES: usize = 2048;
-
-/// Adding this constant (1.5 × 2²³) to a small float leaves the float, rounded to an
-/// integer, in the low bits of the sum.
-const ROUNDER: f32 = 12_582_912.0;
 
 /// A query, prepared for scoring the codes of one anchor. [`Scorer::prepare`] reuses the buffer for
 /// another query or anchor.
@@ -191,39 +186,5 @@ impl Scorer {
     fn finish(&self, anchor: AnchorTerms, code: Scalars, weighted_sum: i32) -> f32 {
         let cross = anchor.unit * code.step * (weighted_sum as f32 - anchor.middle_sum);
         anchor.base + self.length_share * code.squared_length + cross
-    }
-}
-
-widest! {
-    /// Rounds `query - share * anchor` to 8-bit weights. Returns the value of one unit of weight,
-    /// and the sum of the weights.
-    fn round_to_weights(query: &[f32], anchor: &[f32], share: f32, weights: &mut [i8]) -> (f32, i32) {
-        const LANES: usize = 32;
-        // The vectors are split into whole registers and a tail by hand. Otherwise the compiler
-        // leaves much of a short vector to its scalar tail loop.
-        let ((query, query_tail), (anchor, anchor_tail)) = (query.as_chunks::<LANES>(), anchor.as_chunks::<LANES>());
-        let (weights, weights_tail) = weights.split_at_mut(query.len() * LANES);
-        // Non-negative floats order as their bits do, and an integer maximum vectorises.
-        let size = |q: f32, a: f32| (q - share * a).abs().to_bits();
-        let mut sizes = [0; LANES];
-        for (q, a) in query.iter().zip(anchor) {
-            sizes = from_fn(|lane| sizes[lane].max(size(q[lane], a[lane])));
-        }
-        let tail = query_tail.iter().zip(anchor_tail);
-        let largest = tail.clone().map(|(&q, &a)| size(q, a)).fold(sizes.into_iter().fold(0, u32::max), u32::max);
-        let unit = (f32::from_bits(largest) / 127.0).max(f32::MIN_POSITIVE);
-
-        let scale = unit.recip();
-        let round = |q: f32, a: f32| ((q - share * a) * scale + ROUNDER).to_bits() as i8;
-        let mut total = 0;
-        for ((weights, q), a) in weights.as_chunks_mut::<LANES>().0.iter_mut().zip(query).zip(anchor) {
-            *weights = from_fn(|lane| round(q[lane], a[lane]));
-            total += i32::from(weights.iter().map(|&weight| i16::from(weight)).sum::<i16>());
-        }
-        for (weight, (&q, &a)) in weights_tail.iter_mut().zip(tail) {
-            *weight = round(q, a);
-            total += i32::from(*weight);
-        }
-        (unit, total)
     }
 }

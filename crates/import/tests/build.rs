@@ -196,7 +196,7 @@ fn a_walk_can_leave_a_clump_that_holds_all_of_its_members_candidates() {
         let options =
             BuildOptions { shape, ..BuildOptions::new(Schema { metric, ..l2(CLUMP_DIM) }, 3) };
         // These queries lie between the clumps, so the one that a walk starts in is seldom the best.
-        let recall = Subject::new(&options, &vectors).recall(&uniform(60 * CLUMP_DIM), 400);
+        let recall = Subject::new(&options, &vectors).recall(&uniform(600 * CLUMP_DIM), 400);
         assert!(recall >= 0.9, "recall {recall} under {metric:?}");
     }
 }

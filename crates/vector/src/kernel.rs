@@ -369,15 +369,24 @@ mod x86 {
         // SAFETY: nothing is loaded through a pointer.
         unsafe {
             let (nibble, one) = (_mm256_set1_epi8(15), _mm256_set1_epi16(1));
-            let mut totals = [_mm256_setzero_si256(); 2];
-            for (at, &line) in lines.iter().enumerate() {
-                let halves: [__m256i; 2] = transmute!(line);
-                let low = _mm256_set1_epi32(transmute!(low[at]));
-                let high = _mm256_set1_epi32(transmute!(high[at]));
-                for (total, packed) in totals.iter_mut().zip(halves) {
-                    let lows = _mm256_maddubs_epi16(_mm256_and_si256(packed, nibble), low);
-                    let highs = _mm256_and_si256(_mm256_srli_epi16::<4>(packed), nibble);
-                    let sum = _mm256_add_epi16(lows, _mm256_maddubs_epi16(highs, high));
+            let (mut totals, mut at) = ([_mm256_setzero_si256(); 2], 0);
+            while at < lines.len() {
+                // Each line adds four terms to a 16-bit lane, as 16 bytes of a row do.
+                let end = lines.len().min(at + BYTES_BEFORE_OVERFLOW / 16);
+                let mut sums = [_mm256_setzero_si256(); 2];
+                while at < end {
+                    let halves: [__m256i; 2] = transmute!(lines[at]);
+                    let low = _mm256_set1_epi32(transmute!(low[at]));
+                    let high = _mm256_set1_epi32(transmute!(high[at]));
+                    for (sum, packed) in sums.iter_mut().zip(halves) {
+                        let lows = _mm256_maddubs_epi16(_mm256_and_si256(packed, nibble), low);
+                        let highs = _mm256_and_si256(_mm256_srli_epi16::<4>(packed), nibble);
+                        let both = _mm256_add_epi16(lows, _mm256_maddubs_epi16(highs, high));
+                        *sum = _mm256_add_epi16(*sum, both);
+                    }
+                    at += 1;
+                }
+                for (total, sum) in totals.iter_mut().zip(sums) {
                     *total = _mm256_add_epi32(*total, _mm256_madd_epi16(sum, one));
                 }
             }
@@ -585,5 +594,11 @@ mod tests {
     fn the_largest_products_do_not_overflow() {
         let sums = by_each_kernel(&vec![(vec![0xff; 2048], vec![-128; 4096]); TOGETHER]);
         assert!(sums.as_flattened().iter().all(|&sum| sum == -128 * 15 * 4096), "{sums:?}");
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            let kernel = Kernel { instructions: Instructions::Avx2, bytes: 2048 };
+            let lines = vec![Words([[0xff; 4]; LANES]); 512];
+            assert_eq!(kernel.weigh_lanes(&lines, &[-128; 4096]), [-128 * 15 * 4096; LANES]);
+        }
     }
 }

@@ -49,6 +49,7 @@ It had no leases, snapshots or changes of voters. The real protocol differs from
 ## Choosing notaries
 
 Any choice is safe, so it only decides who waits. Partners come first, since an old disk with an old notary defeats the rule, and two bad disks in one group are excluded anyway.
+Among them, at most two are from a zone, or from the metadata's voters, since the cluster must go on without either.
 A notary that is down gives way to a running server at once. With nobody to replace it:
 
 | Committee | It is dropped after | Why |
@@ -78,6 +79,14 @@ would lose writes in this one. A fourth server removes the dilemma, and so does 
 - The first committee held only the first peer to be heard. It now takes all listed servers.
 - Every vote was notarised in case it was needed. Those syncs used up the room that a full disk keeps for dropping a collection. Now a vote is notarised at once only if a voter is silent or slow, and otherwise at the next tick.
 - A repeated request logged the commit index again at every tick, and so took room from a disk that might be full.
+
+## Evidence
+
+`consensus/src/tests/ambushes.rs` lets a voter work beside one other, rolls it back, and has it meet only the third. R − 1, W − 1 and unnotarised commits each fail it within its first three seeds. It passed 5,000 seeds of six rollbacks,
+and a second test, of rollbacks that no notary can notice, passed 5,000 of eight. In 40 seeds the first did not catch a committee that was replaced untold, so that and the rules for votes and leases have staged tests, in `quorums.rs`. Each
+rule has a planted bug. `majorities.rs` tries each fault that the guarantees say is served, for every choice of servers among three to six and nine, and a write is saved within 3 s.
+
+On six real servers and a busy host, all writes were saved again about a second after a power cut from which a zone did not return.
 
 ## A change of owner is not a copy
 

@@ -26,6 +26,8 @@ pub struct RequiredWitnesses {
     pub may_lack_servers: bool,
     /// These are being drained, and so make poor notaries.
     pub draining: BTreeSet<ServerId>,
+    /// The cluster is to go on without most of these, so few of them should be notaries.
+    pub dispensable: BTreeSet<ServerId>,
     /// An operator has said to do without these, at the risk that the disk is old.
     pub waived: BTreeSet<ServerId>,
     /// An operator has asked for a revival, and so expects notaries to have lost their disks.

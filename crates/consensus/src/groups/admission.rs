@@ -184,7 +184,7 @@ impl Groups {
             me: config.server,
             peers,
             partners: voters.map(|voter| voter.server).collect(),
-            draining: &required.draining,
+            required,
             is_gone: &|id| is_removed(id) || required.waived.contains(&id) && !peers.is_up(id),
             dead_ticks: config.dead_after.div_duration_f32(TICK) as u32,
             is_leaving,

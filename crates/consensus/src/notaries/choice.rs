@@ -8,6 +8,7 @@ use trellis_types::timing::SILENCE_TICKS;
 
 use super::Committee;
 use crate::peers::Peers;
+use crate::probation::RequiredWitnesses;
 
 /// With five notaries, writes and restarts both do without any two.
 const MAX_NOTARIES: usize = 5;
@@ -25,7 +26,7 @@ pub(crate) struct Candidates<'a> {
     /// The servers that vote in a group of this one. They are preferred: an old disk with an old
     /// notary may go unnoticed, and two bad disks in one group are beyond the guarantees anyway.
     pub partners: BTreeSet<ServerId>,
-    pub draining: &'a BTreeSet<ServerId>,
+    pub required: &'a RequiredWitnesses,
     /// Whether a server has been removed, or an operator says that it is gone for good.
     pub is_gone: &'a dyn Fn(ServerId) -> bool,
     /// After this long, the cluster gives up on a server that is down.
@@ -88,7 +89,8 @@ impl Choice {
 
     /// The best of the present notaries and the running servers, in order.
     fn best(&self, current: &Committee, candidates: &Candidates) -> Vec<ServerId> {
-        let Candidates { me, peers, partners, draining, is_gone, .. } = candidates;
+        let Candidates { me, peers, partners, required, is_gone, .. } = candidates;
+        let RequiredWitnesses { draining, dispensable, .. } = required;
         // The first committee takes silent servers too, lest all depend on the first that is heard.
         let others = peers.listed().filter(|&id| peers.is_up(id) || current.members.is_empty());
         let mut pool = BTreeSet::from_iter(others.chain(current.servers()));
@@ -96,6 +98,7 @@ impl Choice {
 
         let mut chosen = Vec::new();
         while chosen.len() < MAX_NOTARIES {
+            let dispensables = chosen.iter().filter(|id| dispensable.contains(id)).count();
             let drawbacks = |server: &ServerId| {
                 let Outage { down_ticks, unable_ticks } = self.outage(*server);
                 let is_new = !current.members.contains_key(server);
@@ -107,6 +110,7 @@ impl Choice {
                     if is_new { !peers.can_save(*server) } else { unable_ticks >= SILENCE_TICKS },
                     draining.contains(server),
                     !partners.contains(server),
+                    dispensable.contains(server) && dispensables >= MAX_PER_ZONE,
                     is_new,
                 ];
                 // Ties go to the servers that follow this one, which spreads the work.

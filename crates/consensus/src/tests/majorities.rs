@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use super::cluster::{Cluster, GROUP, ids, ms};
+use crate::RequiredWitnesses;
 
 const RESUMES_WITHIN: Duration = ms(3000);
 /// Longer than a silent notary is kept in these tests.
@@ -151,6 +152,21 @@ fn it_serves_after_a_zone_dies() {
     assert_serves(&[3, 5, 6, 9], |cluster, a, _, _| {
         (a % 3..cluster.servers.len()).step_by(3).for_each(|server| cluster.kill(server));
     });
+}
+
+#[test]
+fn it_serves_among_nine_without_any_three_voters_of_the_metadata_even_after_a_restart() {
+    for dead in [[2, 3, 4], [2, 5, 6], [3, 4, 5]] {
+        let mut cluster = Cluster::with_group(9, &[0, 1, 2]);
+        let dispensable = ids(&[2, 3, 4, 5, 6]).into_iter().collect();
+        let required = RequiredWitnesses { dispensable, ..Default::default() };
+        (0..9).for_each(|at| cluster.act(at, |p| p.groups.require_witnesses(required.clone())));
+        cluster.run_for(ms(1000));
+        dead.into_iter().for_each(|server| cluster.kill(server));
+        assert!(cluster.write() < RESUMES_WITHIN);
+        cluster.cut_power(|_| false);
+        assert!(cluster.write() < RESUMES_WITHIN);
+    }
 }
 
 #[test]

@@ -103,6 +103,7 @@ impl Witnesses {
                 || newer().any(|&(_, requires_witness)| requires_witness),
             may_lack_servers: newer().next().is_some(),
             draining: metadata.draining.clone(),
+            dispensable: metadata.voters.iter().copied().collect(),
             waived: config.without_witnesses.iter().copied().filter(is_waived).collect(),
             expects_lost_disks: self.waivers.contains(&Waiver::LostDisks),
         };

@@ -259,20 +259,28 @@ fn searches_and_writes_go_on_without_the_metadatas_majority_even_after_a_restart
     for name in ["first", "second"] {
         cluster.http(0).create(name, json!({"dim": 1})).ok();
     }
-    cluster.kill_all().unwrap();
-    (3..6).for_each(|server| cluster.launch(server).unwrap());
-    let address = cluster.servers()[5].address();
-    eventually("it listens", || std::net::TcpStream::connect(address).is_ok());
+    let assert_serves = |cluster: &Cluster, id: u64| {
+        let http = cluster.http(5);
+        let point = json!({"points": [{"id": id, "vector": [id]}]});
+        eventually("a write is saved", || {
+            http.post("second", "upsert", point.clone()).text.contains("saved")
+        });
+        eventually("the metadata is lost", || {
+            http.get("/v1/cluster").text.contains("the metadata has no leader")
+        });
+        assert!(outcomes(&http.post("second", "upsert", point.clone()).ok()).eq(["saved"]));
+        assert_eq!(hit_ids(&http.search("second", &[id as f32], 1)), [id]);
+        assert_eq!(http.get("/readyz").status, 200);
+        assert!(outcomes(&http.post("first", "upsert", point).ok()).eq(["refused"]));
+    };
+    (0..3).for_each(|server| cluster.kill(server).unwrap());
+    assert_serves(&cluster, 6);
 
-    let http = cluster.http(5);
-    let point = json!({"points": [{"id": 7, "vector": [1.0]}]});
-    eventually("a write is saved", || {
-        http.post("second", "upsert", point.clone()).text.contains("saved")
-    });
-    assert_eq!(hit_ids(&http.search("second", &[1.0], 1)), [7]);
-    assert_eq!(http.get("/readyz").status, 200);
-    assert!(outcomes(&http.post("first", "upsert", point).ok()).eq(["refused"]));
-    assert!(http.get("/v1/cluster").text.contains("the metadata has no leader"));
+    // Half of a cluster cannot vouch for its own disks, so it needs an operator's word.
+    cluster.kill_all().unwrap();
+    let flags = ["0", "1", "2"].map(|id| ["--without-witness", id]).concat();
+    let _restarted = [3, 4, 5].map(|server| Manual::launch(&cluster, server, &flags));
+    assert_serves(&cluster, 7);
 }
 
 #[test]

@@ -70,6 +70,7 @@ type settings struct {
 	oddBatches     bool
 	longVectors    bool
 	payloads       int
+	filters        int
 	census         bool
 	requireWitness bool
 	once           bool
@@ -131,6 +132,7 @@ func (s *settings) flags() *flag.FlagSet {
 	f.BoolVar(&s.longVectors, "long-vectors", false, "also keep saving long vectors under dot, and seek each through every server")
 	f.BoolVar(&s.census, "census", false, "also keep searching for all the vectors of a small collection, while they move")
 	f.IntVar(&s.payloads, "payloads", 0, "clients that write and read payloads, in a collection of string ids")
+	f.IntVar(&s.filters, "filters", 0, "clients that change payloads, and search with filters")
 	f.BoolVar(&s.losePartition, "lose-partition", false, "at the end, empty all three disks of a partition, and rescue the rest of its collection")
 	f.BoolVar(&s.once, "once", false, "deal each fault once, in the order given and for all of -hold, and then end")
 	f.StringVar(&s.parts, "parts", "safety,time", "promises: safety, time, or the names of parts")

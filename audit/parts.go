@@ -21,6 +21,8 @@ const (
 	// These put a server behind without its knowing.
 	jolts = "-hold 4s -faults stutter,pausing,freeze,isolate,split,mute,deafen,slow,cut-link,kill-leaders,freeze-majority,rolling-restart,storm"
 
+	notaries = "-hold 3s -faults not-all-return,one-of-two-returns,rollback-among-few,rollback-among-few,rollback-among-few,rollback-among-few"
+
 	timed = "local -timely -rows 10000 -rate 150 -calm 4s -once -for 3m "
 )
 
@@ -41,6 +43,9 @@ var parts = []part{
 	{name: "long-vectors", args: ordinary + "-servers 7 -rate 30 -metric dot -threads 2 -grow 40 -long-vectors " + jolts},
 	{name: "census", args: ordinary + "-servers 6 -rate 30 -threads 3 -chase 5 -census " + jolts},
 	{name: "payloads", args: ordinary + "-rate 20 -payloads 6 -memory 256MiB " + jolts + ",kill-all,empty-disk,old-witness,kill-compacting,drain"},
+	{name: "filters", args: ordinary + "-rate 20 -filters 4 " + jolts + ",kill-all,kill-majority,empty-disk,rollback-among-few"},
+	{name: "notaries-4", args: ordinary + "-servers 4 -own-disks " + notaries},
+	{name: "notaries-6", args: ordinary + "-servers 6 -zones 3 " + notaries},
 	{name: "names", args: ordinary + "-for 3m -rate 40 -names 3 -list 3 -damage-exports 30 -exports 2 -faults split,isolate,kill-majority,freeze-majority,kill-all,mute,deafen,cut-link,slow,stutter"},
 	{name: "numbers", args: ordinary + "-for 150s -rate 20 -servers 4 -memory 1GiB -calm 8s -data numbers,limits -faults kill,freeze"},
 	{name: "dot", args: ordinary + "-for 1m -rate 20 -servers 3 -memory 1GiB -calm 8s -metric dot -datatype f16 -data dot -data-rate 12 -faults kill,freeze"},
@@ -90,14 +95,14 @@ var safety = []int{1, 3, 5, 8, 13}
 const notChecked = "-"
 
 var promiseList = []promise{
-	{1, "Saved means saved", "disks overlaps rollback-3 rollback-5 dead-witness forgotten-flags locked-files stale-blocks forged-batch empty-founder strangers", nil, "a copy from before its partitions moved; damage to an import in flight; a lone server"},
+	{1, "Saved means saved", "disks overlaps notaries-4 notaries-6 rollback-3 rollback-5 dead-witness forgotten-flags locked-files stale-blocks forged-batch empty-founder strangers", nil, "a copy from before its partitions moved; damage to an import in flight; a lone server"},
 	{2, "A saved insert can be found", "numbers dated", nil, ""},
 	{3, "A saved delete is never returned; each id is linearizable", "disks overlaps rollback-3 stale-blocks census million", nil, "a machine paused with its clock"},
 	{4, "One reply within the deadline", "large bad-network one-down", nil, "the client libraries' own deadline"},
 	{5, "Distinct ids, in order, at exact distances", "numbers overlaps changes", nil, ""},
 	{6, "Full replies keep the target recall", "numbers dot dated long-vectors", nil, "overload; tight groups that come while a collection grows"},
 	{7, "Recall holds while every partition has a majority", "large costly bad-network one-down", nil, "60% of the rated load; more than 700,000 vectors"},
-	{8, "No majority, no writes; service resumes", "names overlaps long-outage long-loss standing standing-4 wedge-3 wedge-5", nil, "a server that fails with others and never returns, which is a known issue; full memory; every address changing at once"},
+	{8, "No majority, no writes; service resumes", "names overlaps long-outage long-loss standing standing-4 wedge-3 wedge-5 notaries-4 notaries-6", nil, "that a server which waits says so; full memory; every address changing at once"},
 	{9, "Searches that need a lost partition are partial", "names zones dot-loss", nil, ""},
 	{10, "Throughput rises with servers", notChecked, nil, "it needs a benchmark on separate machines"},
 	{11, "Few hand-offs", notChecked, nil, "it needs a benchmark"},
@@ -106,7 +111,7 @@ var promiseList = []promise{
 	{14, "Collections are linearizable", "names", nil, ""},
 	{15, "An upgrade is a rolling restart", "upgrade", safety, "a server that meets what it cannot read"},
 	{16, "A backup is whole, or is refused", "names strangers", nil, "foreign Parquet files; an export onto a link"},
-	{17, "A payload is part of its point", "payloads", nil, "filters; payloads in exports"},
+	{17, "A payload is part of its point", "payloads filters", nil, "nested filters, has_id and group_by; payloads in exports"},
 	{18, "A deleted point is erased", notChecked, nil, "no part reads the servers' files"},
 	{21, "A current count is current", "disks", nil, "writes that are under 5 s old"},
 	{22, "A request without the right is denied", "secured", nil, "web pages' origins; certificates with other names"},

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"trellis/audit/api"
+	"trellis/audit/filters"
 	"trellis/audit/history"
 	"trellis/audit/parallel"
 )
@@ -63,6 +64,14 @@ func (r *recording) writePayloads(ctx context.Context) {
 		}
 	})
 	r.tell(history.PayloadPromise, "with payloads", c.judged.Load())
+}
+
+func (r *recording) searchWithFilters(ctx context.Context) {
+	if r.filters > 0 {
+		name := r.name(history.TransientRole + "filters")
+		c := &filters.Clients{Log: r.log, Space: r.loads[0].Space, AnyURL: func() string { return r.anyURL(name) }}
+		r.tell(history.PayloadPromise, "with a filter", c.Run(ctx, r.filters))
+	}
 }
 
 // inBatches returns the ids, in no fixed order.

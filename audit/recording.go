@@ -99,7 +99,7 @@ func (r *recording) under(during func() error, others ...func(context.Context)) 
 		others = append(others, func(ctx context.Context) { r.loads[0].Intrude(ctx, r.readOnlyKey) })
 	}
 	var workers sync.WaitGroup
-	for _, work := range append(others, r.watchLayout, r.watchHost, r.probe, r.pester, r.sendOddBatches, r.seekLongVectors, r.takeCensuses, r.writePayloads, r.loads[1].KeepCounting,
+	for _, work := range append(others, r.watchLayout, r.watchHost, r.probe, r.pester, r.sendOddBatches, r.seekLongVectors, r.takeCensuses, r.writePayloads, r.searchWithFilters, r.loads[1].KeepCounting,
 		func(ctx context.Context) { r.loads[0].Run(ctx, 0.8*r.rate) },
 		func(ctx context.Context) { r.loads[0].Chase(ctx, r.chases) },
 		func(ctx context.Context) { r.loads[0].DeleteAndList(ctx, r.listings) },

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log"
 	"math/rand"
 	"os"
 	"os/exec"
@@ -113,6 +114,7 @@ func (d *Disk) Restore() error {
 // RollBack is a Restore that the server cannot see, like that of a whole volume: it leaves alone the
 // one file by which a copy is told from the original. The copy must be of this very directory.
 func (d *Disk) RollBack() error {
+	log.Printf("rolling back %s", filepath.Base(d.root))
 	if err := run("find", d.data(), "-mindepth", "1", "-not", "-name", "identity", "-delete"); err != nil {
 		return err
 	}

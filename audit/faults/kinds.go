@@ -109,6 +109,9 @@ var Kinds = []Kind{
 	{"restart-beside-hung", ownDisks, restartBesideHung},
 	{"rollback-after-split", twoAreFew, rolledBackAfterSplit},
 	{"rollback-beside-hung", ownDisks, rolledBackBesideHung},
+	{"not-all-return", spareServer, notAllReturn},
+	{"one-of-two-returns", spareServer, oneOfTwoReturns},
+	{"rollback-among-few", nothing, rolledBackAmongFew},
 }
 
 // Drills are dealt only if they are named, since each needs a run that is set up for it.

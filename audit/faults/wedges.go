@@ -133,7 +133,6 @@ func standing(s *strike) {
 			calm()
 		}
 		if s.err == nil {
-			time.Sleep(giveUpWithin) // servers that fail together still wait for each other
 			s.restartSlowly(rest[s.random.Intn(len(rest))])
 			s.awaitService(victim)
 		}

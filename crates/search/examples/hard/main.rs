@@ -56,6 +56,12 @@ struct Args {
     /// Send each kind's queries this many times, for a steadier time.
     #[arg(long, default_value_t = 1)]
     rounds: usize,
+    /// Send at most this many queries of each kind.
+    #[arg(long, default_value_t = 10_000)]
+    queries: usize,
+    /// The collections' target recall. Kinds are still marked if they miss 0.95.
+    #[arg(long, default_value_t = 0.95)]
+    target: f32,
 }
 
 fn main() -> Result<()> {
@@ -71,13 +77,16 @@ fn main() -> Result<()> {
         let case = Case::open(folder)?;
         let mut world = World::open(&case, args.servers, args.way)?;
         world.slice_time = Duration::from_micros(args.slice_us);
+        world.target_recall = args.target;
         if args.one_server {
             world.plan.placement.fill(vec![trellis_types::ServerId(1)]);
         }
         if args.warm {
             world.warm();
         }
-        for kind in case.kinds()? {
+        for mut kind in case.kinds()? {
+            kind.truth.truncate(args.queries.max(1));
+            kind.queries.truncate(kind.truth.len() * case.schema.dim);
             let folder = folder.file_name().unwrap_or_default().to_string_lossy();
             let way = match args.way {
                 Way::Imported => '@',

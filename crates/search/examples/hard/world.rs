@@ -33,6 +33,7 @@ pub struct World {
     /// The vertex of each id.
     pub addresses: Vec<Address>,
     pub slice_time: Duration,
+    pub target_recall: f32,
     long: Vec<Arc<LongVectors>>,
     cache: Option<Arc<BlockCache>>,
 }
@@ -74,7 +75,8 @@ impl World {
     pub fn rig(&self) -> Rig {
         let mut rig = Rig::sharing(self.schema, &self.plan, |at| self.replicas[at].clone());
         let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
-        collections.for_each(|collection| collection.long = self.long.clone());
+        collections
+            .for_each(|it| (it.long, it.target_recall) = (self.long.clone(), self.target_recall));
         rig.slice_time = self.slice_time;
         self.cache.iter().fold(rig, Rig::with_cache)
     }
@@ -101,7 +103,16 @@ impl World {
         };
         let long = indexes.iter().map(list).filter(|list| !list.is_empty()).collect();
         let replicas = indexes.into_iter().map(|index| Arc::new(SharedIndex::new(index))).collect();
-        Self { schema, plan, replicas, addresses, slice_time: Duration::ZERO, long, cache: None }
+        Self {
+            schema,
+            plan,
+            replicas,
+            addresses,
+            slice_time: Duration::ZERO,
+            target_recall: 0.95,
+            long,
+            cache: None,
+        }
     }
 
     fn imported(case: &Case, servers: u32) -> Result<Self> {

@@ -29,7 +29,7 @@ const FORGIVEN: f32 = 0.5;
 const VOTE_DECAY: f32 = 0.15;
 const LONG_DECAY: f32 = 0.05;
 /// A candidate is dropped if its guess is this share of the scale worse than the last result.
-const KEPT_SCALES: f32 = 0.8;
+const KEPT_SCALES: f32 = 0.6;
 /// A cell in which a walk should have begun votes as this many candidates do.
 const ENTRY_VOTES: f32 = 16.0;
 /// Votes count for more after so many steps.
@@ -83,25 +83,32 @@ pub(crate) fn estimate(
     let excess: f32 = found.map(|cell| centroid(cell) - cells.home_score).sum();
     let usual = cells.home_score + FORGIVEN * excess / FEWEST_JUDGED as f32;
     let penalty = |centroid_score: f32| weight * (centroid_score - usual).max(0.0);
-    let known = remote.iter().filter(|edge| is_known(edge.address.cell));
+    let cut = last + KEPT_SCALES * scale;
     penalties.clear();
     penalties.resize(CELLS_REMEMBERED, (CellId(u32::MAX), 0.0));
-    for cell in known.clone().map(|edge| edge.address.cell) {
+    // Most edges lead beyond the near cells, and many of those are hopeless whatever their centroids score.
+    let mut is_near = [false; CELLS_REMEMBERED];
+    cells.near.iter().for_each(|near| is_near[near.cell.0 as usize % CELLS_REMEMBERED] = true);
+    let far_cut = cut - penalty(cells.home_score + cells.spread).min(f32::MAX);
+    let carried = candidates.len();
+    candidates.extend(remote.iter().filter(|Candidate { address, score, .. }| {
+        (is_near[address.cell.0 as usize % CELLS_REMEMBERED] | (*score <= far_cut))
+            & is_known(address.cell)
+    }));
+    for cell in candidates[carried..].iter().map(|edge| edge.address.cell) {
         if std::mem::replace(&mut penalties[cell.0 as usize % CELLS_REMEMBERED], (cell, f32::NAN)).0
             != cell
         {
             prefetch(layout.router.centroid(cell));
         }
     }
-    candidates.reserve(remote.len());
-    candidates.extend(known.map(|&Candidate { address, score, sightings }| {
+    for Candidate { address, score, .. } in &mut candidates[carried..] {
         let cached = &mut penalties[address.cell.0 as usize % CELLS_REMEMBERED];
         if cached.0 != address.cell || cached.1.is_nan() {
             *cached = (address.cell, penalty(centroid(address.cell)));
         }
-        Candidate { address, score: score + cached.1, sightings }
-    }));
-    let cut = last + KEPT_SCALES * scale;
+        *score += cached.1;
+    }
     candidates.retain(|candidate| candidate.score <= cut);
 
     // A long walk has shown that its results are hard to find.

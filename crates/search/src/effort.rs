@@ -52,9 +52,11 @@ impl Effort {
         (k..=MAX_BEAM).contains(&self.width) && self.rigour.abs() <= MOST_RIGOUR
     }
 
-    /// The rules for a search among so many `cells`, which treats `judged` vertices as the results.
+    /// The rules for a search for `k` results among so many `cells`, which treats `judged` vertices as the results.
     /// Each has a usual value, a power of the number of results, and a power of how many times stricter it is.
-    pub fn rules(&self, judged: usize, cells: usize) -> Rules {
+    pub fn rules(&self, k: usize, judged: usize, cells: usize) -> Rules {
+        // One miss costs more among few results.
+        let few = (k as f32 / judged as f32).min(1.0).powf(0.25);
         let growth = (cells as f32 / CHEAP_CELLS as f32).max(1.0).powf(STEPS_BY_CELLS);
         let size = (judged as f32 / FEWEST_JUDGED as f32).ln();
         let scaled = |usual: f32, by_size: f32, by_rigour: f32| {
@@ -66,7 +68,7 @@ impl Effort {
             far: scaled(2.5, 0.1, -0.1),
             patience: scaled(24.0, 0.0, 0.4) as usize,
             patience_per_cell: scaled(2.0, 0.0, 0.3),
-            votes: scaled(16.0, 1.0, -0.7),
+            votes: scaled(15.0 * few, 1.0, -0.7),
         }
     }
 

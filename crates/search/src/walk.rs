@@ -45,6 +45,9 @@ use crate::visited::Visited;
 
 /// The slack is as the rules give it with so many sightings of each leader.
 const USUAL_SIGHTINGS: f32 = 4.0;
+/// In a search for very few results, vertices that trail those by this share of the scale do not matter. With
+/// much less, hard walks would end before they show the trigger its signs.
+const MOST_LEAD: f32 = 0.6;
 /// A walk pauses for the trigger after each of this many parts of the steps that it is allowed.
 const EARLY_PARTS: usize = 4;
 
@@ -245,12 +248,21 @@ impl Walk<'_, '_> {
 
     /// The worst score that is worth expanding.
     fn reach(&mut self) -> f32 {
-        let (walk, judged) = (&self.baton.progress.walk, self.baton.judged());
+        let walk = &self.baton.progress.walk;
         if walk.effort.is_fixed || walk.cells.is_falling_back() || self.confinement().is_some() {
             return self.notes.beam.score_at(walk.effort.width);
         }
         let slack = self.notes.counts.rules.slack * USUAL_SIGHTINGS / self.sightings();
-        self.notes.beam.score_at(judged) + slack * self.scale()
+        let scale = self.scale();
+        self.target(scale) + slack * scale
+    }
+
+    /// The score that a vertex must beat to matter: that of the last judged vertex, unless the fewer that
+    /// are wanted lead it by far.
+    fn target(&self, scale: f32) -> f32 {
+        let beam = &self.notes.beam;
+        beam.score_at(self.baton.judged())
+            .min(beam.score_at(self.baton.query.k) + MOST_LEAD * scale)
     }
 
     /// The cells that all of this holder's edges have led into, if they are very few.

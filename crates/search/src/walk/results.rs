@@ -157,7 +157,8 @@ impl Walk<'_, '_> {
 
     /// Puts the best vertices, the candidates and the gains into the baton, for the next holder.
     fn pack(&mut self) {
-        let (scale, last) = (self.scale(), self.notes.beam.score_at(self.baton.judged()));
+        let scale = self.scale();
+        let last = self.target(scale);
         let Notes { beam, visited, remote, ballot, counts, .. } = &mut *self.notes;
         beam.best.iter_mut().for_each(|found| found.sightings = visited.sightings(found.address));
         self.baton.progress.walk.best.clone_from(&beam.best);

@@ -64,7 +64,7 @@ impl Walk<'_, '_> {
         let sigmas = factor * self.baton.progress.walk.effort.sigmas(self.baton.query.k);
         let (baton, notes) = (&*self.baton, &mut *self.notes);
         let (walk, k) = (&baton.progress.walk, baton.query.k);
-        let rules = walk.effort.rules(baton.judged(), self.graph.layout.router.cells_in_use());
+        let rules = walk.effort.rules(k, baton.judged(), self.graph.layout.router.cells_in_use());
         let early = walk.expanded.len() + rules.most_steps / EARLY_PARTS;
         let step_limit = if walk.effort.is_fixed { usize::MAX } else { early };
         (notes.counts, notes.reached) = (

@@ -308,6 +308,14 @@ fn most_ordinary_searches_scan_no_cell() {
 }
 
 #[test]
+fn a_search_for_one_result_ends_early_once_it_has_a_close_match() {
+    let (mut rig, queries) = (rig_of(&BUILT), perturbed(&BASE[..200 * DIM], 0.05, 0));
+    let [one, ten] = [1, 10].map(|k| answers(&mut rig, &queries, |it| EngineRequest { k, ..it }));
+    assert!((0..).zip(&one).filter(|(id, answer)| ids(answer) == [*id]).count() >= 198);
+    assert!(mean(&one, |it| it.trace.steps) < 0.7 * mean(&ten, |it| it.trace.steps));
+}
+
+#[test]
 fn ordinary_data_has_no_far_groups_and_no_tight_cells() {
     let mut rig = rig_of(&BUILT);
     tell_of_groups(&mut rig);

@@ -13,6 +13,8 @@ pub(crate) const FEWEST_JUDGED: usize = 10;
 /// power of the number of cells, and a flat one is not cut short.
 pub(crate) const CHEAP_CELLS: usize = 1024;
 const STEPS_BY_CELLS: f32 = 0.3;
+/// Fewer queries are near a border between servers there. So a hand-off takes more votes too, up to this factor.
+const MOST_VOTES_BY_CELLS: f32 = 1.5;
 /// The share of misses that the default target permits.
 const USUAL_MISSES: f32 = 0.05;
 /// No search is more rigorous than this, or less so than its negative.
@@ -68,7 +70,7 @@ impl Effort {
             far: scaled(2.5, 0.1, -0.1),
             patience: scaled(24.0, 0.0, 0.4) as usize,
             patience_per_cell: scaled(2.0, 0.0, 0.3),
-            votes: scaled(15.0 * few, 1.0, -0.7),
+            votes: scaled(10.0 * growth.min(MOST_VOTES_BY_CELLS) * few, 1.0, -0.7),
         }
     }
 

@@ -101,7 +101,8 @@ impl Walk<'_, '_> {
     /// Their edges then say little about what else is as near to it.
     fn is_far(&mut self, scale: f32) -> bool {
         let (farness, cells) = (self.farness(scale), &self.baton.progress.walk.cells);
-        let is_beside = self.notes.beam.score_at(self.baton.judged()) < cells.home_score;
+        let is_beside = self.scoring == Scoring::L2
+            && self.notes.beam.score_at(self.baton.judged()) < cells.home_score;
         // Under the dot product, slight differences in length make any tight cluster seem far.
         let leads_clearly = self.scoring == Scoring::Dot && cells.spread > CLEAR_LEAD * scale;
         farness > if is_beside { BESIDE } else { 1.0 } && !leads_clearly

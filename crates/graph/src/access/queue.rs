@@ -13,6 +13,9 @@ use trellis_vector::{Cut, Estimates, ScorerSet, prefetch_all, prefetch_beyond};
 use crate::slab::{Row, SLAB_SLOTS, VertexKey};
 
 const PLANE_BITS: u32 = 9;
+/// A batch of rows this wide would not fit in the L1 cache. They are prefetched only so many ahead.
+const WIDE_BYTES: usize = 144;
+const AHEAD: usize = 16;
 
 /// A slab's plain rows.
 #[derive(Clone, Copy, Default)]
@@ -101,7 +104,8 @@ impl<'a> RowQueue<'a> {
         let rows = self.rows.iter().map(|queued| self.bytes(queued));
         match self.row_bytes {
             32 | 64 => rows.for_each(|row| prefetch_beyond(row, 0)),
-            _ => rows.for_each(prefetch_all),
+            ..WIDE_BYTES => rows.for_each(prefetch_all),
+            _ => rows.take(AHEAD).for_each(prefetch_all),
         }
     }
 
@@ -130,6 +134,10 @@ impl<'a> RowQueue<'a> {
             #[inline(always)]
             move |first: usize, bytes: usize| {
                 assert!(bytes <= row_bytes);
+                if bytes >= WIDE_BYTES {
+                    let later = rows.iter().skip(first + AHEAD).take(Estimates::GROUP);
+                    later.for_each(|queued| prefetch_all(self.bytes(queued)));
+                }
                 let group = &rows[first..first + Estimates::GROUP];
                 // SAFETY: as above.
                 move |nth: usize| unsafe {

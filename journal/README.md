@@ -17,6 +17,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [remote-scoring.md](remote-scoring.md): estimating the worth of a neighbour that is stored on another server.
 - [walk-speed.md](walk-speed.md): where the CPU time of a graph walk goes.
 - [reranking.md](reranking.md): which records to read, and why cached ones are used more freely.
+- [walk-machinery.md](walk-machinery.md): cards, a Bloom filter and where to prefetch, with each one's own gain and the roofline.
 - [fast-walk.md](fast-walk.md): one walk, one trigger and one fallback, and the hand-off and rerank rules that go with them.
 - [fallback-tail.md](fallback-tail.md): why that walk lowered the rated load, and what to try.
 - [stopping.md](stopping.md): the fitted ensemble that they replaced.

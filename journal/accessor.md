@@ -75,7 +75,4 @@ CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch64-linu
     cargo test --target aarch64-unknown-linux-gnu -p trellis-vector -p trellis-graph --lib --tests
 ```
 
-## What to try next
-1. One table for a whole server, with each cell's rows, lists and a 16-bit anchor side by side. It would remove a wait and half of a new cell's lines.
-2. Prefetching a list as its vertex enters the frontier, which removes another wait.
-3. Two searches interleaved on a thread, so that one computes while the other waits.
+[walk-machinery.md](walk-machinery.md) has what replaced this design.

@@ -59,7 +59,7 @@ Two misses in 110 kinds suggest that other data holds more. The trigger has grow
 
 - **The home is still scanned,** after the walk. The prototype measured that at 6 µs. It is what finds a saved outlier from a noisy query, whatever its edges.
 - **The visited set is exact,** where the prototype had a Bloom filter. A reply with fewer than `k` hits claims to be the whole collection.
-  The same table counts sightings. It takes about a tenth of a search.
+  The same table counts sightings. It takes about a tenth of a search. It was [replaced later](walk-machinery.md).
 - **Every score comes with its error.** One test, `score − z·σ` against the k-th least `score + z·σ`, replaces the pool and its special cases.
   A search at 10M reads 17 records in one batch.
 - **An exact search is a sifting** with a cursor for each partition, which reads every record within six standard deviations.

@@ -207,7 +207,8 @@ impl<'a> CardFinder<'a> {
 
     #[inline]
     fn position_by(self, pilot: u32, key: VertexKey) -> usize {
-        share_of(key.slab_hash().wrapping_mul(pilot.into()), self.positions())
+        // The first slab's hash is zero, which no pilot would move.
+        share_of((key.slab_hash() ^ (u64::MAX / 7919)).wrapping_mul(pilot.into()), self.positions())
     }
 
     #[inline]

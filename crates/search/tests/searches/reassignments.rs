@@ -4,6 +4,7 @@ use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_filter::Filter;
 use trellis_graph::{Graph, Router};
 use trellis_import::Plan;
 use trellis_search::{Answer, EngineRequest};
@@ -66,6 +67,20 @@ fn a_reply_is_not_short_of_vectors_that_are_reassigned_to_where_its_search_has_b
     for (k, moved) in [(1000, 1), (1000, 20), (61, 3), (60, 1), (59, 3), (45, 20)] {
         let answer = search_around_reassignments(k, moved, 0, Duration::ZERO);
         assert_eq!((answer.hits.len(), answer.partial), (k.min(60), false), "k = {k}");
+    }
+}
+
+#[test]
+fn a_scan_of_matches_follows_only_the_vectors_that_move_to_where_it_has_been() {
+    for (to, holders) in [(0, 4), (2, 3)] {
+        let filter = Some(Filter::parse("{}", &|_| unreachable!()).unwrap().into());
+        let (mut rig, search) =
+            (rig_on([&[1], &[2], &[3]]), EngineRequest { filter, ..patient(100) });
+        let answer = rig.search_around(ServerId(1), search, |rig| reassign(rig, 20, to)).unwrap();
+        assert_eq!(
+            (answer.hits.len(), answer.partial, answer.trace.servers.len()),
+            (60, false, holders)
+        );
     }
 }
 

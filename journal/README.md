@@ -49,6 +49,8 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 ## Writing
 - [write-path.md](write-path.md): the directory of ids, and the outboxes between partitions.
 - [ids.md](ids.md): one 128-bit key for integers, UUIDs and other strings, and large integers in JSON.
+- [filters.md](filters.md): walking or scanning a filter's matches, when a scan stops, and what each share costs.
+- [columns.md](columns.md): declared fields in RAM, and why they are never stored.
 - [payloads.md](payloads.md): where payloads lie, changing one without touching the graph, and returning them with hits.
 - [overwrites.md](overwrites.md): why no search returns an id's old vector after another has returned the new, and why none waits for a commit.
 - [moved-vectors.md](moved-vectors.md): why log indexes, and no clock, decide whether a search has missed a vector that moved.

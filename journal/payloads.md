@@ -59,6 +59,11 @@ The Python client's own CPU for an item was 12, 13 and 105 µs for an upsert wit
 The floor is one read a hit, or none for a cached payload. To get there, take the header from the block cache, where the search has just had it, read all of a reply's payloads in one io_uring
 batch, and let the cache keep hot ones. A change took 0.6 to 0.7 of an insert, and the aim was half. Linking is unusually cheap in a graph this small, so that needs measuring again at size.
 
+## Carrying them after all
+That gap was closed by the option that had been set aside. A record's handle can ask for its payload, which the cache and the ring then gather with it, and the results carry up to 256 KiB of them.
+Only larger ones are still fetched. At 4M on ten servers, flat out on 16 cores of a busy host, a search `with_payload` took 559 µs of servers' CPU once its payloads were cached, against 479 and 516
+without. With 4.6 reads a search it took 738. Long string ids take the same path, and were not timed.
+
 ## What checks it
 A third of the simulator's seeds have payloads. Each change adds a member of its own, so a get shows exactly which changes it has.
 

@@ -253,7 +253,7 @@ fn data_written_to_one_server_outlives_it_once_two_more_have_joined() {
 }
 
 #[test]
-fn searches_and_writes_go_on_without_the_metadatas_majority_even_after_a_restart() {
+fn searches_and_writes_go_on_without_the_metadatas_majority() {
     let mut cluster = Cluster::up(6);
     // The first collection is placed on servers 0 to 2, so the second goes on the others.
     for name in ["first", "second"] {

@@ -11,6 +11,20 @@ That is thread CPU for whole searches on one server, with routing and reranking,
 32-core EPYC,** at load averages of 40 to 150. One build took from 108 to 180 µs on different cores in the same minute. So small changes were
 judged inside one process: a temporary switch chose a variant by the query's bits, for 20,000 queries each. Variants that do the same then agree to 1 µs.
 
+## Where it ended
+Eight threads, alternating, against 3b96171f. **The default rows include the new rules,** which take fewer steps and scan less, and a faster rerank. The fixed beam does the
+same work in both. The new build also pays for two lookups, since the collection's router predates format 7.
+
+| | Median µs, before | After | Mean, before | After | Steps | Recall |
+|---|---|---|---|---|---|---|
+| Default | 201, 200, 214 | 123, 137, 133 | 334, 331, 355 | 143, 161, 155 | 166 to 117 | 0.996 to 0.991 |
+| `--beam 96` | 206 | 157 | 215 | 166 | 106 to 108 | 0.981 to 0.982 |
+| `--spread`, over ten servers | 266 | 147 | 562 | 208 | 193 to 130 | 0.992 to 0.983 |
+| `-k 100` | 1,123 | 404 | 2,204 | 464 | 515 to 316 | 0.994 to 0.986 |
+
+**Real servers gained less.** On five servers at 3M with a beam of 96, a search took 289 µs before (with LTO) and 273 with cards and the filter (without), in one run each.
+Ten servers at 10M on an idle Zen 3 went from 518 to 497. The plain list and the records' prefetches, below, came after both.
+
 ## Three designs
 Each row was run straight after the one that it is compared with, once. The rules took 158 to 166 steps, and scanned the home.
 

@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use trellis_graph::{AccessScratch, Accessor, Graph, Graphs, Scored, SlotState};
 use trellis_types::{Address, CellId};
-use trellis_vector::{Cut, Scorer, Scoring, dot};
+use trellis_vector::{Cut, RoundedAnchor, Scorer, Scoring, dot};
 
 use crate::{link, near, reclaim};
 
@@ -64,18 +64,33 @@ fn for_each_case(mut check: impl FnMut(&Graph, &[Address], Scoring, &[f32], &mut
     }
 }
 
-/// Checks an estimate against that of a scorer that was prepared for the vertex's own anchor. They
-/// may differ by the rounding of that anchor, which must be well within the code's error.
+/// Checks an estimate, to the bit, against that of a scorer that was prepared for the vertex's own
+/// anchor. That may have been rounded, if the code's error is well beyond the rounding.
 #[track_caller]
 fn assert_precise(graph: &Graph, at: Address, (scoring, query): (Scoring, &[f32]), got: [f32; 2]) {
     let (slab, index) = graph.find(at).unwrap();
-    let scorer = Scorer::new(scoring, query, slab.anchor(slab.anchor_number(index)));
-    let score = scorer.score(slab.code(index));
-    let is_exact = scoring == Scoring::Dot && dot(query, query) == 0.0;
-    let sigma = if is_exact { 0.0 } else { scorer.sigma(slab.code(index), score) };
-    let is_close = (got[0] - score).abs() <= 3.0 * sigma
-        && (0.8 * sigma - f32::MIN_POSITIVE..=1.5 * sigma).contains(&got[1]);
-    assert!(is_close, "{got:?}, not {score} ± {sigma}: {scoring:?} at {} dimensions", query.len());
+    let (code, exact) = (slab.code(index), slab.anchor(slab.anchor_number(index)));
+    let mut bytes = vec![0; exact.len().next_multiple_of(32)];
+    let unit = RoundedAnchor::round(exact, &mut bytes);
+    let rounded = Vec::from_iter(bytes.into_iter().map(|byte| unit * f32::from(byte as i8)));
+    let by = |anchor: &[f32]| {
+        let padded = [query, &vec![0.0; anchor.len() - query.len()]].concat();
+        let score = Scorer::new(scoring, &padded, anchor).score(code);
+        (score, Scorer::new(scoring, query, &anchor[..query.len()]).sigma(code, score))
+    };
+    let may_round = RoundedAnchor::suits(unit, query.len(), code);
+    let (score, sigma) =
+        Some(by(&rounded)).filter(|own| may_round && own.0 == got[0]).unwrap_or_else(|| by(exact));
+    // Sigmas are in single precision. Under the dot product two errors are added, and not their squares.
+    let most = if scoring == Scoring::Dot { 1.42 } else { 1.01 };
+    let is_close = (0.99 * sigma - f32::MIN_POSITIVE..=most * sigma + f32::MIN_POSITIVE)
+        .contains(&got[1])
+        || got[1] == 0.0 && scoring == Scoring::Dot && dot(query, query) == 0.0;
+    assert!(
+        got[0] == score && is_close,
+        "{got:?}, not {score} ± {sigma}: {scoring:?} at {} dimensions",
+        query.len()
+    );
 }
 
 #[test]
@@ -118,7 +133,7 @@ fn a_batch_is_scored_as_precisely_as_each_vertex_alone() {
 #[test]
 fn every_slab_is_found_as_cells_come_and_go_and_clones_diverge() {
     let (rng, scratch) = (&mut StdRng::seed_from_u64(2), &mut AccessScratch::default());
-    let cells = if cfg!(miri) { 12 } else { 1500 };
+    let cells = if cfg!(miri) { 5 } else { 1500 };
     let mut check = |graph: &Graph, all: &[Address]| {
         let (graphs, mut scored) =
             (Graphs { owners: &[0; 1500], of: &|_| Some(graph) }, Scored::default());
@@ -151,7 +166,7 @@ fn every_slab_is_found_as_cells_come_and_go_and_clones_diverge() {
         graph.free(vertex);
         graph.release_if_empty(vertex.cell);
     }
-    all.extend((0..34).map(|_| graph.insert(CellId(1), &near(&[0.0; 40], 1.0, rng), 0)));
+    all.extend((0..cells.min(34)).map(|_| graph.insert(CellId(1), &near(&[0.0; 40], 1.0, rng), 0)));
     check(&clone, &all);
     drop(clone);
     check(&graph, &all);

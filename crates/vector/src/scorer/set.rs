@@ -136,10 +136,10 @@ impl ScorerSet {
             Anchor::Rounded(anchor) => {
                 self.widened.resize(weights.len(), 0.0);
                 widen(anchor, &mut self.widened);
-                &self.widened[..any.dim]
+                &self.widened
             }
         };
-        let query = &self.padded[..any.dim];
+        let query = &self.padded[..anchor.len()];
         let terms = match any.scoring {
             Scoring::L2 => any.measure(any.round(query, anchor, weights), query, anchor),
             Scoring::Dot => {

@@ -13,6 +13,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [accessor.md](accessor.md): scoring, expanding and scanning in batches, and how far that is from the roofline.
 - [slabs-of-format-7.md](slabs-of-format-7.md): edges that widen with their dictionary, radii, and opening older slabs.
 - [router.md](router.md): finding the nearest of 50,000 cells quickly.
+- [router-in-levels.md](router-in-levels.md): the same for a million cells, changing by differences, and what a client holds.
 - [hand-off-rule.md](hand-off-rule.md): when a search moves to another server, and why the graph has no entry point.
 - [remote-scoring.md](remote-scoring.md): estimating the worth of a neighbour that is stored on another server.
 - [walk-speed.md](walk-speed.md): where the CPU time of a graph walk goes.
@@ -42,6 +43,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [import-speed.md](import-speed.md): fewer and cheaper comparisons in an import, and why it does not demote hubs.
 - [loading.md](loading.md): files as users have them, bad rows, and payloads in the bulk builder.
 - [partitioning.md](partitioning.md): grouping cells into partitions, and placing their replicas.
+- [planning-in-levels.md](planning-in-levels.md): doing that faster and better, and evening out the servers' work.
 - [growth.md](growth.md): splitting and merging cells while a collection is in use.
 - [rebalancing.md](rebalancing.md): moving replicas when servers join or are drained, and keeping their spread over zones.
 - [hot-regions.md](hot-regions.md): choosing among replicas, and adding read replicas where searches concentrate.

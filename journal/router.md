@@ -1,5 +1,7 @@
 # The router: finding a point's cell among 50,000
 
+This is the router of formats 3 to 6. [router-in-levels.md](router-in-levels.md) has its successor.
+
 Every write and every search asks for the nearest centroids. The answer need not be exact, but it must be
 the same everywhere: a search finds a saved vector because both arrive at the same home cell.
 

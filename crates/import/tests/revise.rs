@@ -73,13 +73,16 @@ fn one_cell_becomes_as_many_as_an_import_would_make_spread_over_all_servers() {
 
 #[test]
 fn a_new_region_gets_cells_of_its_own_while_most_rows_stay_where_they_are() {
-    let mut collection = Collection::grown_from_empty(6);
-    // This region falls into a few cells. Some others spread over so many that nothing need be done.
-    collection.add(11, 2000);
-    assert!(collection.has_drifted());
-    let moved = collection.revise();
-    assert!(moved < 0.45, "{moved} of the rows moved");
-    assert!(!collection.has_drifted());
+    // Region 11 falls into a few cells. Region 6 spreads over many, and may wait until writes pause.
+    for (region, tolerance) in [(11, Tolerance::BUSY), (6, Tolerance::IDLE)] {
+        let mut collection = Collection::grown_from_empty(6);
+        collection.add(region, 2000);
+        let (shape, sizes) = collection.census();
+        assert!(collection.plan.has_drifted(shape, &sizes, tolerance));
+        let moved = collection.revise();
+        assert!(moved < 0.45, "{moved} of the rows moved");
+        assert!(!collection.has_drifted());
+    }
 }
 
 #[test]

@@ -123,14 +123,13 @@ impl PointerSources {
             }
         }
         let (layout, generation) = (&collection.layout, baton.progress.walk.generation);
-        let scannable_cells =
-            match baton.query.filter.is_some() && (baton.scans_matches() || baton.query.is_exact) {
-                true if generation == layout.version.generation => layout.router.cell_count(),
-                true if generation + 1 == layout.version.generation => {
-                    layout.former.as_ref().map_or(0, |it| it.router.cell_count())
-                }
-                _ => 0,
-            };
+        let scannable_cells = match baton.query.filter.is_some() {
+            true if generation == layout.version.generation => layout.router.cell_count(),
+            true if generation + 1 == layout.version.generation => {
+                layout.former.as_ref().map_or(0, |it| it.router.cell_count())
+            }
+            _ => 0,
+        };
         (!replicas.is_empty()).then(|| Self {
             replicas,
             scannable_cells,
@@ -145,6 +144,9 @@ impl PointerSources {
     /// could keep the search from ending.
     pub fn collect_hits(&self, baton: &mut Baton, space: &Space) {
         let k = &baton.query.k;
+        // A filtered walk that stays short of hits ends as a scan too.
+        let scans =
+            baton.scans_matches() || baton.query.is_exact || baton.progress.results.hits.len() < *k;
         let Progress { forwarded_hits, results, resolution, read, .. } = &mut baton.progress;
         let (scoring, distance_per_score) = (space.scoring(), space.to_score(1.0).recip());
         let measure = |point: &[f32]| {
@@ -157,7 +159,8 @@ impl PointerSources {
         let mut collect = |pointer: &ForwardingPointer| {
             let &ForwardingPointer { id, version, to, there_by, .. } = pointer;
             let known = || forwarded_hits.list.iter().find(|known| known.id == id);
-            let is_in_place = (to.cell.0 as usize) < self.scannable_cells
+            let is_in_place = scans
+                && (to.cell.0 as usize) < self.scannable_cells
                 && read
                     .earliest
                     .get(there_by.partition)

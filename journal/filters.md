@@ -78,7 +78,7 @@ A filter that lists the only ids that can match would always end in that exact s
 
 ## Moving vectors
 A search follows each forwarding pointer that is nearer than its last result. With a narrow filter that is nearly every pointer, and its list of 256 would overflow. A scan needs no edges, so it finds
-by itself whatever was in place when it first read the partition. It follows only the other pointers.
+by itself whatever was in place when it first read the partition. It follows only the other pointers. So does a walk that is short of hits, which will end as a scan.
 
 ## What checks it
 A third of the simulator's seeds filter searches, and declare, remove and mistype a field as they go. On their first run 11 of 36 failed: an old vector that failed the filter looked removed, if its record was in RAM.

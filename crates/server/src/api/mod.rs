@@ -9,6 +9,7 @@ mod grpc;
 mod hits;
 mod http;
 mod latencies;
+mod linger;
 mod maps;
 mod metrics;
 mod pieces;

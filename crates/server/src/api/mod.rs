@@ -9,7 +9,6 @@ mod grpc;
 mod hits;
 mod http;
 mod latencies;
-mod linger;
 mod maps;
 mod metrics;
 mod pieces;

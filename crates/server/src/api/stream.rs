@@ -1,6 +1,7 @@
 //! The server's end of a stream of searches.
 //!
-//! The answers that are ready leave in one message, on a busy stream after a short [wait](super::linger).
+//! Each time the connection can send, every answer that is ready leaves in one message. Nothing
+//! waits for a batch to fill: batches grow only because a busy thread polls the stream less often.
 //!
 //! Searches are started a few hundred at a time, so that a large batch does not keep the thread from
 //! other clients.
@@ -20,7 +21,6 @@ use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedAnswer, TaggedSearch};
 use trellis_api::{Error, Id, Result, SearchRequest, limits, unpack_vector};
 
 use super::call::Call;
-use super::linger::{Linger, patient_until};
 use super::search::{self, SearchTarget};
 use super::service::Service;
 use crate::connections::{Charge, WorkGuard};
@@ -51,9 +51,8 @@ pub struct Answers {
     call: Call,
     answers: mpsc::UnboundedSender<Queued>,
     ready: mpsc::UnboundedReceiver<Queued>,
-    /// The answers that linger, or did not fit in the last message.
+    /// The answers that did not fit in the last message.
     left_over: Vec<Queued>,
-    linger: Linger,
     /// How many searches have been received whose answers are not yet sent. This also bounds the
     /// length of `ready`.
     unanswered: usize,
@@ -86,7 +85,6 @@ struct Starter {
     call: Call,
     answers: mpsc::UnboundedSender<Queued>,
     began: Instant,
-    patient_until: Instant,
     charge: Charge,
     _work: WorkGuard,
 }
@@ -104,7 +102,6 @@ impl Answers {
             answers,
             ready,
             left_over: Vec::new(),
-            linger: Linger::new(),
             unanswered: 0,
         }
     }
@@ -114,13 +111,11 @@ impl Answers {
             batch.searches.iter().map(|search| REFUSAL_BYTES + search.variable_bytes()).sum();
         let mut charge = self.call.new_charge();
         charge.resize_or_close(bytes)?;
-        let (began, least_time) = (Instant::now(), batch.searches.iter().map(time_left).min());
         Ok(Arc::new(Starter {
             service: self.service.clone(),
             call: self.call.clone(),
             answers: self.answers.clone(),
-            began,
-            patient_until: patient_until(began, least_time.unwrap_or_default()),
+            began: Instant::now(),
             charge,
             _work: self.call.connection().begin_work(),
         }))
@@ -166,14 +161,8 @@ impl Stream for Answers {
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         // Take the answers first, since starting searches may use up the task's turn.
         let mut answers = std::mem::take(&mut self.left_over);
-        while let room @ 1.. = MAX_BATCH_ANSWERS - answers.len()
-            && self.ready.poll_recv_many(context, &mut answers, room).is_ready()
-        {}
-        let (patience, unanswered) = (answers.iter().map(|it| it.2.patient_until), self.unanswered);
-        if (1..MAX_BATCH_ANSWERS).contains(&answers.len())
-            && self.linger.holds(patience, unanswered, Instant::now(), context)
-        {
-            self.left_over = std::mem::take(&mut answers);
+        if answers.is_empty() {
+            _ = self.ready.poll_recv_many(context, &mut answers, MAX_BATCH_ANSWERS);
         }
         let mut text_bytes = 0;
         let overflows = |(answer, ..): &Queued| {

@@ -51,6 +51,8 @@ The first, third and last were switched off together, and not timed apart. Both 
 | Turns of 150 or 900 µs, not 400 | No gain either way. |
 | A client that lingers for 0.5 ms and 8 searches, not 1 ms and 16 | No difference. |
 | On ten servers of two threads: rounds of 32 visits, not 12 | 4 µs less in the kernel flat out, 0.5 ms more waiting, and the same rate. |
+| On ten servers of two threads: answers younger than 5 ms wait up to 0.8 ms to share a message | Flat out 269 and 240 µs, against 269 and 241. Removed; the commit is "Let a busy stream's quick answers share a message". |
+| Pinning each search thread to a core, or time slices of 0.5 ms for workers | No gain. |
 | The client sends its near cells | Not built. The router now takes 4.5 µs on the server, and scoring the 16 cells again would keep part of that. The home decides whether a saved vector is found, and cannot be checked more cheaply than it is worked out. |
 | A reading of the clock on every message | Not built. By estimate, two messages with a given grantor take 1.7 ms even at 160,000 a second, which is longer than a round. |
 
@@ -60,6 +62,20 @@ A driver with workers no longer waits at the gate: it leaves its jobs to them, a
 At 38,000 searches a second with writes, which was just past the limit, applying took 12% of a core on each server. The searches and the generator still had 13.0 cores, against 13.9 in an overload with no writes. So
 the gate left about 7% of the CPU unused. A gate for each replica would by estimate win half of that back, since a walk reads several replicas, and a slice would no longer see the replicas as they were when their leases were checked.
 Walks with no lock at all were not built.
+
+## More threads than cores
+Near its limit the host has about two of its 16 cores idle or in idle-priority work, while several search threads wait for one. A worker spends nearly all of its time inside the gate, so that is where it loses its core, and the control thread then waits for it.
+So a worker now yields between jobs, after every 1.5 ms of work. These are runs of 2 s at 33,000 skewed searches, 2,000 inserts and 2,000 deletes a second, at default settings, which was past the rated load:
+
+| Threads | Yields | A search's wait at the gate, ms | Searches' p99, ms | Writes' p99, ms |
+|---|---|---|---|---|
+| 4 | no | 0.7, 1.9, 2.8, 1.8 | 20, 37, 151, 50 | 157, 168, 420, 239 |
+| **4** | **yes** | 0.4, 0.9, 0.7, 0.6 | 17, 46, 26, 20 | 135, 125, 132, 127 |
+| 3 | no | 0.4, 0.4, 0.5, 1.6 | 24, 19, 16, 44 | 111, 123, 142, 141 |
+| 3 | yes | 1.0, 1.7, 1.2, 0.8 | 38, 50, 36, 32 | 114, 117, 119, 113 |
+
+That helps four threads, and may harm three. Three that do not yield were as good here as four that do, and the host was too noisy to choose between them. The run with 151 ms met a stall that held up the generator too.
+Two and a half threads for each core were clearly worse than one and a quarter.
 
 ## Overload, and the other interfaces
 With four threads, 38,000 a second with writes had 36,900 answered in full, and 76,000 had 29,600. The rated load was not bracketed, but is under 38,000. In that overload hand-offs rose from 0.2 to 0.45 a search,

@@ -35,3 +35,6 @@ Everything is two or three times as slow as in a loop of its own, because each p
 middle column and 140 in the last. A hand-off brings two or three messages, and its visit counts towards a round of probes, so fewer hand-offs are now worth more than any of these rows.
 
 A search still clones its baton for its coordinator, for 0.9 µs, and for each walk, for about 2. Removing the second would mean beginning the search again whenever a walk loses its progress.
+
+Fat LTO with one codegen unit gained 6% at d7f54cc, but is off. Its last step runs on one core, and had not ended after 7 minutes of CPU on a busy host, which every user's first build and CI would pay.
+To use it, build with `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.

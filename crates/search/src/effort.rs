@@ -65,12 +65,12 @@ impl Effort {
             usual * (by_size * size + by_rigour * self.rigour).exp()
         };
         Rules {
-            slack: scaled(0.38, -0.3, if self.rigour < 0.0 { 0.35 } else { 0.2 }),
+            slack: scaled(0.38, -0.25, if self.rigour < 0.0 { 0.35 } else { 0.2 }),
             most_steps: scaled(1000.0 * growth, 0.5, 0.3) as usize,
             far: scaled(2.5, 0.1, -0.1),
             patience: scaled(24.0, 0.0, 0.4) as usize,
             patience_per_cell: scaled(2.0, 0.0, 0.3),
-            votes: scaled(10.0 * growth.min(MOST_VOTES_BY_CELLS) * few, 1.0, -0.7),
+            votes: scaled(10.0 * growth.min(MOST_VOTES_BY_CELLS) * few, 0.8, -0.7),
         }
     }
 

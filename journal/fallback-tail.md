@@ -33,7 +33,7 @@ Flat out, this host answered 41,000 a second at 668 µs. d7f54cc was not run on 
 
 ## What we chose
 
-Nothing was changed yet. Each sign was added to bring a kind of query in `tests/hard` to 0.95, so none may be loosened without running all of those again.
+[search-effort.md](search-effort.md) has what came of this plan. Each sign was added to bring a kind of query in `tests/hard` to 0.95, so none may be loosened without running all of those again.
 A fixed beam is no default, for the same reason. In order:
 
 1. Count the signs on the benchmark at 10M, and bring the share of fallbacks well under 1%.

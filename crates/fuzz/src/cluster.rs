@@ -177,7 +177,6 @@ impl FuzzedServer {
                 Output::Answer { result, .. } => {
                     full_answers += usize::from(result.is_ok_and(|answer| !answer.partial));
                 }
-                Output::Neighbours { .. } => {}
             }
         }
         full_answers

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
 use trellis_routing::RoutingLayout;
 use trellis_store::{PayloadWish, SharedIndex, VectorIndex};
-use trellis_types::{Address, CollectionId, Grantors, MAX_K, PartitionId, PointKey};
+use trellis_types::{CollectionId, Grantors, MAX_K, PartitionId, PointKey};
 use trellis_vector::Scoring;
 
 use crate::effort::Effort;
@@ -21,14 +21,11 @@ use crate::message::{SearchTicket, ThreadId};
 use crate::provisional::{PendingHit, Resolution};
 use crate::query_points::QueryPoints;
 use crate::read_positions::{ReadPositions, ReplicaRead};
-use crate::request::{EngineRequest, LinkingRequest, Reason};
+use crate::request::{EngineRequest, Reason};
 use crate::result_set::ResultSet;
 use crate::route::Detours;
 use crate::view::CollectionView;
 use crate::walk::state::WalkState;
-
-/// The deadline of a linking search.
-const LINKING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Baton {
@@ -44,8 +41,7 @@ pub(crate) struct Query {
     pub ticket: SearchTicket,
     pub coordinator: ThreadId,
     pub collection: CollectionId,
-    pub purpose: Purpose,
-    /// The client's vector, or when linking the vertex's point.
+    /// The client's vector.
     #[serde(with = "crate::raw")]
     pub vector: Vec<f32>,
     /// How many results are wanted.
@@ -56,8 +52,6 @@ pub(crate) struct Query {
     pub is_exact: bool,
     pub filter: Option<Arc<Filter>>,
     pub payloads: PayloadWish,
-    /// The vertex that is being linked.
-    pub ignore: Option<Address>,
     /// The longest that the search can run by any server's clock: its whole deadline, plus an
     /// eighth as slack.
     pub lifetime: Duration,
@@ -112,13 +106,6 @@ pub(crate) struct Visit {
     pub last_examined: Option<Vec<u8>>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Purpose {
-    #[default]
-    Hits,
-    Linking,
-}
-
 impl Baton {
     pub fn for_hits(
         ticket: SearchTicket,
@@ -132,37 +119,15 @@ impl Baton {
             ticket,
             coordinator,
             collection: request.collection,
-            purpose: Purpose::Hits,
             vector,
             k,
             is_shadow,
             is_exact,
             filter: request.filter,
             payloads: request.payloads,
-            ignore: None,
             lifetime: deadline + deadline / 8,
         };
         Self::new(query, deadline, effort, collection)
-    }
-
-    pub fn for_linking(
-        ticket: SearchTicket,
-        coordinator: ThreadId,
-        request: LinkingRequest,
-        collection: &CollectionView,
-    ) -> Self {
-        let LinkingRequest { vertex, point, count, .. } = request;
-        let query = Query {
-            ticket,
-            coordinator,
-            collection: request.collection,
-            purpose: Purpose::Linking,
-            vector: point,
-            k: count,
-            ignore: Some(vertex),
-            ..Query::default()
-        };
-        Self::new(query, LINKING_TIME, Effort::for_linking(count), collection)
     }
 
     fn new(query: Query, time_left: Duration, effort: Effort, collection: &CollectionView) -> Self {
@@ -187,23 +152,15 @@ impl Baton {
         replica.read()
     }
 
-    /// A linking search need not be up to date.
     pub fn rely_on(&mut self, ReplicaRead { grantors, position }: ReplicaRead) {
-        if self.query.purpose == Purpose::Hits
-            && self.progress.read.note(position)
-            && !self.visit.leases_used.contains(&grantors)
-        {
+        if self.progress.read.note(position) && !self.visit.leases_used.contains(&grantors) {
             self.visit.leases_used.push(grantors);
         }
     }
 
-    /// How the search scores points. Linking uses Euclidean distance whatever the collection's
-    /// metric, because edges are always chosen by that distance.
+    /// How the search scores points.
     pub fn scoring(&self, layout: &RoutingLayout) -> Scoring {
-        match self.query.purpose {
-            Purpose::Hits => layout.space.scoring(),
-            Purpose::Linking => Scoring::L2,
-        }
+        layout.space.scoring()
     }
 
     /// Charges a wait to the search's deadline.
@@ -217,7 +174,7 @@ impl Baton {
     }
 
     pub fn is_for_client(&self) -> bool {
-        self.query.purpose == Purpose::Hits && !self.query.is_shadow
+        !self.query.is_shadow
     }
 
     /// All the time that a search for hits was given. `lifetime` is nine eighths of it.
@@ -232,10 +189,7 @@ impl Baton {
 
     /// Whether this is a search that no holder has begun, and so one that may be shed.
     pub fn is_new_search(&self) -> bool {
-        self.query.purpose == Purpose::Hits
-            && !self.has_begun()
-            && !self.progress.replaces_lost
-            && !self.progress.is_second_try
+        !self.has_begun() && !self.progress.replaces_lost && !self.progress.is_second_try
     }
 
     /// Whether this could have come from a coordinator, for a collection of `dim` dimensions.

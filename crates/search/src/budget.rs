@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::baton::{Baton, Purpose};
+use crate::baton::Baton;
 
 /// A search that has done no more work than this counts as an ordinary one.
 const ORDINARY_STEPS: f32 = 400.0;
@@ -104,7 +104,7 @@ impl Baton {
     /// it is costly, or has become late by waiting.
     pub fn has_hits_at_risk(&self) -> bool {
         let is_late = self.progress.time_left < self.deadline().mul_f32(1.0 - LATE_AFTER);
-        self.is_costly() || self.query.purpose == Purpose::Hits && self.has_begun() && is_late
+        self.is_costly() || self.has_begun() && is_late
     }
 
     /// The part of the reserve that is kept back from reading too.

@@ -25,8 +25,6 @@ use crate::view::View;
 pub(crate) const MIN_HEDGE_DELAY: Duration = OWN_PAUSE.saturating_mul(2);
 /// The longest wait after which a client's baton is overdue, however slow searches have become.
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// When the baton of a linking search is overdue. No client waits for it.
-const LINKING_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const HEDGE_BURST: u32 = 24;
 /// How long the coordinator tracks hand-offs after a baton was overdue or a connection broke.
 const TRACKING_FOR: Duration = Duration::from_secs(1);
@@ -300,9 +298,6 @@ impl Coordinator {
         // A second baton's time would go uncounted.
         if baton.query.is_shadow {
             return baton.deadline();
-        }
-        if !baton.is_for_client() {
-            return LINKING_HEDGE_DELAY;
         }
         let usual = Duration::from_secs_f32(1.5 * self.mean_s + 5.0 * self.deviation_s);
         // A search with a wide beam takes longer than most, so it is given more time.

@@ -24,7 +24,7 @@ const MOST_RIGOUR: f32 = 4.0;
 pub(crate) struct Effort {
     /// At least so many of the best vertices are expanded.
     pub width: usize,
-    /// Whether the width was given, by a request's `beam` or for linking. The walk then has no
+    /// Whether the width was given by a request's `beam`. The walk then has no
     /// slack and no fallback.
     pub is_fixed: bool,
     /// The logarithm of how many times fewer misses the search allows itself than at the default
@@ -43,10 +43,6 @@ impl Effort {
         };
         let rigour = rigour.clamp(-MOST_RIGOUR, MOST_RIGOUR);
         Self { width, is_fixed: request.beam.is_some(), rigour }
-    }
-
-    pub fn for_linking(count: usize) -> Self {
-        Self { width: count, is_fixed: true, rigour: 0.0 }
     }
 
     /// Whether this could have come from another holder, in a search for `k` results.

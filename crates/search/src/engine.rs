@@ -19,18 +19,17 @@ use std::time::Duration;
 use trellis_types::{Moment, ServerId};
 
 use self::load::Load;
-use crate::baton::{Baton, Purpose, Visit};
+use crate::baton::{Baton, Visit};
 use crate::coordinator::{Coordinator, Ended};
 use crate::io::{Output, Read, RecordReadId, WorkCounts};
 use crate::job::{FinishedJob, Job, Outcome, Task};
 use crate::lease_checks::{LeaseChecks, Waiter};
 use crate::message::{MessageBody, News, SearchTicket, ThreadId};
 use crate::provisional::{self, BatonStep};
-use crate::request::{EngineRequest, LinkingRequest, Reason, SearchError};
+use crate::request::{EngineRequest, Reason, SearchError};
 use crate::rerank::{Need, Reranking};
 use crate::route::next_stop;
 use crate::scheduler::{Scheduler, State, Waiting};
-use crate::shares::KeyTag;
 use crate::slices::{self, SlicedWalk, Walker};
 use crate::view::{CollectionView, View};
 
@@ -67,14 +66,6 @@ impl Engine {
         ticket
     }
 
-    /// Queues a linking search. Exactly one [`Output::Neighbours`] with the returned ticket will
-    /// follow.
-    pub fn link(&mut self, request: LinkingRequest, now: Moment) -> SearchTicket {
-        let ticket = self.issue_ticket(KeyTag::default());
-        self.scheduler.add(State::RequestedLinking(ticket, request), now);
-        ticket
-    }
-
     /// Takes up the next piece of work, which makes at most one [job](Job), and returns whose it was.
     pub fn run_next(&mut self, view: &View, now: Moment) -> Option<SearchTicket> {
         let number = self.scheduler.choose()?;
@@ -90,7 +81,6 @@ impl Engine {
             State::Requested(_, request, first_round) => {
                 self.begin_search(view, ticket, request, (waited, first_round), now)
             }
-            State::RequestedLinking(_, request) => self.begin_linking(view, ticket, request, now),
             State::Arrived(baton, _) => self.receive(view, baton, waited, now),
             State::Walking(walk) => {
                 if walk.baton().is_for_client() {
@@ -131,21 +121,6 @@ impl Engine {
             }
         };
         self.outputs.push_back(Output::Answer { ticket, result: Err(error) });
-    }
-
-    fn begin_linking(
-        &mut self,
-        view: &View,
-        ticket: SearchTicket,
-        request: LinkingRequest,
-        now: Moment,
-    ) {
-        match view.collections.get(&request.collection) {
-            Some(collection) => {
-                self.start(view, Baton::for_linking(ticket, self.me, request, collection), now);
-            }
-            None => self.outputs.push_back(Output::Neighbours { ticket, neighbours: None }),
-        }
     }
 
     /// Sends a new baton to its first holder. That is usually this server, since clients route.
@@ -410,14 +385,9 @@ impl Engine {
             let was_shed = matches!(outcome, Err(SearchError::Overloaded));
             self.shedder(self.key_of(ticket)).record(was_shed, now);
         }
-        self.outputs.push_back(match query.purpose {
-            Purpose::Hits => {
-                Output::Answer { ticket, result: outcome.map(|found| found.into_answer(query.k)) }
-            }
-            Purpose::Linking => {
-                let neighbours = outcome.ok().and_then(|found| found.into_neighbours());
-                Output::Neighbours { ticket, neighbours }
-            }
+        self.outputs.push_back(Output::Answer {
+            ticket,
+            result: outcome.map(|found| found.into_answer(query.k)),
         });
     }
 }

@@ -23,22 +23,19 @@ pub(crate) enum Class {
     LongWalk,
     /// The later batches of a client's search that reads very many records.
     LongRead,
-    /// A bulk load sends as many linking searches as the thread can run.
-    Linking,
     Shadow,
 }
 
 impl Class {
     /// Whether a piece of this class may take milliseconds.
     pub fn is_long(self) -> bool {
-        !matches!(self, Self::Quick | Self::Linking)
+        self != Self::Quick
     }
 
     /// A flow of this class gets this many times less of a busy thread than a client's does.
     fn stinting(self) -> u32 {
         match self {
             Self::Quick | Self::LongWalk | Self::LongRead => 1,
-            Self::Linking => 2,
             Self::Shadow => 32,
         }
     }
@@ -156,8 +153,8 @@ mod tests {
             (0..FIRST_OF_FLOOD).for_each(|n| queue.push((class, FLOOD.1), (Moment::ZERO, n)));
             serve(&mut queue, 66, 1000).len()
         };
-        let classes = [Class::LongWalk, Class::LongRead, Class::Linking, Class::Shadow];
-        assert_eq!(classes.map(served_beside_the_flood), [33, 33, 22, 2]);
+        let classes = [Class::LongWalk, Class::LongRead, Class::Shadow];
+        assert_eq!(classes.map(served_beside_the_flood), [33, 33, 2]);
     }
 
     #[test]

@@ -18,7 +18,7 @@ use trellis_store::{ForwardingPointer, SharedIndex};
 use trellis_types::{Address, Moment, PointKey, ServerId};
 use trellis_vector::Space;
 
-use crate::baton::{Baton, Progress, Purpose};
+use crate::baton::{Baton, Progress};
 use crate::provisional::ReplicaLookup;
 use crate::request::Reason;
 use crate::shortlist::Shortlist;
@@ -97,9 +97,6 @@ impl PointerSources {
         collection: &CollectionView,
         point: &[f32],
     ) -> Option<Self> {
-        if baton.query.purpose != Purpose::Hits {
-            return None;
-        }
         let progress = &mut baton.progress;
         let seen_before = std::mem::replace(
             &mut progress.forwarded_hits.partitions_seen,

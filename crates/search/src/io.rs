@@ -4,7 +4,7 @@ use trellis_store::{Record, RecordHandle};
 use trellis_types::{Moment, PartitionId};
 
 use crate::message::{SearchMessage, SearchTicket, ThreadId};
-use crate::request::{Answer, LinkCandidate, SearchError};
+use crate::request::{Answer, SearchError};
 
 /// What the engine wants done.
 pub enum Output {
@@ -28,13 +28,6 @@ pub enum Output {
     Answer {
         ticket: SearchTicket,
         result: Result<Answer, SearchError>,
-    },
-    /// The one answer to [`Engine::link`](crate::Engine::link): nearest first, and as many as could
-    /// be found. An empty list means that the collection has no other vertex. A search that failed
-    /// gives `None`.
-    Neighbours {
-        ticket: SearchTicket,
-        neighbours: Option<Vec<LinkCandidate>>,
     },
 }
 
@@ -77,7 +70,7 @@ pub struct WorkCounts {
     /// Visits by the baton of a client's search, and the vertices that those expanded.
     pub visits: u64,
     pub steps: u64,
-    /// The vertices expanded for linking searches and shadow searches.
+    /// The vertices expanded for shadow searches.
     pub background_steps: u64,
     pub reads: u64,
     pub cache_hits: u64,

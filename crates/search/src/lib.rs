@@ -71,9 +71,7 @@ pub use linking::{LinkBaton, LinkMap, LinkScratch};
 pub use message::{SearchMessage, SearchTicket, ThreadId};
 pub use probes::Probes;
 pub use recall_monitor::{RecallMonitor, ShadowPace, recall};
-pub use request::{
-    Answer, EngineHit, EngineRequest, LinkCandidate, LinkingRequest, Reason, SearchError, Trace,
-};
+pub use request::{Answer, EngineHit, EngineRequest, Reason, SearchError, Trace};
 pub use shares::{KeyTag, KeyTags, has_room};
 pub use shedding::{Shedder, WriteQuota, affordable_wait};
 pub use slices::Walker;

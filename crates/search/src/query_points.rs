@@ -7,7 +7,7 @@ use trellis_routing::RoutingLayout;
 use trellis_types::Datatype;
 use trellis_vector::Scoring;
 
-use crate::baton::{Baton, Purpose};
+use crate::baton::Baton;
 
 #[derive(Debug)]
 pub(crate) struct QueryPoints {
@@ -32,9 +32,6 @@ impl Baton {
         let (space, vector) = (&layout.space, &self.query.vector);
         let is_framed = space.frame().is_some();
         let make = || {
-            if self.query.purpose == Purpose::Linking {
-                return Arc::new(QueryPoints { is_framed, point: vector.clone(), own: None });
-            }
             let is_rounded =
                 space.schema().datatype == Datatype::F16 && space.scoring() == Scoring::L2;
             let (point, own) = (space.query_point(vector), is_rounded.then(|| space.point(vector)));

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
-pub use trellis_graph::LinkCandidate;
 use trellis_store::PayloadWish;
-use trellis_types::{Address, CollectionId, PartitionId, PointKey, ServerId};
+use trellis_types::{CollectionId, PartitionId, PointKey, ServerId};
 
 use crate::payloads::CarriedPayload;
 use crate::shares::KeyTag;
@@ -56,17 +55,6 @@ impl EngineRequest {
             key,
         }
     }
-}
-
-/// A search for the vertices that `vertex` could have edges to. It reads nothing from disk.
-#[derive(Clone, Debug)]
-pub struct LinkingRequest {
-    pub collection: CollectionId,
-    /// The vertex that is being linked. It is left out of the answer.
-    pub vertex: Address,
-    pub point: Vec<f32>,
-    /// How many of its nearest neighbours are candidates for its edges.
-    pub count: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

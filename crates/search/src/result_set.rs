@@ -2,13 +2,12 @@
 //! ends.
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::EdgeChoice;
 use trellis_routing::RoutingLayout;
 use trellis_types::{CellId, PartitionId, PointKey};
 
 use crate::lease_checks::CheckId;
 use crate::payloads::CarriedPayload;
-use crate::request::{Answer, EngineHit, LinkCandidate, Reason, Trace};
+use crate::request::{Answer, EngineHit, Reason, Trace};
 use crate::view::View;
 
 /// How many hits are kept beyond `k`, to replace any that turn out to have been overwritten.
@@ -26,8 +25,6 @@ pub(crate) struct ResultSet {
     /// The least and the greatest distance that the present holder has measured.
     #[serde(skip)]
     pub ranked_between: Option<(f64, f64)>,
-    /// What a linking search brings back instead of hits.
-    pub neighbours: EdgeChoice,
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,
     /// The checks of leases that were undecided when the baton left their holders.
@@ -98,12 +95,6 @@ impl ResultSet {
         let Self { hits, payloads, missing_partitions, trace, .. } = self;
         let hits = hits.iter().take(k).map(|found| found.hit).collect();
         Answer { hits, payloads, partial, missing_partitions, trace }
-    }
-
-    /// The result of a linking search. A search that is partial and found nothing has
-    /// failed, and gives `None`.
-    pub fn into_neighbours(self) -> Option<Vec<LinkCandidate>> {
-        Some(self.neighbours.edges()).filter(|found| !(self.is_partial() && found.is_empty()))
     }
 
     pub fn add_ranked(&mut self, k: usize) {

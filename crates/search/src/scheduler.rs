@@ -10,11 +10,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use trellis_types::Moment;
 
-use crate::baton::{Baton, Purpose};
+use crate::baton::Baton;
 use crate::fair_queue::{Class, FairQueue, Flow, Piece};
 use crate::job::{Job, Label, Task};
 use crate::message::SearchTicket;
-use crate::request::{EngineRequest, LinkingRequest};
+use crate::request::EngineRequest;
 use crate::rerank::Reranking;
 use crate::shares::{KeyTag, KeyTags, has_room};
 use crate::shedding::affordable_wait;
@@ -39,7 +39,6 @@ pub(crate) enum State {
     /// A search that this thread is to coordinate waits for the thread. It has the number of the
     /// first round of [probes](crate::probes) since it arrived.
     Requested(SearchTicket, EngineRequest, u64),
-    RequestedLinking(SearchTicket, LinkingRequest),
     /// A baton waits for the thread to begin its visit. It took so many bytes to send.
     Arrived(Box<Baton>, usize),
     /// A long walk waits for the thread to run its next slice.
@@ -57,14 +56,14 @@ pub(crate) enum State {
 impl State {
     pub fn ticket(&self) -> SearchTicket {
         match self {
-            Self::Requested(ticket, ..) | Self::RequestedLinking(ticket, _) => *ticket,
+            Self::Requested(ticket, ..) => *ticket,
             _ => self.baton().expect("only a request has no baton").query.ticket,
         }
     }
 
     pub fn baton(&self) -> Option<&Baton> {
         match self {
-            Self::Requested(..) | Self::RequestedLinking(..) => None,
+            Self::Requested(..) => None,
             Self::Arrived(baton, _) | Self::Paused(baton) | Self::Confirming(baton) => Some(baton),
             Self::Walking(walk) => Some(walk.baton()),
             Self::Reading(reranking) | Self::Resting(reranking) => Some(reranking.baton()),
@@ -75,7 +74,6 @@ impl State {
         match self {
             Self::Requested(_, request, _) if request.is_shadow => Class::Shadow,
             Self::Requested(..) => Class::Quick,
-            Self::RequestedLinking(..) => Class::Linking,
             Self::Walking(walk) => class_of(walk.baton(), Class::LongWalk),
             Self::Arrived(baton, _) => reading_class(baton, baton.is_sifting()),
             Self::Reading(it) | Self::Resting(it) => reading_class(it.baton(), it.is_long()),
@@ -87,11 +85,6 @@ impl State {
     fn due(&self, now: Moment) -> Option<Moment> {
         match self {
             Self::Requested(_, request, _) => Some(now + affordable_wait(request.deadline)),
-            Self::RequestedLinking(..) => Some(now),
-            // A linking search that has begun goes ahead of those that have not.
-            Self::Arrived(..) | Self::Walking(_) if self.class() == Class::Linking => {
-                Some(Moment::ZERO)
-            }
             // A search that is under way is more urgent than a new one, which may yet be shed.
             Self::Arrived(baton, _) => {
                 let wait = affordable_wait(baton.progress.time_left);
@@ -120,7 +113,7 @@ impl State {
     fn usage(&self) -> Usage {
         let none = Usage::default();
         match self {
-            Self::Requested(..) | Self::RequestedLinking(..) => Usage { new: 1, ..none },
+            Self::Requested(..) => Usage { new: 1, ..none },
             &Self::Arrived(_, bytes) => Usage { new: 1, bytes, ..none },
             Self::Reading(it) | Self::Resting(it) => Usage { begun: 1, listed: it.room, ..none },
             Self::Confirming(_) => Usage { confirming: 1, ..none },
@@ -131,11 +124,7 @@ impl State {
 
 /// The class of work that would be of the class `for_client`, if a client waited for it.
 fn class_of(baton: &Baton, for_client: Class) -> Class {
-    match baton.query.purpose {
-        _ if baton.query.is_shadow => Class::Shadow,
-        Purpose::Linking => Class::Linking,
-        Purpose::Hits => for_client,
-    }
+    if baton.query.is_shadow { Class::Shadow } else { for_client }
 }
 
 fn reading_class(baton: &Baton, is_long: bool) -> Class {
@@ -270,7 +259,7 @@ impl Scheduler {
     }
 
     fn count(&mut self, (class, key): Flow, usage: Usage, op: fn(usize, usize) -> usize) {
-        let key = (class < Class::Linking).then_some(key);
+        let key = (class < Class::Shadow).then_some(key);
         self.usage.combine(usage, op);
         self.usage_by_key.entry(key).or_default().combine(usage, op);
     }

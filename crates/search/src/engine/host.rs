@@ -8,7 +8,7 @@ use trellis_types::{ClockReading, Moment, ServerId};
 
 use super::Engine;
 use super::load::Load;
-use crate::baton::{Baton, Purpose};
+use crate::baton::Baton;
 use crate::coordinator::{Coordinator, Overdue};
 use crate::io::{Output, WorkCounts};
 use crate::job::Job;
@@ -97,11 +97,9 @@ impl Engine {
                 if !self.scheduler.has_room_for_baton(self.client_of(&baton)) {
                     return false;
                 }
-                if baton.query.purpose == Purpose::Hits {
-                    let timers = &mut self.scheduler.timers;
-                    baton.visit.first_round =
-                        Some(self.lease_checks.arrive(baton.query.collection, timers, now));
-                }
+                let timers = &mut self.scheduler.timers;
+                baton.visit.first_round =
+                    Some(self.lease_checks.arrive(baton.query.collection, timers, now));
                 self.scheduler.add(State::Arrived(baton, message.bytes), now);
             }
             MessageBody::News { ticket, news: News::HandedOff(to) } if to == message.sender => {

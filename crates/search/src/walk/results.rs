@@ -12,7 +12,6 @@ use trellis_types::Address;
 use trellis_vector::{Scoring, blur_sigma};
 
 use super::{Notes, Walk};
-use crate::baton::Purpose;
 use crate::gain::{self, Standing};
 use crate::request::Reason;
 use crate::shortlist::{MAX_LISTED, usual_length};
@@ -29,15 +28,11 @@ const STEPS_PER_LISTED: f32 = 0.35;
 
 impl Walk<'_, '_> {
     pub(super) fn finish(&mut self, time_left: Duration, shortlist_room: usize) {
-        if self.baton.query.purpose == Purpose::Linking {
-            self.gather_neighbours();
-        } else {
-            self.thin_contenders();
-            self.doubt_ties();
-            // A search that goes on to sift reads its records then.
-            if !self.baton.is_sifting() {
-                self.shortlist(time_left, shortlist_room);
-            }
+        self.thin_contenders();
+        self.doubt_ties();
+        // A search that goes on to sift reads its records then.
+        if !self.baton.is_sifting() {
+            self.shortlist(time_left, shortlist_room);
         }
         if self.baton.scans_matches() {
             self.notes.remote.clear();
@@ -135,24 +130,6 @@ impl Walk<'_, '_> {
         self.notes.counts.shortlist.is_read_at_once = self.baton.progress.walk.filtering.spare > 0;
         wanted.iter().for_each(|hit| self.list(hit.address, hit.score, hit.sigma));
         self.notes.beam.contenders = wanted;
-    }
-
-    /// Lets those of the best `k` vertices that are here compete for the linked vertex's edges.
-    fn gather_neighbours(&mut self) {
-        let (query, graph) = (&self.baton.query, &self.graph);
-        let Some(vertex) = query.ignore else { return };
-        self.baton.progress.results.neighbours.revise(
-            trellis_graph::Linked {
-                vertex,
-                point: self.point,
-                scoring: graph.layout.space.scoring(),
-                goes_on: true,
-            },
-            self.notes.beam.best.iter().take(query.k).map(|found| found.address),
-            |at| Some(&graph.index_of(at.cell)?.graph),
-            |at| graph.access.locate(at),
-            &mut Default::default(),
-        );
     }
 
     /// Puts the best vertices, the candidates and the gains into the baton, for the next holder.

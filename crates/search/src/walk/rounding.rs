@@ -12,7 +12,6 @@ use trellis_vector::{Cut, Scoring, dot};
 
 use super::cells::Near;
 use super::{Walk, may_return};
-use crate::baton::Purpose;
 use crate::request::Reason;
 use crate::sifting::{Sifting, lost_in_rounding};
 
@@ -54,9 +53,6 @@ impl Walk<'_, '_> {
     /// Begins to sift if the scores so far show that codes cannot rank the results, or has the cells
     /// scanned whose centroids cannot be ranked. Returns whether it has done either.
     pub(super) fn doubt_codes(&mut self) -> bool {
-        if self.baton.query.purpose == Purpose::Linking {
-            return false;
-        }
         self.thin_contenders();
         let is_free = !self.baton.progress.walk.effort.is_fixed;
         let blurred = if is_free { self.blurred_cells() } else { Vec::new() };

@@ -11,7 +11,6 @@ use trellis_vector::{Scorer, Scoring, fingerprint, squared_distance};
 use super::cells::ENTRY_CELLS;
 use super::results::COARSE_FACTOR;
 use super::{Counts, EARLY_PARTS, Walk, may_return};
-use crate::baton::Purpose;
 use crate::view::CollectionView;
 
 /// Fresh vertices outside the query's nearest cells are skipped, as long as at most one in this
@@ -136,9 +135,6 @@ impl Walk<'_, '_> {
     /// every cell is checked for the query's own vector, and the nearest are scanned.
     pub(super) fn look_for_misplaced(&mut self) -> bool {
         let (layout, replicas) = (self.graph.layout, self.graph.replicas);
-        if self.baton.query.purpose == Purpose::Linking {
-            return false;
-        }
         replicas.locked().for_each(|(_, index)| _ = self.baton.note_misplaced(index, layout));
         let walk = &mut self.baton.progress.walk;
         let open = walk.misplaced.iter().filter(|&(_, &is_done)| !is_done);
@@ -167,7 +163,7 @@ impl Walk<'_, '_> {
     /// works whatever the state of a vertex's edges and however coarse its code is.
     fn list_duplicates(&mut self, cell: CellId) {
         // Under the dot product a vector need not be its own best match.
-        if self.baton.query.purpose == Purpose::Linking || self.scoring == Scoring::Dot {
+        if self.scoring == Scoring::Dot {
             return;
         }
         let own = self.baton.own_point(self.graph.layout, self.point);
@@ -247,9 +243,7 @@ impl Walk<'_, '_> {
             // A partition has many fresh vertices while a small collection is loaded or changes its
             // cells. Their number is bounded, because the backlog of linking is.
             let graph = &self.graph.replicas.get(partition).expect("it is here").graph;
-            if self.baton.query.purpose == Purpose::Linking
-                || graph.counts().fresh * FRESH_OVERLOOKED <= graph.counts().live()
-            {
+            if graph.counts().fresh * FRESH_OVERLOOKED <= graph.counts().live() {
                 self.graph.access.fresh(near.cell, &mut seeds);
             } else if !flooded.contains(&partition) {
                 flooded.push(partition);

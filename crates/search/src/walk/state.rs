@@ -9,7 +9,7 @@ use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, squared_distance};
 
 use super::cells::CellQueue;
-use crate::baton::{Baton, Purpose};
+use crate::baton::Baton;
 use crate::beam::Found;
 use crate::effort::{Effort, FEWEST_JUDGED, MAX_BEAM};
 use crate::filtering::{Filtering, Plan};
@@ -99,9 +99,7 @@ impl Baton {
     pub fn plan_walk(&mut self, effort: Effort, collection: &CollectionView) {
         self.progress.walk.effort = effort;
         self.rank_cells(&collection.layout);
-        if self.query.purpose == Purpose::Hits {
-            self.progress.walk.unlisted = collection.needed_lists();
-        }
+        self.progress.walk.unlisted = collection.needed_lists();
     }
 
     /// Asks the router where to begin.
@@ -193,20 +191,13 @@ impl Baton {
             walk.cells.require_homes();
         }
         // The new router's near cells are added so that vectors which have just been reassigned,
-        // and are fresh, are found. A linking search can skip those: each will find this vertex
-        // when it is linked itself.
-        if self.query.purpose == Purpose::Hits {
-            walk.cells.add_near(&next);
-        }
+        // and are fresh, are found.
+        walk.cells.add_near(&next);
     }
 
     /// How many of the best vertices a walk treats as the results.
     pub fn judged(&self) -> usize {
-        match self.query.purpose {
-            Purpose::Hits => self.query.k.max(FEWEST_JUDGED) + self.progress.walk.filtering.spare,
-            // Most edges go to the nearest third of the candidates.
-            Purpose::Linking => (self.query.k / 3).max(FEWEST_JUDGED),
-        }
+        self.query.k.max(FEWEST_JUDGED) + self.progress.walk.filtering.spare
     }
 
     /// How many of the best vertices the search keeps.
@@ -219,10 +210,8 @@ impl Baton {
     /// next best vertex unread.
     pub fn is_short_of_hits(&self, layout: &RoutingLayout) -> bool {
         let expected = self.query.k.min(self.progress.walk.best.len());
-        self.query.purpose == Purpose::Hits
-            && (self.progress.results.hits.len() < expected
-                || self.has_used_up_its_spares(&layout.space))
-            && !self.progress.results.is_partial()
+        self.progress.results.hits.len() < expected
+            || self.has_used_up_its_spares(&layout.space) && !self.progress.results.is_partial()
     }
 
     /// How many of the best vertices go on the shortlist whatever their scores. It is more than `k`

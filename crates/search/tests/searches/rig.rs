@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use trellis_import::Plan;
 use trellis_search::{
-    Answer, CollectionView, Engine, EngineRequest, LinkBaton, LinkCandidate, LinkMap, LinkScratch,
-    Output, Read, RecordReadId, RoutingLayout, SearchError, SearchMessage, SearchTicket,
-    ServingReplicas, ThreadId, View,
+    Answer, CollectionView, Engine, EngineRequest, LinkBaton, LinkMap, LinkScratch, Output, Read,
+    RecordReadId, RoutingLayout, SearchError, SearchMessage, SearchTicket, ServingReplicas,
+    ThreadId, View,
 };
 use trellis_store::{BlockCache, RecordHandle, SharedIndex, VectorIndex};
 use trellis_types::format;
@@ -281,7 +281,7 @@ impl Rig {
         via: ServerId,
         vertex: Address,
         point: Vec<f32>,
-    ) -> Option<Vec<LinkCandidate>> {
+    ) -> Option<Vec<trellis_graph::LinkCandidate>> {
         let layout = &self.layout;
         let partitions = Vec::from_iter(layout.partitions.iter().map(|at| at.id));
         let owners = layout.cells.iter().map(|&at| layout.partitions[at as usize].id);
@@ -418,7 +418,6 @@ impl Rig {
                     assert!(earlier.is_none(), "a search was answered twice");
                 }
                 Output::Wake { .. } | Output::Confirming(_) => {}
-                Output::Neighbours { .. } => {}
             }
         }
         if let Some(cache) = self.warm_cache.as_ref().filter(|_| !cached.is_empty()) {

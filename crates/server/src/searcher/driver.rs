@@ -294,7 +294,6 @@ impl Driver {
                     spans.answer(ticket, &result, mark());
                     self.answers.remove(&ticket).expect("one answer for each search")(result);
                 }
-                Output::Neighbours { .. } => {}
             }
         }
         self.reader.submit();

@@ -79,7 +79,7 @@ impl OpenSpan {
 }
 
 /// One thread's open spans. A call with a ticket that has no span does nothing, which is how
-/// linking and shadow searches are left out.
+/// shadow searches are left out.
 pub struct Spans {
     me: ThreadId,
     log: Arc<SlowLogger>,

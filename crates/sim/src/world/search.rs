@@ -174,7 +174,6 @@ impl World {
                 self.respond(operation, result.map_or_else(failed, Response::Hits));
             }
             Output::Wake { .. } | Output::Confirming(_) => {}
-            Output::Neighbours { .. } => {}
         }
     }
 }

@@ -13,7 +13,7 @@ use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
 use trellis_types::format::Since;
-use trellis_vector::{Ranked, prefetch, sort_ranked, squared_distances};
+use trellis_vector::{Ranked, sort_ranked, squared_distances};
 
 use crate::graph::Graph;
 use crate::linking::{Neighbour, demoted};
@@ -107,22 +107,6 @@ impl Graph {
             MeasuredEdges::new(slot, new, |_, at| self.slot(at), Rules::OfFormat3, points);
         if let Some(splice) = measured.plan(|target| !self.holds(target.cell)) {
             self.place_back_edge(from, to, Some(splice));
-        }
-    }
-
-    /// Prefetches what planning or adding back-edges reads of their sources, so that the cache misses
-    /// overlap: the rows, radii and edges, and then those edges' entries in the dictionary.
-    pub fn prefetch_back_edges(&self, sources: impl Iterator<Item = Address>) {
-        let sources = Vec::from_iter(sources.map(SlabId::of).filter_map(|(id, index)| {
-            let slab = self.slab(id).filter(|slab| index < slab.slots())?;
-            prefetch(slab);
-            slab.prefetch_row(index);
-            slab.prefetch_edges(index);
-            slab.prefetch_details(index);
-            Some((slab, index))
-        }));
-        for (slab, index) in sources {
-            slab.each_edge(index).for_each(|edge| prefetch(&slab.dictionary()[edge.entry()].cell));
         }
     }
 

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
 use trellis_types::format::Since;
-use trellis_vector::{Scoring, prefetch, widest};
+use trellis_vector::{Scoring, widest};
 
 use crate::back_edge::{Newcomer, Points, Slot, Splice};
 use crate::graph::Graph;
@@ -76,7 +76,7 @@ impl EdgeChoice {
         let live = |at| locate(at).filter(|&(slab, index)| slab.state(index).is_live());
         let new = Vec::from_iter(nearby.into_iter().filter(|&at| at != vertex).filter_map(live));
         let Some((any, _)) = new.first() else { return };
-        new.iter().copied().for_each(prefetch_to_measure);
+        prefetch_to_measure(new.iter());
 
         let dim = point.len();
         self.degree = any.max_degree();
@@ -132,7 +132,7 @@ impl EdgeChoice {
         for &((slab, index), _) in &sources {
             targets.extend(slab.neighbours(index).map(&locate));
         }
-        targets.iter().flatten().copied().for_each(prefetch_to_measure);
+        prefetch_to_measure(targets.iter().flatten());
         let mut targets = &targets[..];
         for (source @ (slab, index), edge) in sources {
             let own = targets.split_off(..slab.neighbours(index).len()).expect("they were listed");
@@ -149,10 +149,9 @@ impl EdgeChoice {
     }
 }
 
-#[inline]
-fn prefetch_to_measure((slab, index): Slot) {
-    slab.prefetch_details(index);
-    prefetch(slab.main_anchor());
+/// Prefetches the radii. The walk has fetched the rows and their anchors.
+fn prefetch_to_measure<'s, 'a: 's>(slots: impl Iterator<Item = &'s Slot<'a>>) {
+    slots.for_each(|&(slab, index)| slab.prefetch_details(index));
 }
 
 widest! {

@@ -18,6 +18,7 @@ mod graph;
 mod journal;
 mod linking;
 mod longest;
+mod prefetch;
 mod radius;
 mod reach;
 mod ring;

@@ -73,8 +73,16 @@ impl Replica {
             index.set_provisional(id, Some(mark));
         }
         let events = Vec::new();
-        let mut state =
-            PartitionState { partition, layout, index, directory, protocol, applied, events };
+        let mut state = PartitionState {
+            partition,
+            layout,
+            index,
+            directory,
+            protocol,
+            applied,
+            events,
+            prepared: None,
+        };
         state.set_frame(state.protocol.frame.clone());
         state.index.write().generation = state.layout_version().generation;
         state.index.set_applied(state.log_position().index);

@@ -301,6 +301,14 @@ impl Groups {
         }
     }
 
+    /// The committed entries that the next polls will give the host to apply.
+    pub fn entries_ahead(&self) -> impl Iterator<Item = (GroupId, &Bytes)> {
+        self.effects.outputs.iter().filter_map(|output| match output {
+            Output::Group(group, GroupEvent::Apply { data, .. }) => Some((*group, data)),
+            _ => None,
+        })
+    }
+
     /// Marks the log position of a new checkpoint. The host must capture its state at the same
     /// time. Returns `None` if the host has yet to poll some of the group's entries, or the replica
     /// has halted.

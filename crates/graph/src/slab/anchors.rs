@@ -5,7 +5,7 @@
 //! such as near duplicates or a new region of the space. So besides its main anchor a slab has one
 //! inside each clump, and a point is encoded against whichever anchor is nearest.
 
-use trellis_vector::{Scoring, squared_distance};
+use trellis_vector::{Scoring, prefetch, squared_distance};
 
 use super::{Slab, SlotState};
 
@@ -73,6 +73,13 @@ impl Slab {
             return (number, true);
         }
         (nearest, false)
+    }
+
+    pub(crate) fn prefetch_for_insert(&self) {
+        let next = self.next_slot();
+        prefetch(self.main_anchor());
+        let recent = next.saturating_sub(RECENT_SLOTS)..self.slots().min(next + 1);
+        recent.for_each(|index| self.prefetch_row(index));
     }
 
     /// Replaces an anchor, or adds one with the next number.

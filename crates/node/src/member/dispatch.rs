@@ -211,6 +211,7 @@ impl Member {
     }
 
     pub(super) fn drain_groups(&mut self) {
+        let mut has_prepared = false;
         loop {
             // This server's messages to itself may propose entries, or begin reads.
             while let Some(message) = self.cx.loopback.pop_front() {
@@ -218,6 +219,12 @@ impl Member {
             }
             let Some(event) = self.cx.groups.poll(self.cx.now) else { break };
             let cx = &mut self.cx;
+            if let Event::Group(first, GroupEvent::Apply { data, .. }) = &event
+                && !std::mem::replace(&mut has_prepared, true)
+            {
+                let entries = [(*first, data)].into_iter().chain(cx.groups.entries_ahead());
+                entries.for_each(|(partition, entry)| cx.partitions.prepare(partition, entry));
+            }
             match event {
                 Event::Send { to, packet } => {
                     // Raft emits its packets after the entries to apply, so the gate can open now.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use trellis_consensus::{GroupEvent, Groups};
 use trellis_graph::LongVectors;
 use trellis_store::{Gate, SharedIndex};
@@ -270,6 +271,13 @@ impl Partitions {
 
 /// Events from the partitions' Raft groups, which must be passed on in order.
 impl Partitions {
+    /// Does what it can for an entry that is about to be applied, without keeping searches out.
+    pub fn prepare(&mut self, partition: PartitionId, entry: &Bytes) {
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.state.prepare(entry);
+        }
+    }
+
     /// Applies a committed entry. Searches see it on return. If the entry cannot be decoded or does
     /// not fit the state, the host must at once
     /// [`remove`](Self::remove) the replica and halt it in its Raft group.

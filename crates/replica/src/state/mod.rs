@@ -13,6 +13,7 @@ mod epochs;
 mod frame;
 mod handover;
 mod outbox;
+mod prepare;
 mod reclaim;
 mod revival;
 mod writes;
@@ -63,6 +64,7 @@ pub(crate) struct PartitionState {
     pub applied: u64,
     /// The events of the commands that have been applied since this was last drained.
     pub events: Vec<StateEvent>,
+    pub prepared: Option<prepare::Prepared>,
 }
 
 /// All of the state that is neither index nor directory. It is small, and lives in RAM.
@@ -141,7 +143,8 @@ impl PartitionState {
     /// Applies a log entry. Changes nothing unless the whole entry can be decoded.
     pub fn apply(&mut self, index: u64, entry: &[u8]) -> Result<(), Unreadable> {
         assert!(index > self.applied, "entries are applied once, in order");
-        let commands = PartitionCommand::decode_entry(entry)?;
+        let prepared = self.prepared.take().and_then(|prepared| prepared.commands_of(entry));
+        let commands = prepared.map_or_else(|| PartitionCommand::decode_entry(entry), Ok)?;
         self.applied = index;
         self.protocol.totals.entries += 1;
         self.protocol.totals.entry_bytes += entry.len() as u64;

@@ -226,7 +226,16 @@ mod tests {
             let graph = Graph::new(1, *Graph::DEGREES.start());
             let index = Arc::new(SharedIndex::new(VectorIndex::new(schema, graph)));
             let (directory, protocol, events) = Default::default();
-            Self { partition, layout, index, directory, protocol, applied: 0, events }
+            Self {
+                partition,
+                layout,
+                index,
+                directory,
+                protocol,
+                applied: 0,
+                events,
+                prepared: Default::default(),
+            }
         }
     }
 

@@ -17,6 +17,7 @@ use trellis_types::{Address, CellId, PartitionId, ServerId};
 use trellis_vector::Scoring;
 
 pub use self::visit::LinkScratch;
+use crate::raw::Words;
 
 /// A walk begins in so many of the nearest cells.
 const ENTRY_CELLS: usize = 4;
@@ -26,7 +27,7 @@ const JUDGED: usize = 32;
 const PLENTY_OF_COPIES: usize = 512;
 /// How many votes are worth a hand-off. An edge from one of the judged vertices has one, and a cell
 /// as near as the home has [`ENTRY_VOTES`].
-const WORTH_A_HAND_OFF: f32 = 24.0;
+const WORTH_A_HAND_OFF: f32 = 32.0;
 const ENTRY_VOTES: f32 = 24.0;
 /// A vertex that only one edge leads to is seldom near, so its first edge lacks this much of a vote.
 const FIRST_EDGE_DISCOUNT: f32 = 0.7;
@@ -65,6 +66,7 @@ impl LinkMap {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkBaton {
     vertex: Address,
+    #[serde(with = "crate::raw")]
     point: Vec<f32>,
     progress: Progress,
 }
@@ -73,10 +75,12 @@ pub struct LinkBaton {
 struct Progress {
     choice: EdgeChoice,
     /// The scores of the best candidates, ascending, and how many vertices have been among them.
+    #[serde(with = "crate::raw")]
     scores: Vec<f32>,
     seen: usize,
     /// The near cells, and the far ends of edges with their votes, in partitions yet to be searched.
     near: Vec<NearCell>,
+    #[serde(with = "crate::raw")]
     leads: Vec<(Address, f32)>,
     /// The votes for each of those partitions.
     gains: Vec<(PartitionId, f32)>,
@@ -89,6 +93,16 @@ struct NearCell {
     cell: CellId,
     /// If a walk begins there, how much worse its centroid scores than the nearest.
     entry: Option<f32>,
+}
+
+impl Words<3> for (Address, f32) {
+    fn to_words(self) -> [u32; 3] {
+        [self.0.cell.0, self.0.slot, self.1.to_bits()]
+    }
+
+    fn from_words([cell, slot, votes]: [u32; 3]) -> Self {
+        (Address::from_words([cell, slot]), f32::from_bits(votes))
+    }
 }
 
 impl LinkBaton {
@@ -148,8 +162,10 @@ impl Progress {
         let last = last_judged(self.scores.iter().copied());
         let Self { near, leads, gains, searched, .. } = self;
         gains.clear();
+        searched.sort_unstable();
         let mut vote = |cell, votes| {
-            let open = map.owner(cell).filter(|partition| !searched.contains(partition));
+            let open =
+                map.owner(cell).filter(|partition| searched.binary_search(partition).is_err());
             open.inspect(|&partition| add(gains, partition, votes)).is_some()
         };
         leads.retain(|&(lead, votes)| vote(lead.cell, votes));

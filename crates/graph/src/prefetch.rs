@@ -1,0 +1,34 @@
+//! Fetches what changes are about to touch, so that their cache misses overlap.
+
+use trellis_types::{Address, CellId};
+use trellis_vector::prefetch;
+
+use crate::graph::Graph;
+use crate::slab::SlabId;
+
+impl Graph {
+    /// For changes to the states, radii or edges of those vertices that are in this partition. Each
+    /// loop needs what the one before has fetched.
+    pub fn prefetch_to_change(&self, vertices: impl IntoIterator<Item = Address>) {
+        let slots = vertices.into_iter().map(SlabId::of);
+        let mut slots =
+            Vec::from_iter(slots.filter_map(|(id, index)| Some((self.slab(id)?, index))));
+        slots.iter().for_each(|&(slab, _)| prefetch(slab));
+        let journal = |id| self.journal.as_ref()?.changes(id).last();
+        slots.iter().filter_map(|(slab, _)| journal(slab.id())).for_each(prefetch);
+        slots.retain(|&(slab, index)| index < slab.slots());
+        for &(slab, index) in &slots {
+            slab.prefetch_row(index);
+            slab.prefetch_edges(index);
+            slab.prefetch_details(index);
+            prefetch(slab.dictionary());
+        }
+    }
+
+    pub fn prefetch_for_insert(&self, cell: CellId) {
+        let slabs = self.slabs(cell);
+        if let Some(slab) = slabs.iter().find(|slab| slab.has_free_slot()).or(slabs.last()) {
+            slab.prefetch_for_insert();
+        }
+    }
+}

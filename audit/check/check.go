@@ -71,6 +71,7 @@ var promises = []struct {
 	{history.LifeCyclePromise, "Collections are linearizable too", checkLifeCycles},
 	{history.ExportPromise, "A backup is whole, or is refused", checkExports},
 	{history.PayloadPromise, "A payload is part of its point", recordedOnly},
+	{history.ErasurePromise, "A deleted point is erased", recordedOnly},
 	{history.CountPromise, "A count that is called current is so", checkCounts},
 	{history.AccessPromise, "A secured cluster denies what lacks the right", checkAccess},
 	{history.PlannedPromise, "Servers stop cleanly, and planned changes go unnoticed", checkPlanned},

@@ -118,6 +118,7 @@ var Kinds = []Kind{
 var Drills = []Kind{
 	{"long-majority-loss", twoAreFew, longMajorityLoss},
 	{"stale-blocks", nothing, staleBlocks},
+	{"erasure", nothing, erasure},
 	{"forged-batch", nothing, forgedBatch},
 	{"revive", nothing, reviveCurrent},
 	{"revive-behind", nothing, reviveBehind},

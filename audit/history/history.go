@@ -37,6 +37,7 @@ const (
 	LifeCyclePromise = 14
 	ExportPromise    = 16
 	PayloadPromise   = 17
+	ErasurePromise   = 18
 )
 
 // The audit's own numbers for what the other documents promise.

@@ -1,0 +1,81 @@
+package faults
+
+import (
+	"bytes"
+	"fmt"
+	"log"
+	"math"
+	"net/http"
+	"os"
+	"time"
+
+	"trellis/audit/api"
+	"trellis/audit/history"
+	"trellis/audit/load"
+)
+
+// erasure deletes, overwrites and changes points, and then looks for their old bytes in every server's
+// files. The servers need --erase-within-s=30.
+func erasure(s *strike) {
+	const dim, ids, eraseWithin = 8, 3000, 30 * time.Second
+	f := s.newFiller(s.Nodes[0], dim)
+	defer f.drop()
+	isSaved := func(call, field string, items ...any) bool {
+		var reply struct{ Results []load.WriteResult }
+		err := api.Call(http.MethodPost, f.url()+"/"+call, time.Minute, map[string]any{field: items}, &reply)
+		return err == nil && reply.Results[0].Outcome == history.Saved
+	}
+	var points []any
+	var vectors, secrets [ids][]byte
+	for id := range vectors {
+		var vector [dim]float32
+		for j := range vector {
+			vector[j] = s.random.Float32()
+			vectors[id] = little.AppendUint32(vectors[id], math.Float32bits(vector[j]))
+		}
+		secrets[id] = []byte(fmt.Sprint("secret-", s.random.Int63()))
+		points = append(points, map[string]any{"id": id, "vector": vector, "payload": map[string]string{"secret": string(secrets[id])}})
+	}
+	if !isSaved("upsert", "points", points...) {
+		s.unstaged(history.ErasurePromise, "its points were not saved")
+		return
+	}
+	for round := 0; round < 2; round++ { // the points are first in the log, and then in checkpoints
+		var doomed [][]byte
+		if s.filesWith(vectors[round]) == nil || s.filesWith(secrets[round]) == nil {
+			s.unstaged(history.ErasurePromise, "a live point's bytes are in no file")
+		}
+		for id := round; id < ids; id += 100 {
+			if isSaved("delete", "ids", id) {
+				doomed = append(doomed, vectors[id], secrets[id])
+			}
+			if isSaved("upsert", "points", map[string]any{"id": id + 10, "vector": [dim]float32{1}}) {
+				doomed = append(doomed, vectors[id+10], secrets[id+10])
+			}
+			if isSaved("payload", "points", map[string]any{"id": id + 20, "set": map[string]any{"secret": nil}}) {
+				doomed = append(doomed, secrets[id+20])
+			}
+		}
+		time.Sleep(eraseWithin)
+		log.Printf("looking for %d old vectors and payloads", len(doomed))
+		if paths := s.filesWith(doomed...); paths != nil {
+			s.log.Mishap(history.ErasurePromise, fmt.Sprintf("in round %d, old vectors or payloads were still in %v after %v", round, paths, eraseWithin))
+		}
+	}
+}
+
+// filesWith returns the files of all servers that hold any of the patterns.
+func (s *strike) filesWith(patterns ...[]byte) (paths []string) {
+	for _, node := range s.Nodes {
+		for _, path := range node.Disk.Files("*") {
+			contents, _ := os.ReadFile(path) // none, if the server has just removed it
+			for _, pattern := range patterns {
+				if bytes.Contains(contents, pattern) {
+					paths = append(paths, path)
+					break
+				}
+			}
+		}
+	}
+	return paths
+}

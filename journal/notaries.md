@@ -73,6 +73,8 @@ would lose writes in this one. A fourth server removes the dilemma, and so does 
   One that an operator let through still is.
 - **What a peer remembers of a server can outlast a rollback.** By reading, a leader could settle an entry because a lease holder had once reported it, although that holder had since forgotten it and got a new lease.
   Before, the holder would have waited for that leader. Reports now count only for the boot that made them.
+- **A revival forgot a collection.** The audit revived the metadata from a stale voter while the server with the newest copy was down, and that server then deleted its replica. The wait for witnesses had covered this only by
+  accident, if the two shared a partition. The metadata's revival now waits for every server.
 - **Slow disks made elections time out for ever.** With syncs of 0.6 s, a vote and its note took longer than the time-out. An election that waits only for notaries is now prolonged, by up to 3 s.
 - **The second wedge came back.** A server that had just returned still had its count of silent ticks, and a hung disk with an idle log looked sound. So the sound one was dropped in favour of the hung one. Dropping
   from two to one is safe in a single step, but now takes both steps, since only a receipt shows that a disk works.

@@ -34,6 +34,8 @@ pub(crate) struct RevivalTerms<'a> {
     /// An operator has asked this server to revive its groups.
     pub is_wanted: bool,
     pub leader: Option<ServerId>,
+    /// A server that is down, and that this group must hear from although it is no member.
+    pub awaited: Option<ServerId>,
     pub incarnation: Incarnation,
     /// Whether a server has left the cluster for good.
     pub is_removed: &'a dyn Fn(ServerId) -> bool,
@@ -74,6 +76,11 @@ enum Declined {
         "server {0} has not answered; start it, with an empty data directory if its disk is lost"
     )]
     Silent(ServerId),
+    #[error(
+        "server {0} may have a newer copy; start it, or if it is gone for good, restart this server \
+         with --without-witness {0}"
+    )]
+    Awaited(ServerId),
     #[error("a majority of its voters still have their disks")]
     HasQuorum,
     #[error("server {0} has a later replica; restart that server with --revive")]
@@ -191,6 +198,9 @@ impl Group {
         }
         if self.membership.majority_value(|id| !is_lost(id)) {
             return Err(Declined::HasQuorum);
+        }
+        if let Some(server) = terms.awaited {
+            return Err(Declined::Awaited(server));
         }
         let me = GroupMember { id: self.me, incarnation: terms.incarnation };
         Ok(latest.revived(me, is_running, was_voter))

@@ -145,7 +145,10 @@ impl Groups {
             group.tick(slow, now, &mut self.effects);
             group.hand_over_if_stuck(self.is_disk_full);
             group.forget_returned(&incarnation_of);
+            let is_awaited = |id: &_| !self.peers.is_up(*id) && !self.required.waived.contains(id);
+            let needs_all = self.copied_to_all.filter(|&id| id == group.id());
             let terms = RevivalTerms {
+                awaited: needs_all.and_then(|_| self.peers.listed().find(is_awaited)),
                 is_wanted: self.may_revive,
                 leader: self.peers.leader(group.id()),
                 incarnation: self.incarnation,

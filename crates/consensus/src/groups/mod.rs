@@ -53,6 +53,8 @@ pub struct Groups {
     owed_receipts: VecDeque<(u64, ServerId, Receipt)>,
     is_disk_full: bool,
     may_revive: bool,
+    /// The group whose state every server keeps a copy of.
+    copied_to_all: Option<GroupId>,
     is_removed: Box<dyn Fn(ServerId) -> bool + Send + Sync>,
     ticks: u64,
     next_tick: Moment,
@@ -105,6 +107,7 @@ impl Groups {
             owed_receipts: VecDeque::new(),
             is_disk_full: false,
             may_revive: false,
+            copied_to_all: None,
             is_removed: Box::new(|_| false),
             ticks: 0,
             next_tick: now,
@@ -384,6 +387,11 @@ impl Groups {
     /// replicas. Whatever was committed without them is lost, so only an operator may ask for this.
     pub fn allow_revival(&mut self) {
         self.may_revive = true;
+    }
+
+    /// Makes a group's revival wait until every server is up, since any may have the newest copy of its state.
+    pub fn revive_only_with_all_servers(&mut self, group: GroupId) {
+        self.copied_to_all = Some(group);
     }
 
     pub fn forbid_revival(&mut self) {

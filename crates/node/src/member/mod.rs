@@ -146,6 +146,7 @@ impl Member {
         let addresses = addresses::Addresses::new(&config, &enrolment, &groups, now);
         let mut cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         cx.has_old_log = has_old_log;
+        cx.groups.revive_only_with_all_servers(METADATA_GROUP);
         if waivers.contains(&Waiver::LostWrites) {
             cx.groups.allow_revival();
         }

@@ -88,6 +88,10 @@ fn a_revived_metadata_goes_on_from_a_copy_that_is_newer_than_its_log() {
 fn a_newer_copy_that_turns_up_after_a_revival_undoes_nothing_and_shares_no_id() {
     let (mut cluster, missed) = lose_the_voters_that_know_of_a_collection();
     let late = cluster.kill("f");
+    for at in ["d", "e"] {
+        let (disk, without_witnesses) = (cluster.kill(at), vec![ServerId(5)]);
+        cluster.start(at, Config { revive: true, without_witnesses, ..config(at) }, disk);
+    }
     ["a", "b", "c"].iter().for_each(|at| start_reviving(&mut cluster, at, "d", Arc::default()));
     cluster.run_for(15);
     assert!(create(&mut cluster, "d", "new") > missed);

@@ -337,3 +337,29 @@ fn a_collection_that_a_server_has_listed_survives_a_rollback_although_it_was_not
     }
     assert!(listed > 0, "the trial did too little");
 }
+
+/// Server f has no vote on the metadata, but has its only copy that lists the collection.
+#[test]
+fn the_metadata_is_not_revived_while_a_server_that_may_have_a_newer_copy_is_down() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    cluster.create();
+    let stale = cluster.kill("a");
+    cluster.run_for(3);
+    let create = Request::Create(Settings { name: "later".into(), ..settings() });
+    assert!(matches!(cluster.ask("b", create), Reply::Changed { .. }));
+    cluster.run_for(3);
+
+    let newest = cluster.kill("f");
+    let reviving = |address| Config { revive: true, ..config(address) };
+    for address in ["b", "c", "d", "e"] {
+        cluster.start(address, reviving(address), Arc::default());
+    }
+    cluster.start("a", reviving("a"), stale);
+    cluster.run_for(20);
+    cluster.start("f", reviving("f"), newest);
+    cluster.run_for(20);
+    for address in ["a", "f"] {
+        assert!(cluster.metadata(address).collection_named("later").is_some());
+    }
+    require_witness(&mut cluster, false);
+}

@@ -49,7 +49,7 @@ It had no leases, snapshots or changes of voters. The real protocol differs from
 ## Choosing notaries
 
 Any choice is safe, so it only decides who waits. Partners come first, since an old disk with an old notary defeats the rule, and two bad disks in one group are excluded anyway.
-Among them, at most two are from a zone, or from the metadata's voters, since the cluster must go on without either.
+At most two are from a zone, and the metadata's voters come last among partners, since the cluster must go on without either.
 A notary that is down gives way to a running server at once. With nobody to replace it:
 
 | Committee | It is dropped after | Why |

@@ -98,7 +98,6 @@ impl Choice {
 
         let mut chosen = Vec::new();
         while chosen.len() < MAX_NOTARIES {
-            let dispensables = chosen.iter().filter(|id| dispensable.contains(id)).count();
             let drawbacks = |server: &ServerId| {
                 let Outage { down_ticks, unable_ticks } = self.outage(*server);
                 let is_new = !current.members.contains_key(server);
@@ -110,7 +109,7 @@ impl Choice {
                     if is_new { !peers.can_save(*server) } else { unable_ticks >= SILENCE_TICKS },
                     draining.contains(server),
                     !partners.contains(server),
-                    dispensable.contains(server) && dispensables >= MAX_PER_ZONE,
+                    dispensable.contains(server),
                     is_new,
                 ];
                 // Ties go to the servers that follow this one, which spreads the work.

@@ -24,6 +24,10 @@ Keys in the spools grew from 8 bytes to 16 for every import, which is 16 bytes o
 ## A collection that exists
 It is filled by upserts, even if it is empty. Building in bulk and swapping would be faster, but a write that came between the check and the swap would be lost.
 
+## S3
+An import reads its files three times: to check, to sample and to send. Reading by ranges would need no disk, but would fetch everything three times, and a column-major `.npy` in tiny pieces.
+So objects are downloaded once, in parts that must all have the listed ETag. The price is room in `TMPDIR`, which an import from many senders will have to divide among them.
+
 ## Parquet without Arrow
 The Arrow crates would cast any list and write JSON, but add minutes to a build. Vectors use the column readers, whose levels say which row is null or short.
 Ids and payloads use the record reader, on only their columns. Its own JSON gives decimals as strings, and nanoseconds, which pandas writes, as bare integers. So the conversion is ours.

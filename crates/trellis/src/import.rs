@@ -1,15 +1,15 @@
 //! `trellis import`: creates a collection from files, or fills one that exists.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use trellis::files::{self, GoodRows, Inputs};
+use trellis::files::{self, GoodRows, Inputs, Listed, s3};
 use trellis_client::{
     Access, Client, Collection, CollectionSettings, Datatype, ErrorCode, FieldType, Id,
     ImportOptions, ImportSummary, Metric, Progress, RowSource,
@@ -25,7 +25,7 @@ pub struct Args {
     /// The collection to create or fill
     #[arg(long)]
     collection: String,
-    /// Files, or folders of them. Rows are numbered through all, unless Parquet files have ids
+    /// Files or folders, here or at s3://. Rows are numbered through all, unless Parquet files have ids
     #[arg(required = true)]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -82,6 +82,36 @@ where
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    if !args.files.iter().any(|path| place_in_s3(path).is_some()) {
+        return load(args, None).await;
+    }
+    // An interruption is caught so that the downloads are removed.
+    let downloads = tempfile::tempdir()?;
+    tokio::select! {
+        biased;
+        loaded = load(args, Some(downloads.path())) => loaded,
+        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+    }
+}
+
+fn place_in_s3(path: &Path) -> Option<&str> {
+    path.to_str()?.strip_prefix(s3::SCHEME)
+}
+
+async fn list(paths: &[PathBuf], downloads: Option<&Path>, stages: &Stages) -> Result<Vec<Listed>> {
+    let mut listed = Vec::new();
+    for path in paths {
+        listed.extend(match place_in_s3(path).zip(downloads) {
+            Some((place, folder)) => s3::download(place, folder, &stages.enter("downloading"))
+                .await
+                .with_context(|| format!("cannot import {}", path.display()))?,
+            None => files::list(path)?,
+        });
+    }
+    Ok(listed)
+}
+
+async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     let Args {
         access,
         collection: name,
@@ -92,10 +122,7 @@ pub async fn run(args: Args) -> Result<()> {
         reading,
     } = args;
     let (began, stages) = (Instant::now(), Stages::default());
-    let mut listed = Vec::new();
-    for path in &files {
-        listed.extend(files::list(path)?);
-    }
+    let listed = list(&files, downloads, &stages).await?;
     let inputs = Inputs::open(listed, &reading)?;
     let client = Client::pinned(access.clone()).await?;
     let existing = match client.collection(&name).await {

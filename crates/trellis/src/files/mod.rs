@@ -9,6 +9,7 @@ mod inputs;
 mod listing;
 mod matrix;
 mod parquet;
+pub mod s3;
 mod screening;
 mod values;
 mod vectors;
@@ -23,7 +24,7 @@ use self::columns::ColumnChoice;
 pub use self::export::Export;
 pub use self::good_rows::{GoodRows, point_bytes};
 pub use self::inputs::Inputs;
-pub use self::listing::list;
+pub use self::listing::{Listed, list};
 
 /// How to read the files.
 #[derive(clap::Args, Default)]

@@ -1,0 +1,83 @@
+"""`trellis import` from a real S3 server, which checks signatures."""
+
+import os
+import socket
+import subprocess
+import time
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import PATIENCE_S, TRELLIS, random_vectors
+
+
+@pytest.fixture
+def load(cluster, tmp_path):
+    (tmp_path / "buckets/lake").mkdir(parents=True)
+    (tmp_path / "downloads").mkdir()
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = free.getsockname()
+    endpoint = f"{address[0]}:{address[1]}"
+    server = subprocess.Popen(
+        ["s3s-fs", "--access-key", "pinfold", "--secret-key", "secret", "--host", address[0]]
+        + ["--port", str(address[1]), tmp_path / "buckets"],
+        stdout=subprocess.DEVNULL,
+    )
+
+    def run(name, url, secret="secret"):
+        env = {
+            "PATH": os.environ["PATH"],
+            "TMPDIR": tmp_path / "downloads",
+            "AWS_ENDPOINT_URL": f"http://{endpoint}",
+            "AWS_ALLOW_HTTP": "true",
+            "AWS_ACCESS_KEY_ID": "pinfold",
+            "AWS_SECRET_ACCESS_KEY": secret,
+        }
+        command = [TRELLIS, "import", "--url", cluster.urls[0], "--collection", name, "--payload"]
+        done = subprocess.run([*command, url], env=env, check=False, capture_output=True, text=True)
+        assert not list((tmp_path / "downloads").iterdir())
+        return done
+
+    try:
+        give_up_at = time.monotonic() + PATIENCE_S
+        while True:
+            with socket.socket() as probe:
+                if probe.connect_ex(address) == 0:
+                    break
+            assert server.poll() is None and time.monotonic() < give_up_at
+            time.sleep(0.05)
+        yield run
+    finally:
+        server.kill()
+        server.wait()
+
+
+def test_a_prefix_is_imported_as_a_folder_is(cluster, load, tmp_path):
+    vectors = random_vectors(3, dim=4)
+    for id, folder in enumerate(["night/shop=a b", "night/shop=c%2Fd", "nightly"]):
+        (path := tmp_path / "buckets/lake" / folder).mkdir(parents=True)
+        pq.write_table(pa.table({"id": [id], "vector": [vectors[id]]}), path / "0.parquet")
+        (path / "_SUCCESS").touch()
+    done = load("night", "s3://lake/night")
+    assert done.returncode == 0, done.stderr
+    with cluster.client() as client:
+        got = client.collection("night").get(range(3))
+    assert np.array_equal(got.vectors, vectors[:2])
+    assert got.payloads == [{"shop": "a b"}, {"shop": "c/d"}]
+
+
+def test_an_object_of_several_parts_arrives_whole(cluster, load, tmp_path):
+    vectors = random_vectors(5000, dim=256)
+    np.save(tmp_path / "buckets/lake/rows.npy", vectors.astype("f8"))
+    done = load("whole", "s3://lake/rows.npy")
+    assert done.returncode == 0, done.stderr
+    with cluster.client() as client:
+        assert np.array_equal(client.collection("whole").get(range(5000)).vectors, vectors)
+
+
+def test_what_cannot_be_read_is_named_with_the_cause(load):
+    assert "s3://lake/absent: there are no files" in load("none", "s3://lake/absent").stderr
+    assert "NoSuchBucket" in load("none", "s3://pond/rows").stderr
+    assert "403" in load("none", "s3://lake/rows", secret="wrong").stderr

@@ -122,6 +122,7 @@ impl Builder {
         for piece in self.pieces(linked, 0..rows) {
             for (row, (slot, payload_len)) in piece?.chunks_exact(row_bytes).zip(&mut slots) {
                 let (key, stored) = split_row(row);
+                expect(key.is_integer() || build.is_extended(), "a wide key has no payload")?;
                 writer.push_imported(key, Address { cell, slot }, stored, payload_len)?;
             }
         }

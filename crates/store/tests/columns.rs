@@ -1,15 +1,18 @@
 //! Columns never contradict the payloads, however they have come about.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use proptest::prelude::*;
 use proptest::{collection, option};
 use serde_json::{Value, json};
 use trellis_filter::Filter;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SlabId};
-use trellis_store::{Record, VectorIndex, Verdict};
+use trellis_store::{
+    Blobs, Manifest, MemoryDisk, PAGE_BYTES, Record, SegmentWriter, VectorIndex, Verdict,
+};
 use trellis_types::payload::Payload;
-use trellis_types::{CellId, Datatype, FieldType, Fields, Metric, Schema};
+use trellis_types::{CellId, Datatype, FieldType, Fields, Metric, PartitionId, Schema};
 
 const SCHEMA: Schema = Schema { dim: 2, metric: Metric::L2, datatype: Datatype::F32 };
 const VECTOR: [u8; 8] = [0; 8];
@@ -113,5 +116,37 @@ proptest! {
             }
             prop_assert!(!index.columns.can_decide(filter) || doubts < model.len() / 3);
         }
+    }
+}
+
+#[test]
+fn a_damaged_block_gives_no_point_the_values_of_another() {
+    let disk = MemoryDisk::new();
+    let blobs = Blobs::new(Arc::new(disk.clone()), PartitionId(1));
+    let mut graph = Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE);
+    let mut writer = SegmentWriter::first(&blobs, &SCHEMA, true).unwrap();
+    let stored = |row| Payload { id_text: "", json: &json!({"n": row}).to_string() }.encode();
+    let addresses = Vec::from_iter((0..1000).map(|row: u32| {
+        let at = graph.insert(CellId(0), &[0.0; 2], SegmentWriter::place_of_row(row));
+        writer.push_imported(u64::from(row).into(), at, &VECTOR, stored(row).len()).unwrap();
+        at
+    }));
+    writer.begin_payloads();
+    (0..1000).for_each(|row| writer.push_payload(&stored(row)).unwrap());
+    let segment = writer.finish().unwrap();
+    let manifest = Manifest::first(&blobs, &graph, segment).unwrap();
+    disk.flip_bit(&segment.blob.file_name(), 8 * (3 * PAGE_BYTES as u64 + 9));
+
+    let fields = Fields::from([("n".to_owned(), FieldType::Integer)]);
+    let index = VectorIndex::load(&blobs, SCHEMA, &manifest).unwrap().with_columns(&fields);
+    let block_rows = SegmentWriter::rows_per_block(&SCHEMA, true);
+    for (row, at) in addresses.into_iter().enumerate() {
+        let own = json!({"must": {"key": "n", "match": {"value": row}}}).to_string();
+        let verdict = index.columns.verdict(&Filter::parse(&own, &|_| unreachable!()).unwrap(), at);
+        assert_eq!(
+            verdict,
+            if row / block_rows == 3 { Verdict::Maybe } else { Verdict::Yes },
+            "row {row}"
+        );
     }
 }

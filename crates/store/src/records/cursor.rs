@@ -85,14 +85,14 @@ impl<'a> SegmentCursor<'a> {
         let payload_bytes = blob.id().payload_bytes();
         let block = (row / layout.block_rows) as usize;
         if !self.blocks.contains(&block) {
-            self.blocks = block..block + CHUNK_BYTES / blob.id().block_bytes();
-            let offset = (block * payload_bytes) as u64;
+            let read = |count: usize| {
+                let contents =
+                    blob.read_range((block * payload_bytes) as u64, count * payload_bytes);
+                contents.map(|contents| (block..block + count, contents))
+            };
             // A bad block among those that are read ahead may hold nothing that is needed.
-            self.contents =
-                blob.read_range(offset, self.blocks.len() * payload_bytes).or_else(|_| {
-                    self.blocks.end = block + 1;
-                    blob.read_range(offset, payload_bytes)
-                })?;
+            (self.blocks, self.contents) =
+                read(CHUNK_BYTES / blob.id().block_bytes()).or_else(|_| read(1))?;
         }
         let start = (block - self.blocks.start) * payload_bytes
             + (row % layout.block_rows) as usize * layout.record_bytes;

@@ -44,4 +44,5 @@ The thread that syncs the log woke 0.22 times for each insert, down from 1.08.
 
 - An overwrite that moves a vector to another partition takes about six beats, which is over 100 ms.
 - All servers apply at once. Where they share a host, their gates close together.
+  So a turn's entries are now decoded and prefetched before the gate closes. That saved no CPU that one run could show, and its effect on searches is not measured.
 - Collapsing the heaps into huge pages saved about 8% in two windows. It was not built.

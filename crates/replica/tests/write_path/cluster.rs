@@ -44,6 +44,8 @@ pub struct Cluster {
     pub loss: f64,
     /// The write path's messages take up to this long, and so overtake each other.
     pub write_delay: Duration,
+    /// If set, those that carry back-edges take up to this long instead.
+    pub back_edge_delay: Option<Duration>,
     pub disk_full: BTreeSet<ServerId>,
     /// These are only said to have hung.
     pub disk_hung: BTreeSet<ServerId>,
@@ -107,6 +109,7 @@ impl Cluster {
             crashed: BTreeMap::new(),
             loss: 0.0,
             write_delay: STEP,
+            back_edge_delay: None,
             disk_full: BTreeSet::new(),
             disk_hung: BTreeSet::new(),
             search_time: STEP,
@@ -312,6 +315,11 @@ impl Cluster {
             Item::Send(to, traffic) => {
                 let is_write = matches!(traffic, Traffic::Writes(_));
                 let usual = if is_write { self.write_delay } else { STEP };
+                let has_back_edges = || match &traffic {
+                    Traffic::Writes(sent) => format!("{sent:?}").contains("BackEdge {"),
+                    _ => false,
+                };
+                let usual = self.back_edge_delay.filter(|_| has_back_edges()).unwrap_or(usual);
                 let most = if self.rng.random_bool(self.loss) { 200 * STEP } else { usual };
                 self.schedule(to, most, Arrival::Traffic(id, traffic));
             }

@@ -55,10 +55,10 @@ fn a_late_back_edge_is_not_added_to_a_slot_that_was_freed_meanwhile() {
     assert_sound(&mut cluster, 400);
     cluster.searches_stall = true;
     insert(&mut cluster, 400..500);
-    let usual = std::mem::replace(&mut cluster.write_delay, Duration::from_secs(60));
+    cluster.back_edge_delay = Some(Duration::from_secs(60));
     cluster.searches_stall = false;
-    cluster.run_for(Duration::from_millis(20));
-    cluster.write_delay = usual;
+    cluster.run_for(Duration::from_secs(1));
+    cluster.back_edge_delay = None;
     save(&mut cluster, deletes(400..500));
     assert_sound(&mut cluster, 400);
     cluster.run_for(Duration::from_secs(60));

@@ -357,7 +357,10 @@ mod tests {
     }
 
     fn at_rest_after_writes(seed: u64) -> World {
-        let mut world = start(seed, |_| None);
+        write_and_rest(start(seed, |_| None))
+    }
+
+    fn write_and_rest(mut world: World) -> World {
         world.start_clients();
         world.run_for(GRACE);
         world.workload.is_running = false;
@@ -547,6 +550,8 @@ mod tests {
         let rebuild_after = Duration::from_secs(300);
         let world =
             &mut start_amended(3, |drawn| Scenario { growth: None, rebuild_after, ..drawn });
+        // Nor would one that has just been moved away, and still follows the log for a moment.
+        world.run_for(GRACE);
         let found = miss_a_delete_and_an_insert(world, false);
         let revived = write_and_check(world).unwrap();
         assert_eq!(revived, Revived::ReadOnly, "the survivor missed nothing");
@@ -569,7 +574,10 @@ mod tests {
     /// same number.
     #[test]
     fn a_deposed_leader_that_is_revived_does_not_take_its_successors_messages_for_its_own() {
-        let world = &mut at_rest_after_writes(3);
+        // A replica that was rebuilt in the deposed leader's place would miss nothing.
+        let rebuild_after = Duration::from_secs(300);
+        let amend = |drawn| Scenario { growth: None, rebuild_after, ..drawn };
+        let world = &mut write_and_rest(start_amended(3, amend));
         let collection = world.workload.collection;
         operate(world, Operation::Check).unwrap();
         let (placed, layout) = (partitions(world, 0), world.layout.clone().unwrap());

@@ -29,3 +29,6 @@ In the simulator, 3 of 400 further seeds failed a write before. None of 600, whi
 A review had a former leader with the longest log go on standing while it could hear nobody. Giving way to it delayed no election on links of up to 150 ms, and at 200 ms it cost 0.3 s.
 
 **Cost.** The early retry can cut short an election that a third voter was about to decide, which then takes another round. No format changes.
+
+**Two former leaders.** Seed 41 later failed again. One follower won an election a millisecond before the other began the next. Both of its voters had then just led, and had an entry that it lacked. A former leader never
+stood out of turn, so the group had none for 1.1 s. One now does so at its third tick, by when a successor that can win has won.

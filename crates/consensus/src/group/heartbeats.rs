@@ -47,6 +47,8 @@ pub(super) struct Timers {
     ignored_leader: Option<MemberId>,
     /// The term of an election in which this replica has just refused its vote to a worse candidate.
     failing_term: Option<u64>,
+    /// How many more ticks that election is given before this replica stands.
+    failing_ticks: u32,
     last_leader: u64,
     /// The last term whose leader was heard.
     pub leader_term: u64,
@@ -202,19 +204,24 @@ impl Group {
 
     /// Notes a request for a vote that this replica must refuse as the better candidate: it stands
     /// in the same term, or has an entry that the rival lacks. A former leader usually has one, and
-    /// its successor can win without it.
+    /// its successor can win without it, so that is given time. It cannot if two voters have just led.
     pub(super) fn hear_rival(&mut self, rival: MemberId, request: &Message) {
         let raft = &self.node.raft;
         let is_split = raft.state == StateRole::Candidate && raft.term == request.term;
-        let is_ahead = self.log_end() > (request.log_term, request.index) && !self.has_led;
+        let is_ahead = self.log_end() > (request.log_term, request.index);
         if request.term >= raft.term && (is_ahead || is_split && self.outranks(rival, request)) {
             self.timers.failing_term = Some(request.term);
+            self.timers.failing_ticks = if self.has_led && !is_split { RETRY_TICKS - 1 } else { 0 };
         }
     }
 
     /// Stands out of turn if such an election has not ended by this tick. The rival waits out its
     /// time-out.
     fn retry_failed_election(&mut self) {
+        if self.timers.failing_ticks > 0 {
+            self.timers.failing_ticks -= 1;
+            return;
+        }
         let raft = &self.node.raft;
         let backs_nobody = raft.leader_id == raft::INVALID_ID
             && [raft::INVALID_ID, self.me.to_raft()].contains(&raft.vote);

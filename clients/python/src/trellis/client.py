@@ -290,7 +290,13 @@ class AsyncCollection:
         `exact` scores every vector, for which a large collection needs a long deadline.
         """
         query = None if vector is None else as_floats(vector, axes=1)
-        request = {"vector": query, "k": k, "beam": beam, "exact": exact, "trace": trace}
+        request: dict[str, Any] = {
+            "vector": query,
+            "k": k,
+            "beam": beam,
+            "exact": exact,
+            "trace": trace,
+        }
         request |= {"with_payload": with_payload, "id": None if id is None else str(id)}
         request |= narrowing(filter, max_distance, group_by)
         reply = await self._client._servers.read(

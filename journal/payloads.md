@@ -30,7 +30,8 @@ There were two traps.
   If it does not, the reassignment brings the old payload back. So a record has a version for searches and a revision for the directory, and the directory fetches the payload
   for a reassignment too. The reassigner never reads payloads.
 - **A merged change is not like a coalesced upsert.** A leader that steps down tells coalesced upserts that they were not taken, which is true, since they were never visible. A merged change
-  may be in the log, so its outcome must be unknown.
+  may be in the log. At first its outcome was then unknown, so an orderly change of leader failed writes, which the simulator caught. Now the
+  entry and the intent list every merged change, and any leader answers them all.
 
 ## Returning them
 | Option | Why not, or why |

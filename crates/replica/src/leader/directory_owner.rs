@@ -65,13 +65,11 @@ struct IdQueue {
     gets_looked_up: usize,
     /// The id's record, if it has been fetched for the first request. It may be out of date.
     record: Option<Box<WholeRecord>>,
-    /// The changes of payload that were merged into the write that is under way.
-    merged: Vec<ItemTicket>,
 }
 
 impl IdQueue {
     fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.merged.is_empty()
+        self.waiting.is_empty()
     }
 
     /// If a client's write is first in the queue, brings the last such write to the front, and
@@ -286,7 +284,7 @@ impl DirectoryOwner {
             // The surviving write has finished, so the writes that were coalesced into it are saved
             // too.
             if let Some(owner) = queue.coalesced_to.take() {
-                for ticket in queue.take_coalesced().into_iter().chain(queue.merged.drain(..)) {
+                for ticket in queue.take_coalesced() {
                     self.waiting_requests -= 1;
                     turn.cx.respond(ticket, ItemResponse::Saved(owner));
                 }

@@ -142,9 +142,6 @@ impl Leader {
         for ticket in self.directory_owner.tickets().chain(self.proposals.tickets()) {
             cx.respond(ticket, ItemResponse::NotTaken);
         }
-        self.directory_owner
-            .merged_tickets()
-            .for_each(|ticket| cx.respond(ticket, ItemResponse::Stalled));
         self.outbox_sender.abdicate(cx);
     }
 

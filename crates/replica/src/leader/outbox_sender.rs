@@ -208,7 +208,9 @@ impl OutboxSender {
                 self.unrecorded_deletes.insert(id, (intent.ticket, intent.owner));
                 awaited = true;
             } else if intent.is_last_step(message) {
-                cx.respond(intent.ticket, ItemResponse::Saved(intent.owner));
+                intent
+                    .tickets()
+                    .for_each(|ticket| cx.respond(ticket, ItemResponse::Saved(intent.owner)));
             }
             awaited |= !intent.is_last_step(message) || directory_owner.is_awaited(id);
         }

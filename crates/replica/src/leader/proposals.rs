@@ -96,7 +96,7 @@ impl Proposals {
 
     /// The writes that have not been proposed.
     pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
-        self.commands.iter().filter_map(PartitionCommand::ticket)
+        self.commands.iter().flat_map(PartitionCommand::tickets)
     }
 
     /// Proposes an entry if one is due, and returns its index and the writes that it begins.
@@ -140,7 +140,9 @@ impl Proposals {
         };
         self.has_begun_epoch |= begins_epoch;
         self.unapplied.push_back(index);
-        let tickets = self.commands.drain(..count).filter_map(|command| command.ticket()).collect();
+        let tickets =
+            self.commands.iter().take(count).flat_map(PartitionCommand::tickets).collect();
+        self.commands.drain(..count);
         self.back_edges.drain(..back_edges);
         self.has_overflowed = self.has_waiting();
         if !self.has_overflowed {

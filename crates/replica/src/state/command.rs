@@ -79,8 +79,8 @@ pub(crate) enum PartitionCommand {
     /// Record that every vector of this revived partition is in its home.
     Placed,
     /// Begin a change of the payload alone. `old` is the id's present directory entry, and `record` its
-    /// present record with the new payload.
-    Amend { ticket: ItemTicket, old: DirectoryEntry, record: WholeRecord },
+    /// present record with the new payload. The changes that were `merged` into it end as it does.
+    Amend { ticket: ItemTicket, merged: Vec<ItemTicket>, old: DirectoryEntry, record: WholeRecord },
     /// Begin a round of reclaiming, for the present tombstones.
     BeginRound,
     /// Free so many more slots of a round that every partition has answered, and overwrite their codes.
@@ -100,7 +100,7 @@ impl Format for PartitionCommand {
 /// the graph.
 pub fn may_begin_a_write(entry: &[u8]) -> bool {
     let Ok(commands) = PartitionCommand::decode_entry(entry) else { return true };
-    commands.iter().any(|command| command.ticket().is_some())
+    commands.iter().any(|command| command.tickets().next().is_some())
 }
 
 impl PartitionCommand {
@@ -134,13 +134,14 @@ impl PartitionCommand {
         }
     }
 
-    /// The ticket of the write that the command begins, if it begins one.
-    pub fn ticket(&self) -> Option<ItemTicket> {
-        if let Self::Intend { ticket, .. } | Self::Amend { ticket, .. } = self {
-            Some(*ticket)
-        } else {
-            None
-        }
+    /// The tickets of the write that the command begins, if it begins one.
+    pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
+        let (first, merged) = match self {
+            Self::Intend { ticket, .. } => (Some(ticket), &[][..]),
+            Self::Amend { ticket, merged, .. } => (Some(ticket), &merged[..]),
+            _ => (None, &[][..]),
+        };
+        first.into_iter().chain(merged).copied()
     }
 
     /// Whether a client is waiting for the command to settle.

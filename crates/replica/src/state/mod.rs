@@ -183,8 +183,8 @@ impl PartitionState {
                 self.protocol.totals.reassignments += u64::from(is_reassignment);
                 self.intend(ticket, id, old, new, is_reassignment, coalesced_in);
             }
-            PartitionCommand::Amend { ticket, old, record } => {
-                self.intend_amendment(ticket, old, record)
+            PartitionCommand::Amend { ticket, merged, old, record } => {
+                self.intend_amendment(ticket, merged, old, record)
             }
             PartitionCommand::Deliver { from, batch } => self.deliver(from, batch),
             PartitionCommand::Acknowledge { from, ack } => {

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use trellis_store::{
     ForwardingPointer, LogPosition, LogPositions, Provisional, Record, WholeRecord,
 };
+use trellis_types::format::Since;
 use trellis_types::{Address, LayoutVersion, PartitionId, PointKey};
 use trellis_vector::fingerprint;
 
@@ -50,9 +51,17 @@ pub(crate) struct Intent {
     /// the same.
     confirms: bool,
     pub is_delete: bool,
+    /// The changes of payload that were merged into this one.
+    #[serde(with = "Since::<7>")]
+    merged: Vec<ItemTicket>,
 }
 
 impl Intent {
+    /// Every item that ends as the write does.
+    pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
+        std::iter::once(self.ticket).chain(self.merged.iter().copied())
+    }
+
     /// The partitions that the write may still need in order to finish.
     pub fn needs(&self) -> impl Iterator<Item = PartitionId> {
         self.removes_in.into_iter().chain([self.owner]).chain(self.coalesced_in.iter().copied())
@@ -148,6 +157,7 @@ impl PartitionState {
             coalesced_in,
             unacked: 1,
             is_delete,
+            merged: Vec::new(),
         };
         self.begin(id, intent, message);
     }
@@ -157,6 +167,7 @@ impl PartitionState {
     pub(super) fn intend_amendment(
         &mut self,
         ticket: ItemTicket,
+        merged: Vec<ItemTicket>,
         old: DirectoryEntry,
         mut record: WholeRecord,
     ) {
@@ -174,16 +185,16 @@ impl PartitionState {
             coalesced_in: BTreeSet::new(),
             unacked: 1,
             is_delete: false,
+            merged,
         };
         self.begin(id, intent, OutboxMessage::Amend { address, record });
     }
 
     fn begin(&mut self, id: PointKey, intent: Intent, message: OutboxMessage) {
-        let Intent { ticket, owner, .. } = intent;
+        self.enqueue(intent.owner, message);
+        self.events.extend(intent.tickets().map(|ticket| StateEvent::Intended { ticket, id }));
         let earlier = self.protocol.intents.insert(id, intent);
         assert!(earlier.is_none(), "an id has one write at a time");
-        self.enqueue(owner, message);
-        self.events.push(StateEvent::Intended { ticket, id });
     }
 
     /// At the directory: records an ack, and advances or finishes each write whose message it
@@ -326,6 +337,7 @@ mod tests {
             unacked: 0,
             confirms: false,
             is_delete: false,
+            merged: Vec::new(),
         };
         let ack = OutboxAck { next: 1, answers: Vec::new(), follows: None, there_by };
         let step = intent.step_after(id, OutboxMessage::Put(put), &ack);

@@ -65,11 +65,6 @@ impl DirectoryOwner {
         }
     }
 
-    /// The changes whose outcome only this leader would have learnt.
-    pub fn merged_tickets(&self) -> impl Iterator<Item = ItemTicket> {
-        self.queues.values().flat_map(|queue| queue.merged.iter().copied())
-    }
-
     /// The payload that a reassigned vector has now, or `None` if the id no longer has that vector.
     pub(super) fn payload_to_reassign(
         &mut self,
@@ -115,9 +110,10 @@ impl DirectoryOwner {
         queue.waiting.retain(|waiting| rest.next_if_eq(&&waiting.request.ticket).is_none());
         // A mark is left behind if the write that another was coalesced into has been refused.
         queue.waiting.iter_mut().for_each(|waiting| waiting.is_coalesced = false);
-        (queue.merged, queue.step, queue.coalesced_to) = (merged, QueueStep::Proposed, Some(owner));
+        queue.step = QueueStep::Proposed;
+        self.waiting_requests -= merged.len();
         let record = WholeRecord { payload: payload.into(), ..record };
-        turn.proposals.push(PartitionCommand::Amend { ticket, old, record });
+        turn.proposals.push(PartitionCommand::Amend { ticket, merged, old, record });
     }
 }
 

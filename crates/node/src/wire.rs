@@ -228,8 +228,8 @@ pub enum SummaryMessage {
     /// Under the dot product, each answer is also a lease that runs from `asked`. The leader answers
     /// again if the summary changes during the lease.
     Answer { asked: ClockReading, answers: Vec<SummaryAnswer> },
-    /// From a new leader: give up any lease from an earlier one, and send a receipt for this version.
-    Revoke(PartitionId, u64),
+    /// From a new leader: give up any lease on another list than this one, and send a receipt for it.
+    Revoke(PartitionId, SummaryTag),
     /// The sender's searches no longer use any summary from before this version.
     Receipt(PartitionId, u64),
     /// The leader of `term` grants no more, and only `holders` may have leases from it or from earlier ones.

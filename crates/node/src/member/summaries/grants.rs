@@ -223,7 +223,7 @@ impl Leadership {
                 let answers = vec![SummaryAnswer { wants_receipt: true, ..answer }];
                 let news = match holder.asked {
                     Some(asked) => SummaryMessage::Answer { asked, answers },
-                    None => SummaryMessage::Revoke(id, summary.version),
+                    None => SummaryMessage::Revoke(id, SummaryTag::of(&summary)),
                 };
                 cx.send(server, Message::Summaries(news));
             }

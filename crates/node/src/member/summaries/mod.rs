@@ -107,7 +107,7 @@ impl Summaries {
                     answers.into_iter().for_each(|answer| self.accept(cx, from, asked.at, answer));
                 }
             }
-            SummaryMessage::Revoke(id, version) => self.give_up_lease(cx, from, id, version),
+            SummaryMessage::Revoke(id, tag) => self.give_up_lease(cx, from, id, tag),
             SummaryMessage::Resigned { partition, term, holders } => {
                 self.grants.handle_resigned(partition, term, holders, cx.now)
             }
@@ -266,21 +266,23 @@ impl Summaries {
         }
     }
 
-    /// No answer that is on its way gives a lease either. Any later one covers `version`, which has settled.
+    /// No answer that is on its way gives a lease either. Any later one covers `current`, which has settled.
+    /// A lease on that very list is kept, or a change of leader would make searches partial for nothing.
     fn give_up_lease(
         &mut self,
         cx: &mut MemberContext,
         leader: ServerId,
         id: PartitionId,
-        version: u64,
+        current: SummaryTag,
     ) {
         let fetched = self.fetched.entry(id).or_default();
         fetched.asked = cx.now;
-        if cx.now < std::mem::take(&mut fetched.until) {
+        let differs = fetched.summary.list.digest() != current.digest;
+        if differs && cx.now < std::mem::take(&mut fetched.until) {
             self.is_unpublished = true;
             self.ask(cx, leader, &[id]);
         }
-        cx.send(leader, Message::Summaries(SummaryMessage::Receipt(id, version)));
+        cx.send(leader, Message::Summaries(SummaryMessage::Receipt(id, current.version)));
     }
 
     /// Returns whether the list differs from the last.

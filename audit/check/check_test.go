@@ -278,6 +278,7 @@ var doctored = []struct {
 		s.Ops[len(s.Ops)-1].Done = s.now
 	}},
 	{"a stale payload", PayloadPromise, "stale", func(s *story) { s.Mishaps = []Mishap{{Promise: PayloadPromise, What: "stale"}} }},
+	{"old bytes in a file", ErasurePromise, "left", func(s *story) { s.Mishaps = []Mishap{{Promise: ErasurePromise, What: "left"}} }},
 	{"no recovery", 8, "stuck", func(s *story) { s.Mishaps = []Mishap{{Promise: 8, What: "stuck"}} }},
 
 	{"full despite a lost partition", 9, "was full, but sought", func(s *story) {

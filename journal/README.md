@@ -96,6 +96,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 
 ## Testing and measuring
 - [audit-of-format-7.md](audit-of-format-7.md): what the audit could not see, the attempts to break each fix, and the check of every promise.
+- [audit-of-notaries-and-filters.md](audit-of-notaries-and-filters.md): three findings, the attempts on L17 and H18, and the review of replaced tests.
 - [audits-to-d7f54cc.md](audits-to-d7f54cc.md): every audit up to that release.
 - [simulator.md](simulator.md): running a whole cluster on one thread, deterministically from a seed.
 - [boundaries.md](boundaries.md): keeping storage out of the client, clocks out of the state machines, and the parts of a server separate.

@@ -74,7 +74,7 @@ Four others were read closely.
 
 ## The check of every promise
 
-[docs/audit.md](../docs/audit.md#results) has the totals. Both builds were release builds without link-time optimization.
+The [totals](#totals) are below. Both builds were release builds without link-time optimization.
 
 The first run of `-payloads` could not have failed: the report had no verdict on promise 17, and dropped its findings. The author of the payloads noticed. The checker now stops
 at a finding that has no verdict, and that record was judged again, with no breach in 42,089 full replies.
@@ -104,3 +104,22 @@ The parts on revivals, zones, long losses and clocks were made at neither commit
 
 The simulator passed 340 fresh seeds at e8fd568, and 1,469 of 1,470 at b151329, of the 5,000 that were meant. A seed takes about 4 s of CPU.
 Seed 14300616 has a late error, which is a [known issue](../docs/known-issues.md#a-search-is-refused-after-its-deadline).
+
+### Totals
+
+**At b151329 no write was lost, no answer was wrong and no cluster was wedged.** Twelve runs, three at a time for 15 minutes, recorded 313,602 requests
+amid 182 faults, under all three metrics. One had 1.2 million vectors, and another 899,703 searches through gRPC at 5,000 a second.
+
+| Check | Result |
+|---|---|
+| Saved writes that were lost | 0 of 52,133 |
+| Full replies that had the vector sought | All 37,299, and all 7,464 with noise |
+| Recall of full replies, in the worst 10 s window | 0.990 |
+| Wrong full replies in `-census`, `-long-vectors` and `-payloads` | 0 of 6,939, 25,356 and 33,033 |
+| Fresh simulator seeds, from 14300000 | 1,469 of 1,470 passed. In the other, an error came 15 ms late. |
+| ... from 15000000 | All 1,440 passed. |
+
+- **Time was not judged.** The host was busy, and the runs missed targets for time. So there is no verdict on the deadline of 4, on 7, or on how soon service resumes.
+- Eleven of the 38 parts that judge safety were made, and a shorter `million`. The main collections did not change their cells in them.
+- At e8fd568, before the last two changes to the walk, 21 runs recorded 1,916,269 requests amid 420 faults and 99,697 reassignments, with no lost write or wrong answer.
+  Three reported no recovery, on a host with a load of 500. The same seeds passed at b151329.

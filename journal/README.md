@@ -21,6 +21,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [walk-machinery.md](walk-machinery.md): cards, a Bloom filter and where to prefetch, with each one's own gain and the roofline.
 - [fast-walk.md](fast-walk.md): one walk, one trigger and one fallback, and the hand-off and rerank rules that go with them.
 - [fallback-tail.md](fallback-tail.md): why that walk lowered the rated load, and what to try.
+- [first-hold-at-100m.md](first-hold-at-100m.md): what each group of changes gained on a cluster, and what stands between that and 50,000 a second.
 - [search-effort.md](search-effort.md): fewer steps, scans and hand-offs, and why fallbacks could not be made much shorter.
 - [stopping.md](stopping.md): the fitted ensemble that they replaced.
 - [near-duplicates.md](near-duplicates.md): making codes fine enough to rank near duplicates, and keeping copies from filling the beam.

@@ -1,0 +1,42 @@
+# The first hold at 100M with the new search
+
+## What each group of changes gained
+[The last mistake](fallback-tail.md) was to judge in one process. So this time a cluster was measured as the work landed: 10M on ten servers, on an idle Zen 3 with only AVX2.
+Each figure is the median of three runs. Rows 1 and 2 ran alternately, and so did 3 and 4. The last row is from another such machine, whose host was busy for two of its runs.
+
+| Commit | What it adds | Flat out, a second | Servers' µs a search | Steps; hand-offs | µs an insert | p99 at 25,000 with writes |
+|---|---|---|---|---|---|---|
+| 8be290be | Scoring while slabs are looked up | 28,300 | 996 | 207; 0.90 | 2,160 | overloaded |
+| 57c943fc | [Less slack](search-effort.md), [the beat](beat.md), [the router](router-in-levels.md), the upkeep budget | 52,400 | 518 | 122; 0.71 | 1,360 | 15.4 ms |
+| 100c403d | [Cards and a Bloom filter](walk-machinery.md), notaries | 54,500 | 497 | 118; 0.72 | 1,480 | 14.0 |
+| 5a5956a0 | Drivers and workers, leases at arrival, a better plan | 65,700 | 407 | 116; 0.61 | 1,380 | 9.9 |
+| 108c1115 | Fewer scans and hand-offs, [linking's own baton](linking.md) | 73,100 | 348 | 126; 0.41 | 1,030 | |
+
+Doing less work gained far more than doing it faster. We had expected the hot loop to be the largest gain, and the row that has its rewrite is the smallest.
+
+## 100M
+[docs/benchmarks.md](../docs/benchmarks.md#100m) has the holds. Ten servers restarted in 41 s, and their caches took about 70 s more to fill. Searches alone then ran at 71,400 a second and 372 µs,
+with 155 steps and 0.32 hand-offs. With writes, 8 s at 30,000 a second gave a p99 of 11.9 ms, and at 35,000 of 29.7.
+
+So we expected 27,000 to hold, and it did not. Its p99 by minute was 30, 18, 21, 21, 12, 12, 12, 12, 14 and 18 ms. The machine paused 6,538 times, and the bad minutes were mostly those in which its host took the most time from it.
+The benchmark put half of the 470,000 slow searches down to bursts that such pauses caused, a quarter to the gate, and an eighth to threads that had no core.
+The CPU of a search stayed between 721 and 768 µs in every minute.
+
+| µs for a search with its writes, in that hold | Measured | What 50,000 a second allow |
+|---|---|---|
+| Search threads: in walks, by the clock | 404 | |
+| Search threads: the rest | 143 | |
+| Control threads | 122 | |
+| Linking and other threads | 65 | |
+| Jobs | 19 | |
+| Client and generator | 67 | |
+| All | 820 | 544 |
+
+## What stands between
+1. **A walk takes three times as long here as in one process at 10M,** where it takes 130 µs, for a fifth more steps. Huge pages are not the cause: 97% of the memory had them. The largest symbols are
+   `Partitions::seek`, at 3.1% of the host, and `RowQueue::prefetch`, at 2.6%. So we guess that it waits for memory: each graph has its own table of cards, and a server has twelve graphs.
+   The profile is otherwise flat. One table for a server, a query that is prepared once, and interleaved searches are all still untried.
+2. **A search waits 330 µs at the gate on average,** and a slow one 1.8 ms. Walks that take no lock are not built.
+3. **Overload begins with only 25 of 32 cores busy in the servers.** Each server's one driver took more CPU than its three workers together.
+4. **A write's p99 is over 100 ms** from about 27,000 searches a second on. The beat bought CPU with latency.
+5. Tombstones rose for the whole ten minutes, to 755,000, so this hold says little about reclaiming. The files grew by 5 GB.

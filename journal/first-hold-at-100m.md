@@ -21,6 +21,7 @@ with 155 steps and 0.32 hand-offs. With writes, 8 s at 30,000 a second gave a p9
 So we expected 27,000 to hold, and it did not. Its p99 by minute was 30, 18, 21, 21, 12, 12, 12, 12, 14 and 18 ms. The machine paused 6,538 times, and the bad minutes were mostly those in which its host took the most time from it.
 The benchmark put half of the 470,000 slow searches down to bursts that such pauses caused, a quarter to the gate, and an eighth to threads that had no core.
 The CPU of a search stayed between 721 and 768 µs in every minute.
+A hold at 21,000 followed on the same servers, with a third as many pauses, and passed. No rate between the two was tried.
 
 | µs for a search with its writes, in that hold | Measured | What 50,000 a second allow |
 |---|---|---|
@@ -39,4 +40,4 @@ The CPU of a search stayed between 721 and 768 µs in every minute.
 2. **A search waits 330 µs at the gate on average,** and a slow one 1.8 ms. Walks that take no lock are not built.
 3. **Overload begins with only 25 of 32 cores busy in the servers.** Each server's one driver took more CPU than its three workers together.
 4. **A write's p99 is over 100 ms** from about 27,000 searches a second on. The beat bought CPU with latency.
-5. Tombstones rose for the whole ten minutes, to 755,000, so this hold says little about reclaiming. The files grew by 5 GB.
+5. **The files grew by 9 GiB in twenty minutes,** so half an hour at 50,000 needs some 30 GiB beyond the import. Tombstones passed 995,000 in the second hold, and then fell to 866,000.

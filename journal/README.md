@@ -85,6 +85,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [recovery.md](recovery.md): repairing damaged files, and surviving full disks, without an operator.
 - [metadata.md](metadata.md): what the cluster's metadata holds, and why searches and writes never wait for it.
 - [collection-life-cycle.md](collection-life-cycle.md): dropping a collection that cut-off servers still serve, and making a 404 linearizable.
+- [aliases.md](aliases.md): switching a name away from a collection that goes on serving.
 
 ## Operating
 - [security.md](security.md): TLS on one port, how servers authenticate each other, and what that costs.

@@ -64,7 +64,7 @@ An alias switch must stop the *name* from reaching a collection that goes on liv
 work with a number in place of the flag. The metadata marks the alias as switching, at version *v*. Each partition of the old target
 settles a membership entry that says "nothing that was resolved through an alias before *v*". Then the metadata completes the switch. Batons and
 write requests would carry the version by which their alias was resolved, and a replica would compare it where it checks its lease.
-Lookups carry over, with the same comparison added where a lease holder confirms a name.
+Lookups carry over, with the same comparison added where a lease holder confirms a name. [aliases.md](aliases.md) has what was built.
 
 ## In the simulator
 Every other seed creates, imports and drops collections under a second name, amid all the faults, while clients use that name. The first

@@ -4,6 +4,8 @@ const PROTO_FILES: &[&str] = &["trellis.proto", "import.proto"];
 
 /// The protobuf messages whose generated types are also used, unchanged, for JSON.
 const JSON_MESSAGES: &[&str] = &[
+    "Alias",
+    "AliasList",
     "GetReply",
     "SearchReply",
     "Trace",

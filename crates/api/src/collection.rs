@@ -138,6 +138,14 @@ pub struct CollectionList {
     pub collections: Vec<Collection>,
 }
 
+/// What an alias is to stand for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AliasTarget {
+    #[schema(pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]*$", max_length = 128, example = "photos-v2")]
+    pub collection: String,
+}
+
 fn default_target_recall() -> f32 {
     DEFAULT_TARGET_RECALL
 }

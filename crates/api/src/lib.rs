@@ -23,16 +23,16 @@ pub mod proto {
     tonic::include_proto!("trellis.v1");
 }
 
-pub use collection::{Collection, CollectionList, CollectionSettings, validate_name};
+pub use collection::{AliasTarget, Collection, CollectionList, CollectionSettings, validate_name};
 pub use error::{Error, ErrorBody, ErrorCode, Result};
 pub use id::Id;
 pub use point::{
     IdsRequest, ListIdsRequest, SetPayloadRequest, UpsertRequest, WriteReply, WriteResult,
 };
 pub use proto::{
-    CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health, Hit, IdPage,
-    Outcome, PartitionStatus, PayloadChange, Point, SearchParts, SearchReply, ServerStatus,
-    SlowLog, Span, Stall, StoredPoint, Trace,
+    Alias, AliasList, CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health,
+    Hit, IdPage, Outcome, PartitionStatus, PayloadChange, Point, SearchParts, SearchReply,
+    ServerStatus, SlowLog, Span, Stall, StoredPoint, Trace,
 };
 pub use search::{SearchRequest, pack_vector, unpack_vector};
 pub use search_batch::{BatchSearchReply, BatchSearchRequest, SearchResult};

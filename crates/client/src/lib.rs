@@ -21,6 +21,7 @@
 //! connection breaks, fails with `DeadlineExceeded` or `Internal`.
 
 mod access;
+mod aliases;
 mod call;
 mod health;
 mod import;
@@ -38,10 +39,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 pub use trellis_api::{
-    CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings, CollectionUpdate,
-    Datatype, DrainReport, Error, ErrorCode, FieldType, Hit, Id, IdPage, IdType, Metric, Outcome,
-    PartitionStatus, PayloadChange, Point, SearchParts, SearchReply, SearchRequest, ServerStatus,
-    SlowLog, Span, Stall, StoredPoint, Trace, WriteResult,
+    Alias, CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings,
+    CollectionUpdate, Datatype, DrainReport, Error, ErrorCode, FieldType, Hit, Id, IdPage, IdType,
+    Metric, Outcome, PartitionStatus, PayloadChange, Point, SearchParts, SearchReply,
+    SearchRequest, ServerStatus, SlowLog, Span, Stall, StoredPoint, Trace, WriteResult,
 };
 use trellis_api::{Result, proto};
 use trellis_routing::Hedger;

@@ -8,11 +8,12 @@ use trellis_store::BlobId;
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, FieldChanges, LayoutVersion, MAX_FIELDS, PartitionId, ServerId};
 
+use crate::aliases::MAX_ALIASES;
 use crate::balance::TargetPlacement;
 use crate::planner::{MAX_METADATA_VOTERS, spread_leaders};
 use crate::{
-    ClusterSettings, CollectionMetadata, Generation, HistoryMark, METADATA_GROUP, Metadata,
-    PartitionMetadata, PartitionOrigin, REPLICAS, Resumption, ServerMetadata, Settings,
+    AliasChanges, ClusterSettings, CollectionMetadata, Generation, HistoryMark, METADATA_GROUP,
+    Metadata, PartitionMetadata, PartitionOrigin, REPLICAS, Resumption, ServerMetadata, Settings,
     StoredLayout,
 };
 
@@ -92,6 +93,10 @@ pub enum MetadataCommand {
     Refound(PartitionId, PartitionOrigin),
     /// Changes a collection's target recall, if one is given, and its fields. Since format 7.
     Alter(CollectionId, Option<f32>, FieldChanges),
+    /// Begins to create, switch or remove aliases, all at once. Since format 7.
+    SwitchAliases(AliasChanges),
+    /// Records that these partitions have raised their fences to this version. Since format 7.
+    Fenced(u64, Vec<PartitionId>),
 }
 
 /// The result of a command. On success it names the collection that the command concerned, if any.
@@ -123,6 +128,10 @@ pub enum Rejection {
     TooFewZones,
     #[error("a collection may declare at most {MAX_FIELDS} `fields`; remove one with null")]
     TooManyFields,
+    #[error("the alias is still being switched; try again, and see `trellis status` if that lasts")]
+    BeingSwitched,
+    #[error("a cluster may have at most {MAX_ALIASES} aliases; delete some")]
+    TooManyAliases,
 }
 
 impl Metadata {
@@ -199,7 +208,10 @@ impl Metadata {
             Resume(resumption) => self.resume(resumption)?,
             Refound(id, origin) => self.refound(id, origin)?,
             Alter(id, target_recall, changes) => self.alter(id, target_recall, changes)?,
+            SwitchAliases(changes) => self.begin_switch(ticket, changes)?,
+            Fenced(version, partitions) => self.note_fenced(version, &partitions),
         }
+        self.end_switches();
         self.version += 1;
         Ok(collection)
     }
@@ -282,6 +294,7 @@ impl Metadata {
         match self.collections.values().find(|holder| holder.name == settings.name) {
             Some(holder) if holder.is_dropping => return Err(Rejection::BeingDropped),
             Some(_) => return Err(Rejection::NameTaken),
+            None if self.aliases.takes(&settings.name) => return Err(Rejection::NameTaken),
             None => {}
         }
         let id = CollectionId(self.take_id());

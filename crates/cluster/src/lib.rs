@@ -4,6 +4,7 @@
 //! one Raft group's log. It says where each partition's replicas *should* be. Each partition's own
 //! Raft group decides who actually votes in it, so searches and writes never wait for the metadata.
 
+mod aliases;
 pub mod balance;
 mod command;
 mod generation;
@@ -18,6 +19,7 @@ mod upgrade;
 mod voters;
 mod zones;
 
+pub use aliases::{AliasChanges, AliasSwitch, Aliases};
 pub use command::{CommandOutcome, MetadataCommand, ProposalTicket, Rejection};
 pub use generation::Generation;
 pub use metadata::{

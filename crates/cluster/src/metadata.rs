@@ -12,7 +12,7 @@ use trellis_types::format::{FormatVersion, Since};
 use trellis_types::{CollectionId, LayoutVersion, PartitionId, PointSchema, Schema, ServerId};
 
 use crate::balance::TargetPlacement;
-use crate::{Build, ProposalTicket};
+use crate::{Aliases, Build, ProposalTicket};
 
 /// How many servers keep each partition, if the cluster has that many.
 pub const REPLICAS: usize = 3;
@@ -79,6 +79,8 @@ pub struct Metadata {
     pub(crate) next_id: u32,
     #[serde(with = "Since::<5>")]
     pub history: HistoryMark,
+    #[serde(with = "Since::<7>")]
+    pub aliases: Aliases,
 }
 
 /// What an operator chooses for the whole cluster.
@@ -233,6 +235,7 @@ impl Metadata {
             next_server: ServerId(id.0 + 1),
             next_id: METADATA_GROUP.0 + 1,
             history: HistoryMark::default(),
+            aliases: Aliases::default(),
         };
         (metadata, id)
     }

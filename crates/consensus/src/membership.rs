@@ -74,6 +74,9 @@ pub(crate) struct Membership {
     /// How often the group has been revived. It may have lost committed entries each time.
     #[serde(with = "Since::<4>")]
     revivals: u32,
+    /// A number of the host's, which only rises. Whoever holds a lease knows the last one that has settled.
+    #[serde(with = "Since::<7>")]
+    pub fence: u64,
 }
 
 impl Format for Membership {
@@ -96,6 +99,7 @@ pub(crate) enum MembershipChange {
     Rebuild(MemberId, Incarnation),
     /// Ends every member's right to hold a lease.
     Close,
+    RaiseFence(u64),
     /// Enters a joint configuration whose new voters are the members on these servers. Until it is
     /// left, a quorum is a majority of the old voters together with a majority of the new.
     EnterJoint {
@@ -135,6 +139,7 @@ impl Membership {
             is_closed: false,
             placement_version: 0,
             revivals: after.revivals,
+            fence: 0,
         };
         for &(server, incarnation) in initial_members {
             assert!(membership.on(server).is_none(), "two replicas on server {server}");
@@ -317,6 +322,7 @@ impl Membership {
             }
             MembershipChange::Record => {}
             MembershipChange::Close => next.is_closed = true,
+            MembershipChange::RaiseFence(fence) => next.fence = fence,
             MembershipChange::EnterJoint { voters, placement_version } => {
                 next.placement_version = placement_version;
                 for id in self.ids() {

@@ -15,7 +15,7 @@ use crate::Status;
 pub enum Request {
     /// Anything that the write path does with a collection, and its time-out.
     Operate(CollectionId, Operation, Duration),
-    /// A linearizable read of which collection has this name or, with no name, of all the metadata.
+    /// A linearizable read of which collection has this name or alias or, with none, of all the metadata.
     Lookup { name: Option<String>, timeout: Duration },
     /// Polls every live server for the cluster's status.
     Status,
@@ -28,7 +28,7 @@ pub enum Request {
     /// Gives a partition its first checkpoint, whose blobs are on this server.
     Attach(PartitionId, Manifest),
     /// Any change to the metadata that needs nothing added by the node. A drop is answered only
-    /// once its collection is gone.
+    /// once its collection is gone, and a switch of aliases once it has ended.
     Change(MetadataCommand),
 }
 
@@ -53,7 +53,9 @@ pub fn rejected(rejection: Rejection) -> Error {
     match rejection {
         Rejection::NoSuchCollection => Error::NoSuchCollection,
         Rejection::NameTaken => Error::NameTaken,
-        Rejection::BeingDropped => Error::Unavailable(rejection.to_string()),
+        Rejection::BeingDropped | Rejection::BeingSwitched => {
+            Error::Unavailable(rejection.to_string())
+        }
         _ => Error::Invalid(rejection.to_string()),
     }
 }

@@ -156,11 +156,13 @@ pub enum MetadataMessage {
     /// Asks the metadata's leader for the newest version, or a replica of `collection` whether that
     /// still exists.
     Confirm { lookup: u64, collection: Option<CollectionId> },
-    /// The answer to `Confirm`: any copy of the metadata with at least this version may answer the
+    /// The leader's answer to `Confirm`: any copy of the metadata with at least this version may answer the
     /// lookup.
     Confirmed { lookup: u64, version: u64 },
     /// For the metadata's leader: these groups have the voters that this version gives them.
     Placed { version: u64, groups: Vec<PartitionId> },
+    /// A replica's answer to `Confirm`: it has held a lease since it was asked, and has this fence.
+    Vouched { lookup: u64, partition: PartitionId, fence: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -174,7 +174,9 @@ pub enum WritePathReply {
 pub enum Error {
     #[error("there is no such collection; create it first")]
     NoSuchCollection,
-    #[error("a collection of that name exists or is being imported; delete it or use another name")]
+    #[error(
+        "an alias or a collection of that name exists or is being imported; delete it or use another name"
+    )]
     NameTaken,
     /// The request is wrong, and changed nothing.
     #[error("{0}")]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_node::{Refusal, Write, WriteOutcome};
+use trellis_node::{Refusal, RequestId, Write, WriteOutcome};
 use trellis_search::Answer;
 use trellis_types::{CollectionId, PartitionId, PointKey};
 
@@ -100,6 +100,21 @@ pub enum NameResponse {
     Refused,
 }
 
+/// A request about the alias. The response shows the value that was found, or written.
+#[derive(Clone, Debug)]
+pub struct AliasOperation {
+    pub server: usize,
+    pub call: AliasCall,
+    pub sent: Time,
+    pub response: Option<(Time, NameResponse)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AliasCall {
+    Lookup,
+    Switch(Option<CollectionId>),
+}
+
 /// One write to one id. A delete has no vector.
 #[derive(Clone, Copy, Debug)]
 pub struct RecordedWrite<'a> {
@@ -159,6 +174,7 @@ impl Calm {
 pub struct History {
     pub operations: Vec<Operation>,
     pub name_operations: Vec<NameOperation>,
+    pub alias_operations: BTreeMap<RequestId, AliasOperation>,
     pub calm: Vec<Calm>,
     /// The times, in order, at which a server loaded a replica. After that, a search may miss the
     /// forwarding pointers that were left before.
@@ -172,6 +188,7 @@ impl History {
         collections.into_iter().map(move |id| Self {
             operations: self.operations.iter().filter(|o| o.collection == id).cloned().collect(),
             name_operations: Vec::new(),
+            alias_operations: BTreeMap::new(),
             reloads: self.reloads.iter().copied().filter(|&(of, _)| of == id).collect(),
             calm: if id == lasting { self.calm.clone() } else { self.calm_within_life_of(id) },
         })

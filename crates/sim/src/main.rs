@@ -64,12 +64,13 @@ fn main() -> ExitCode {
     );
     println!(
         "collections: {} creates, {} imports and {} drops succeeded; {} imports did not, \
-         and {} drops came while cells or replicas were moving",
+         and {} drops came while cells or replicas were moving; {} switches of the alias",
         total(|run| run.life_cycles.creates),
         total(|run| run.life_cycles.imports),
         total(|run| run.life_cycles.drops),
         total(|run| run.life_cycles.failed_imports),
         total(|run| run.life_cycles.drops_amid_moves),
+        total(|run| run.life_cycles.switches),
     );
     println!(
         "writes: {} saved, {} refused, {} unknown",

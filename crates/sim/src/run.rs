@@ -55,6 +55,7 @@ pub struct RunSummary {
 pub fn run(seed: u64) -> Result<RunSummary, Breach> {
     let mut world = World::new(seed);
     world.workload.has_payloads = seed % 3 == 1;
+    world.scenario.has_alias = matches!(seed % 12, 1 | 2 | 3 | 5);
     run_world(world)
 }
 

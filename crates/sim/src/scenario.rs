@@ -54,6 +54,8 @@ pub struct Scenario {
     pub slice_edges: Option<usize>,
     /// If set, collections are created and dropped under the second name, about this often.
     pub life_cycle_gap: Option<Duration>,
+    /// Whether an alias is switched and looked up all through the run.
+    pub has_alias: bool,
     /// Whether two disks are lost once all else has been checked.
     pub revival: bool,
 }
@@ -88,6 +90,7 @@ impl Scenario {
             gentle,
             slice_edges: seed.is_multiple_of(2).then_some(8 << (seed / 2 % 4)),
             read_replicas: seed % 3 == 2,
+            has_alias: false,
             revival: seed % 11 < 3,
             upgrades: seed % 8 == 5,
             zones: [Some(3), None, Some(3), None, Some(4), None, None][seed as usize % 7],

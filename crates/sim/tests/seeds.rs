@@ -26,6 +26,7 @@ fn every_promise_holds_through_faults_that_really_bite() {
     assert!(life_cycles().any(|run| run.creates > 1 && run.imports > 0 && run.drops > 1));
     assert!(life_cycles().any(|run| run.failed_imports > 0));
     assert!(life_cycles().any(|run| run.drops_amid_moves > 0));
+    assert!(life_cycles().any(|run| run.switches > 5 && run.drops > 1));
     assert!(runs.iter().any(|run| run.moves_within_zones > 0));
     let reshapings = || runs.iter().map(|run| run.reshaping);
     assert!(reshapings().any(|run| run.splits > 0 && run.merges > 0 && run.reassignments > 0));

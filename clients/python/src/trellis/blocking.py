@@ -222,6 +222,9 @@ class Client:
         return Collection(self._thread.run(created), self._thread)
 
     collections = blocking(AsyncClient.collections)
+    set_alias = blocking(AsyncClient.set_alias)
+    delete_alias = blocking(AsyncClient.delete_alias)
+    aliases = blocking(AsyncClient.aliases)
     status = blocking(AsyncClient.status)
 
 

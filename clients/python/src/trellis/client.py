@@ -125,6 +125,21 @@ class AsyncClient:
         reply = await self._servers.read("/v1/collections", self.timeout, None)
         return [from_json(CollectionInfo, collection) for collection in reply["collections"]]
 
+    async def set_alias(self, alias: str, collection: str) -> None:
+        """Creates an alias, or switches it. Every later call through it reaches `collection`."""
+        path = f"/v1/aliases/{quote(alias, safe='')}"
+        await self._servers.change("PUT", path, self.timeout, {"collection": collection})
+
+    async def delete_alias(self, alias: str) -> None:
+        """Removes an alias, and keeps its collection."""
+        path = f"/v1/aliases/{quote(alias, safe='')}"
+        await self._servers.change("DELETE", path, self.timeout, None)
+
+    async def aliases(self) -> dict[str, str]:
+        """The collection that each alias stands for."""
+        reply = await self._servers.read("/v1/aliases", self.timeout, None)
+        return {alias["alias"]: alias["collection"] for alias in reply["aliases"]}
+
     async def status(self) -> dict[str, Any]:
         """The servers, partitions and warnings of `GET /v1/cluster`."""
         return dict(await self._servers.read("/v1/cluster", self.timeout, None))
@@ -135,7 +150,7 @@ class AsyncCollection:
         self.name = name
         self._client = client
         self._path = f"/v1/collections/{quote(name, safe='')}"
-        self._id_type: IdType | None = None
+        self._known: CollectionInfo | None = None
 
     async def info(self) -> CollectionInfo:
         reply = await self._client._servers.read(self._path, self._client.timeout, None)
@@ -261,8 +276,10 @@ class AsyncCollection:
         texts = [id for id in ids if isinstance(id, str)]
         are_strings = any(not text.isdecimal() or not 2**53 <= int(text) < 2**64 for text in texts)
         if texts and len(texts) == len(ids) and not are_strings:
-            self._id_type = self._id_type or (await self.info()).id_type
-            are_strings = self._id_type == "string"
+            # An alias may since have been switched to a collection with the other type.
+            if self._known is None or self._known.name != self.name:
+                self._known = await self.info()
+            are_strings = self._known.id_type == "string"
         return np.array(ids, object) if are_strings else np.array(list(map(int, ids)), np.uint64)
 
     async def search(

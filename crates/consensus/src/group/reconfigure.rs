@@ -85,6 +85,16 @@ impl Group {
         self.membership.is_closed()
     }
 
+    /// Proposes to raise the fence to `least`, if this replica leads. Returns whether that has settled.
+    pub fn raise_fence(&mut self, least: u64) -> bool {
+        let (is_free, is_raised) =
+            (self.leadership_free_to_change().is_some(), self.membership.fence >= least);
+        if is_free && !is_raised {
+            self.propose_change(Change::RaiseFence(least));
+        }
+        is_free && is_raised
+    }
+
     /// `None` unless this replica leads, and the last change of membership has settled.
     fn leadership_free_to_change(&self) -> Option<&Leadership> {
         let leadership = self.leading_term().and(self.leadership.as_ref())?;

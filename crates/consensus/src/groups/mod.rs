@@ -260,6 +260,16 @@ impl Groups {
         self.groups.get_mut(&group).is_some_and(Group::close)
     }
 
+    /// Raises a group's fence to `least`. Call it as [`close`](Self::close) is called. Once it has
+    /// returned `true`, no replica that holds a lease has a lower [`fence`](Self::fence).
+    pub fn raise_fence(&mut self, group: GroupId, least: u64) -> bool {
+        self.groups.get_mut(&group).is_some_and(|group| group.raise_fence(least))
+    }
+
+    pub fn fence(&self, group: GroupId) -> Option<u64> {
+        Some(self.groups.get(&group)?.membership().fence)
+    }
+
     /// Says which servers should vote in a group, and which others should only answer reads.
     /// Whichever replica leads works towards that, so tell them all, and again after a restart.
     /// A group never goes back to the voters of a lower `version`.

@@ -14,12 +14,14 @@ use trellis_types::timing::CHANGE_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::MemberContext;
-use super::{drops, sizes};
+use super::{drops, sizes, switches};
 use crate::wire::{Message, MetadataMessage};
 use crate::{Error, Reply, RequestId, rejected};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(300);
 const MAX_PROPOSALS: usize = 256;
+const SWITCH_GOES_ON: &str = "the switch will finish by itself, once every partition of the former \
+                              collection has a majority; see `trellis status`";
 
 pub struct MetadataChanges {
     next_ticket: ProposalTicket,
@@ -201,12 +203,15 @@ impl MetadataChanges {
         }
     }
 
-    /// Aborts abandoned imports, closes the partitions of dropped collections, and fails or resends
+    /// Aborts abandoned imports, takes drops and switches of aliases further, and fails or resends
     /// overdue proposals.
     pub fn tick(&mut self, cx: &mut MemberContext) {
         self.abort_abandoned_imports(cx);
         if let Some(closed) = drops::close_partitions(cx) {
             self.propose_unasked(cx, closed);
+        }
+        for fenced in switches::raise_fences(cx) {
+            self.propose_unasked(cx, fenced);
         }
         self.fail_overdue(cx, cx.now);
         self.release_creates(cx);
@@ -226,6 +231,9 @@ impl MetadataChanges {
                 // The drop itself goes on.
                 (&MetadataCommand::Drop(id), _) if proposal.is_shown(&cx.metadata) => {
                     Error::TimedOut(format!("the collection {}", drops::progress(cx, id)))
+                }
+                (MetadataCommand::SwitchAliases(_), _) if proposal.is_shown(&cx.metadata) => {
+                    Error::TimedOut(SWITCH_GOES_ON.into())
                 }
                 (_, Some(_)) => {
                     Error::TimedOut(format!("the change may yet take effect; {advice}"))
@@ -261,13 +269,18 @@ impl MetadataChanges {
     /// collection is gone, though of several drops of one collection only the first succeeds.
     pub fn answer_decided(&mut self, cx: &mut MemberContext) {
         let metadata = cx.metadata.clone();
-        let is_over = |_: &ProposalTicket, proposal: &mut Proposal| {
+        let is_over = |ticket: &ProposalTicket, proposal: &mut Proposal| {
             let mut dropping = metadata.dropping_collections();
             proposal.is_shown(&metadata)
                 && dropping.all(|(id, _)| proposal.command != MetadataCommand::Drop(id))
+                && metadata.aliases.switches.values().all(|switch| switch.ticket != *ticket)
         };
         for (_, proposal) in self.proposals.extract_if(.., is_over) {
             let reply = match proposal.decided.expect("it was shown").0 {
+                Ok(_) if proposal.has_lost_a_target(&metadata) => Reply::Failed(Error::TimedOut(
+                    "the collection was deleted during the switch, which may not have been made"
+                        .into(),
+                )),
                 Ok(collection) => Reply::Changed { collection, version: metadata.version },
                 Err(rejection) => Reply::Failed(rejected(rejection)),
             };
@@ -304,6 +317,11 @@ impl Proposal {
     fn is_shown(&self, metadata: &Metadata) -> bool {
         self.decided.is_some_and(|(_, version)| version <= metadata.version)
             && !self.may_be_undone(metadata)
+    }
+
+    fn has_lost_a_target(&self, metadata: &Metadata) -> bool {
+        matches!(&self.command, MetadataCommand::SwitchAliases(changes)
+            if changes.values().flatten().any(|id| !metadata.collections.contains_key(id)))
     }
 
     fn may_be_undone(&self, metadata: &Metadata) -> bool {

@@ -187,6 +187,9 @@ impl Member {
             MetadataMessage::Confirmed { lookup, version } => {
                 self.lookups.handle_confirmed(cx, lookup, version)
             }
+            MetadataMessage::Vouched { lookup, partition, fence } => {
+                self.lookups.handle_vouched(cx, lookup, partition, fence)
+            }
             MetadataMessage::Placed { version, groups } => {
                 known_voters::handle_report(cx, version, groups)
             }

@@ -8,6 +8,8 @@
 //!   only after every lease has ended (see `drops`). This needs no majority of the metadata.
 //!   The lease must have been renewed since the lookup came. An older one may have run out while the
 //!   machine was paused with its clock.
+//!   It proves the same of an alias, if the copy is as new as the partition's fence, and shows no switch of it
+//!   (see `trellis_cluster::aliases`).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -24,8 +26,6 @@ use crate::{Error, Reply, RequestId};
 /// Bounds both this server's lookups and the Raft reads that it makes for others. It is well below
 /// the number of requests that a server takes at once, so that stuck lookups leave room for writes.
 const MAX_LOOKUPS: usize = 1024;
-/// A lease proves that the asker's copy is right about a name, so any version will do.
-const ANY_VERSION: u64 = 0;
 const UNCONFIRMED: &str = "this server cannot make sure which collections exist, because it is \
                            cut off or the metadata has no majority; try again, or try another";
 
@@ -69,7 +69,7 @@ impl Lookups {
     ) {
         let collection = known_as(cx, name.as_deref());
         let leased = leased_partition(cx, collection);
-        if leased.is_some_and(|partition| needs_no_grantor(cx, partition)) {
+        if leased.is_some_and(|partition| vouches_alone(cx, name.as_deref(), partition)) {
             return cx.reply(id, Reply::Metadata(cx.metadata.clone()));
         }
         if self.waiting.len() >= MAX_LOOKUPS {
@@ -116,7 +116,23 @@ impl Lookups {
         }
     }
 
+    pub fn handle_vouched(
+        &mut self,
+        cx: &mut MemberContext,
+        number: u64,
+        partition: PartitionId,
+        fence: u64,
+    ) {
+        if let Some(lookup) = self.waiting.get(&number)
+            && vouches_for(cx, lookup.name.as_deref(), partition, fence)
+        {
+            cx.reply(lookup.request, Reply::Metadata(cx.metadata.clone()));
+            self.waiting.remove(&number);
+        }
+    }
+
     /// Answers the lookups that were waiting for the version that this server has just adopted.
+    /// It repeats the others, since the former version may have been below a fence.
     pub fn handle_new_version(&mut self, cx: &mut MemberContext) {
         let adopted = cx.metadata.version;
         let is_reached =
@@ -124,6 +140,7 @@ impl Lookups {
         for (_, lookup) in self.waiting.extract_if(.., is_reached) {
             cx.reply(lookup.request, Reply::Metadata(cx.metadata.clone()));
         }
+        self.repeat(cx);
     }
 
     /// Fails the lookups whose time is up by `now`.
@@ -145,7 +162,7 @@ impl Lookups {
     ) {
         match leased_partition(cx, collection) {
             Some(partition) if needs_no_grantor(cx, partition) => {
-                return confirm(cx, from, lookup, ANY_VERSION);
+                return vouch(cx, from, lookup, partition);
             }
             Some(partition) if self.renewals.len() < MAX_LOOKUPS => {
                 self.renewals.entry((from, lookup)).or_insert((partition, cx.now));
@@ -167,7 +184,7 @@ impl Lookups {
             let index = cx.partitions.index(partition);
             let is_renewed = index.is_some_and(|index| index.lease_until() >= since + LEASE);
             if is_renewed {
-                confirm(cx, asker, lookup, ANY_VERSION);
+                vouch(cx, asker, lookup, partition);
             }
             !is_renewed && cx.has_lease(partition)
         });
@@ -177,7 +194,7 @@ impl Lookups {
     /// committed version of the metadata.
     pub fn handle_readable(&mut self, cx: &mut MemberContext, read: ReadId, version: u64) {
         while let Some((_, asker, lookup)) = self.reads.pop_front_if(|r| r.0 <= read) {
-            confirm(cx, asker, lookup, version);
+            cx.send(asker, Message::Metadata(MetadataMessage::Confirmed { lookup, version }));
         }
     }
 
@@ -187,13 +204,31 @@ impl Lookups {
     }
 }
 
-fn confirm(cx: &mut MemberContext, asker: ServerId, lookup: u64, version: u64) {
-    cx.send(asker, Message::Metadata(MetadataMessage::Confirmed { lookup, version }));
+fn vouch(cx: &mut MemberContext, asker: ServerId, lookup: u64, partition: PartitionId) {
+    if let Some(fence) = cx.groups.fence(partition) {
+        cx.send(asker, Message::Metadata(MetadataMessage::Vouched { lookup, partition, fence }));
+    }
 }
 
-/// The collection that has this name, according to this server's copy of the metadata.
+/// Whether a lease of `partition`, held with this fence, proves that this server's copy is right about `name`.
+fn vouches_for(cx: &MemberContext, name: Option<&str>, partition: PartitionId, fence: u64) -> bool {
+    let is_alias = name.is_some_and(|name| cx.metadata.aliases.targets.contains_key(name));
+    let is_fenced_out = is_alias && cx.metadata.version < fence;
+    // A partition that the copy lacks may be newer than a switch, and so never have been fenced.
+    let known = cx.metadata.partitions.get(&partition);
+    !is_fenced_out && known.is_some_and(|known| Some(known.collection) == known_as(cx, name))
+}
+
+fn vouches_alone(cx: &MemberContext, name: Option<&str>, partition: PartitionId) -> bool {
+    needs_no_grantor(cx, partition)
+        && cx.groups.fence(partition).is_some_and(|fence| vouches_for(cx, name, partition, fence))
+}
+
+/// The collection whose replicas can vouch for this name, according to this server's copy of the metadata.
+/// They cannot tell when a switch has ended.
 fn known_as(cx: &MemberContext, name: Option<&str>) -> Option<CollectionId> {
-    Some(cx.metadata.published_as(name?)?.0)
+    let name = name.filter(|name| !cx.metadata.aliases.is_switching(name))?;
+    Some(cx.metadata.meaning_of(name)?.0)
 }
 
 fn leased_partition(cx: &MemberContext, collection: Option<CollectionId>) -> Option<PartitionId> {

@@ -10,7 +10,7 @@
 //! | talking to peers | `messenger`, `addresses`, `relay_routes`, `liveness` |
 //! | coming and going | `admission`, `witnesses`, `lone_disk`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
-//! | what a collection's name means | `lookups`, `drops` |
+//! | what a collection's name means | `lookups`, `drops`, `switches` |
 //! | a replica's life cycle | `replicas`, `transfer`, `leadership`, `refounding` |
 //! | the disk | `log_writer`, `resource_monitor`, `disk_watch`, `scrub`, `unreadable` |
 //! | the pace of background work | `upkeep` |
@@ -49,6 +49,7 @@ mod sizes;
 mod status;
 mod status_poll;
 pub(crate) mod summaries;
+mod switches;
 pub mod transfer;
 mod unreadable;
 mod upgrade;

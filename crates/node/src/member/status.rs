@@ -7,7 +7,7 @@ use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, REPLICAS, ServerMetadata};
 use trellis_types::{PartitionId, ServerId};
 
-use super::{MemberContext, balance, drops, lone_disk};
+use super::{MemberContext, balance, drops, lone_disk, switches};
 use crate::wire::{ReplicaSummary, ServerSummary};
 use crate::{PartitionStatus, ServerStatus, Status};
 
@@ -44,6 +44,7 @@ pub fn status(
     warnings.extend(unreplaced_voters(cx, &best_replicas));
     warnings.extend(balance::warnings(cx));
     warnings.extend(drops::warnings(cx));
+    warnings.extend(switches::warnings(cx));
     warnings.extend(lone_disk::warning(cx));
     for server in cx.messenger.relay_routes.relays().keys().filter(|&&to| cx.liveness.is_up(to)) {
         warnings.push(format!("server {} reaches server {server} only by way of another", cx.me));

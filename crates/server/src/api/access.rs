@@ -89,7 +89,8 @@ fn needed(method: &Method, path: &str) -> Trust {
         [
             "trellis.v1.Trellis",
             "Search" | "SearchStream" | "Get" | "GetCollection" | "ListCollections" | "GetCluster"
-            | "GetUsage" | "GetSlowLog" | "GetTimes" | "ListIds" | "GetRoutes" | "BatchSearch",
+            | "GetUsage" | "GetSlowLog" | "GetTimes" | "ListIds" | "GetRoutes" | "BatchSearch"
+            | "ListAliases",
         ] => Trust::Reader,
         ["trellis.v1.Import", "Run" | "SendRows"] => Trust::Writer,
         ["trellis.v1.Import", ..] => Trust::Peer,

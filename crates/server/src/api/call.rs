@@ -72,8 +72,8 @@ impl Terms {
         let is_read = trust < Trust::Writer || access::is_read(method, path);
         let side = if is_read { Side::Reads } else { Side::Writes };
         let (parent, last) = path.rsplit_once('/').unwrap_or_default();
-        // A collection may be named like a call.
-        let last = if parent == "/v1/collections" { "" } else { last };
+        // A collection or an alias may be named like a call.
+        let last = if matches!(parent, "/v1/collections" | "/v1/aliases") { "" } else { last };
         let (shape, max_bytes, base_bytes) = match (parent, last) {
             ("/trellis.v1.Trellis", "SearchStream") => {
                 (CallShape::SearchStream, MAX_STREAM_MESSAGE_BYTES, 2 * CALL_BYTES)

@@ -4,7 +4,7 @@
 //! may accept a request, but never answers one.** An accepted request goes to the collection's
 //! partitions, which reject it if the collection has been dropped. Any reply that would rest on the
 //! metadata alone, such as a 404 or a complaint about a vector's length, waits for a linearizable
-//! lookup.
+//! lookup. So does every request through an [alias](super::aliases).
 
 use std::time::Duration;
 
@@ -75,6 +75,13 @@ impl Service {
 
     pub async fn delete_collection(&self, name: &str, force: bool) -> Result<Collection> {
         let collection = self.collection(name).await?;
+        if collection.name != name {
+            return Err(Error::invalid(format!(
+                "`{name}` is an alias; remove it with DELETE /v1/aliases/{name}, or delete the \
+                 collection by its own name, `{}`",
+                collection.name
+            )));
+        }
         // Drop by id, so that a delayed request cannot drop a later collection of the same name.
         let dropped = self.handle.drop_collection(CollectionId(collection.id), force);
         dropped.await.map_err(about(name))?;
@@ -152,8 +159,11 @@ impl Service {
     /// during this call.
     async fn look_up(&self, name: &str, patience: Duration) -> Result<(CollectionId, Stored)> {
         validate_name(name)?;
-        let metadata = self.handle.look_up(Some(name), patience).await?;
-        let found = metadata.published_as(name).map(|(id, stored)| (id, stored.clone()));
+        let metadata = match self.handle.metadata()?.aliases.targets.contains_key(name) {
+            true => self.alias_lookups.join(&self.handle, name).await?,
+            false => self.handle.look_up(Some(name), patience).await?,
+        };
+        let found = metadata.meaning_of(name).map(|(id, stored)| (id, stored.clone()));
         found.ok_or_else(|| Error::no_such_collection(name))
     }
 }

@@ -82,6 +82,16 @@ impl Trellis for Grpc {
         Ok(Response::new(CollectionList { collections: collections.collect() }))
     }
 
+    async fn switch_aliases(&self, request: Request<SwitchAliasesRequest>) -> GrpcResult<Empty> {
+        let change = |(alias, name): (_, String)| (alias, (!name.is_empty()).then_some(name));
+        let changes = request.into_inner().aliases.into_iter().map(change).collect();
+        reply(self.0.switch_aliases(changes).await.map(|()| Empty {}))
+    }
+
+    async fn list_aliases(&self, _: Request<Empty>) -> GrpcResult<AliasList> {
+        reply(self.0.aliases().await)
+    }
+
     async fn upsert(&self, request: Request<UpsertRequest>) -> GrpcResult<WriteReply> {
         let (call, UpsertRequest { collection, points }) = open(request);
         reply(self.0.upsert(&call, &compact(collection), points).await)

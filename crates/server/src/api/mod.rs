@@ -1,6 +1,7 @@
 //! The public API. `http` and `grpc` only translate; `service` does the work for both.
 
 mod access;
+mod aliases;
 mod bodies;
 mod browsers;
 mod call;

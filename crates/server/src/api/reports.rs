@@ -152,9 +152,9 @@ impl Service {
 
         // Stale metadata is good enough here. Routes are only hints, so those of a dropped
         // collection do no harm.
-        let id = match self.handle.metadata()?.collection_named(&request.collection) {
-            Some((id, _)) => id,
-            None => self.look_up_in_service(&request.collection, ROUTES_TIMEOUT).await?.0,
+        let id = match self.handle.metadata()?.meaning_of(&request.collection) {
+            Some((id, stored)) if stored.is_visible() => id,
+            _ => self.look_up_in_service(&request.collection, ROUTES_TIMEOUT).await?.0,
         };
         let loading = || Error::unavailable("this server is still catching up; try another");
         let view = self.handle.view();

@@ -184,9 +184,10 @@ impl Service {
                            or raise `deadline_ms`";
             Error::timed_out(message)
         })??;
+        let open = self.handle.view().collections.get(&id).map(|open| open.layout.space.clone());
         Ok(SearchTarget {
             id,
-            space: Arc::new(Space::new(collection.schema)),
+            space: open.unwrap_or_else(|| Arc::new(Space::new(collection.schema))),
             id_type: collection.point_schema.id_type,
         })
     }

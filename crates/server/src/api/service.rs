@@ -6,6 +6,7 @@ use trellis_api::{CheckReport, Error, ErrorCode, Result};
 use trellis_node::{Operation, WritePathReply};
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
+use super::aliases::AliasLookups;
 use super::maps::Maps;
 use super::metrics::Metrics;
 use super::usage::UsageClients;
@@ -16,6 +17,7 @@ pub struct Service {
     pub metrics: Metrics,
     pub peers: UsageClients,
     pub maps: Maps,
+    pub alias_lookups: AliasLookups,
 }
 
 impl Service {
@@ -25,6 +27,7 @@ impl Service {
             metrics: Metrics::default(),
             peers: UsageClients::default(),
             maps: Maps::default(),
+            alias_lookups: AliasLookups::default(),
         }
     }
 

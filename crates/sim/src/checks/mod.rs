@@ -1,6 +1,7 @@
 //! One small checker for each promise. All but `edges` and `zones` treat the system as a black box,
 //! and judge only the clients' history.
 
+mod aliases;
 mod edges;
 mod filters;
 mod names;
@@ -30,6 +31,8 @@ pub enum Rule {
     /// A collection's name is a linearizable register too, which creates, imports and drops write,
     /// and which every reply reads.
     NameIsLinearizable,
+    /// So is an alias, which switches write.
+    AliasIsLinearizable,
     /// A get returns the payload that was upserted with its vector, merged with every change that has
     /// been saved or seen since, and with no change that was refused or that came before.
     PayloadIsCurrent,
@@ -97,6 +100,7 @@ pub(crate) fn safety(
     metric: Metric,
 ) -> Result<u64, Breach> {
     names::check(history, lasting)?;
+    aliases::check(history)?;
     history.by_collection(lasting).map(|history| safety_of(&history, metric)).sum()
 }
 
@@ -115,5 +119,6 @@ fn safety_of(history: &History, metric: Metric) -> Result<u64, Breach> {
 pub(crate) fn timeliness(history: &History, lasting: CollectionId) -> Result<(), Breach> {
     replies::one_in_time(history)?;
     history.by_collection(lasting).try_for_each(|history| replies::available(&history))?;
+    aliases::available(history)?;
     names::available(history)
 }

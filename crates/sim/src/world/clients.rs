@@ -57,6 +57,7 @@ impl World {
                 self.redeclare_now_and_then();
             }
             self.act_as_client_of_second_name();
+            self.act_as_client_of_alias();
             self.event_queue.add(self.rng.up_to(2 * self.scenario.request_gap), WorldEvent::Client);
         }
     }

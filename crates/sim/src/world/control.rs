@@ -87,6 +87,7 @@ impl World {
             Output::Reply(id, reply) if id.0 >= FIRST_OPERATOR_REQUEST => {
                 self.operator_replies.insert(id, reply);
                 self.wake_owner_for(id);
+                self.record_alias_reply(id);
             }
             Output::Reply(id, reply) => self.respond(id.0 as usize, reply.into()),
             Output::View(view) => self.set_view(server, view),

@@ -25,6 +25,8 @@ pub enum WorldEvent {
     NameSteps,
     /// Clients check a change to the second name that has just been acknowledged.
     NameChanged,
+    /// The same for a switch of the alias.
+    AliasSwitched,
     /// A client checks a write that has just been acknowledged.
     FollowUp { operation: usize },
 }

@@ -1,6 +1,7 @@
 //! The simulated cluster and its event loop. It stands in for the real server's threads, sockets
 //! and disks; everything that decides anything is production code.
 
+mod aliases;
 mod builds;
 mod clients;
 mod control;
@@ -129,6 +130,7 @@ impl World {
                 WorldEvent::Owner => self.act_as_owner(),
                 WorldEvent::NameSteps => self.take_name_steps(),
                 WorldEvent::NameChanged => self.follow_up_change(),
+                WorldEvent::AliasSwitched => self.follow_up_switch(),
                 WorldEvent::FollowUp { operation } => self.follow_up(operation),
             }
         }

@@ -36,6 +36,8 @@ pub struct LifeCycles {
     pub drops: u64,
     /// Drops of a collection that was between generations, or had a replica on the move.
     pub drops_amid_moves: u64,
+    /// Switches of the alias.
+    pub switches: u64,
 }
 
 pub struct Owner {

@@ -1,5 +1,6 @@
 //! The HTTP routes. `/openapi.json` is generated from the annotations here, so it cannot drift.
 
+mod aliases;
 mod json;
 mod page;
 
@@ -55,6 +56,8 @@ pub fn routes(service: Arc<Service>) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(list_collections))
         .routes(routes!(create_collection, get_collection, update_collection, delete_collection))
+        .routes(routes!(aliases::list_aliases))
+        .routes(routes!(aliases::set_alias, aliases::get_alias, aliases::delete_alias))
         .routes(routes!(upsert))
         .routes(routes!(set_payload))
         .routes(routes!(delete))

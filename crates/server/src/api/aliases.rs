@@ -1,0 +1,97 @@
+//! The calls on aliases, and the lookups that every request through one needs.
+//!
+//! A partition cannot tell by which name a request came, and an alias's former collection goes on serving.
+//! So this server's copy of an alias may not even accept a request. Each waits for a lookup that began
+//! after it came, and all that are waiting share one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+use trellis_api::{Alias, AliasList, Error, ErrorCode, Result, limits, validate_name};
+use trellis_cluster::{Metadata, MetadataCommand};
+use trellis_types::timing::LOOKUP_TIMEOUT;
+
+use super::service::Service;
+use crate::Handle;
+
+/// After a lookup that this many requests shared, the next gathers them for a while.
+const CROWD: usize = 4;
+const GATHERING_TIME: Duration = Duration::from_millis(1);
+
+type Waiter = oneshot::Sender<Result<Arc<Metadata>>>;
+
+/// For each alias that is being looked up, the requests that wait for its next lookup.
+#[derive(Clone, Default)]
+pub struct AliasLookups(Arc<Mutex<BTreeMap<String, Vec<Waiter>>>>);
+
+impl AliasLookups {
+    pub async fn join(&self, handle: &Arc<Handle>, alias: &str) -> Result<Arc<Metadata>> {
+        let (waiter, answer) = oneshot::channel();
+        let start = || {
+            tokio::spawn(self.clone().serve(handle.clone(), alias.to_owned()));
+            Vec::new()
+        };
+        self.0.lock().entry(alias.to_owned()).or_insert_with(start).push(waiter);
+        answer.await.map_err(|_| Error::unavailable("this server is stopping; try another"))?
+    }
+
+    async fn serve(self, handle: Arc<Handle>, alias: String) {
+        while let Some(waiters) = self.take_waiters(&alias) {
+            let (found, count) =
+                (handle.look_up(Some(&alias), LOOKUP_TIMEOUT).await, waiters.len());
+            waiters.into_iter().for_each(|waiter| _ = waiter.send(found.clone()));
+            if count >= CROWD {
+                sleep(GATHERING_TIME).await;
+            }
+        }
+    }
+
+    fn take_waiters(&self, alias: &str) -> Option<Vec<Waiter>> {
+        let mut all = self.0.lock();
+        let (alias, waiters) =
+            all.remove_entry(alias).filter(|(_, waiters)| !waiters.is_empty())?;
+        all.insert(alias, Vec::new());
+        Some(waiters)
+    }
+}
+
+impl Service {
+    pub async fn aliases(&self) -> Result<AliasList> {
+        let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
+        let aliases = metadata.aliases.targets.keys().map(|alias| describe(&metadata, alias));
+        Ok(AliasList { aliases: aliases.collect::<Result<_>>()? })
+    }
+
+    pub async fn alias(&self, alias: &str) -> Result<Alias> {
+        validate_name(alias)?;
+        describe(&*self.handle.look_up(Some(alias), LOOKUP_TIMEOUT).await?, alias)
+    }
+
+    /// Gives each alias its collection, or with `None` removes it, all at once.
+    pub async fn switch_aliases(&self, changes: BTreeMap<String, Option<String>>) -> Result<()> {
+        limits::batch("aliases", changes.len())?;
+        changes
+            .keys()
+            .chain(changes.values().flatten())
+            .try_for_each(|name| validate_name(name))?;
+        let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
+        let id_of = |name: String| match metadata.meaning_of(&name) {
+            Some((id, _)) => Ok(id),
+            None => Err(Error::no_such_collection(&name)),
+        };
+        let change = |(alias, name): (_, Option<_>)| Ok((alias, name.map(id_of).transpose()?));
+        let changes = changes.into_iter().map(change).collect::<Result<_>>()?;
+        self.handle.change_everywhere(MetadataCommand::SwitchAliases(changes)).await
+    }
+}
+
+fn describe(metadata: &Metadata, alias: &str) -> Result<Alias> {
+    let found = metadata.meaning_of(alias).filter(|(_, stored)| stored.name != alias);
+    let absent = || format!("there is no alias `{alias}`; create it with PUT /v1/aliases/{alias}");
+    let (_, stored) = found.ok_or_else(|| Error::new(ErrorCode::NotFound, absent()))?;
+    Ok(Alias { alias: alias.to_owned(), collection: stored.name.clone() })
+}

@@ -94,6 +94,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [python-and-page.md](python-and-page.md): a Python client whose failures cannot be overlooked, and a status page that uses only the public API.
 - [upgrades.md](upgrades.md): one format version for the cluster, golden files, and stopping at data that cannot be decoded.
 - [format-floor.md](format-floor.md): reaching format 7 by one restart, and reading older directories where they lie.
+- [backups.md](backups.md): incremental backups that miss no moving point, without stopping writes.
 - [export.md](export.md): a backup that misses no id while vectors move, detecting damage to it, and refusing other versions.
 
 ## Testing and measuring

@@ -33,8 +33,8 @@ def random_vectors(count, dim=8, seed=0):
 
 
 class Cluster(contextlib.AbstractContextManager):
-    def __init__(self, directory, servers, *flags, memory="512MiB", threads=1):
-        self.directory = directory / "cluster"
+    def __init__(self, directory, servers, *flags, memory="512MiB", threads=1, env=None):
+        self.directory, self.env = directory / "cluster", env
         sizes = ["--servers", str(servers), "--memory", memory, "--threads", str(threads)]
         self.command("up", *sizes, *flags)
         self.urls = [server["url"] for server in self.cluster_file["servers"]]
@@ -52,7 +52,7 @@ class Cluster(contextlib.AbstractContextManager):
 
     def command(self, *arguments):
         command = [TRELLIS, "cluster", *arguments, "--dir", self.directory]
-        subprocess.run(command, check=True, stdout=STDERR)
+        subprocess.run(command, check=True, stdout=STDERR, env=self.env)
 
     def signal(self, server, number):
         os.kill(self.cluster_file["servers"][server]["pid"], number)

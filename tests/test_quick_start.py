@@ -64,6 +64,10 @@ def test_the_guide_to_filters_gets_the_reply_that_it_shows(follow):
     assert reply in follow(examples)
 
 
+def test_the_guide_to_backups_restores_its_point(follow):
+    assert re.search(r"is restored .*\(points: 1\)", follow(blocks("docs/backups.md")))
+
+
 def test_the_api_guide_gets_the_reply_that_it_shows(follow):
     examples = blocks("docs/api.md")
     plain, with_payload = re.findall(r"^# (\{.*)", "\n".join(examples), re.M)

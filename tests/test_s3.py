@@ -1,4 +1,4 @@
-"""`trellis import` from a real S3 server, which checks signatures."""
+"""`trellis import` and `trellis backup` with a real S3 server, which checks signatures."""
 
 import os
 import socket
@@ -10,36 +10,20 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import PATIENCE_S, TRELLIS, random_vectors
+from harness import PATIENCE_S, TRELLIS, Cluster, random_vectors
 
 
 @pytest.fixture
-def load(cluster, tmp_path):
+def s3(tmp_path):
+    """The whole environment of a command that uses the server."""
     (tmp_path / "buckets/lake").mkdir(parents=True)
-    (tmp_path / "downloads").mkdir()
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = free.getsockname()
-    endpoint = f"{address[0]}:{address[1]}"
     server = subprocess.Popen(
         ["s3s-fs", "--access-key", "pinfold", "--secret-key", "secret", "--host", address[0]]
         + ["--port", str(address[1]), tmp_path / "buckets"],
         stdout=subprocess.DEVNULL,
     )
-
-    def run(name, url, secret="secret"):
-        env = {
-            "PATH": os.environ["PATH"],
-            "TMPDIR": tmp_path / "downloads",
-            "AWS_ENDPOINT_URL": f"http://{endpoint}",
-            "AWS_ALLOW_HTTP": "true",
-            "AWS_ACCESS_KEY_ID": "pinfold",
-            "AWS_SECRET_ACCESS_KEY": secret,
-        }
-        command = [TRELLIS, "import", "--url", cluster.urls[0], "--collection", name, "--payload"]
-        done = subprocess.run([*command, url], env=env, check=False, capture_output=True, text=True)
-        assert not list((tmp_path / "downloads").iterdir())
-        return done
-
     try:
         give_up_at = time.monotonic() + PATIENCE_S
         while True:
@@ -48,10 +32,30 @@ def load(cluster, tmp_path):
                     break
             assert server.poll() is None and time.monotonic() < give_up_at
             time.sleep(0.05)
-        yield run
+        yield {
+            "PATH": os.environ["PATH"],
+            "AWS_ENDPOINT_URL": f"http://{address[0]}:{address[1]}",
+            "AWS_ALLOW_HTTP": "true",
+            "AWS_ACCESS_KEY_ID": "pinfold",
+            "AWS_SECRET_ACCESS_KEY": "secret",
+        }
     finally:
         server.kill()
         server.wait()
+
+
+@pytest.fixture
+def load(cluster, s3, tmp_path):
+    (tmp_path / "downloads").mkdir()
+
+    def run(name, url, secret="secret"):
+        env = s3 | {"TMPDIR": tmp_path / "downloads", "AWS_SECRET_ACCESS_KEY": secret}
+        command = [TRELLIS, "import", "--url", cluster.urls[0], "--collection", name, "--payload"]
+        done = subprocess.run([*command, url], env=env, check=False, capture_output=True, text=True)
+        assert not list((tmp_path / "downloads").iterdir())
+        return done
+
+    return run
 
 
 def test_a_prefix_is_imported_as_a_folder_is(cluster, load, tmp_path):
@@ -81,3 +85,25 @@ def test_what_cannot_be_read_is_named_with_the_cause(load):
     assert "s3://lake/absent: there are no files" in load("none", "s3://lake/absent").stderr
     assert "NoSuchBucket" in load("none", "s3://pond/rows").stderr
     assert "403" in load("none", "s3://lake/rows", secret="wrong").stderr
+
+
+def test_backups_in_a_bucket_restore_onto_more_servers(cluster, s3, tmp_path):
+    env, vectors = s3 | {"TRELLIS_BACKUPS": "s3://lake/our backups"}, random_vectors(6000, dim=256)
+
+    def backup(url, *arguments, env=env):
+        command = [TRELLIS, "backup", *arguments, "--collection", "photos"]
+        return subprocess.check_output(command, env=env | {"TRELLIS_URL": url}, text=True)
+
+    with Cluster(tmp_path, 1, env=env) as first, first.client() as client:
+        first.load("photos", vectors)
+        # Only the servers need the bucket's keys for this.
+        backup(first.urls[0], "create", env={})
+        client.collection("photos").upsert([6000], vectors[:1], [{"new": True}])
+        client.collection("photos").delete([0])
+        assert "KiB" in backup(first.urls[0], "create", env={})
+    assert "deleted: 1" in backup(cluster.urls[0], "prune", "--keep", "1")
+    backup(cluster.urls[0], "restore")
+    with cluster.client() as client:
+        got = client.collection("photos").get(range(6001))
+    assert np.array_equal(got.vectors, np.roll(vectors, -1, axis=0))
+    assert (got.ids[-1], got.payloads[-1]) == (6000, {"new": True})

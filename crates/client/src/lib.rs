@@ -22,6 +22,7 @@
 
 mod access;
 mod aliases;
+mod backup;
 mod call;
 mod health;
 mod import;
@@ -49,6 +50,7 @@ use trellis_routing::Hedger;
 use trellis_types::timing::{CALL_TIMEOUT, READ_TIMEOUT};
 
 pub use crate::access::Access;
+pub use crate::backup::{BackedUp, BackupRequest};
 use crate::call::{Failure, call};
 pub use crate::import::*;
 use crate::routes::Routes;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trellis_cluster::memory::Room;
 use trellis_cluster::{Metadata, MetadataCommand, Rejection, Settings};
-use trellis_replica::{Error, Operation, WritePathReply};
+use trellis_replica::{Chore, Error, Operation, WritePathReply};
 use trellis_store::Manifest;
 use trellis_types::{CollectionId, PartitionId};
 
@@ -21,6 +21,8 @@ pub enum Request {
     Status,
     /// How much memory each server has left for replicas.
     Room,
+    /// Pays for a slice of upkeep that is done outside the node, given its cost in CPU time.
+    Book(Chore, Duration),
     /// Creates an empty collection. Repeating this with the same settings succeeds.
     Create(Settings),
     /// Begins an import. Unless it has been published, it is aborted once `importer` is dropped.
@@ -37,6 +39,8 @@ pub enum Reply {
     Operated(WritePathReply),
     Status(Status),
     Room(Room),
+    /// How long the slice has to wait.
+    Booked(Duration),
     /// A copy of the metadata. What was looked up is as the copy shows it, at some moment between
     /// the request and the reply.
     Metadata(Arc<Metadata>),

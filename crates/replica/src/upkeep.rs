@@ -47,11 +47,12 @@ pub enum Chore {
     Move,
     /// Copying one that a partition lacks.
     Repair,
+    Backup,
 }
 
 /// Each chore's floor and ceiling, in cores. The first five run on the control thread, and their
 /// ceilings leave most of that to writes.
-const LIMITS: [(Chore, f32, f32); 9] = [
+const LIMITS: [(Chore, f32, f32); 10] = [
     (Chore::Sweep, 0.1, 0.3),
     (Chore::MopUp, 0.002, 0.02),
     (Chore::Orphans, 0.01, 0.05),
@@ -61,6 +62,7 @@ const LIMITS: [(Chore, f32, f32); 9] = [
     (Chore::Reassign, 0.08, f32::INFINITY),
     (Chore::Move, 0.064, f32::INFINITY),
     (Chore::Repair, 0.256, f32::INFINITY),
+    (Chore::Backup, 0.03, 0.5),
 ];
 
 /// How busy search threads are, each from 0 to 1.

@@ -101,6 +101,9 @@ pub struct Config {
     /// up to three times in that long [default: 86400]
     #[arg(long, env = "TRELLIS_ERASE_WITHIN_S", value_name = "SECONDS")]
     pub erase_within_s: Option<u32>,
+    /// Where `trellis backup create` writes: s3://BUCKET/PREFIX, or a directory that all servers share
+    #[arg(long, env = "TRELLIS_BACKUPS", value_name = "PLACE")]
+    pub backups: Option<trellis_backup::Place>,
     /// Refuse upserts once less than this is free [default: about 2% of the disk, from 16MiB to 512MiB]
     #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
     pub reserve_disk: Option<ByteSize>,

@@ -12,6 +12,7 @@ use trellis_cluster::{ClusterSettings, Metadata, MetadataCommand, ServerMetadata
 use trellis_node::{
     ApiView, Error as NodeError, Operation, Reply, Request, ServerStatus, Status, WritePathReply,
 };
+use trellis_replica::Chore;
 use trellis_search::View;
 use trellis_store::Disk;
 use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
@@ -241,6 +242,11 @@ impl Handle {
 
     pub async fn room(&self) -> Result<Room> {
         ask!(self, Request::Room, Reply::Room(room) => room)
+    }
+
+    /// Pays for a slice of upkeep, and returns how long it has to wait.
+    pub async fn book(&self, chore: Chore, cost: Duration) -> Result<Duration> {
+        ask!(self, Request::Book(chore, cost), Reply::Booked(wait) => wait)
     }
 
     /// Makes a request that creates or changes a collection, and returns the collection's id.

@@ -8,8 +8,10 @@
 //! | `log`, `lookup`, `transfer`, `background`, `plan` | `jobs` | the node's blocking jobs |
 //! | `search-N` | `searcher` | drivers have the API, batons and reads, and share the walks with workers |
 //! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
+//! | `backup` | `backup` | this server's part in a backup, while one lasts |
 
 mod api;
+mod backup;
 mod clock;
 mod config;
 mod connections;
@@ -135,7 +137,8 @@ fn start(
     let machine = rustix::system::uname();
     let own_names =
         [&*handle.server.endpoint, config.listen(), &machine.nodename().to_string_lossy()];
-    let api = Api::new(handle.clone(), keys, AllowedHosts::new(&own_names, &config.allow_host));
+    let hosts = AllowedHosts::new(&own_names, &config.allow_host);
+    let api = Api::new(handle.clone(), keys, hosts, config.backups.clone());
     let depth = config.read_depth.map_or(read_depth(handle.threads()), |depth| depth.get().into());
     handle.set_searchers(Searchers::spawn(handle.clone(), api, gate, depth)?);
     let control = Control::new(node, poll, handle.clone())?;

@@ -1,6 +1,7 @@
 //! The `trellis` program: the server, and the commands that operate it. Each has its own module.
 
 mod append;
+mod backup;
 mod check;
 mod cluster;
 mod demo;
@@ -47,6 +48,9 @@ enum Command {
     Import(import::Args),
     /// Write a collection to a Parquet file, which `import` restores
     Export(export::Args),
+    /// Back a collection up while it serves, or restore one
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     /// Show the servers, partitions, leaders, lag and backlogs
     Status(status::Args),
     /// Show recent slow or failed searches, and where their time went
@@ -71,6 +75,7 @@ fn main() -> ExitCode {
         Command::Cluster(command) => cluster::run(command),
         Command::Import(args) => block_on(import::run(args)),
         Command::Export(args) => block_on(export::run(args)),
+        Command::Backup(command) => block_on(backup::run(command)),
         Command::Status(args) => block_on(status::run(args)),
         Command::SlowLog(args) => block_on(slow_log::run(args)),
         Command::Settings(args) => block_on(settings::run(args)),

@@ -57,6 +57,10 @@ impl Member {
             }
             Request::Attach(partition, built) => self.changes.attach(cx, id, partition, &built),
             Request::Room => cx.reply(id, Reply::Room(Room::of(&cx.metadata, cx))),
+            Request::Book(chore, cost) => {
+                let start = cx.partitions.upkeep().charge(chore, cost, cx.now);
+                cx.reply(id, Reply::Booked(start.max(cx.now) - cx.now))
+            }
             Request::Change(MetadataCommand::Drain(server)) => self.changes.drain(cx, id, server),
             Request::Change(command) => self.changes.propose(cx, Some(id), command),
         }

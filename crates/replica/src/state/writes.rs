@@ -293,6 +293,7 @@ impl PartitionState {
 
     pub(super) fn remove_vertex(&mut self, address: Address) {
         let mut index = self.index.write();
+        index.note_removal(address);
         assert!(index.graph.tombstone(address), "the directory lists only live vertices");
         index.note_payload(address, &[]);
         index.last_removal = self.applied;

@@ -92,8 +92,8 @@ fn needed(method: &Method, path: &str) -> Trust {
             | "GetUsage" | "GetSlowLog" | "GetTimes" | "ListIds" | "GetRoutes" | "BatchSearch"
             | "ListAliases",
         ] => Trust::Reader,
-        ["trellis.v1.Import", "Run" | "SendRows"] => Trust::Writer,
-        ["trellis.v1.Import", ..] => Trust::Peer,
+        ["trellis.v1.Import", "Run" | "SendRows"] | ["trellis.v1.Backup", "Run"] => Trust::Writer,
+        ["trellis.v1.Import" | "trellis.v1.Backup", ..] => Trust::Peer,
         _ => Trust::Writer,
     }
 }

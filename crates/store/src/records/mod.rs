@@ -6,6 +6,7 @@
 //! records are live: a record is live if a live vertex of the graph holds its place.
 
 mod cursor;
+mod cut;
 mod digests;
 mod in_ram;
 mod lengths;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use trellis_types::{Address, PointKey, Schema, payload};
 
 pub(crate) use self::cursor::RecordCursor;
+pub use self::cut::{Cut, CutReader, CutRecord, Watch};
 pub use self::digests::Sought;
 pub(crate) use self::digests::has_equal_points;
 pub use self::in_ram::RecordsInRam;
@@ -87,6 +89,7 @@ pub struct Records {
     /// Whether a segment that is written from these records gets [digests].
     writes_digests: bool,
     lengths: Option<EqualLengths>,
+    watchers: cut::Watchers,
 }
 
 impl Records {
@@ -101,6 +104,7 @@ impl Records {
             abandoned,
             writes_digests: false,
             lengths,
+            watchers: cut::Watchers::default(),
         }
     }
 

@@ -2,31 +2,27 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::AmazonS3;
 use object_store::path::Path as Key;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use tempfile::NamedTempFile;
+pub use trellis_backup::S3_SCHEME as SCHEME;
 
 use super::listing::{Listed, is_data};
 
-pub const SCHEME: &str = "s3://";
 const OBJECTS_AT_ONCE: usize = 4;
 const PARTS_AT_ONCE: usize = 4;
 /// Small enough that a slow link fetches one within the library's time-out for a request.
 const PART_BYTES: u64 = 4 << 20;
 
 /// Downloads the object at `bucket/key`, or else those under it, as [`super::list`] lists a folder.
-/// AWS's usual environment variables give the credentials, the region and any other endpoint.
 pub async fn download(place: &str, folder: &Path, progress: &ProgressBar) -> Result<Vec<Listed>> {
     let (bucket, key) = place.split_once('/').unwrap_or((place, ""));
-    // It fails only if a provider has been installed already.
-    let _ = Arc::unwrap_or_clone(trellis_security::crypto()).install_default();
-    let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
+    let store = trellis_backup::open_bucket(bucket)?;
     let objects = find(&store, &Key::parse(key)?).await?;
     ensure!(!objects.is_empty(), "there are no files of data there");
     progress.inc_length(objects.iter().map(|(_, object)| object.size).sum());

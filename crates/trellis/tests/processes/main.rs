@@ -3,6 +3,7 @@
 //! They share one binary so that it is linked once. Each starts a small cluster of its own.
 
 mod aliases;
+mod backup;
 mod bad_input;
 mod batches;
 mod bench;

@@ -1,0 +1,30 @@
+//! Backups of a collection's points, in a directory or in S3.
+//!
+//! ```text
+//! PLACE/COLLECTION/NAME.json            a manifest: the settings, and a part for each partition
+//!                  NAME.running         there while a backup is being written
+//!                  data/NAME/HASH-LEN   parts and packs, under the backup that wrote them
+//! ```
+//!
+//! A *pack* is a few MiB of records. A *part* lists packs, and which of their rows no longer count. So a
+//! backup writes only the records that its predecessor lacks, and yet needs no other manifest.
+//!
+//! Every object is named by its hash, and the manifest is written last. So damage is found, and a backup
+//! that was interrupted does not exist. journal/backups.md has the reasons for the design.
+
+mod contents;
+mod copy;
+mod manifest;
+mod names;
+mod pack;
+mod place;
+mod prune;
+mod repository;
+
+pub use contents::{Contents, Row};
+pub use copy::{Copied, Host, copy};
+pub use manifest::Manifest;
+pub use names::{Name, ObjectId};
+pub use place::{Place, S3_SCHEME, open_bucket};
+pub use prune::{Pruned, prune};
+pub use repository::{MARK_INTERVAL, Repository};

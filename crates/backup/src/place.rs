@@ -1,0 +1,95 @@
+//! Where backups are kept.
+
+use std::fmt;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Context, Error, Result, ensure};
+use object_store::ObjectStore;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path as Key;
+use object_store::prefix::PrefixStore;
+use serde::Deserialize;
+
+use crate::Repository;
+
+pub const S3_SCHEME: &str = "s3://";
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub enum Place {
+    Directory(PathBuf),
+    S3 { bucket: String, prefix: Key },
+}
+
+/// AWS's usual environment variables give the credentials, the region and any other endpoint.
+pub fn open_bucket(bucket: &str) -> Result<AmazonS3> {
+    // It fails only if a provider has been installed already.
+    let _ = Arc::unwrap_or_clone(trellis_security::crypto()).install_default();
+    Ok(AmazonS3Builder::from_env().with_bucket_name(bucket).build()?)
+}
+
+impl Place {
+    /// Makes a directory that is missing, as private as a server's data is.
+    pub fn prepare(&self) -> Result<()> {
+        let Self::Directory(path) = self else { return Ok(()) };
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+        made.with_context(|| format!("cannot make {self}"))
+    }
+
+    /// The backups of one collection. Its connections belong to the runtime that first uses it.
+    pub fn open(&self, collection: &str) -> Result<Repository> {
+        trellis_api::validate_name(collection)?;
+        let store: Arc<dyn ObjectStore> = match self {
+            Self::Directory(path) => {
+                std::fs::read_dir(path).with_context(|| format!("cannot read {self}"))?;
+                let files = LocalFileSystem::new_with_prefix(path)?;
+                let files = files.with_fsync(true).with_automatic_cleanup(true);
+                Arc::new(PrefixStore::new(files, collection))
+            }
+            Self::S3 { bucket, prefix } => {
+                Arc::new(PrefixStore::new(open_bucket(bucket)?, prefix.clone().join(collection)))
+            }
+        };
+        Ok(Repository::new(
+            store,
+            format!("{}/{collection}", self.to_string().trim_end_matches('/')),
+        ))
+    }
+}
+
+impl FromStr for Place {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let advice = "give a directory, or s3://BUCKET/PREFIX";
+        let Some(rest) = text.strip_prefix(S3_SCHEME) else {
+            ensure!(!text.contains("://"), advice);
+            return Ok(Self::Directory(std::path::absolute(text).context(advice)?));
+        };
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        ensure!(!bucket.is_empty(), advice);
+        Ok(Self::S3 { bucket: bucket.to_owned(), prefix: Key::parse(prefix)? })
+    }
+}
+
+impl TryFrom<String> for Place {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Directory(path) => path.display().fmt(f),
+            Self::S3 { bucket, prefix } => write!(f, "{S3_SCHEME}{bucket}/{prefix}"),
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! Takes a backup through its steps, in *rounds*. A round has every partition watched, then cut, and
+//! then copied. Cuts of different rounds do not add up to a whole, so if any server fails there is
+//! another round. That builds on the parts that were written, and so writes little of them again.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::channel::oneshot;
+use futures::future::{join_all, ready, try_join_all};
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep};
+use tonic::{Request, Streaming};
+use trellis_api::proto::backup_client::BackupClient;
+use trellis_api::proto::copy_step::Step;
+use trellis_api::proto::{
+    BackedUp, BackupEvent, BackupRequest, CopyEvent, CopyOrder, CopyStep, Empty, backup_event,
+    copy_event,
+};
+use trellis_api::{CLUSTER_HEADER, CollectionSettings, Error, validate_name};
+use trellis_backup::{MARK_INTERVAL, Manifest, Name, Place, Repository};
+use trellis_cluster::CollectionMetadata;
+use trellis_types::timing::LOOKUP_TIMEOUT;
+use trellis_types::{CollectionId, PartitionId, ServerId};
+
+use super::{Events, while_wanted};
+use crate::Handle;
+
+/// How many rounds may fail once they have begun to copy.
+const MAX_FAILED_COPIES: usize = 3;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Copying has no time-out, so only unanswered pings reveal that a server is frozen or gone.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub async fn run(
+    handle: &Handle,
+    place: &Place,
+    request: BackupRequest,
+    events: &Events<BackupEvent>,
+) -> Result<()> {
+    let name = &request.collection;
+    validate_name(name)?;
+    let metadata = handle.look_up(Some(name), LOOKUP_TIMEOUT).await?;
+    let (id, stored) =
+        metadata.collection_named(name).ok_or_else(|| Error::no_such_collection(name))?;
+    let repository = place.open(&stored.name)?;
+    let backup = Name::after(repository.names().await?.pop_last());
+    let manifest = RefCell::new(Manifest {
+        format: metadata.format().0,
+        name: backup,
+        cluster: metadata.cluster.to_string(),
+        settings: settings_of(stored),
+        rows: 0,
+        new_bytes: 0,
+        parts: BTreeMap::new(),
+    });
+    let (failures, read_rows) = Default::default();
+    let coordinator = Coordinator { handle, events, id, manifest, failures, read_rows };
+
+    repository.mark(backup).await?;
+    let outcome = tokio::select! {
+        outcome = while_wanted(events, coordinator.back_up(&repository, &request)) => outcome,
+        Err(error) = keep_marked(&repository, backup) => Err(error),
+    };
+    // A mark that is left behind expires.
+    let _ = repository.unmark(backup).await;
+    let Manifest { rows, new_bytes, .. } = outcome?;
+    let done =
+        BackedUp { name: backup.to_string(), place: repository.to_string(), rows, new_bytes };
+    tracing::info!(done.place, done.name, rows, new_bytes, "finished a backup");
+    Ok(events.send(Ok(BackupEvent { event: Some(backup_event::Event::Done(done)) })).await?)
+}
+
+async fn keep_marked(repository: &Repository, backup: Name) -> Result<()> {
+    loop {
+        sleep(MARK_INTERVAL).await;
+        repository.mark(backup).await?;
+    }
+}
+
+fn settings_of(stored: &CollectionMetadata) -> CollectionSettings {
+    CollectionSettings {
+        metric: stored.schema.metric,
+        datatype: stored.schema.datatype,
+        target_recall: stored.target_recall,
+        id_type: stored.point_schema.id_type,
+        fields: stored.point_schema.fields.clone(),
+        dim: stored.schema.dim as u32,
+    }
+}
+
+struct Coordinator<'a> {
+    handle: &'a Handle,
+    events: &'a Events<BackupEvent>,
+    id: CollectionId,
+    /// Until a round succeeds, its parts are only the newest that there are to build on.
+    manifest: RefCell<Manifest>,
+    /// How many rounds each server has failed. Later ones avoid it.
+    failures: RefCell<BTreeMap<ServerId, usize>>,
+    read_rows: RefCell<u64>,
+}
+
+/// The call to a server that is watching its share.
+struct Share {
+    server: ServerId,
+    partitions: Vec<PartitionId>,
+    cut: oneshot::Sender<Step>,
+    events: Streaming<CopyEvent>,
+}
+
+impl Coordinator<'_> {
+    async fn back_up(&self, repository: &Repository, request: &BackupRequest) -> Result<Manifest> {
+        if !request.full
+            && let Ok(last) = repository.find(None).await
+            && last.settings.schema() == self.manifest.borrow().settings.schema()
+        {
+            self.manifest.borrow_mut().parts = last.parts;
+        }
+        let patience = Duration::from_secs(request.patience_s.into());
+        let (mut waiting_since, mut failed_copies) = (Instant::now(), 0);
+        loop {
+            let error = match self.watch_all().await {
+                Ok(shares) => match self.copy_all(shares).await {
+                    Ok(()) => break,
+                    Err(error) if failed_copies == MAX_FAILED_COPIES => return Err(error),
+                    Err(error) => {
+                        (waiting_since, failed_copies) = (Instant::now(), failed_copies + 1);
+                        error
+                    }
+                },
+                Err(error) if waiting_since.elapsed() >= patience => return Err(error),
+                Err(error) => error,
+            };
+            if error.downcast_ref().is_some_and(|error: &Error| error.code.blames_request()) {
+                return Err(error);
+            }
+            tracing::warn!("a backup begins another round: {error:#}");
+            sleep(RETRY_PAUSE).await;
+        }
+        let manifest = self.manifest.borrow().clone();
+        repository.finish(&manifest).await.map(|()| manifest)
+    }
+
+    /// The collection's partitions, by a linearizable lookup.
+    async fn partitions(&self) -> Result<Vec<PartitionId>> {
+        let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await?;
+        let is_there = metadata.collections.get(&self.id).is_some_and(|stored| stored.is_visible());
+        ensure!(is_there, Error::invalid("the collection was deleted"));
+        let partitions = Vec::from_iter(metadata.partitions_of(self.id));
+        let lost = "the collection has lost a partition for good; export it with --allow-partial";
+        ensure!(partitions.iter().all(|&id| metadata.losses(id) == 0), Error::invalid(lost));
+        Ok(partitions)
+    }
+
+    async fn watch_all(&self) -> Result<Vec<Share>> {
+        let partitions = self.partitions().await?;
+        let watch = |(server, share)| self.blaming(server, self.watch(server, share));
+        let shares = try_join_all(self.deal(&partitions)?.into_iter().map(watch)).await?;
+        // A point may have left for a partition that nobody watches.
+        ensure!(self.partitions().await? == partitions, "the collection has new partitions");
+        Ok(shares)
+    }
+
+    /// Gives each partition to one of the servers that answer searches from it, as evenly as it can.
+    fn deal(&self, partitions: &[PartitionId]) -> Result<BTreeMap<ServerId, Vec<PartitionId>>> {
+        let (view, failures) = (self.handle.view(), self.failures.borrow());
+        let collection = view.collections.get(&self.id).context("it is still being loaded")?;
+        let mut shares = BTreeMap::<ServerId, Vec<PartitionId>>::new();
+        for &partition in partitions {
+            let serving = collection.layout.servers_of(partition).iter();
+            let best = serving.min_by_key(|&id| (failures.get(id), shares.get(id).map(Vec::len)));
+            let best =
+                best.with_context(|| format!("partition {partition} has no live majority"))?;
+            shares.entry(*best).or_default().push(partition);
+        }
+        Ok(shares)
+    }
+
+    async fn watch(&self, server: ServerId, partitions: Vec<PartitionId>) -> Result<Share> {
+        let (metadata, transport) = (self.handle.metadata()?, &self.handle.transport);
+        let endpoint = &metadata.servers.get(&server).context("it has left")?.endpoint;
+        let channel = (transport.grpc(&transport.url(endpoint))?)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .connect_lazy();
+        let (cut, second) = oneshot::channel();
+        let steps = stream::iter([Step::Watch(self.order(&partitions))])
+            .chain(stream::once(second).filter_map(|step| ready(step.ok())));
+        let mut request = Request::new(steps.map(|step| CopyStep { step: Some(step) }));
+        request.metadata_mut().insert(CLUSTER_HEADER, metadata.cluster.to_string().parse()?);
+        let reply = BackupClient::new(channel).copy(request).await;
+        let mut events = reply.map_err(Error::from)?.into_inner();
+        let copy_event::Event::Watching(_) = next(&mut events).await? else { bail!(OUT_OF_TURN) };
+        Ok(Share { server, partitions, cut, events })
+    }
+
+    fn order(&self, partitions: &[PartitionId]) -> CopyOrder {
+        let Manifest { name, parts, .. } = &*self.manifest.borrow();
+        let earlier = |id| parts.get(&id).map(ToString::to_string).unwrap_or_default();
+        let partitions = partitions.iter().map(|id| (id.0, earlier(id.0))).collect();
+        CopyOrder { collection: self.id.0, backup: name.to_string(), partitions }
+    }
+
+    /// The others go on when one fails, since the next round builds on what they write.
+    async fn copy_all(&self, shares: Vec<Share>) -> Result<()> {
+        let is_dealt = |id| shares.iter().any(|share| share.partitions.contains(&PartitionId(id)));
+        self.manifest.borrow_mut().parts.retain(|&id, _| is_dealt(id));
+        self.manifest.borrow_mut().rows = 0;
+        self.read_rows.take();
+        let copy = |share: Share| self.blaming(share.server, self.copy(share));
+        join_all(shares.into_iter().map(copy)).await.into_iter().collect()
+    }
+
+    async fn copy(&self, Share { mut partitions, cut, mut events, .. }: Share) -> Result<()> {
+        // If the call has ended, its events say why.
+        let _ = cut.send(Step::Cut(Empty {}));
+        while !partitions.is_empty() {
+            match next(&mut events).await? {
+                copy_event::Event::Rows(rows) => {
+                    *self.read_rows.borrow_mut() += rows;
+                    let event = Some(backup_event::Event::Rows(*self.read_rows.borrow()));
+                    // A client that is slow to read misses some progress, and delays nothing.
+                    let _ = self.events.try_send(Ok(BackupEvent { event }));
+                }
+                copy_event::Event::Copied(copied) => {
+                    let at = partitions.iter().position(|id| id.0 == copied.partition);
+                    partitions.swap_remove(at.context(OUT_OF_TURN)?);
+                    let mut manifest = self.manifest.borrow_mut();
+                    manifest.parts.insert(copied.partition, copied.part.parse()?);
+                    manifest.rows += copied.rows;
+                    manifest.new_bytes += copied.new_bytes;
+                }
+                copy_event::Event::Watching(_) => bail!(OUT_OF_TURN),
+            }
+        }
+        Ok(())
+    }
+
+    async fn blaming<T>(
+        &self,
+        server: ServerId,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let note = |_: &_| *self.failures.borrow_mut().entry(server).or_default() += 1;
+        call.await.inspect_err(note).with_context(|| format!("server {server}"))
+    }
+}
+
+const OUT_OF_TURN: &str = "it spoke out of turn";
+
+async fn next(events: &mut Streaming<CopyEvent>) -> Result<copy_event::Event> {
+    let message = events.message().await.map_err(Error::from)?;
+    message.and_then(|message| message.event).context("it ended the call early")
+}

@@ -1,0 +1,174 @@
+//! `trellis backup`. The servers write a backup. Everything else reads their place directly, with the
+//! caller's own credentials, so it works when the cluster is gone.
+
+mod source;
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{HumanCount, ProgressBar};
+use trellis_backup::{Contents, Manifest, Name, Place, Pruned, Repository};
+use trellis_client::{Access, BackupRequest, Client, ErrorCode, ImportOptions, RowSource};
+
+use self::source::BackupRows;
+use crate::output::{print, table};
+
+const PACKS_AT_ONCE: usize = 8;
+
+#[derive(clap::Subcommand)]
+pub enum BackupCommand {
+    /// Have the servers write what has changed since the last backup, to their --backups
+    Create {
+        #[command(flatten)]
+        access: Access,
+        /// The collection to back up
+        #[arg(long)]
+        collection: String,
+        /// Write every point, so that the backup shares no file with earlier ones
+        #[arg(long)]
+        full: bool,
+        /// How long to wait for a partition that is down, before failing
+        #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+        patience_s: u32,
+    },
+    /// Show a collection's backups
+    List(Folder),
+    /// Read all of a backup, and exit 1 if it is damaged
+    Verify(Chosen),
+    /// Create a collection from a backup, on a cluster of any size
+    Restore {
+        #[command(flatten)]
+        access: Access,
+        #[command(flatten)]
+        backup: Chosen,
+        /// The name of the new collection [default: the one that it had]
+        #[arg(long = "as", value_name = "COLLECTION")]
+        new_name: Option<String>,
+    },
+    /// Delete all but the newest backups, and what interrupted ones have left
+    Prune {
+        #[command(flatten)]
+        folder: Folder,
+        /// How many to keep
+        #[arg(long, value_name = "N")]
+        keep: NonZeroUsize,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Folder {
+    /// The directory or s3://BUCKET/PREFIX that the servers were given
+    #[arg(long, env = "TRELLIS_BACKUPS", value_name = "PLACE")]
+    backups: Place,
+    /// The collection that was backed up
+    #[arg(long)]
+    collection: String,
+}
+
+#[derive(clap::Args)]
+pub struct Chosen {
+    #[command(flatten)]
+    folder: Folder,
+    /// Which backup, as `list` shows it [default: the newest]
+    #[arg(long)]
+    name: Option<Name>,
+}
+
+impl Folder {
+    fn open(&self) -> Result<Repository> {
+        self.backups.open(&self.collection)
+    }
+}
+
+impl Chosen {
+    async fn open(&self) -> Result<(Manifest, Contents)> {
+        let repository = self.folder.open()?;
+        let manifest = repository.find(self.name).await?;
+        let contents = Contents::open(repository, &manifest).await?;
+        Ok((manifest, contents))
+    }
+}
+
+pub async fn run(command: BackupCommand) -> Result<()> {
+    match command {
+        BackupCommand::Create { access, collection, full, patience_s } => {
+            let request = BackupRequest { collection, full, patience_s };
+            create(access, request).await.context("the backup failed")
+        }
+        BackupCommand::List(folder) => list(&folder.open()?).await,
+        BackupCommand::Verify(backup) => verify(backup).await,
+        BackupCommand::Restore { access, backup, new_name } => {
+            let name = new_name.as_ref().unwrap_or(&backup.folder.collection);
+            restore(access, &backup, name).await.context("the restore failed")
+        }
+        BackupCommand::Prune { folder, keep } => {
+            let Pruned { backups, bytes } = trellis_backup::prune(&folder.open()?, keep).await?;
+            print(&format!("Backups deleted: {backups}, which freed {}.", ByteSize(bytes)))
+        }
+    }
+}
+
+async fn create(access: Access, request: BackupRequest) -> Result<()> {
+    let (client, began) = (Client::pinned(access).await?, Instant::now());
+    let progress = ProgressBar::new(client.collection(&request.collection).await?.count);
+    let done = client.back_up(request, |rows| progress.set_position(rows)).await?;
+    progress.finish_and_clear();
+    let (rows, bytes) = (HumanCount(done.rows), ByteSize(done.new_bytes));
+    let (name, place, seconds) = (done.name, done.place, began.elapsed().as_secs_f64());
+    print(&format!(
+        "{name} is in {place} after {seconds:.1} s (records: {rows}, written: {bytes})."
+    ))
+}
+
+async fn list(repository: &Repository) -> Result<()> {
+    let (mut lines, mut unreadable) = (Vec::new(), Vec::new());
+    for name in repository.names().await? {
+        match repository.manifest(name).await {
+            Ok(Manifest { cluster, rows, new_bytes, .. }) => {
+                let (rows, bytes) = (HumanCount(rows).to_string(), ByteSize(new_bytes).to_string());
+                lines.push(vec![name.to_string(), cluster, rows, bytes]);
+            }
+            Err(error) => unreadable.push(format!("{error:#}")),
+        }
+    }
+    print(&table("NAME CLUSTER RECORDS WRITTEN", 2, lines))?;
+    ensure!(unreadable.is_empty(), unreadable.join("\n"));
+    Ok(())
+}
+
+async fn verify(backup: Chosen) -> Result<()> {
+    let (manifest, contents) = backup.open().await?;
+    let progress = ProgressBar::new(contents.pack_rows().sum());
+    let packs = stream::iter(0..contents.pack_rows().count()).map(|pack| contents.read(pack));
+    let mut packs = packs.buffer_unordered(PACKS_AT_ONCE);
+    while let Some(rows) = packs.try_next().await? {
+        progress.inc(rows.len() as u64);
+    }
+    let points = HumanCount(progress.position());
+    progress.finish_and_clear();
+    print(&format!("{} is whole (points: {points}).", manifest.name))
+}
+
+async fn restore(access: Access, backup: &Chosen, name: &str) -> Result<()> {
+    let (client, began) = (Client::pinned(access).await?, Instant::now());
+    match client.collection(name).await {
+        Ok(_) => bail!("`{name}` exists; delete it, or choose another name with --as"),
+        Err(error) => ensure!(error.code == ErrorCode::NotFound, error),
+    }
+    let (Manifest { name: from, settings, .. }, contents) = backup.open().await?;
+    let rows = Arc::new(BackupRows::new(contents, &settings));
+    if rows.is_empty() {
+        client.create_collection(name, settings).await?;
+    } else {
+        let (metric, datatype) = (settings.metric, settings.datatype);
+        let options =
+            ImportOptions { metric, datatype, target_recall: Some(settings.target_recall) };
+        crate::import::import(&client, name, options, rows.clone()).await?;
+    }
+    let (seconds, points) = (began.elapsed().as_secs_f64(), HumanCount(rows.len()));
+    print(&format!("`{name}` is restored from {from} after {seconds:.1} s (points: {points})."))
+}

@@ -1,0 +1,42 @@
+# Backups
+
+## The problem
+The only backup was [an export](export.md): two random reads for each point, through one client, into one local file, always in full. A million points took 29 s,
+so two billion would take 16 hours, by arithmetic. The roofline is one sequential read of each record, by all servers at once.
+
+The hard part is that an overwrite, or growth, takes an id to another partition at any moment. If it goes from a partition that is yet to be read into one that has been, it is lost with no sign.
+
+## What to copy
+Only the last option of each table was built.
+
+| Option | |
+|---|---|
+| Checkpoints' blobs, which are immutable and named by hash | It would restore without building a graph. But a merge renames a whole segment for a few changes, erasure merges everything three times a day, and replicas' blobs differ. And the partitions' outboxes, directories and edges would have to be of one moment. |
+| Records whose version is above the last backup's | No record is read in vain. But deletes leave nothing to find, and a revival may give a version twice. |
+| **Read every record, and write those whose digest the last backup lacks** | It trusts nothing but the records. Any replica can follow any other, and a wrong or damaged predecessor costs only bytes. The price is a full read each time. |
+
+Packs never change. A backup lists those that it uses, with a bit for each row that has gone, so there is no chain to replay. Packs that are half gone are written anew, and so are small ones once there are 16.
+
+## Missing no point that moves
+| Option | |
+|---|---|
+| Stop writes while all partitions are pinned | Writes would wait for the slowest server, and for a coordinator that died. |
+| Pin every partition twice, and take both | A hot id can dodge both passes. |
+| Read loosely, then `get` whatever the directories list as written meanwhile | Ten minutes of the main job are three million gets, and a new generation moves a fifth of the collection. |
+| **Watch all, then cut all** | Nothing waits, and nothing is logged. |
+
+Take a moment T after the last watch has begun and before the first cut. A new record settles before the old one is removed, so at T each id has a live record on one of the chosen replicas, or one that has settled there.
+That record is either still live at the cut, or was removed under watch. Three things must hold for that:
+
+- A replica must be current when it is watched, or it could bring back a deleted point, and again when it is cut. A lease does not show that on a machine that was paused. A lease *that was asked for after the order came* does,
+  and it is known by ending more than its own length from then. That costs two heartbeats, and no new message.
+- No partition may be missing at T. So the coordinator looks the partitions up again, after the watches and before the cuts.
+- Cuts of different rounds must not be mixed. So one failed server repeats the round for all. That is an incremental backup on top of the failed one.
+
+An id may then have several records. Finding those while backing up would need a shuffle between servers, so the restore does it, from the keys alone.
+
+## Who may write where
+A call that named the place would let any writer's key make servers write to any path or bucket that they can reach, and send signed requests to any host. So the place is a setting of the server, and a call has only a collection's name.
+Restoring, listing and pruning are done by the command with its caller's access. So a stolen key cannot delete backups, and they can be checked with no cluster. The price is that a restore passes through one machine, as an import does.
+
+A directory that is not shared would scatter a backup over the servers' own disks. Each server first looks for the coordinator's mark, and the coordinator lists every file before it writes the manifest.

@@ -43,6 +43,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 ## Building and placing the graph
 - [bulk-build.md](bulk-build.md): building one graph on many servers.
 - [import-speed.md](import-speed.md): fewer and cheaper comparisons in an import, and why it does not demote hubs.
+- [import-for-billions.md](import-for-billions.md): many senders, a plan made beforehand, resuming, and numbers of 40 bits.
 - [loading.md](loading.md): files as users have them, bad rows, and payloads in the bulk builder.
 - [partitioning.md](partitioning.md): grouping cells into partitions, and placing their replicas.
 - [planning-in-levels.md](planning-in-levels.md): doing that faster and better, and evening out the servers' work.
@@ -115,6 +116,7 @@ of the whole system, see [docs/benchmarks.md](../docs/benchmarks.md). [runs-to-d
 - [write-cost.md](write-cost.md): where a write's CPU goes, pacing log entries, and sending an intent's message before it settles.
 - [packets.md](packets.md): piggybacking acknowledgements, batching writes into fewer packets, and why batons are not batched.
 - [scaling.md](scaling.md): 100M vectors, 40 machines and 200 servers, and why a search costs more in a larger cluster.
+- [separate-machines.md](separate-machines.md): what a message costs between machines, and 100M on 10, 20 and 40 of them.
 - [rivals.md](rivals.md): one graph compared with independent shards on the same engine, searching all shards or only the nearest.
 - [baseline.md](baseline.md): the throughput of the first complete version, and what limited it.
 - [where-it-stands.md](where-it-stands.md): what limits throughput now, and what to try next.

@@ -105,7 +105,6 @@ on 40, where 10,000 unseen queries then gave 0.967 and 0.968. Probably the hidde
 since its neighbours pruned edges that it covered. The error is on the safe side, and was left.
 
 ## Limits
-- A failed import starts again from nothing. One frozen server fails it after 30 s.
 - Builders are served by the search threads' connections, so an import's traffic competes with searches of
   other collections. How much it slows them has not been measured.
 - A cell is sealed in memory, so millions of copies of one vector would overdraw the budget.

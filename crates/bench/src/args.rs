@@ -6,12 +6,13 @@ use std::time::Duration;
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use trellis_api::limits::{DEFAULT_DEADLINE_MS, DEFAULT_K, DEFAULT_TARGET_RECALL};
-use trellis_client::{Access, SearchRequest};
+use trellis_client::{Access, Part, SearchRequest};
 use trellis_types::{Datatype, Metric};
 
 use crate::data::catalogue::FilterShape;
 use crate::data::{StateFile, TrafficShape};
 use crate::measure::P99_UNDER_MS;
+use crate::workload::plan::Planning;
 
 /// Generates data, drives load and checks the answers. Exits 1 if any answer is wrong.
 #[derive(Debug, clap::Args)]
@@ -49,6 +50,60 @@ pub enum BenchCommand {
         #[arg(long, value_name = "ADDR")]
         listen: String,
     },
+    /// Plan an import of the stand-in with no cluster, for `load --plan`.
+    Plan(PlanArgs),
+    /// Score the replies that `--save-replies` kept, in one exact search and with no cluster.
+    Score {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+    /// Time bare TCP messages that relays pass on as servers do searches.
+    Echo(Echo),
+    /// Pass on the messages of `echo`.
+    Relay {
+        /// The host:port to listen on.
+        #[arg(long, value_name = "ADDR")]
+        listen: String,
+        /// The host:port of every relay, in the same order as `echo` and the others are given.
+        #[arg(long, value_name = "ADDR", value_delimiter = ',', required = true)]
+        relays: Vec<String>,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Echo {
+    /// The host:port of every `bench relay`.
+    #[arg(long, value_name = "ADDR", value_delimiter = ',', required = true)]
+    pub relays: Vec<String>,
+    /// Echoes a second.
+    #[arg(long, value_parser = amount)]
+    pub rate: f64,
+    /// How often an echo is passed to another relay, on average.
+    #[arg(long, default_value_t = 0.0, value_parser = amount)]
+    pub handoffs: f64,
+    #[arg(long, default_value = "10", value_parser = seconds)]
+    pub seconds: Duration,
+}
+
+/// For a cluster on separate machines.
+#[derive(Debug, clap::Args)]
+pub struct Machines {
+    /// The host:port of other generators, each running `bench assist`, to share the searches with.
+    #[arg(long, value_name = "ADDR", value_delimiter = ',')]
+    pub assistants: Vec<String>,
+    /// Do not score recall, but keep each hold's sampled replies in this folder, for `bench score`.
+    #[arg(long, value_name = "DIR", value_parser = folder)]
+    pub save_replies: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct PlanArgs {
+    #[command(flatten)]
+    pub data: DataArgs,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[command(flatten)]
+    pub planning: Planning,
 }
 
 #[derive(Debug, clap::Args)]
@@ -86,9 +141,7 @@ impl CollectionArgs {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Load {
-    #[command(flatten)]
-    pub place: CollectionArgs,
+pub struct DataArgs {
     /// Vectors to import, such as 500k or 10M.
     #[arg(long, value_parser = count)]
     pub rows: u64,
@@ -98,6 +151,20 @@ pub struct Load {
     /// f32 or f16.
     #[arg(long, default_value = "f32", value_parser = named::<Datatype>)]
     pub datatype: Datatype,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Load {
+    #[command(flatten)]
+    pub place: CollectionArgs,
+    #[command(flatten)]
+    pub data: DataArgs,
+    /// Make only the Kth of N equal ranges of the rows. The same command on other machines makes the rest.
+    #[arg(long, value_name = "K/N", default_value = "1/1")]
+    pub sender: Part,
+    /// A file from `bench plan`.
+    #[arg(long, value_name = "FILE")]
+    pub plan: Option<PathBuf>,
     #[arg(long, default_value_t = DEFAULT_TARGET_RECALL)]
     pub target_recall: f32,
     /// Give each row a marketplace's payload, and declare its fields, so that searches can take --filter.
@@ -198,9 +265,8 @@ pub struct RunArgs {
     pub place: CollectionArgs,
     #[command(flatten)]
     pub job: JobArgs,
-    /// The host:port of other generators, each running `bench assist`, to share the searches with.
-    #[arg(long, value_name = "ADDR", value_delimiter = ',')]
-    pub assistants: Vec<String>,
+    #[command(flatten)]
+    pub machines: Machines,
     /// Searches a second, sent on schedule whatever the replies do (an open loop).
     #[arg(long, value_parser = amount, required_unless_present = "concurrency")]
     pub rate: Option<f64>,
@@ -223,9 +289,8 @@ pub struct Rated {
     pub place: CollectionArgs,
     #[command(flatten)]
     pub job: JobArgs,
-    /// The host:port of other generators, each running `bench assist`, to share the searches with.
-    #[arg(long, value_name = "ADDR", value_delimiter = ',')]
-    pub assistants: Vec<String>,
+    #[command(flatten)]
+    pub machines: Machines,
     /// The first rate to try. A good guess saves a few probes.
     #[arg(long, default_value = "4k", value_parser = count)]
     pub from: u64,
@@ -312,6 +377,10 @@ fn count(text: &str) -> Result<u64, String> {
 
 fn seconds(text: &str) -> Result<Duration, String> {
     Duration::try_from_secs_f64(amount(text)?).map_err(|error| error.to_string())
+}
+
+fn folder(text: &str) -> Result<PathBuf, &'static str> {
+    Some(PathBuf::from(text)).filter(|path| path.is_dir()).ok_or("there is no such folder")
 }
 
 /// A value by the name that it has in JSON.

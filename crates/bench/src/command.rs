@@ -5,7 +5,8 @@ use anyhow::{Result, anyhow};
 use crate::args::{Args, BenchCommand};
 use crate::load::assist;
 use crate::workload::{
-    WorkloadReport, freshness, generate, grow, import, job, rated, recall, replace,
+    WorkloadReport, echo, freshness, generate, grow, import, job, plan, rated, recall, replace,
+    score,
 };
 
 /// Blocks until the workload ends. It makes its own threads, so call it outside any runtime.
@@ -19,6 +20,10 @@ pub fn run(args: Args) -> Result<()> {
         BenchCommand::Freshness(options) => print(freshness::run(options)?, args.json),
         BenchCommand::Replace(options) => print(replace::run(options)?, args.json),
         BenchCommand::Grow(options) => print(grow::run(options)?, args.json),
+        BenchCommand::Plan(options) => plan::run(options),
+        BenchCommand::Score { files } => print(score::run(files)?, args.json),
+        BenchCommand::Echo(options) => print(echo::run(options)?, args.json),
+        BenchCommand::Relay { listen, relays } => echo::relay(listen, relays),
         BenchCommand::Assist { access, listen } => assist(access, listen),
     }
 }

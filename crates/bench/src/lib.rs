@@ -19,3 +19,4 @@ mod workload;
 
 pub use args::Args;
 pub use command::run;
+pub use workload::plan::Planning;

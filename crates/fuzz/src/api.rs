@@ -71,7 +71,8 @@ fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
         format: 4,
         omit_map: false,
     };
-    let start = proto::ImportStart { collection: "d".into(), settings, rows: 2 };
+    let start =
+        proto::ImportStart { collection: "d".into(), settings, rows: 2, ..Default::default() };
     let step = proto::ImportStep { step: Some(proto::import_step::Step::Start(start)) };
     let command = proto::BuildMessage::new(1, vec![0; 4].into(), "rows".into());
     [
@@ -83,7 +84,7 @@ fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
         ("Trellis/SearchStream", batch.encode_to_vec()),
         ("Trellis/GetRoutes", routes.encode_to_vec()),
         ("Import/Run", step.encode_to_vec()),
-        ("Import/SendRows", proto::SendRowsRequest { import: 1, rows }.encode_to_vec()),
+        ("Import/SendRows", proto::SendRowsRequest { import: 1, round: 0, rows }.encode_to_vec()),
         ("Import/Build", command.encode_to_vec()),
     ]
 }

@@ -33,8 +33,8 @@ fn import(script: &[u8], count: usize) -> Result<usize> {
     let loopback = Loopback { builder, script, count, sent: AtomicUsize::new(0) };
     let (ids, vectors) = rows();
     builder.route(&ids, &vectors, &loopback)?;
-    let sizes = builder.seal(&loopback)?.sizes;
-    builder.link(&loopback.carry(sizes)?, &loopback)?;
+    let sealed = builder.seal(&loopback)?;
+    builder.link(&loopback.carry(sealed)?, &loopback)?;
     for partition in builder.partitions() {
         let blobs = Blobs::new(disk.clone(), PartitionId(1 + partition));
         let parts = builder.assemble(partition, &blobs)?;

@@ -13,7 +13,7 @@ use trellis_types::{Address, PointKey};
 
 use crate::builder::{BackEdgeOffer, Builder, CellBuild, Payload, split_row};
 use crate::error::{Error, Result, expect};
-use crate::link::{Edges, NO_EDGE};
+use crate::link::Edges;
 use crate::payloads;
 use crate::seal::SealedSlot;
 use crate::spool::Spool;
@@ -237,16 +237,17 @@ impl Builder {
         let CellBuild { build, cell, position, .. } = linked;
         let numbering = self.numbering.get().ok_or(Error::Malformed("linking has not begun"))?;
         let edges: Vec<Edges> = build.edges.read(position)?;
-        expect(edges.len() == numbering.of(cell).len(), "linking has not ended")?;
+        expect(edges.len() == numbering.size(cell), "linking has not ended")?;
         let mut offers: Vec<BackEdgeOffer> = build.offers.read(position)?;
-        expect(offers.iter().all(|offer| offer.from.get() < numbering.total()), "an offer")?;
-        offers.sort_unstable_by_key(|offer| (offer.slot.get(), offer.rank, offer.from.get()));
+        expect(offers.iter().all(|offer| numbering.all().contains(&offer.from.get())), "an offer")?;
+        offers.sort_unstable_by_key(|offer| (offer.slot_and_rank.get(), offer.from.get()));
 
         let mut offers = &offers[..];
         let mut neighbours = Vec::with_capacity(edges.len());
         for (slot, own) in (0..).zip(&edges) {
             let offered;
-            (offered, offers) = offers.split_at(offers.partition_point(|offer| offer.slot == slot));
+            (offered, offers) =
+                offers.split_at(offers.partition_point(|offer| offer.slot() == slot));
             let addresses = merge(own, offered).into_iter().map(|number| numbering.address(number));
             neighbours.push((addresses.collect(), own.radius.get()));
         }
@@ -273,8 +274,8 @@ impl LinkedCell<'_> {
 /// A vertex's final edges: its own best, then back-edges to the vertices that ranked it highest,
 /// and then the rest of its own. The back-edges keep a vertex reachable when it is not a near
 /// neighbour of any other. Since they go by rank and not by length, they also demote hubs.
-fn merge(own: &Edges, offers: &[BackEdgeOffer]) -> Vec<u32> {
-    let own = own.targets.iter().take_while(|&&edge| edge != NO_EDGE).map(|edge| edge.get());
+fn merge(own: &Edges, offers: &[BackEdgeOffer]) -> Vec<u64> {
+    let own = own.targets();
     let back = offers.iter().map(|offer| offer.from.get());
     let mut merged = Vec::with_capacity(DEFAULT_MAX_DEGREE);
     for number in own.clone().take(EDGES_KEPT).chain(back).chain(own) {

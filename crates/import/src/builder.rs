@@ -16,7 +16,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32, U128, Unal
 
 use crate::codes::code_bytes;
 use crate::error::{Error, Result, expect};
-use crate::link::VertexNumbering;
+use crate::link::{EDGES_OFFERED, PackedNumber, VertexNumbering};
 use crate::payloads;
 use crate::plan::{Plan, ROWS_PER_CELL};
 use crate::spool::Spool;
@@ -82,9 +82,20 @@ pub(crate) struct DirectoryRow {
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub(crate) struct BackEdgeOffer {
-    pub slot: U32<LE>,
-    pub from: U32<LE>,
-    pub rank: u8,
+    pub slot_and_rank: U32<LE>,
+    pub from: PackedNumber,
+}
+
+impl BackEdgeOffer {
+    pub const MOST_SLOTS: usize = (u32::MAX / EDGES_OFFERED) as usize;
+
+    pub fn new(slot: u32, rank: u32, from: u64) -> Self {
+        Self { slot_and_rank: (slot.wrapping_mul(EDGES_OFFERED) + rank).into(), from: from.into() }
+    }
+
+    pub fn slot(&self) -> u32 {
+        self.slot_and_rank.get() / EDGES_OFFERED
+    }
 }
 
 /// A partition that is being built. Each spool but the directory has a bucket for each cell.
@@ -136,6 +147,10 @@ pub struct Builder {
     pub(crate) numbering: OnceLock<VertexNumbering>,
     /// How many bytes each cell's bucket may buffer before it writes to disk.
     pub(crate) buffer_bytes: usize,
+    /// The digest of the sealing by which the spooled edges are numbered.
+    pub(crate) edges_digest: Mutex<Option<u64>>,
+    /// For each partition, whether its builder has all of its rows already.
+    is_filled: Vec<bool>,
     work_done: AtomicU64,
     cancelled: AtomicBool,
 }
@@ -182,10 +197,34 @@ impl Builder {
             codes: Mutex::new(Some(Arc::new(Spool::new(disk, plan.owners.len())?))),
             numbering: OnceLock::new(),
             buffer_bytes: (memory_bytes / 16 / own_cells.max(1)).clamp(8 << 10, 256 << 10),
+            edges_digest: Mutex::default(),
+            is_filled: vec![false; plan.placement.len()],
             work_done: AtomicU64::new(0),
             cancelled: AtomicBool::new(false),
             plan,
         })
+    }
+
+    /// Cancels this builder, and returns one that goes through the stages again, under a plan in which
+    /// some partitions have other builders. A partition that `is_filled` keeps its rows and its edges,
+    /// and rows that are routed to it again are dropped.
+    pub fn resume(&self, me: ServerId, plan: Arc<Plan>, is_filled: Vec<bool>) -> Result<Self> {
+        self.cancel();
+        self.codes.lock().take();
+        let is_same = plan.owners == self.plan.owners && plan.placement.len() == is_filled.len();
+        expect(is_same, "the plan's cells have changed")?;
+        let next = Self::new(me, self.space.schema(), plan, &self.disk, self.memory_bytes)?;
+        // A stage may still be running. The lock keeps it from changing what the edges mean.
+        let digest = self.edges_digest.lock();
+        for (&partition, build) in next.builds.lock().iter_mut() {
+            if is_filled[partition as usize] {
+                let old = self.partition_build(partition)?;
+                let build = Arc::get_mut(build).expect("no stage has begun");
+                [build.rows, build.payloads, build.edges] =
+                    [&old.rows, &old.payloads, &old.edges].map(Spool::fork);
+            }
+        }
+        Ok(Self { edges_digest: Mutex::new(*digest), is_filled, ..next })
     }
 
     /// How many threads can work within `memory_bytes`. Each thread holds one cell in memory, in
@@ -237,6 +276,7 @@ impl Builder {
         };
         let rows = ids.par_iter().zip(vectors.par_chunks_exact(dim)).enumerate();
         let mut rows: Vec<_> = rows.with_min_len(256).map(home).collect::<Result<_>>()?;
+        rows.retain(|&(cell, ..)| !self.is_filled[self.plan.owners[cell as usize] as usize]);
         rows.sort_by_key(|&(cell, ..)| cell);
         self.send(Payload::Rows, rows.iter().map(|(cell, row, _)| (*cell, &row[..])), peers)?;
 
@@ -359,6 +399,10 @@ impl Builder {
         cells
     }
 
+    pub(crate) fn position(&self, cell: CellId) -> usize {
+        self.positions[cell.0 as usize] as usize
+    }
+
     pub(crate) fn code_spool(&self) -> Result<Arc<Spool>> {
         self.codes.lock().clone().ok_or(Error::Malformed("linking is over"))
     }
@@ -397,7 +441,7 @@ mod tests {
     #[test]
     fn golden_bytes_are_unchanged() {
         let entry = DirectoryRow { key: 1.into(), cell: 2.into(), slot: 3.into() };
-        let offer = BackEdgeOffer { slot: 4.into(), from: 5.into(), rank: 6 };
+        let offer = BackEdgeOffer::new(4, 6, 5);
         let [point, centroid] =
             [1, 2].map(|seed| Vec::from_iter(trellis_golden::floats(seed).take(9)));
         let mut code = Vec::new();

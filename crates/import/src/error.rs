@@ -13,8 +13,10 @@ pub enum Error {
     RepeatedId(PointKey),
     #[error("there are no rows to import; create the collection instead")]
     NoRows,
-    #[error("one import can hold {} rows at most; upsert the rest", u32::MAX)]
+    #[error("one import can hold {} rows at most; upsert the rest", crate::MAX_ROWS)]
     TooManyRows,
+    #[error("the plan cannot be used: {0}; make another, or import without one")]
+    WrongPlan(String),
     #[error(
         "the collection would not fit in memory: over {0} different rows share a cell, and a cell is \
          built whole; raise --memory, or upsert the rows"

@@ -10,6 +10,8 @@
 //!    are, prunes the best candidates into edges, and offers a back-edge to each edge's target.
 //! 4. [`Builder::assemble`] merges the two kinds of edge, and writes a partition's records.
 //!
+//! If a builder is lost before the last stage, the others [`Builder::resume`] with what they have.
+//!
 //! Builders reach each other through [`BuilderPeers`]. [`build_in_process`] connects them without
 //! sockets.
 
@@ -30,6 +32,7 @@ mod spool;
 pub use assemble::Assembled;
 pub use builder::{Builder, BuilderPeers, Delivery, Payload, Wanted};
 pub use error::{Error, Result};
+pub use link::MAX_ROWS;
 pub use local::{BuildOptions, BuiltCollection, BuiltPartition, build_in_process};
-pub use plan::{Plan, Shape, Tolerance, graph_bytes};
+pub use plan::{AdvancePlan, Plan, Shape, Tolerance, graph_bytes};
 pub use seal::Sealed;

@@ -91,7 +91,7 @@ pub fn build_in_process(
         sealed.merge(builder.seal(&builders)?);
     }
     for builder in builders.0.values() {
-        builder.link(&sealed.sizes, &builders)?;
+        builder.link(&sealed, &builders)?;
     }
 
     let assemble = |partition: u32| {

@@ -7,10 +7,12 @@ use trellis_store::SegmentWriter;
 use trellis_types::format::{Format, FormatVersion};
 use trellis_types::{Address, CellId, PointKey};
 use trellis_vector::compact_runs;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unaligned};
 
 use crate::builder::{
-    Builder, BuilderPeers, CellBuild, DirectoryRow, PartitionBuild, Payload, split_row,
+    BackEdgeOffer, Builder, BuilderPeers, CellBuild, DirectoryRow, PartitionBuild, Payload,
+    split_row,
 };
 use crate::codes::{code_bytes, set_block};
 use crate::dense::BLOCK;
@@ -31,6 +33,8 @@ pub struct Sealed {
     /// For each cell of the collection, its number of distinct vertices, or zero if another builder
     /// has it.
     pub sizes: Vec<u32>,
+    /// A hash of every row's address. Processors of another kind may order a cell differently.
+    pub digest: u64,
 }
 
 impl Format for Sealed {
@@ -41,6 +45,7 @@ impl Format for Sealed {
 impl Sealed {
     pub fn merge(&mut self, other: Self) {
         self.rows = self.rows.saturating_add(other.rows);
+        self.digest ^= other.digest;
         self.sizes.resize(other.sizes.len(), 0);
         self.sizes.iter_mut().zip(other.sizes).for_each(|(size, other)| *size = other.max(*size));
     }
@@ -82,18 +87,20 @@ impl Builder {
             self.advance(entries.len())?;
             Ok((cell, codes.len() / size, entries))
         };
+        let mut digest = 0;
         for (first, cells) in (0..).step_by(CELLS_PER_SEND).zip(cells.chunks(CELLS_PER_SEND)) {
             let numbered = (first..first + cells.len()).into_par_iter().zip(cells);
             let mut entries = Vec::new();
             for (cell, distinct, more) in numbered.map(seal).collect::<Result<Vec<_>>>()? {
                 sizes[cell] = distinct as u32;
+                digest ^= xxh3_64_with_seed(more.as_bytes(), distinct as u64);
                 entries.extend(more);
             }
             entries
                 .chunks(ENTRIES_PER_SEND)
                 .try_for_each(|some| self.send_dir_entries(some, peers))?;
         }
-        Ok(Sealed { rows: rows as u64, sizes })
+        Ok(Sealed { rows: rows as u64, sizes, digest })
     }
 
     /// The ids that a partition's directory lists, ascending. Complete once all builders have sealed.
@@ -120,7 +127,7 @@ impl Builder {
         let centroid = self.plan.router.centroid(cell);
         let mut rows = CellRows::default();
         // Each kind is held as a point, in several copies of its code, and with its nearest others.
-        let most_kinds = most_bytes / (7 * centroid.len() + 300);
+        let most_kinds = (most_bytes / (7 * centroid.len() + 300)).min(BackEdgeOffer::MOST_SLOTS);
         build.rows.for_each(position, |piece| {
             for (id, stored) in piece.chunks_exact(self.record_bytes(Payload::Rows)).map(split_row)
             {

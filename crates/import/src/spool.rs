@@ -9,13 +9,13 @@ use zerocopy::{FromBytes, Immutable, Unaligned};
 
 /// Numbered buckets of bytes in one temporary file, which is removed when the spool is dropped.
 pub struct Spool {
-    temporary: TemporaryFile,
-    end: AtomicU64,
+    temporary: Arc<TemporaryFile>,
+    end: Arc<AtomicU64>,
     is_empty: AtomicBool,
     buckets: Vec<Mutex<Bucket>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Bucket {
     written: Vec<Extent>,
     tail: Vec<u8>,
@@ -32,11 +32,25 @@ impl Spool {
     pub fn new(disk: &Arc<dyn Disk>, buckets: usize) -> Result<Self> {
         let buckets = (0..buckets).map(|_| Mutex::default()).collect();
         Ok(Self {
-            temporary: TemporaryFile::new(disk)?,
-            end: AtomicU64::new(0),
+            temporary: Arc::new(TemporaryFile::new(disk)?),
+            end: Arc::default(),
             is_empty: true.into(),
             buckets,
         })
+    }
+
+    /// A spool with the present contents of this one. They share a file, but not their later changes.
+    pub fn fork(&self) -> Self {
+        Self {
+            temporary: self.temporary.clone(),
+            end: self.end.clone(),
+            buckets: self.buckets.iter().map(|bucket| bucket.lock().clone().into()).collect(),
+            is_empty: self.is_empty().into(),
+        }
+    }
+
+    pub fn clear(&self, bucket: usize) {
+        *self.buckets[bucket].lock() = Bucket::default();
     }
 
     /// Adds to a bucket, which keeps up to `buffer_bytes` of its latest bytes in memory.

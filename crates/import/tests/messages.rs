@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use trellis_import::{
-    Builder, BuilderPeers, Delivery, Error, Payload, Plan, Result, Shape, Wanted,
+    Builder, BuilderPeers, Delivery, Error, Payload, Plan, Result, Sealed, Shape, Wanted,
 };
 use trellis_store::{Blobs, Disk, MemoryDisk};
 use trellis_types::{CellId, Datatype, Metric, PartitionId, Schema, ServerId};
@@ -37,14 +37,15 @@ fn random_messages_and_stages_out_of_order_give_errors_and_no_panic() {
     for _ in 0..1500 {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
         let alone = Alone(Builder::new(ServerId(1), SCHEMA, plan.clone(), &disk, 1 << 20).unwrap());
-        let (builder, blobs, mut sizes) = (&alone.0, Blobs::new(disk, PartitionId(1)), vec![1; 4]);
+        let (builder, blobs) = (&alone.0, Blobs::new(disk, PartitionId(1)));
+        let mut sealed = Sealed { sizes: vec![1; 4], ..Sealed::default() };
         for step in 0..8 {
             // Mostly the proper order, so that the later stages receive bad input too.
             let action = if rng.random_bool(0.15) { rng.random_range(0..8) } else { step };
             let outcome = match action {
                 0 => builder.route(&ids, &vectors, &alone),
-                2 => builder.seal(&alone).map(|sealed| sizes = sealed.sizes),
-                4 => builder.link(&sizes, &alone),
+                2 => builder.seal(&alone).map(|result| sealed = result),
+                4 => builder.link(&sealed, &alone),
                 6 => {
                     let cell = CellId(rng.random_range(0..6));
                     let slots = vec![rng.random_range(0..60)];
@@ -121,7 +122,7 @@ fn linking_holds_few_codes_at_once_however_many_candidates_a_cell_has() {
     let watched = Watched { alone, held_bytes: 0.into(), peak_bytes: 0.into() };
     let builder = &watched.alone.0;
     builder.route(&ids, &vectors, &watched).unwrap();
-    builder.link(&builder.seal(&watched).unwrap().sizes, &watched).unwrap();
+    builder.link(&builder.seal(&watched).unwrap(), &watched).unwrap();
     let peak_bytes = watched.peak_bytes.into_inner();
     assert!((1..MEMORY_BYTES / 4).contains(&peak_bytes), "it held {peak_bytes} bytes of codes");
 }
@@ -138,7 +139,7 @@ fn cells_that_are_pruned_in_pieces_give_the_same_graph() {
         let builder = Builder::new(ServerId(1), schema, plan.clone(), &disk, memory_bytes);
         let alone = Alone(builder.unwrap());
         alone.0.route(&ids, &vectors, &alone).unwrap();
-        alone.0.link(&alone.0.seal_within(&alone, 1 << 30).unwrap().sizes, &alone).unwrap();
+        alone.0.link(&alone.0.seal_within(&alone, 1 << 30).unwrap(), &alone).unwrap();
         let blobs = Blobs::new(disk, PartitionId(1));
         [0, 1].map(|partition| alone.0.assemble(partition, &blobs).unwrap().graph.digest())
     };

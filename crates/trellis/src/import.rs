@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use trellis::files::{self, GoodRows, Inputs, Listed, s3};
 use trellis_client::{
     Access, Client, Collection, CollectionSettings, Datatype, ErrorCode, FieldType, Id,
-    ImportOptions, ImportSummary, Metric, Progress, RowSource,
+    ImportOptions, ImportRole, ImportSummary, Metric, Part, Progress, RowSource,
 };
 
 use crate::append::append;
@@ -36,8 +36,41 @@ pub struct Args {
     /// Leave out rows that cannot be saved, and of rows with one id all but the last
     #[arg(long)]
     skip_bad_rows: bool,
+    /// Be the Kth of N machines that import together, each with files of its own
+    #[arg(long, value_name = "K/N", default_value = "1/1")]
+    sender: Part,
+    /// Use a file from `trellis plan`, so that the cluster need not plan; one sender is enough
+    #[arg(long, value_name = "FILE")]
+    plan: Option<PathBuf>,
     #[command(flatten)]
     reading: files::ReadOptions,
+}
+
+#[derive(clap::Args)]
+pub struct PlanArgs {
+    /// Local files or folders: all that will be imported, or a random sample of their rows
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// How many rows will be imported [default: as many as the files have]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    rows: Option<u64>,
+    #[command(flatten)]
+    planning: trellis_bench::Planning,
+    #[command(flatten)]
+    chosen: Chosen,
+    #[command(flatten)]
+    reading: files::ReadOptions,
+}
+
+pub fn plan(PlanArgs { files, rows, planning, chosen, reading }: PlanArgs) -> Result<()> {
+    let listed: Vec<_> = files.iter().map(|path| files::list(path)).collect::<Result<_>>()?;
+    let inputs = Inputs::open(listed.into_iter().flatten().collect(), &reading)?;
+    let (settings, is_restore) = (chosen.over(inputs.settings()), inputs.exported.is_some());
+    settings.validate()?;
+    let stages = Stages::default();
+    let good = GoodRows::screen(inputs, &settings, is_restore, &stages.enter("checking rows"))?;
+    stages.end();
+    planning.run(settings.schema(), rows.unwrap_or(good.len()), &good)
 }
 
 #[derive(clap::Args)]
@@ -119,28 +152,33 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
         chosen,
         append: may_append,
         skip_bad_rows,
+        sender,
+        plan,
         reading,
     } = args;
+    let role = ImportRole::new(sender, plan.as_deref())?;
     let (began, stages) = (Instant::now(), Stages::default());
     let listed = list(&files, downloads, &stages).await?;
     let inputs = Inputs::open(listed, &reading)?;
+    let has_ids = inputs.id_type.is_some() || reading.first_id.is_some();
+    ensure!(
+        has_ids || sender.index == 0,
+        "the rows have no ids, and their numbers would repeat another sender's; give --first-id"
+    );
     let client = Client::pinned(access.clone()).await?;
     let existing = match client.collection(&name).await {
         Err(error) if error.code == ErrorCode::NotFound => None,
         found => Some(found?).filter(|collection| !collection.deleting),
     };
-    let (dim, id_type) = (inputs.dim as u32, inputs.id_type.unwrap_or_default());
+    let dim = inputs.dim as u32;
     let implied = existing
         .as_ref()
         .map(Collection::settings)
         .filter(|_| may_append || inputs.exported.is_none());
-    let implied = implied
-        .or(inputs.exported.clone())
-        .unwrap_or(CollectionSettings { id_type, ..CollectionSettings::new(dim) });
+    let implied = implied.unwrap_or(inputs.settings());
     let settings = chosen.over(CollectionSettings { dim, ..implied });
     settings.validate()?;
     if let Some(existing) = &existing {
-        let has_ids = inputs.id_type.is_some() || reading.first_id.is_some();
         check_fillable(&client, existing, &settings, may_append, has_ids).await?;
     }
 
@@ -158,7 +196,7 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     }
     let summary = if existing.is_some() {
         append(&Client::connect(access).await?, &name, rows, &stages.enter("saving rows")).await?
-    } else if is_restore && rows.is_empty() {
+    } else if is_restore && rows.is_empty() && sender.count == 1 {
         ImportSummary {
             rows: 0,
             partitions: client.create_collection(&name, settings).await?.partitions,
@@ -166,7 +204,7 @@ async fn load(args: Args, downloads: Option<&Path>) -> Result<()> {
     } else {
         let CollectionSettings { metric, datatype, target_recall, .. } = settings;
         let options = ImportOptions { metric, datatype, target_recall: Some(target_recall) };
-        import(&client, &name, options, rows).await?
+        client.import_as(role, &name, options, rows, |progress| stages.show(progress)).await?
     };
     stages.end();
     let (seconds, rows) = (began.elapsed().as_secs_f64(), HumanCount(summary.rows));

@@ -46,6 +46,8 @@ enum Command {
     Cluster(cluster::ClusterCommand),
     /// Create or fill a collection from files: Parquet, .npy, .fbin, .fvecs and their kin
     Import(import::Args),
+    /// Plan a large import beforehand, with no cluster
+    Plan(import::PlanArgs),
     /// Write a collection to a Parquet file, which `import` restores
     Export(export::Args),
     /// Back a collection up while it serves, or restore one
@@ -74,6 +76,7 @@ fn main() -> ExitCode {
         Command::Key(args) => secrets::key(args),
         Command::Cluster(command) => cluster::run(command),
         Command::Import(args) => block_on(import::run(args)),
+        Command::Plan(args) => import::plan(args),
         Command::Export(args) => block_on(export::run(args)),
         Command::Backup(command) => block_on(backup::run(command)),
         Command::Status(args) => block_on(status::run(args)),

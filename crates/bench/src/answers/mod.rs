@@ -6,4 +6,4 @@ mod write_history;
 
 pub use check::{AnswerBreach, AnswerBreaches, check, check_order};
 pub use score::{Grade, RecallScorer, Sample, verify_distance};
-pub use write_history::{FIRST_PROBE_ID, SearchSpan, WriteHistory};
+pub use write_history::{FIRST_PROBE_ID, SavedHistory, SearchSpan, WriteHistory};

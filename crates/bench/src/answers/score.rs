@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use trellis_api::Hit;
 use trellis_standin::{ExactSearch, distance};
 use trellis_types::{Datatype, Metric, Schema};
@@ -15,7 +16,7 @@ use crate::data::catalogue::{FilterShape, Wanted};
 use crate::data::{Queries, Vectors};
 
 /// A search that was kept for scoring.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
     pub number: u64,
     pub due: Duration,
@@ -31,6 +32,7 @@ pub struct Grade {
     pub breach: Option<AnswerBreach>,
 }
 
+#[derive(Clone, Copy)]
 pub struct RecallScorer<'a> {
     pub schema: Schema,
     pub k: usize,
@@ -42,22 +44,36 @@ pub struct RecallScorer<'a> {
 impl RecallScorer<'_> {
     /// For each sample, the distance of the k-th nearest id that was live throughout its search.
     pub fn radii(&self, samples: &[Sample], history: &WriteHistory) -> Vec<f32> {
-        if samples.is_empty() {
-            return Vec::new();
-        }
-        let queries: Vec<f32> = samples.iter().flat_map(|sample| self.query(sample)).collect();
-        let Schema { metric, dim, .. } = self.schema;
-        let filters = Vec::from_iter(samples.iter().map(|sample| self.wanted(sample)));
-        let truth = ExactSearch { metric, dim, queries: &queries, k: self.k }.run(
-            history.ids(),
-            |first, out| self.vectors.fill(first, out),
+        Self::radii_of_runs(&[(*self, samples, history)]).concat()
+    }
+
+    /// As [`Self::radii`], in one pass for several runs on the same vectors and under one metric.
+    pub fn radii_of_runs(runs: &[(Self, &[Sample], &WriteHistory)]) -> Vec<Vec<f32>> {
+        let searches = Vec::from_iter(runs.iter().flat_map(|(scorer, samples, history)| {
+            samples.iter().map(move |sample| (scorer, sample, history, scorer.wanted(sample)))
+        }));
+        let Some(&(&Self { schema: Schema { metric, dim, .. }, vectors, .. }, ..)) =
+            searches.first()
+        else {
+            return vec![Vec::new(); runs.len()];
+        };
+        let queries = Vec::from_iter(searches.iter().flat_map(|search| search.0.query(search.1)));
+        let k = runs.iter().map(|run| run.0.k).fold(1, usize::max);
+        let ids = runs.iter().map(|run| run.2.ids());
+        let truth = ExactSearch { metric, dim, queries: &queries, k }.run(
+            ids.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default(),
+            |first, out| vectors.fill(first, out),
             |query, id| {
-                self.vectors.admits(filters[query].as_ref(), id)
-                    && history.was_live(id, samples[query].span)
+                let (_, sample, history, filter) = &searches[query];
+                vectors.admits(filter.as_ref(), id) && history.was_live(id, sample.span)
             },
         );
-        let kth = truth.iter().map(|nearest| nearest.get(self.k - 1));
-        kth.map(|neighbour| neighbour.map_or(f32::INFINITY, |kth| kth.distance)).collect()
+        let mut truth = truth.iter();
+        let radii = |(scorer, samples, _): &(Self, &[Sample], _)| {
+            let kth = truth.by_ref().take(samples.len()).map(|nearest| nearest.get(scorer.k - 1));
+            kth.map(|neighbour| neighbour.map_or(f32::INFINITY, |kth| kth.distance)).collect()
+        };
+        runs.iter().map(radii).collect()
     }
 
     pub fn grade_all(&self, samples: &[Sample], radii: &[f32]) -> Vec<Grade> {

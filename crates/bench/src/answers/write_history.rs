@@ -9,15 +9,18 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::data::{Population, WriteKind};
 
 /// Ids from this one up belong to the `freshness` workload, which checks them itself.
 pub const FIRST_PROBE_ID: u64 = 1 << 62;
 
 const NEVER: u64 = u64::MAX;
+const SAVED_STEP_NS: u64 = 100_000;
 
 /// When a search was under way, in time since the run began.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SearchSpan {
     pub sent: Duration,
     pub answered: Duration,
@@ -42,7 +45,40 @@ struct Times {
     saved: u64,
 }
 
+/// A history in a file. Times are rounded outwards to [`SAVED_STEP_NS`], so that a batch's are equal.
+#[derive(Serialize, Deserialize)]
+pub struct SavedHistory {
+    population: Population,
+    runs: [Vec<EqualWrites>; 2],
+}
+
+/// A number of consecutive writes, when they were sent, and when they were saved.
+#[derive(Serialize, Deserialize)]
+struct EqualWrites(usize, Option<u64>, Option<u64>);
+
+impl From<&SavedHistory> for WriteHistory {
+    fn from(SavedHistory { population, runs }: &SavedHistory) -> Self {
+        let ns = |steps: Option<u64>| steps.unwrap_or(NEVER).saturating_mul(SAVED_STEP_NS).into();
+        let expand = |&EqualWrites(count, sent, saved): &EqualWrites| {
+            (0..count).map(move |_| WriteTimes { sent_ns: ns(sent), saved_ns: ns(saved) })
+        };
+        let entries = runs.each_ref().map(|runs| runs.iter().flat_map(expand).collect());
+        Self { population: population.clone(), entries }
+    }
+}
+
 impl WriteHistory {
+    pub fn save(&self) -> SavedHistory {
+        let known = |ns: &AtomicU64| Some(ns.load(SeqCst)).filter(|&ns| ns != NEVER);
+        let sent = |times: &WriteTimes| Some(known(&times.sent_ns)? / SAVED_STEP_NS);
+        let saved = |times: &WriteTimes| Some(known(&times.saved_ns)?.div_ceil(SAVED_STEP_NS));
+        let runs = self.entries.each_ref().map(|entries| {
+            let runs = entries.chunk_by(|a, b| (sent(a), saved(a)) == (sent(b), saved(b)));
+            runs.map(|run| EqualWrites(run.len(), sent(&run[0]), saved(&run[0]))).collect()
+        });
+        SavedHistory { population: self.population.clone(), runs }
+    }
+
     pub fn new(population: Population, inserts: u64, deletes: u64) -> Self {
         assert!(WriteKind::BOTH.iter().all(|&write| population.progress(write).owed.is_empty()));
         let blank = |_| WriteTimes { sent_ns: NEVER.into(), saved_ns: NEVER.into() };
@@ -147,9 +183,14 @@ pub mod tests {
         let inserted = write_from_10_to_20_ms(&history, WriteKind::Insert, 2);
         let deleted = write_from_10_to_20_ms(&history, WriteKind::Delete, 2);
         let searches = [span_ms(1, 9), span_ms(9, 11), span_ms(19, 21), span_ms(21, 22)];
-        assert_eq!(searches.map(|s| history.was_live(inserted, s)), [false, false, false, true]);
-        assert_eq!(searches.map(|s| history.was_live(deleted, s)), [true, false, false, false]);
-        assert_eq!(history.ids(), 0..103);
+        for history in [WriteHistory::from(&history.save()), history] {
+            assert_eq!(
+                searches.map(|s| history.was_live(inserted, s)),
+                [false, false, false, true]
+            );
+            assert_eq!(searches.map(|s| history.was_live(deleted, s)), [true, false, false, false]);
+            assert_eq!(history.ids(), 0..103);
+        }
     }
 
     #[test]

@@ -47,6 +47,8 @@ impl Vectors {
 pub struct LiveRows {
     pub standin: Arc<Standin>,
     pub population: Population,
+    /// Which of the live rows, by their positions.
+    pub range: Range<u64>,
 }
 
 impl RowSource for LiveRows {
@@ -55,11 +57,12 @@ impl RowSource for LiveRows {
     }
 
     fn len(&self) -> u64 {
-        self.population.live()
+        self.range.end - self.range.start
     }
 
     fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
-        let ids: Vec<u64> = range.map(|index| self.population.live_id(index)).collect();
+        let ids: Vec<u64> =
+            range.map(|index| self.population.live_id(self.range.start + index)).collect();
         let rows: Vec<_> = ids.iter().map(|&id| self.standin.row(RowStream::BASE, id)).collect();
         Ok(Rows { ids, vectors: rows.into_flattened() })
     }

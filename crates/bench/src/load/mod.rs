@@ -7,5 +7,6 @@ mod trial;
 mod writes;
 
 pub use assistant::assist;
+pub use pace::{open_loop, poisson};
 pub use trial::{Pace, RunningTrial, Trial};
 pub use writes::Writer;

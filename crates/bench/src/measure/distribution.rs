@@ -73,6 +73,8 @@ pub struct Latency {
     pub p99: f64,
     pub p999: f64,
     pub max: f64,
+    /// The share that took longer than the usual deadline.
+    pub over_50_ms: f64,
 }
 
 impl Latencies {
@@ -91,6 +93,7 @@ impl Latencies {
 
     pub fn in_ms(&self) -> Latency {
         let at = |share| self.micros.0.value_at_quantile(share) as f64 / 1e3;
-        Latency { p50: at(0.5), p99: at(0.99), p999: at(0.999), max: at(1.0) }
+        let over_50_ms = 1.0 - self.micros.0.quantile_below(50_000);
+        Latency { p50: at(0.5), p99: at(0.99), p999: at(0.999), max: at(1.0), over_50_ms }
     }
 }

@@ -143,7 +143,7 @@ impl TimelinePoint {
 }
 
 impl RecallFigures {
-    fn of<'a>(grades: impl Iterator<Item = &'a Grade> + Clone) -> Option<Self> {
+    pub fn of<'a>(grades: impl Iterator<Item = &'a Grade> + Clone) -> Option<Self> {
         let samples = grades.clone().count();
         let mean = grades.clone().map(|grade| grade.recall).sum::<f64>() / samples as f64;
         let squares: f64 = grades.map(|grade| (grade.recall - mean).powi(2)).sum();
@@ -164,12 +164,17 @@ impl Observed {
     /// because exact search over 100M rows takes about as long as a full-length trial. The samples'
     /// distances are still checked.
     pub fn score_unless_failed(&self, target: &Target, queries: &Queries) -> TrialReport {
+        let report = self.without_recall(target, queries);
+        if report.unmet.is_empty() { self.score(target, queries) } else { report }
+    }
+
+    pub fn without_recall(&self, target: &Target, queries: &Queries) -> TrialReport {
         let anywhere = vec![f32::INFINITY; self.searches.samples.len()];
         let mut report = self.score_within(&self.scorer(target, queries), &anywhere);
         report.figures.recall = None;
         report.windows.iter_mut().for_each(|window| window.recall = None);
         report.unmet = conditions::unmet(&report.figures, report.p99_under_ms);
-        if report.unmet.is_empty() { self.score(target, queries) } else { report }
+        report
     }
 
     pub fn scorer<'a>(&self, target: &'a Target, queries: &'a Queries) -> RecallScorer<'a> {

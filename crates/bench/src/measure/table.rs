@@ -248,7 +248,7 @@ impl Display for RecallFigures {
 
 impl Display for Latency {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let Self { p50, p99, p999, max } = self;
+        let Self { p50, p99, p999, max, .. } = self;
         write!(f, "p50 {p50:.2}, p99 {p99:.2}, p99.9 {p999:.2}, max {max:.2} ms")
     }
 }

@@ -60,7 +60,7 @@ pub fn examine_fresh_import(
     target.name = format!("{name}-fresh");
     target.state_file = None;
     let started = Instant::now();
-    import_live_rows(control, &target.name, settings, &target.population)?;
+    import_live_rows(control, &target.name, settings, Default::default(), &target.population)?;
     let found = examine(&mut target, asking, queries, started);
     target.control.runtime.block_on(target.control.client.delete_collection(&target.name))?;
     found

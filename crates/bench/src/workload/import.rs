@@ -6,11 +6,11 @@ use std::time::Instant;
 
 use anyhow::Result;
 use serde::Serialize;
-use trellis_client::{ImportOptions, Progress};
+use trellis_client::{ImportOptions, ImportRole, Progress};
 use trellis_standin::Standin;
 
 use super::WorkloadReport;
-use crate::args::Load;
+use crate::args::{DataArgs, Load};
 use crate::data::{LiveRows, Population};
 use crate::measure::row;
 use crate::target::BenchClient;
@@ -23,13 +23,15 @@ pub struct Imported {
 }
 
 pub fn run(options: &Load) -> Result<Imported> {
-    let Load { place, rows, metric, datatype, target_recall, payloads } = options;
+    let Load { place, data, sender, plan, target_recall, payloads } = options;
+    let DataArgs { rows, metric, datatype } = data;
+    let role = ImportRole::new(*sender, plan.as_deref())?;
     let control = BenchClient::shared(&place.access)?;
     let mut population = Population::new(place.seed, *rows);
     population.has_payloads = *payloads;
     let settings =
         ImportOptions { metric: *metric, datatype: *datatype, target_recall: Some(*target_recall) };
-    let imported = import_live_rows(&control, &place.collection, settings, &population)?;
+    let imported = import_live_rows(&control, &place.collection, settings, role, &population)?;
     place.state_file().save(&population)?;
     Ok(imported)
 }
@@ -39,17 +41,19 @@ pub fn import_live_rows(
     control: &BenchClient,
     name: &str,
     settings: ImportOptions,
+    role: ImportRole,
     population: &Population,
 ) -> Result<Imported> {
     let standin = Arc::new(Standin::new(population.seed));
-    let source = Arc::new(LiveRows { standin, population: population.clone() });
+    let range = role.sender.range_of(population.live());
+    let source = Arc::new(LiveRows { standin, population: population.clone(), range });
     let (started, current) = (Instant::now(), Mutex::new(""));
     let announce = move |Progress { stage, .. }| {
         if std::mem::replace(&mut *current.lock().expect("never poisoned"), stage) != stage {
             eprintln!("{:>6.1} s  {stage}", started.elapsed().as_secs_f64());
         }
     };
-    control.runtime.block_on(control.client.import(name, settings, source, announce))?;
+    control.runtime.block_on(control.client.import_as(role, name, settings, source, announce))?;
     let seconds = started.elapsed().as_secs_f64();
     let made = control.collection(name)?;
     Ok(Imported { rows: made.count, seconds, partitions: made.partitions })

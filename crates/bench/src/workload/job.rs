@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::WorkloadReport;
+use super::{WorkloadReport, score};
 use crate::args::RunArgs;
 use crate::data::{Queries, TrafficShape};
 use crate::load::{Pace, Trial};
@@ -15,8 +15,12 @@ pub fn run(options: &RunArgs) -> Result<TrialReport> {
     trial.inserts_per_s = options.inserts.unwrap_or(trial.inserts_per_s);
     trial.deletes_per_s = options.deletes.unwrap_or(trial.deletes_per_s);
     let mut target = Target::of_standin(&options.place)?;
-    target.assistants.clone_from(&options.assistants);
-    hold(&mut target, &trial, options.job.traffic)
+    target.assistants.clone_from(&options.machines.assistants);
+    let (observed, queries) = observe(&mut target, &trial, options.job.traffic)?;
+    match &options.machines.save_replies {
+        Some(dir) => score::defer(dir, &observed, &target, &queries),
+        None => Ok(observed.score(&target, &queries)),
+    }
 }
 
 /// Waits for the cluster's backlogs to drain, runs a trial on queries that have not been asked

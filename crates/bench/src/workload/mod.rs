@@ -1,14 +1,17 @@
 //! One file for each thing that `trellis bench` can be asked to do.
 
+pub mod echo;
 mod examine;
 pub mod freshness;
 pub mod generate;
 pub mod grow;
 pub mod import;
 pub mod job;
+pub mod plan;
 pub mod rated;
 pub mod recall;
 pub mod replace;
+pub mod score;
 
 use std::fmt::Display;
 

@@ -6,8 +6,8 @@ use std::fmt::{self, Display, Formatter};
 use anyhow::{Result, anyhow};
 use serde::Serialize;
 
-use super::WorkloadReport;
 use super::job::{hold, observe};
+use super::{WorkloadReport, score};
 use crate::args::Rated;
 use crate::data::TrafficShape;
 use crate::load::{Pace, Trial};
@@ -43,7 +43,7 @@ pub struct Rating {
 
 pub fn run(options: &Rated) -> Result<Rating> {
     let mut target = Target::of_standin(&options.place)?;
-    target.assistants.clone_from(&options.assistants);
+    target.assistants.clone_from(&options.machines.assistants);
     let traffic = options.job.traffic;
     prime(&mut target, options)?;
     let mut trials = Vec::new();
@@ -57,7 +57,10 @@ pub fn run(options: &Rated) -> Result<Rating> {
         };
         let mut attempt = || -> Result<TrialReport> {
             let (observed, queries) = observe(&mut target, &trial, traffic)?;
-            let report = observed.score_unless_failed(&target, &queries);
+            let report = match &options.machines.save_replies {
+                Some(dir) => score::defer(dir, &observed, &target, &queries)?,
+                None => observed.score_unless_failed(&target, &queries),
+            };
             eprintln!("{}", report.summary());
             Ok(report)
         };

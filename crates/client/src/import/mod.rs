@@ -1,6 +1,7 @@
 //! Bulk loading of a new collection. The client only reads rows and sends them: first a sample,
 //! from which one server makes the plan, and then all of them, spread over every server.
 
+mod role;
 mod session;
 mod source;
 
@@ -8,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 pub use trellis_api::proto::Imported as ImportSummary;
 use trellis_api::proto::import_client::ImportClient;
@@ -19,6 +21,7 @@ use trellis_api::proto::{
 use trellis_api::{CollectionSettings, Datatype, Error, ErrorCode, Metric, Result, pack_vector};
 pub use trellis_types::PointSchema;
 
+pub use self::role::{ImportRole, Part};
 use self::session::ImportSession;
 pub use self::source::{Progress, RowSource, RowTexts, Rows, SourceError};
 use crate::Client;
@@ -29,6 +32,7 @@ const BATCH_BYTES: usize = 4 << 20;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(300);
 const PING_TIMEOUT: Duration = Duration::from_secs(60);
+const MOST_CALLS: usize = 4;
 const REACH_TIMEOUT: Duration = Duration::from_secs(5);
 
 type ImportStub = ImportClient<GrpcChannel>;
@@ -62,18 +66,46 @@ impl Client {
         source: Arc<dyn RowSource>,
         progress: impl Fn(Progress) + Send + Sync,
     ) -> Result<ImportSummary> {
+        self.import_as(ImportRole::default(), name, options, source, progress).await
+    }
+
+    /// As [`Self::import`], as one of several senders or with a plan. The import begins when all senders
+    /// have called, and fails for all if any gives up.
+    pub async fn import_as(
+        &self,
+        ImportRole { sender, plan }: ImportRole,
+        name: &str,
+        options: ImportOptions,
+        source: Arc<dyn RowSource>,
+        progress: impl Fn(Progress) + Send + Sync,
+    ) -> Result<ImportSummary> {
         let settings = options.settings(source.dim().try_into().unwrap_or(u32::MAX));
         let PointSchema { id_type, fields } = source.point_schema();
         let settings = CollectionSettings { id_type, fields, ..settings };
         settings.validate()?;
         let settings = Some(settings.into());
-        let start = ImportStart { collection: name.to_owned(), settings, rows: source.len() };
+        let start = ImportStart {
+            collection: name.to_owned(),
+            settings,
+            rows: source.len(),
+            sender: sender.index,
+            senders: sender.count,
+            has_plan: plan.is_some(),
+            resumes: true,
+        };
 
         let server = self.routes.any_server(&[]).expect("a client knows at least one server");
-        let mut session = ImportSession::open(self.import_stub(&server.url)?, start).await?;
-        let outcome = run(self, &mut session, &source, &progress).await;
-        session.close().await;
-        outcome
+        let (mut url, plan) = (server.url.clone(), plan.unwrap_or_default());
+        for _ in 0..MOST_CALLS {
+            let mut session = ImportSession::open(self.import_stub(&url)?, start.clone()).await?;
+            let ending = run(self, &mut session, sender, &plan, &source, &progress).await;
+            session.close().await;
+            match ending? {
+                Ending::Imported(summary) => return Ok(summary),
+                Ending::Elsewhere(other) => url = other,
+            }
+        }
+        Err(Error::unavailable("the servers disagree on which has this import; run it again"))
     }
 
     /// A new connection to a server, so that the import does not hold up searches.
@@ -82,35 +114,67 @@ impl Client {
     }
 }
 
+enum Ending {
+    Imported(ImportSummary),
+    /// Another sender has begun the import, at this URL.
+    Elsewhere(String),
+}
+
+/// Does what the server asks, until it ends the call.
 async fn run(
     client: &Client,
     session: &mut ImportSession,
+    sender: Part,
+    plan: &Bytes,
     source: &Arc<dyn RowSource>,
     progress: &(impl Fn(Progress) + Sync),
-) -> Result<ImportSummary> {
-    let Event::SampleRows(count) = session.next().await? else { return Err(out_of_turn()) };
-    progress(Progress { stage: "planning", done: 0, total: 1 });
-    for batch in read(source, move |source| Ok((source.sample(count)?, Vec::new()))).await? {
-        session.send(Step::Sample(batch)).await?;
-    }
-    session.send(Step::Finished(Empty {})).await?;
-    let Event::Intake(intake) = session.next().await? else { return Err(out_of_turn()) };
-    progress(Progress { stage: "planning", done: 1, total: 1 });
-
-    let servers = reachable(client, &intake).await.unwrap_or_else(|| vec![session.stub.clone()]);
-    tokio::select! {
-        sent = send_rows(&servers, intake.import, source, progress) => sent?,
-        event = session.next() => return Err(event.err().unwrap_or_else(out_of_turn)),
-    }
-    session.send(Step::Finished(Empty {})).await?;
+) -> Result<Ending> {
+    let planning = |done| progress(Progress { stage: "planning", done, total: 1 });
+    // Once the rows have been sent, a lost call may hide a success.
+    let mut failed: fn(_) -> Error = Error::from;
     loop {
-        match session.next_or(|status| Failure::from(status).of_change()).await? {
+        match session.next_or(failed).await? {
+            Event::SampleRows(count) => {
+                planning(0);
+                let sample = read(source, move |source| Ok((source.sample(count)?, Vec::new())));
+                for batch in sample.await? {
+                    session.send(Step::Sample(batch)).await?;
+                }
+            }
+            Event::SendPlan(_) => {
+                planning(0);
+                for piece in plan.chunks(BATCH_BYTES) {
+                    session.send(Step::Plan(plan.slice_ref(piece))).await?;
+                }
+            }
+            Event::Intake(intake) => {
+                if intake.round == 0 {
+                    planning(1);
+                }
+                failed = Error::from;
+                let servers = reachable(client, &intake).await;
+                let servers = servers.unwrap_or_else(|| vec![session.stub.clone()]);
+                let sent = tokio::select! {
+                    sent = send_rows(&servers, &intake, sender, source, progress) => sent,
+                    event = session.next() => return Err(event.err().unwrap_or_else(out_of_turn)),
+                };
+                match sent {
+                    Err(error) if error.code == ErrorCode::Unavailable => {
+                        session.send(Step::Interrupted(error.message)).await?;
+                        continue;
+                    }
+                    sent => sent?,
+                }
+                failed = |status| Failure::from(status).of_change();
+            }
             Event::Progress(at) => {
                 progress(Progress { stage: describe(at.stage()), done: at.done, total: at.total });
+                continue;
             }
-            Event::Imported(summary) => return Ok(summary),
-            Event::SampleRows(_) | Event::Intake(_) => return Err(out_of_turn()),
+            Event::Imported(summary) => return Ok(Ending::Imported(summary)),
+            Event::Elsewhere(url) => return Ok(Ending::Elsewhere(url)),
         }
+        session.send(Step::Finished(Empty {})).await?;
     }
 }
 
@@ -119,7 +183,7 @@ async fn run(
 async fn reachable(client: &Client, intake: &ImportIntake) -> Option<Vec<ImportStub>> {
     let reach = async |url: &String| {
         let mut stub = client.import_stub(url).ok()?;
-        let nothing = SendRowsRequest { import: intake.import, rows: None };
+        let nothing = SendRowsRequest { import: intake.import, round: intake.round, rows: None };
         tokio::time::timeout(REACH_TIMEOUT, stub.send_rows(nothing)).await.ok()?.ok()?;
         Some(stub)
     };
@@ -129,24 +193,27 @@ async fn reachable(client: &Client, intake: &ImportIntake) -> Option<Vec<ImportS
 
 async fn send_rows(
     servers: &[ImportStub],
-    import: u32,
+    &ImportIntake { import, round, .. }: &ImportIntake,
+    sender: Part,
     source: &Arc<dyn RowSource>,
     progress: &(impl Fn(Progress) + Sync),
 ) -> Result<()> {
     let total = source.len();
     let batch_rows = source.batch_rows().max(1);
+    let first = sender.range_of(servers.len() as u64).start;
     let send = |batch: u64| {
-        let mut server = servers[batch as usize % servers.len()].clone();
+        let mut server = servers[(first + batch) as usize % servers.len()].clone();
         let range: Range<u64> = batch * batch_rows..total.min((batch + 1) * batch_rows);
         async move {
             let count = range.end - range.start;
             for rows in read(source, move |source| source.read_with_texts(range)).await? {
-                send_batch(&mut server, SendRowsRequest { import, rows: Some(rows) }).await?;
+                send_batch(&mut server, SendRowsRequest { import, round, rows: Some(rows) })
+                    .await?;
             }
             Ok::<_, Error>(count)
         }
     };
-    let in_flight = (2 * servers.len()).clamp(6, 48);
+    let in_flight = (2 * servers.len() / sender.count as usize).clamp(6, 48);
     let mut sent =
         stream::iter(0..total.div_ceil(batch_rows)).map(send).buffer_unordered(in_flight);
     let mut done = 0;
@@ -220,6 +287,7 @@ fn into_batches(
 
 fn describe(stage: ImportStage) -> &'static str {
     match stage {
+        ImportStage::Gathering => "waiting for senders",
         ImportStage::Sealing => "ordering cells",
         ImportStage::Linking => "linking the graph",
         ImportStage::Writing => "writing partitions",

@@ -74,6 +74,7 @@ pub trait RowSource: Send + Sync {
 }
 
 /// How far an import has come. Stages arrive in order, and `done` only grows within one.
+/// After a server is lost, they come again from "sending rows" on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Progress {
     /// A few words for a progress bar, such as "sending rows".

@@ -4,9 +4,13 @@ use trellis_vector::prefetch;
 
 use super::kernel::{self, Line};
 
-/// An entry has the distance's bits in its high half and the target's number in its low half, so
-/// entries sort by distance as integers.
-const VACANT: u64 = (f32::INFINITY.to_bits() as u64) << 32;
+/// An entry has the target's number in so many low bits, and above it the distance, so entries sort
+/// by distance as integers. That leaves a distance 17 significant bits, and its codes had 8.
+pub const NUMBER_BITS: usize = 40;
+const NUMBER_MASK: u64 = (1 << NUMBER_BITS) - 1;
+/// A distance's sign is shifted out.
+const DISTANCE_SHIFT: u32 = 33;
+const VACANT: u64 = (f32::INFINITY.to_bits() as u64) << DISTANCE_SHIFT;
 const PER_LINE: usize = size_of::<Line>() / size_of::<u64>();
 
 pub struct Lists {
@@ -33,9 +37,14 @@ impl Lists {
     }
 
     pub fn with_distances(&self, row: usize) -> impl Iterator<Item = (u32, f32)> {
+        self.numbered(row).map(|(target, distance)| (target as u32, distance))
+    }
+
+    /// As [`Self::with_distances`], for targets that are not numbered from zero.
+    pub fn numbered(&self, row: usize) -> impl Iterator<Item = (u64, f32)> {
         let entries: &[u64] = zerocopy::transmute_ref!(self.list(row));
         let taken = entries[..self.capacity].iter().take_while(|&&entry| entry < VACANT);
-        taken.map(|&entry| (entry as u32, distance_of(entry)))
+        taken.map(|&entry| (entry & NUMBER_MASK, distance_of(entry)))
     }
 
     /// The squared distance that a target must beat to join a row's list.
@@ -51,11 +60,13 @@ impl Lists {
 
     /// Call [`Self::lower_limit`] afterwards.
     #[inline]
-    pub(super) fn offer(&mut self, row: usize, target: u32, distance: f32) {
+    pub(super) fn offer(&mut self, row: usize, target: u64, distance: f32) {
         let lines = self.capacity.div_ceil(PER_LINE);
         let list = &mut self.lines[row * lines..][..lines];
-        // Rounding can take the distance to a very near target below zero.
-        kernel::insert(list, u64::from(distance.abs().to_bits()) << 32 | u64::from(target));
+        // Rounding can take the distance to a very near target below zero. It is rounded up here,
+        // so that a list's limit lets in every target that ties with its last, in any order.
+        let high = (u64::from(distance.to_bits()) << DISTANCE_SHIFT).saturating_add(NUMBER_MASK);
+        kernel::insert(list, high & !NUMBER_MASK | target);
     }
 
     /// Brings a row's limit up to date, and returns it. Just after an offer, this waits for its store.
@@ -74,5 +85,5 @@ impl Lists {
 }
 
 fn distance_of(entry: u64) -> f32 {
-    f32::from_bits((entry >> 32) as u32)
+    f32::from_bits(((entry & !NUMBER_MASK) >> DISTANCE_SHIFT) as u32)
 }

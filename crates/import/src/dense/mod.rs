@@ -14,7 +14,7 @@ use trellis_vector::prefetch;
 
 pub use self::kernel::BLOCK;
 use self::kernel::Scan;
-pub use self::lists::Lists;
+pub use self::lists::{Lists, NUMBER_BITS};
 use self::queries::Queries;
 pub use self::targets::Targets;
 use crate::codes::code_bytes;
@@ -146,7 +146,8 @@ impl<'a> Party<'a> {
         let Self { rows, queries, limits, waiting } = self;
         for &(query, target, score) in &*waiting {
             let distance = score + queries.norms[query as usize];
-            lists.offer(rows[query as usize] as usize, targets.numbers[target as usize], distance);
+            let number = targets.first + u64::from(targets.slots[target as usize]);
+            lists.offer(rows[query as usize] as usize, number, distance);
         }
         for query in waiting.drain(..).map(|(query, ..)| query as usize) {
             limits[query] = lists.lower_limit(rows[query] as usize) - queries.norms[query];

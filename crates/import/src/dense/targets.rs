@@ -8,54 +8,55 @@ use crate::codes::{self, code_bytes};
 
 pub struct Targets<'a> {
     pub centroid: &'a [f32],
-    /// The number by which lists know each target.
-    pub(super) numbers: Vec<u32>,
+    /// Lists know a target by this number plus its slot, which is its position among the codes.
+    pub(super) first: u64,
+    pub(super) slots: Vec<u32>,
     quads: Vec<Quads>,
     factors: Vec<Factors>,
 }
 
 impl<'a> Targets<'a> {
     /// The targets are numbered from `first`. Those whose codes name one block are kept together.
-    pub fn new(codes: &[u8], centroid: &'a [f32], first: u32) -> Self {
+    pub fn new(codes: &[u8], centroid: &'a [f32], first: u64) -> Self {
         Self::one_in(1, codes, centroid, first)
     }
 
     /// Takes every `step`th code as a target. Each keeps the number that it has among all of the
     /// codes.
-    pub fn one_in(step: u32, codes: &[u8], centroid: &'a [f32], first: u32) -> Self {
+    pub fn one_in(step: u32, codes: &[u8], centroid: &'a [f32], first: u64) -> Self {
         let (depth, size) = (centroid.len().div_ceil(4), code_bytes(centroid.len()));
         let key =
             |(number, code): (u32, _)| u64::from(codes::block(code)) << 32 | u64::from(number);
-        let numbered = (first..).zip(codes.chunks_exact(size)).step_by(step as usize);
+        let numbered = (0..).zip(codes.chunks_exact(size)).step_by(step as usize);
         let mut keys = Vec::from_iter(numbered.map(key));
         keys.sort_unstable();
-        let numbers = Vec::from_iter(keys.iter().map(|&key| key as u32));
+        let slots = Vec::from_iter(keys.iter().map(|&key| key as u32));
 
-        let blocks = numbers.len().div_ceil(BLOCK);
+        let blocks = slots.len().div_ceil(BLOCK);
         let mut quads = vec![Quads([[0; 4]; BLOCK]); blocks * depth];
         let absent =
             Factors { bias: [0; BLOCK], scale: [0.0; BLOCK], norm: [f32::INFINITY; BLOCK] };
         let mut factors = vec![absent; blocks];
-        for (at, number) in numbers.iter().enumerate() {
-            let (block, code) = (at / BLOCK, &codes[(number - first) as usize * size..][..size]);
+        for (at, &slot) in slots.iter().enumerate() {
+            let (block, code) = (at / BLOCK, &codes[slot as usize * size..][..size]);
             place(code, at % BLOCK, &mut quads[block * depth..][..depth], &mut factors[block]);
         }
-        Self { centroid, numbers, quads, factors }
+        Self { centroid, first, slots, quads, factors }
     }
 
-    /// One target for each block, made from the same `codes` and `first`. A point's distance to a
+    /// One target for each block, made from the same `codes`. A point's distance to a
     /// block's *guide* is its squared distance to the centroid, plus how much farther the block's
     /// targets are from it, on average, than all of the cell's.
-    pub fn guides(&self, codes: &[u8], first: u32) -> Self {
+    pub fn guides(&self, codes: &[u8]) -> Self {
         let (dim, size) = (self.centroid.len(), code_bytes(self.centroid.len()));
         let (origin, mut means, mut norms) = (vec![0.0; dim], Vec::new(), Vec::new());
-        for (numbers, factors) in self.numbers.chunks(BLOCK).zip(&self.factors) {
-            let (share, mut mean) = ((numbers.len() as f32).recip(), origin.clone());
-            for number in numbers {
-                add(&codes[(number - first) as usize * size..][..size], share, &mut mean);
+        for (slots, factors) in self.slots.chunks(BLOCK).zip(&self.factors) {
+            let (share, mut mean) = ((slots.len() as f32).recip(), origin.clone());
+            for &slot in slots {
+                add(&codes[slot as usize * size..][..size], share, &mut mean);
             }
             codes::encode(&mean, &origin, &mut means);
-            norms.push(factors.norm[..numbers.len()].iter().map(|norm| norm * share).sum::<f32>());
+            norms.push(factors.norm[..slots.len()].iter().map(|norm| norm * share).sum::<f32>());
         }
         let usual: f32 = norms.iter().map(|norm| norm / norms.len() as f32).sum();
         let mut guides = Self::new(&means, self.centroid, 0);

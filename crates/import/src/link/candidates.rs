@@ -23,10 +23,10 @@ pub struct Visited<'a> {
 }
 
 impl<'a> Visited<'a> {
-    pub fn new(codes: &[u8], centroid: &'a [f32], first: u32) -> Self {
+    pub fn new(codes: &[u8], centroid: &'a [f32], first: u64) -> Self {
         let landmarks = Targets::one_in(LANDMARK_STEP, codes, centroid, first);
         let all = Targets::new(codes, centroid, first);
-        Self { guides: all.guides(codes, first), all, landmarks }
+        Self { guides: all.guides(codes), all, landmarks }
     }
 
     pub fn centroid(&self) -> &[f32] {
@@ -54,18 +54,18 @@ impl Candidates {
 
     /// The vertex's nearest candidates, nearest first. The list usually begins with the vertex
     /// itself.
-    pub fn near(&self, slot: usize) -> impl Iterator<Item = u32> {
-        self.nearest.of(slot)
+    pub fn near(&self, slot: usize) -> impl Iterator<Item = u64> {
+        self.nearest.numbered(slot).map(|(number, _)| number)
     }
 
     /// The landmarks beyond the first jump, nearest first. In evenly spread data there are none.
-    pub fn far(&self, slot: usize) -> impl Iterator<Item = u32> {
+    pub fn far(&self, slot: usize) -> impl Iterator<Item = u64> {
         let mut reach = self.nearest.limit(slot);
-        let is_within_clump = move |&(_, distance): &(u32, f32)| {
+        let is_within_clump = move |&(_, distance): &(u64, f32)| {
             let before = reach;
             reach = reach.max(distance);
             distance <= JUMP * before
         };
-        self.landmarks.with_distances(slot).skip_while(is_within_clump).map(|(number, _)| number)
+        self.landmarks.numbered(slot).skip_while(is_within_clump).map(|(number, _)| number)
     }
 }

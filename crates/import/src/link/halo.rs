@@ -1,6 +1,8 @@
 //! The halo of a group of vertices: the codes of exactly those vertices, from any partition, that
 //! the group's have as candidates. Those vertices are the halo's *members*.
 
+use std::ops::Range;
+
 use trellis_types::CellId;
 use trellis_vector::{prefetch, widest};
 
@@ -9,34 +11,62 @@ use crate::builder::Wanted;
 use crate::codes::{code_bytes, decode};
 use crate::error::Result;
 
-/// A set of vertex numbers.
+const PAGE_WORDS: usize = 64;
+
+/// A set of vertex numbers, as a bitmap with pages only where it has members.
 pub struct Members {
-    words: Vec<u64>,
+    first: u64,
+    /// The position in `words` of each page's end, or zero if it has no member.
+    pages: Vec<u32>,
+    /// Each word is paired with the number of members before it, once they are ranked.
+    words: Vec<(u64, u32)>,
     count: usize,
 }
 
 impl Members {
-    pub fn new(total: u32) -> Self {
-        Self { words: vec![0; (total as usize).div_ceil(64)], count: 0 }
+    pub fn new(all: Range<u64>) -> Self {
+        let pages = vec![0; ((all.end - all.start) as usize).div_ceil(64 * PAGE_WORDS)];
+        Self { first: all.start, pages, words: Vec::new(), count: 0 }
     }
 
-    pub fn insert(&mut self, number: u32) {
-        let word = &mut self.words[number as usize / 64];
-        let bit = 1 << (number % 64);
-        self.count += usize::from(*word & bit == 0);
-        *word |= bit;
+    pub fn insert(&mut self, number: u64) {
+        let page = &mut self.pages[(number - self.first) as usize / 64 / PAGE_WORDS];
+        if *page == 0 {
+            self.words.resize(self.words.len() + PAGE_WORDS, (0, 0));
+            *page = self.words.len() as u32;
+        }
+        let (at, bit) = self.place(number);
+        self.count += usize::from(self.words[at].0 & bit == 0);
+        self.words[at].0 |= bit;
     }
 
     pub fn count(&self) -> usize {
         self.count
     }
 
-    fn iter(&self) -> impl Iterator<Item = u32> {
-        (0..).zip(&self.words).flat_map(|(at, &word)| {
-            let remaining =
-                std::iter::successors(Some(word), |&rest| Some(rest & rest.wrapping_sub(1)));
-            remaining.take_while(|&rest| rest != 0).map(move |rest| at * 64 + rest.trailing_zeros())
-        })
+    /// A number's position in `words`, and its bit there.
+    #[inline]
+    fn place(&self, number: u64) -> (usize, u64) {
+        let (word, bit) = ((number - self.first) as usize / 64, (number - self.first) % 64);
+        (self.pages[word / PAGE_WORDS] as usize - PAGE_WORDS + word % PAGE_WORDS, 1 << bit)
+    }
+
+    /// Ranks the members, and visits them in order.
+    fn rank(&mut self, mut visit: impl FnMut(u64)) {
+        let mut ranked = 0;
+        for (page, &end) in self.pages.iter().enumerate().filter(|&(_, &end)| end > 0) {
+            let firsts = (self.first + (page * PAGE_WORDS * 64) as u64..).step_by(64);
+            let words = &mut self.words[end as usize - PAGE_WORDS..end as usize];
+            for ((word, before), first) in words.iter_mut().zip(firsts) {
+                *before = ranked;
+                ranked += word.count_ones();
+                let mut rest = *word;
+                while rest != 0 {
+                    visit(first + u64::from(rest.trailing_zeros()));
+                    rest &= rest - 1;
+                }
+            }
+        }
     }
 }
 
@@ -48,8 +78,7 @@ widest! {
 
 pub struct Halo<'a> {
     linker: &'a Linker<'a>,
-    /// The bitmap of members. Each word is paired with the number of members before it.
-    words: Vec<(u64, u32)>,
+    members: Members,
     /// For each member, the position of its cell in `cells`.
     homes: Vec<u32>,
     /// Each cell that has members: how many members come before it, and its members' codes.
@@ -57,12 +86,12 @@ pub struct Halo<'a> {
 }
 
 impl<'a> Halo<'a> {
-    pub fn fetch(linker: &'a Linker<'a>, members: Members) -> Result<Self> {
+    pub fn fetch(linker: &'a Linker<'a>, mut members: Members) -> Result<Self> {
         let mut wanted: Vec<Wanted> = Vec::new();
         let mut homes = Vec::with_capacity(members.count);
         let mut firsts = Vec::new();
         let mut numbers = 0..0;
-        for number in members.iter() {
+        members.rank(|number| {
             if !numbers.contains(&number) {
                 let cell = linker.numbering.address(number).cell;
                 numbers = linker.numbering.of(cell);
@@ -70,33 +99,28 @@ impl<'a> Halo<'a> {
                 firsts.push(homes.len() as u32);
             }
             let home = wanted.len() - 1;
-            wanted[home].slots.get_or_insert_default().push(number - numbers.start);
+            wanted[home].slots.get_or_insert_default().push((number - numbers.start) as u32);
             homes.push(home as u32);
-        }
+        });
         let fetched = linker.fetch(wanted, |_, codes| codes)?.into_iter().zip(firsts);
         let cells = fetched.map(|((cell, codes), first)| (cell, first, codes)).collect();
-
-        let mut before = 0;
-        let count = |word: u64| {
-            before += word.count_ones();
-            (word, before - word.count_ones())
-        };
-        Ok(Self { linker, words: members.words.into_iter().map(count).collect(), homes, cells })
+        Ok(Self { linker, members, homes, cells })
     }
 
     /// Decodes members into `points`, row after row.
-    pub fn decode(&self, numbers: &[u32], points: &mut Vec<f32>) {
+    pub fn decode(&self, numbers: &[u64], points: &mut Vec<f32>) {
         let router = &self.linker.builder.plan.router;
         let (dim, size) = (router.dim(), code_bytes(router.dim()));
         // Each step is taken for all of the members before the next, so that its misses overlap.
-        numbers.iter().for_each(|&number| prefetch(&self.words[number as usize / 64]));
-        let position = |&number: &u32| {
-            let (word, before) = self.words[number as usize / 64];
-            let member = before + (word & ((1 << (number % 64)) - 1)).count_ones();
+        let places = Vec::from_iter(numbers.iter().map(|&number| self.members.place(number)));
+        places.iter().for_each(|&(at, _)| prefetch(&self.members.words[at]));
+        let position = |&(at, bit): &(usize, u64)| {
+            let (word, before) = self.members.words[at];
+            let member = before + (word & (bit - 1)).count_ones();
             prefetch(&self.homes[member as usize]);
             member
         };
-        let members = Vec::from_iter(numbers.iter().map(position));
+        let members = Vec::from_iter(places.iter().map(position));
         let locate = |member: u32| {
             let (cell, first, codes) = &self.cells[self.homes[member as usize] as usize];
             let code = &codes[(member - first) as usize * size..][..size];

@@ -14,17 +14,18 @@ mod visit_plan;
 use std::array::from_fn;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Radius, prune};
 use trellis_types::{Address, CellId, ServerId};
-use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unalign, Unaligned};
+use zerocopy::{FromBytes, Immutable, IntoBytes, Unalign, Unaligned};
 
 use self::candidates::{Candidates, Visited};
 use self::halo::{Halo, Members};
-pub use self::numbering::VertexNumbering;
+pub use self::numbering::{MAX_ROWS, PackedNumber, VertexNumbering};
 use self::sources::Sources;
 use self::visit_plan::cells_visited;
 use crate::builder::{
@@ -32,12 +33,13 @@ use crate::builder::{
 };
 use crate::codes::code_bytes;
 use crate::error::{Result, expect};
+use crate::seal::Sealed;
 
 /// The size of a wave. Each ends with a wait for its slowest task, so they should not be many.
 const WAVE_BYTES: usize = 32 << 20;
 const TASKS_PER_THREAD: usize = 3;
 /// How many of a vertex's best edges have a back-edge offered to their targets.
-const EDGES_OFFERED: u8 = 16;
+pub(crate) const EDGES_OFFERED: u32 = 16;
 /// How many bridges, or edges out of its clump, a vertex in a clump gets. They are ranked high
 /// among its edges so that assembling keeps them.
 const BRIDGES: usize = 6;
@@ -49,17 +51,22 @@ const CELLS_PER_SEND: usize = 64;
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
 #[repr(C)]
 pub(crate) struct Edges {
-    /// Vertex numbers, most useful first. Unused entries are [`NO_EDGE`].
-    pub targets: [U32<LE>; DEFAULT_MAX_DEGREE],
+    /// The most useful come first, and unused entries last.
+    targets: [PackedNumber; DEFAULT_MAX_DEGREE],
     pub radius: Unalign<Radius>,
 }
 
-pub(crate) const NO_EDGE: U32<LE> = U32::MAX_VALUE;
+impl Edges {
+    pub fn targets(&self) -> impl Iterator<Item = u64> + Clone {
+        self.targets.iter().take_while(|&&to| to != PackedNumber::default()).map(|to| to.get())
+    }
+}
 
 impl Builder {
-    /// Chooses the edges of this builder's vertices. Call this once every builder has sealed, with
-    /// the sizes of all cells.
-    pub fn link(&self, sizes: &[u32], peers: &dyn BuilderPeers) -> Result<()> {
+    /// Chooses the edges of this builder's vertices, but for those that it chose before it resumed.
+    /// Call this once every builder has sealed, with their results merged.
+    pub fn link(&self, sealed: &Sealed, peers: &dyn BuilderPeers) -> Result<()> {
+        let sizes = &sealed.sizes;
         expect(sizes.len() == self.positions.len(), "the cells' sizes")?;
         let is_first_call = self.numbering.set(VertexNumbering::new(sizes)?).is_ok();
         expect(is_first_call, "linking has begun already")?;
@@ -72,15 +79,33 @@ impl Builder {
 
         let vertex_bytes =
             Candidates::BYTES_PER_VERTEX + linker.code_bytes() + 4 * cells_visited(sizes.len());
+        self.discard_stale_edges(&builds, sealed);
         for build in &builds {
-            let vertices: usize = build.cells.iter().map(|&cell| numbering.of(cell).len()).sum();
+            let is_linked = |cell: &&CellId| build.edges.len(self.position(**cell)) > 0;
+            let (linked, cells): (Vec<_>, Vec<_>) = build.cells.iter().partition(is_linked);
+            linker.offer_again(build, &linked)?;
+            let vertices: usize = cells.iter().map(|&cell| numbering.size(cell)).sum();
             let batches = (vertices * vertex_bytes).div_ceil(self.memory_bytes * 2 / 5 + 1).max(1);
-            for cells in build.cells.chunks(build.cells.len().div_ceil(batches).max(1)) {
+            for cells in cells.chunks(cells.len().div_ceil(batches).max(1)) {
                 let sources = linker.find_candidates(cells)?;
                 linker.choose_edges(build, &sources)?;
             }
         }
         Ok(())
+    }
+
+    /// Keeps only the edges of whole cells, and only if every vertex still has the number that it had.
+    fn discard_stale_edges(&self, builds: &[Arc<PartitionBuild>], sealed: &Sealed) {
+        let mut digest = self.edges_digest.lock();
+        let is_same = digest.replace(sealed.digest) == Some(sealed.digest);
+        for build in builds {
+            for (position, cell) in build.cells.iter().enumerate() {
+                let whole = sealed.sizes[cell.0 as usize] as usize * size_of::<Edges>();
+                if !is_same || build.edges.len(position) != whole {
+                    build.edges.clear(position);
+                }
+            }
+        }
     }
 }
 
@@ -95,7 +120,7 @@ struct Run<'a> {
     cell: CellId,
     candidates: &'a Candidates,
     rows: Range<usize>,
-    first: u32,
+    first: u64,
 }
 
 impl Linker<'_> {
@@ -111,14 +136,14 @@ impl Linker<'_> {
         // fetching.
         let targets: FxHashSet<CellId> = sources.iter().flat_map(Sources::targets).collect();
         let targets: Vec<CellId> = targets.into_iter().collect();
-        let bytes = |&cell: &CellId| self.numbering.of(cell).len() * self.code_bytes();
+        let bytes = |&cell: &CellId| self.numbering.size(cell) * self.code_bytes();
         let wave_bytes = WAVE_BYTES.min(self.builder.memory_bytes / 16);
         let fetch = |wave: &[CellId]| {
             let wanted = wave.iter().map(|&cell| Wanted { cell, slots: None }).collect();
             self.fetch(wanted, |cell, codes| self.visited(cell, &codes))
         };
 
-        let vertices: usize = cells.iter().map(|&cell| self.numbering.of(cell).len()).sum();
+        let vertices: usize = cells.iter().map(|&cell| self.numbering.size(cell)).sum();
         let (mut arrived, mut passed, mut reported) = (Vec::new(), 0, 0);
         for wave in split_by_size(&targets, wave_bytes, bytes) {
             arrived = rayon::join(|| self.visit(&mut sources, &arrived), || fetch(wave)).1?;
@@ -149,7 +174,7 @@ impl Linker<'_> {
         });
         let mut vertices = vertices.peekable();
         while vertices.peek().is_some() {
-            let mut members = Members::new(self.numbering.total());
+            let mut members = Members::new(self.numbering.all());
             let mut group = Vec::<Run>::new();
             while members.count() <= room
                 && let Some((cell, candidates, row, own)) = vertices.next()
@@ -166,13 +191,40 @@ impl Linker<'_> {
             for runs in group.chunks(CELLS_PER_SEND) {
                 let offers =
                     runs.par_iter().with_max_len(1).map(|run| self.prune(build, run, &halo));
-                let mut offers = offers.collect::<Result<Vec<_>>>()?.concat();
-                offers.par_sort_unstable_by_key(|&(cell, _)| cell);
-                let offers = offers.iter().map(|(cell, offer)| (cell.0, offer.as_bytes()));
-                self.builder.send(Payload::Offers, offers, self.peers)?;
+                self.send(offers.collect::<Result<Vec<_>>>()?.concat())?;
             }
         }
         Ok(())
+    }
+
+    /// Offers back-edges for cells that were linked before the build resumed.
+    fn offer_again(&self, build: &PartitionBuild, cells: &[CellId]) -> Result<()> {
+        let offers = |&cell: &CellId| {
+            let edges: Vec<Edges> = build.edges.read(self.builder.position(cell))?;
+            self.builder.advance(edges.len())?;
+            Ok(self.offers(self.numbering.of(cell).start, &edges))
+        };
+        cells.chunks(CELLS_PER_SEND).try_for_each(|cells| {
+            self.send(cells.par_iter().map(offers).collect::<Result<Vec<_>>>()?.concat())
+        })
+    }
+
+    /// The offers that follow from the edges of consecutive vertices.
+    fn offers(&self, first: u64, edges: &[Edges]) -> Vec<(CellId, BackEdgeOffer)> {
+        let mut offers = Vec::with_capacity(edges.len() * EDGES_OFFERED as usize);
+        for (from, edges) in (first..).zip(edges) {
+            for (rank, to) in (0..EDGES_OFFERED).zip(edges.targets()) {
+                let Address { cell, slot } = self.numbering.address(to);
+                offers.push((cell, BackEdgeOffer::new(slot, rank, from)));
+            }
+        }
+        offers
+    }
+
+    fn send(&self, mut offers: Vec<(CellId, BackEdgeOffer)>) -> Result<()> {
+        offers.par_sort_unstable_by_key(|&(cell, _)| cell);
+        let offers = offers.iter().map(|(cell, offer)| (cell.0, offer.as_bytes()));
+        self.builder.send(Payload::Offers, offers, self.peers)
     }
 
     /// Chooses and spools the edges of a cell's next vertices, and returns the offers of back-edges.
@@ -183,12 +235,11 @@ impl Linker<'_> {
         halo: &Halo,
     ) -> Result<Vec<(CellId, BackEdgeOffer)>> {
         let mut all_edges = Vec::<Edges>::new();
-        let mut offers = Vec::new();
         let scoring = self.builder.space.scoring();
         let (mut point, mut points) = (Vec::new(), Vec::new());
         for (row, own) in run.rows.clone().zip(run.first..) {
             halo.decode(&[own], &mut point);
-            let mut choose = |numbers: Vec<u32>, most: usize| -> Vec<(u32, f32)> {
+            let mut choose = |numbers: Vec<u64>, most: usize| -> Vec<(u64, f32)> {
                 halo.decode(&numbers, &mut points);
                 // Hubs are not demoted here. Assembling does that, by how it merges back-edges.
                 let candidates = points.chunks_exact(point.len()).map(|candidate| (candidate, 0.0));
@@ -201,17 +252,13 @@ impl Linker<'_> {
             let at = chosen.len().min(EDGES_BEFORE_BRIDGES);
             chosen.splice(at..at, choose(run.candidates.far(row).collect(), BRIDGES));
 
-            let targets = from_fn(|rank| chosen.get(rank).map_or(NO_EDGE, |&(to, _)| to.into()));
+            let targets =
+                from_fn(|rank| chosen.get(rank).map(|&(to, _)| to.into()).unwrap_or_default());
             all_edges.push(Edges { targets, radius });
-            for (rank, &(to, _)) in (0..EDGES_OFFERED).zip(&chosen) {
-                let Address { cell, slot } = self.numbering.address(to);
-                offers.push((cell, BackEdgeOffer { slot: slot.into(), from: own.into(), rank }));
-            }
         }
-        let position = self.builder.positions[run.cell.0 as usize] as usize;
-        build.edges.append(position, all_edges.as_bytes(), 0)?;
+        build.edges.append(self.builder.position(run.cell), all_edges.as_bytes(), 0)?;
         self.builder.carry_on()?;
-        Ok(offers)
+        Ok(self.offers(run.first, &all_edges))
     }
 
     /// Fetches codes from their builders, and applies `convert` to each cell's codes. The results
@@ -222,7 +269,7 @@ impl Linker<'_> {
         convert: impl Fn(CellId, Bytes) -> T + Sync,
     ) -> Result<Vec<(CellId, T)>> {
         let bytes = |wanted: &Wanted| {
-            let all = self.numbering.of(wanted.cell).len();
+            let all = self.numbering.size(wanted.cell);
             wanted.slots.as_ref().map_or(all, Vec::len) * self.code_bytes()
         };
         let order: FxHashMap<_, usize> = wanted.iter().map(|wanted| wanted.cell).zip(0..).collect();

@@ -30,7 +30,7 @@ impl<'a> Sources<'a> {
 
     /// Compares each cell's vertices with each other, and finds which other cells they must visit.
     pub fn start(linker: &'a Linker, cells: &[CellId]) -> Result<Self> {
-        let size = |cell: CellId| linker.numbering.of(cell).len();
+        let size = |cell: CellId| linker.numbering.size(cell);
         let total: usize = cells.iter().map(|&cell| size(cell)).sum();
         let mut sources = Self {
             cells: Vec::new(),

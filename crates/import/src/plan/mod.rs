@@ -1,5 +1,6 @@
 //! Decides, from a sample, where everything will go: the cells, the partitions and their replicas.
 
+mod advance;
 mod coverage;
 mod cut;
 mod neighbourhood;
@@ -19,6 +20,7 @@ use trellis_graph::{DEFAULT_MAX_DEGREE, Router, Slab};
 use trellis_types::{CellId, Schema, ServerId};
 use trellis_vector::{Frame, Space};
 
+pub use self::advance::AdvancePlan;
 use self::neighbourhood::Neighbourhoods;
 use self::regroup::Regrouping;
 pub use self::revise::Tolerance;

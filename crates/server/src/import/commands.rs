@@ -8,7 +8,7 @@ use tonic::transport::Channel;
 use trellis_api::proto::BuildMessage;
 use trellis_api::proto::import_client::ImportClient;
 use trellis_api::{Error, Result};
-use trellis_import::{Payload, Wanted};
+use trellis_import::{Payload, Sealed, Wanted};
 use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{CollectionId, ServerId};
 
@@ -25,8 +25,13 @@ const WINDOW_BYTES: u32 = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub enum ImportCommand {
+    /// Begins a round. In any but the first, the worker carries on from its last.
     Begin(ImportSpec),
-    Work(BuildTask),
+    /// A task of this round.
+    Work(u32, BuildTask),
+    /// Answered with a [`WorkDone`]. A server that has all of its replicas first preloads some of their
+    /// records, which counts as work.
+    Report,
     /// Answered with a byte for each of these servers, which is 1 if it could be reached.
     Probe(Vec<ServerId>),
 }
@@ -37,11 +42,13 @@ impl Format for ImportCommand {
 }
 
 /// What a worker needs beyond the collection's layout, which comes with the metadata.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ImportSpec {
-    /// The partition of each cell, as a position in `placement`.
-    pub owners: Vec<u32>,
+    pub round: u32,
+    /// Each partition's servers, with its builder first.
     pub placement: Vec<Vec<ServerId>>,
+    /// For each partition, whether its builder got all of its rows in an earlier round.
+    pub is_filled: Vec<bool>,
     /// The servers that take part, and their URLs.
     pub servers: Vec<(ServerId, String)>,
 }
@@ -50,13 +57,10 @@ pub struct ImportSpec {
 pub enum BuildTask {
     /// Answered with a [`trellis_import::Sealed`].
     Seal,
-    /// Choose the edges. `sizes` has the number of rows in every cell of the collection.
-    Link { sizes: Vec<u32> },
+    /// Choose the edges, given what all builders have sealed.
+    Link(Sealed),
     /// Assemble each partition, and hand it to its replicas.
     Write,
-    /// Answered with a [`WorkDone`]. A server that has all of its replicas first preloads some of their
-    /// records, which counts as work.
-    Report,
     /// Delivers records from another builder. They are in the message's body.
     Accept { payload: Payload, runs: Vec<(u32, u32)> },
     /// Answered with the raw bytes of the codes.
@@ -76,7 +80,7 @@ impl Format for WorkDone {
 #[derive(Clone)]
 pub struct ImportConnection {
     pub server: ServerId,
-    collection: CollectionId,
+    pub collection: CollectionId,
     stub: ImportClient<Channel>,
 }
 

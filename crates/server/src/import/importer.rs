@@ -7,8 +7,8 @@ use tokio::time::timeout;
 use tonic::{Status, Streaming};
 use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
-use trellis_api::proto::{ImportEvent, ImportProgress, ImportStage, ImportStep};
-use trellis_api::{Error, Result, unpack_vector};
+use trellis_api::proto::{Empty, ImportEvent, ImportProgress, ImportStage, ImportStep};
+use trellis_api::{Error, ErrorCode, Result, unpack_vector};
 
 /// An importer sends a heartbeat every few seconds, so one that is silent for this long is taken to
 /// be gone.
@@ -73,23 +73,39 @@ impl Importer {
         let _ = self.events.try_send(Ok(ImportEvent { event: Some(Event::Progress(progress)) }));
     }
 
-    pub async fn sample(&mut self, rows: u64, dim: usize) -> Result<RowSample> {
+    pub async fn fail(&self, error: Error) {
+        let _ = self.events.send(Err(error.into())).await;
+    }
+
+    pub async fn plan(&mut self, most_bytes: usize) -> Result<Vec<u8>> {
+        self.tell(Event::SendPlan(Empty {})).await;
+        let mut plan = Vec::new();
+        while plan.len() <= most_bytes {
+            match self.next().await? {
+                Step::Plan(piece) => plan.extend_from_slice(&piece),
+                Step::Finished(_) => return Ok(plan),
+                _ => return Err(out_of_turn()),
+            }
+        }
+        Err(Error::new(ErrorCode::TooLarge, "the plan would not fit in memory; raise --memory"))
+    }
+
+    /// Adds up to `rows` rows to `sample`.
+    pub async fn sample(&mut self, rows: u64, dim: usize, sample: &mut RowSample) -> Result<()> {
         self.tell(Event::SampleRows(rows)).await;
-        let mut sample = RowSample::default();
-        // Growing by doubling would hold up to three times the sample.
-        let _ = sample.vectors.try_reserve_exact(rows as usize * dim);
+        let end = sample.ids.len() + rows as usize;
         loop {
             let batch = match self.next().await? {
                 Step::Sample(batch) => batch,
-                Step::Finished(_) => return Ok(sample),
-                Step::Start(_) | Step::Alive(_) => return Err(out_of_turn()),
+                Step::Finished(_) => return Ok(()),
+                _ => return Err(out_of_turn()),
             };
             batch.verify()?;
             if batch.vectors.len() != batch.ids.len() * 4 * dim {
                 return Err(Error::invalid(format!("send {dim} floats for each id")));
             }
             // The importer may send more rows than were asked for. The rest are ignored.
-            let wanted = batch.ids.len().min(rows as usize - sample.ids.len());
+            let wanted = batch.ids.len().min(end - sample.ids.len());
             sample.ids.extend(&batch.ids[..wanted]);
             for vector in batch.vectors.chunks(4 * dim).take(wanted) {
                 sample.vectors.extend(unpack_vector(vector)?);

@@ -1,14 +1,17 @@
 //! Bulk import. The server that the importer calls is the `orchestrator`: it plans the collection,
 //! takes every server's `worker` through the stages of the build, and publishes the collection.
 //!
-//! Nothing is resumed. If any server that takes part fails, or the importer does, the collection is
-//! dropped from the metadata, and each server clears up when it sees the drop.
+//! A worker that is lost before partitions are written costs another *round* of the stages, in which
+//! the others keep their work. After any other failure the collection is dropped from the metadata,
+//! and each server clears up when it sees the drop.
 
 mod commands;
+mod gathering;
 mod importer;
 mod members;
 mod orchestrator;
 mod room;
+mod senders;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -25,6 +28,7 @@ use trellis_api::{Error, ErrorCode, Result, string_key};
 use trellis_types::CollectionId;
 
 use self::commands::{ImportCommand, MAX_MESSAGE_BYTES};
+use self::gathering::Gatherings;
 use self::worker::Worker;
 pub use self::worker::pool;
 use crate::Handle;
@@ -32,12 +36,13 @@ use crate::api::GrpcResult;
 
 /// The gRPC service. Make one for a server, and clone it.
 pub fn service(handle: Arc<Handle>) -> ImportServer<Imports> {
-    let imports = Imports { handle, workers: Arc::default() };
+    let imports = Imports { handle, gatherings: Gatherings::default(), workers: Arc::default() };
     ImportServer::new(imports).max_decoding_message_size(MAX_MESSAGE_BYTES)
 }
 
 pub struct Imports {
     handle: Arc<Handle>,
+    gatherings: Gatherings,
     workers: Arc<Mutex<BTreeMap<CollectionId, Arc<Worker>>>>,
 }
 
@@ -48,15 +53,19 @@ impl Import for Imports {
         request: Request<Streaming<ImportStep>>,
     ) -> GrpcResult<BoxStream<ImportEvent>> {
         let (events, mut queued) = mpsc::channel(16);
-        tokio::spawn(orchestrator::orchestrate(self.handle.clone(), request.into_inner(), events));
+        tokio::spawn(self.gatherings.clone().attend(
+            self.handle.clone(),
+            request.into_inner(),
+            events,
+        ));
         Ok(Response::new(Box::pin(stream::poll_fn(move |context| queued.poll_recv(context)))))
     }
 
     async fn send_rows(&self, request: Request<SendRowsRequest>) -> GrpcResult<Empty> {
-        let SendRowsRequest { import, rows } = request.into_inner();
+        let SendRowsRequest { import, round, rows } = request.into_inner();
         let rows = rows.unwrap_or_default();
         rows.verify()?;
-        self.worker(CollectionId(import))?.route(rows).await?;
+        self.worker(CollectionId(import))?.route(round, rows).await?;
         Ok(Response::new(Empty {}))
     }
 
@@ -65,6 +74,9 @@ impl Import for Imports {
         let BuildMessage { import, header, body, .. } = request.into_inner();
         let collection = CollectionId(import);
         let body = match commands::decode(&header)? {
+            ImportCommand::Begin(spec) if spec.round > 0 => {
+                self.worker(collection)?.resume(spec).await.map(|()| Vec::new())?
+            }
             ImportCommand::Begin(spec) => {
                 let worker = Worker::start(self.handle.clone(), collection, spec).await?;
                 self.keep(collection, worker);
@@ -73,7 +85,10 @@ impl Import for Imports {
             ImportCommand::Probe(servers) => {
                 members::probe(&self.handle, collection, &servers).await
             }
-            ImportCommand::Work(task) => self.worker(collection)?.perform(task, body).await?,
+            ImportCommand::Report => self.worker(collection)?.report().await?,
+            ImportCommand::Work(round, task) => {
+                self.worker(collection)?.perform(round, task, body).await?
+            }
         };
         Ok(Response::new(BuildMessage::new(import, Default::default(), body.into())))
     }
@@ -102,7 +117,7 @@ impl Imports {
 fn build_failed(error: trellis_import::Error) -> Error {
     use trellis_import::Error::*;
     let code = match error {
-        BadRow { .. } | RepeatedId(_) | NoRows | TooManyRows | Malformed(_) => {
+        BadRow { .. } | RepeatedId(_) | NoRows | TooManyRows | WrongPlan(_) | Malformed(_) => {
             ErrorCode::InvalidArgument
         }
         CellTooLarge(_) => ErrorCode::TooLarge,

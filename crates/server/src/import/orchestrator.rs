@@ -5,125 +5,165 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use tonic::Streaming;
 use trellis_api::proto::import_event::Event;
-use trellis_api::proto::import_step::Step;
-use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
-use trellis_api::{CollectionSettings, Error, Result, validate_name};
-use trellis_cluster::Settings;
-use trellis_import::{Plan, Sealed, Shape, graph_bytes};
-use trellis_types::CollectionId;
+use trellis_api::proto::{ImportIntake, ImportStage, Imported};
+use trellis_api::{Error, Result};
+use trellis_cluster::{REPLICAS, Settings};
+use trellis_import::{AdvancePlan, MAX_ROWS, Plan, Sealed, Shape, graph_bytes};
+use trellis_types::ServerId;
 
 use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone, decode};
-use super::importer::{Events, Importer, RowSample, out_of_turn};
+use super::importer::RowSample;
+use super::senders::Senders;
 use super::{build_failed, members, room, worker};
 use crate::Handle;
+use crate::reservation::Reservation;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the collection is kept from searches while its records are read into the caches.
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// After a failure, a worker that does not answer within this time is given up.
+const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// How many rounds may fail with no worker lost, as from a broken connection.
+const UNEXPLAINED_FAILURES: usize = 2;
 
-/// Runs one import, and sends the outcome to the importer. Afterwards the collection is either
+/// Runs one import, and sends the outcome to its senders. Afterwards the collection is either
 /// published or gone.
-pub async fn orchestrate(handle: Arc<Handle>, steps: Streaming<ImportStep>, events: Events) {
-    let (importer, gone) = Importer::new(steps, events.clone());
-    let mut orchestrator =
-        Orchestrator { handle, importer, reserved: None, members: Vec::new(), rows: 0 };
+pub async fn orchestrate(
+    handle: Arc<Handle>,
+    settings: Settings,
+    reservation: Reservation,
+    senders: Senders,
+    mut departures: mpsc::Receiver<Error>,
+) {
+    let (collection, spec) = (reservation.collection, ImportSpec::default());
+    let mut orchestrator = Orchestrator { handle, senders, members: Vec::new(), spec, rows: 0 };
     let outcome = tokio::select! {
-        outcome = orchestrator.import() => outcome,
-        error = gone => Err(error),
+        outcome = orchestrator.import(&settings, reservation) => outcome,
+        Some(error) = departures.recv() => Err(error),
     };
     match outcome {
-        Ok(imported) => orchestrator.importer.tell(Event::Imported(imported)).await,
+        Ok(imported) => orchestrator.senders.tell(Event::Imported(imported)).await,
         Err(error) => {
             tracing::warn!(%error, "an import failed");
             // Dropping the reservation began the abort. Wait for it to finish, so that a retry
             // finds the name free.
-            if let Some(collection) = orchestrator.reserved {
-                let _ = timeout(ABORT_TIMEOUT, orchestrator.handle.import_ended(collection)).await;
-            }
-            let _ = events.send(Err(error.into())).await;
+            let _ = timeout(ABORT_TIMEOUT, orchestrator.handle.import_ended(collection)).await;
+            orchestrator.senders.fail(error).await;
         }
     }
 }
 
 struct Orchestrator {
     handle: Arc<Handle>,
-    importer: Importer,
-    reserved: Option<CollectionId>,
+    senders: Senders,
     members: Vec<ImportConnection>,
-    /// How many rows the importer announced.
+    /// That of the present round.
+    spec: ImportSpec,
+    /// How many rows the senders announced.
     rows: u64,
 }
 
 impl Orchestrator {
-    async fn import(&mut self) -> Result<Imported> {
-        let Step::Start(start) = self.importer.next().await? else { return Err(out_of_turn()) };
-        validate_name(&start.collection)?;
-        let settings = CollectionSettings::try_from(start.settings.unwrap_or_default())?;
-        settings.validate()?;
-        let (rows, schema) = (start.rows, settings.schema());
-        if rows > u32::MAX.into() {
+    async fn import(&mut self, settings: &Settings, reservation: Reservation) -> Result<Imported> {
+        self.senders.gather().await?;
+        let rows = self.senders.rows();
+        if rows > MAX_ROWS {
             return Err(build_failed(trellis_import::Error::TooManyRows));
         }
-        let (name, target_recall) = (start.collection.clone(), settings.target_recall);
-        let point_schema = settings.point_schema();
-        let reservation =
-            self.handle.reserve(Settings { name, schema, target_recall, point_schema }).await?;
-        let collection = reservation.collection;
-        self.reserved = Some(collection);
-
-        let (metadata, servers) = members::able_servers(&self.handle, collection).await?;
-        let bytes = graph_bytes(schema.dim, rows);
-        let servers = room::servers_with_room(&self.handle, &metadata, servers, bytes).await?;
-        let urls: Vec<_> = servers
-            .iter()
-            .map(|id| self.handle.transport.url(&metadata.servers[id].endpoint))
-            .collect();
-        let addresses: Vec<_> = servers.iter().copied().zip(urls.clone()).collect();
-        let connect =
-            |(id, url): &(_, String)| ImportConnection::new(&self.handle, collection, *id, url);
-        self.members = addresses.iter().map(connect).collect::<Result<_>>()?;
-        let shape = Shape::new(rows, servers.len());
-        let memory_bytes = worker::memory_bytes(&self.handle);
-        let loan = self.handle.memory.lend(memory_bytes as u64);
-        let sample =
-            self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
-        let plan = move || {
-            let servers = metadata.with_zones(&servers);
-            let RowSample { ids, vectors } = &sample;
-            let plan = Plan::new(schema, shape, ids, vectors, &servers)?;
-            Ok((plan.shares(schema, vectors), plan))
-        };
-        // Only this server is at work, so it takes all of its host's cores.
-        let (shares, Plan { router, owners, placement }) =
-            worker::on_pool(&worker::pool(usize::MAX)?, plan).await?;
-        drop(loan);
-        let partitions = placement.len() as u32;
-        reservation.lay_out(&router, placement.clone()).await?;
-        let layout = self.handle.layout(collection).await?;
-        let sizes = shares.into_iter().map(|share| (share * bytes as f64) as u64);
-        room::claim(&self.handle, layout.partitions.iter().copied().zip(sizes).collect()).await?;
-        let spec = ImportSpec { owners, placement, servers: addresses };
-        self.command_all(ImportCommand::Begin(spec)).await?;
-
-        self.importer.tell(Event::Intake(ImportIntake { import: collection.0, urls })).await;
-        let Step::Finished(_) = self.importer.next().await? else { return Err(out_of_turn()) };
-
         self.rows = rows;
-        self.build().await?;
+        self.plan(settings, &reservation).await?;
+        self.command_all(ImportCommand::Begin(self.spec.clone())).await?;
+
+        let at_first = self.members.len();
+        while let Err(error) = self.round().await? {
+            if error.code.blames_request() || !self.senders.can_resume() {
+                return Err(error);
+            }
+            self.roll_call().await;
+            self.spec.round += 1;
+            let lost = at_first - self.members.len();
+            if self.spec.round as usize > lost + UNEXPLAINED_FAILURES
+                || self.members.len() < at_first.min(REPLICAS)
+                || !self.replace_lost_builders()
+            {
+                return Err(error);
+            }
+            tracing::warn!(%error, lost, "resuming an import");
+        }
+
+        self.run(ImportStage::Writing, BuildTask::Write).await?;
         self.watch(ImportStage::Replicating, reservation.served()).await?;
         let _ = timeout(PRELOAD_TIMEOUT, self.preload()).await;
         reservation.publish().await?;
-        tracing::info!(start.collection, rows, "imported");
-        Ok(Imported { rows, partitions })
+        tracing::info!(collection = settings.name, rows, "imported");
+        Ok(Imported { rows, partitions: self.spec.placement.len() as u32 })
     }
 
-    /// Makes a graph of the rows that the workers have taken in.
-    async fn build(&self) -> Result<()> {
+    /// Chooses the servers, lays the collection out on them, and sets their memory aside.
+    async fn plan(&mut self, settings: &Settings, reservation: &Reservation) -> Result<()> {
+        let Self { handle, senders, .. } = self;
+        let (schema, collection, rows) = (settings.schema, reservation.collection, self.rows);
+        let (metadata, servers) = members::able_servers(handle, collection).await?;
+        let bytes = graph_bytes(schema.dim, rows);
+        let servers = room::servers_with_room(handle, &metadata, servers, bytes).await?;
+        for &id in &servers {
+            let url = handle.transport.url(&metadata.servers[&id].endpoint);
+            self.members.push(ImportConnection::new(handle, collection, id, &url)?);
+            self.spec.servers.push((id, url));
+        }
+        let (shape, memory_bytes) = (Shape::new(rows, servers.len()), worker::memory_bytes(handle));
+        let loan = handle.memory.lend(memory_bytes as u64);
+        let advance = senders.plan(memory_bytes / 3).await?;
+        let RowSample { ids, vectors } = match advance {
+            Some(_) => RowSample::default(),
+            None => senders.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?,
+        };
+        let plan = move || {
+            let servers = metadata.with_zones(&servers);
+            if let Some(bytes) = advance {
+                return AdvancePlan::from_bytes(&bytes)?.fit(schema, rows, &servers);
+            }
+            let plan = Plan::new(schema, shape, &ids, &vectors, &servers)?;
+            let shares = plan.shares(schema, &vectors);
+            Ok((plan, shares))
+        };
+        // Only this server is at work, so it takes all of its host's cores.
+        let (Plan { router, placement, .. }, shares) =
+            worker::on_pool(&worker::pool(usize::MAX)?, plan).await?;
+        drop(loan);
+        reservation.lay_out(&router, placement.clone()).await?;
+        (self.spec.is_filled, self.spec.placement) = (vec![false; placement.len()], placement);
+        let layout = handle.layout(collection).await?;
+        let sizes = shares.into_iter().map(|share| (share * bytes as f64) as u64);
+        room::claim(handle, layout.partitions.iter().copied().zip(sizes).collect()).await
+    }
+
+    /// Takes in the rows that are missing, and links them. The inner error is the workers', after which
+    /// another round may succeed.
+    async fn round(&mut self) -> Result<Result<()>> {
+        let (round, import) = (self.spec.round, self.members[0].collection.0);
+        if round > 0
+            && let Err(error) = self.command_all(ImportCommand::Begin(self.spec.clone())).await
+        {
+            return Ok(Err(error));
+        }
+        if self.spec.is_filled.contains(&false) {
+            let urls = self.spec.servers.iter().map(|(_, url)| url.clone()).collect();
+            if let Err(error) = self.senders.send_rows(ImportIntake { import, urls, round }).await?
+            {
+                return Ok(Err(error));
+            }
+            self.spec.is_filled.fill(true);
+        }
+        Ok(self.link().await)
+    }
+
+    async fn link(&self) -> Result<()> {
         let mut sealed = Sealed::default();
         for answer in self.run(ImportStage::Sealing, BuildTask::Seal).await? {
             sealed.merge(decode(&answer)?);
@@ -132,9 +172,39 @@ impl Orchestrator {
             let message = format!("{} rows were announced, but {} came", self.rows, sealed.rows);
             return Err(Error::invalid(message));
         }
-        self.run(ImportStage::Linking, BuildTask::Link { sizes: sealed.sizes }).await?;
-        self.run(ImportStage::Writing, BuildTask::Write).await?;
-        Ok(())
+        self.run(ImportStage::Linking, BuildTask::Link(sealed)).await.map(drop)
+    }
+
+    /// Gives up the members that do not answer. One that has restarted has lost its worker.
+    async fn roll_call(&mut self) {
+        let report = &ImportCommand::Report;
+        let calls = self.members.iter().map(|member| member.call(report, Bytes::new()));
+        let mut answers =
+            join_all(calls.map(|call| timeout(ROLL_CALL_TIMEOUT, call))).await.into_iter();
+        self.members.retain(|_| matches!(answers.next(), Some(Ok(Ok(_)))));
+        self.spec.servers.retain(|(id, _)| self.members.iter().any(|member| member.server == *id));
+    }
+
+    /// Has another of a partition's servers build it if its builder is lost, so that no replica moves.
+    /// Returns whether every partition still has a majority.
+    fn replace_lost_builders(&mut self) -> bool {
+        let ImportSpec { placement, is_filled, servers, .. } = &mut self.spec;
+        let is_member = |server: ServerId| servers.iter().any(|&(id, _)| id == server);
+        for partition in 0..placement.len() {
+            let replicas = &placement[partition];
+            let left = Vec::from_iter((0..replicas.len()).filter(|&at| is_member(replicas[at])));
+            if 2 * left.len() <= replicas.len() {
+                return false;
+            }
+            let builds = |&at: &usize| placement.iter().filter(|it| it[0] == replicas[at]).count();
+            if !is_member(replicas[0])
+                && let Some(heir) = left.into_iter().min_by_key(builds)
+            {
+                placement[partition].swap(0, heir);
+                is_filled[partition] = false;
+            }
+        }
+        true
     }
 
     /// Waits until the workers have preloaded what their caches have room for. The first searches would
@@ -150,7 +220,7 @@ impl Orchestrator {
 
     /// Has every worker do one stage, and returns their answers.
     async fn run(&self, stage: ImportStage, task: BuildTask) -> Result<Vec<Bytes>> {
-        self.watch(stage, self.command_all(ImportCommand::Work(task))).await
+        self.watch(stage, self.command_all(ImportCommand::Work(self.spec.round, task))).await
     }
 
     /// Waits for `work`, and meanwhile polls the workers and reports their progress. The polling
@@ -161,7 +231,7 @@ impl Orchestrator {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (started, before) = (Instant::now(), self.work_done().await?);
-        self.importer.show(stage, 0, self.rows);
+        self.senders.show(stage, 0, self.rows);
         let mut work = pin!(work);
         loop {
             let report = async {
@@ -169,10 +239,10 @@ impl Orchestrator {
                 self.work_done().await
             };
             tokio::select! {
-                done = report => self.importer.show(stage, done?.saturating_sub(before), self.rows),
+                done = report => self.senders.show(stage, done?.saturating_sub(before), self.rows),
                 outcome = &mut work => {
                     let outcome = outcome?;
-                    self.importer.show(stage, self.rows, self.rows);
+                    self.senders.show(stage, self.rows, self.rows);
                     let took = started.elapsed();
                     tracing::info!(?stage, ?took, "finished a stage of an import");
                     return Ok(outcome);
@@ -182,7 +252,7 @@ impl Orchestrator {
     }
 
     async fn work_done(&self) -> Result<u64> {
-        let answers = self.command_all(ImportCommand::Work(BuildTask::Report)).await?;
+        let answers = self.command_all(ImportCommand::Report).await?;
         let add = |sum: u64, answer: &Bytes| Ok(sum.saturating_add(decode::<WorkDone>(answer)?.0));
         answers.iter().try_fold(0, add)
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use arc_swap::ArcSwap;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -45,7 +46,7 @@ pub struct Worker {
     preloaded: AtomicU64,
     layout: Arc<WriteLayout>,
     point_schema: PointSchema,
-    builders: Arc<RemoteBuilders>,
+    builders: ArcSwap<RemoteBuilders>,
     pool: ThreadPool,
     requests: Semaphore,
     /// How much of a batch of rows is routed at once, since that takes several copies.
@@ -53,14 +54,15 @@ pub struct Worker {
     loan: Mutex<Option<MemoryLoan>>,
 }
 
-/// This server's builder, and its connections to the other builders.
+/// This server's builder in one round, and its connections to the other builders.
 struct RemoteBuilders {
     me: ServerId,
+    round: u32,
     builder: Builder,
     connections: BTreeMap<ServerId, ImportConnection>,
     runtime: tokio::runtime::Handle,
     /// Dropping this ends the thread that drives the connections.
-    _stop: oneshot::Sender<()>,
+    stop: Arc<oneshot::Sender<()>>,
 }
 
 /// How much memory this server can give to an import's builder.
@@ -123,7 +125,7 @@ impl Worker {
         let driver = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let driver = driver.map_err(no_thread)?;
         let runtime = driver.handle().clone();
-        let (_stop, stopped) = oneshot::channel();
+        let (stop, stopped) = oneshot::channel();
         let drive = move || drop(driver.block_on(stopped));
         thread::Builder::new().name("import-lines".into()).spawn(drive).map_err(no_thread)?;
         let connection = |(server, url): &(ServerId, String)| {
@@ -132,12 +134,13 @@ impl Worker {
         };
         let connections = spec.servers.iter().map(connection).collect::<Result<_>>()?;
 
-        let plan =
-            Plan { router: layout.router.clone(), owners: spec.owners, placement: spec.placement };
+        let plan = plan(&layout, spec.placement);
         let disk = handle.disk.clone();
-        let open = move || Builder::new(me, schema, Arc::new(plan), &disk, memory_bytes);
+        let open = move || Builder::new(me, schema, plan, &disk, memory_bytes);
         let builder = on_pool(&pool, open).await?;
-        let builders = Arc::new(RemoteBuilders { me, builder, connections, runtime, _stop });
+        let (round, stop) = (spec.round, Arc::new(stop));
+        let builders = RemoteBuilders { me, round, builder, connections, runtime, stop };
+        let builders = ArcSwap::from_pointee(builders);
         let requests = Semaphore::new(REQUESTS_AT_ONCE);
         Ok(Arc::new(Self {
             handle,
@@ -154,7 +157,31 @@ impl Worker {
         }))
     }
 
-    pub async fn route(&self, rows: RowBatch) -> Result<()> {
+    /// Begins a later round. What is left of the last one can no longer affect it.
+    pub async fn resume(&self, spec: ImportSpec) -> Result<()> {
+        let ImportSpec { round, placement, is_filled, .. } = spec;
+        let (last, plan) = (self.builders.load_full(), plan(&self.layout, placement));
+        let me = last.me;
+        let builder = self.serve(&last, move |builder| builder.resume(me, plan, is_filled)).await?;
+        let next = Arc::new(RemoteBuilders {
+            me,
+            round,
+            builder,
+            connections: last.connections.clone(),
+            runtime: last.runtime.clone(),
+            stop: last.stop.clone(),
+        });
+        self.builders.rcu(|now| if now.round < round { next.clone() } else { now.clone() });
+        Ok(())
+    }
+
+    fn in_round(&self, round: u32) -> Result<Arc<RemoteBuilders>> {
+        let builders = Some(self.builders.load_full()).filter(|builders| builders.round == round);
+        builders.ok_or_else(|| Error::unavailable("the import is in another round"))
+    }
+
+    pub async fn route(&self, round: u32, rows: RowBatch) -> Result<()> {
+        let builders = &self.in_round(round)?;
         let row_bytes = 4 * self.layout.space.schema().dim;
         if rows.vectors.len() != rows.ids.len() * row_bytes {
             return Err(build_failed(trellis_import::Error::Malformed("the rows' length")));
@@ -168,51 +195,60 @@ impl Worker {
         {
             let (ids, vectors) = (ids.to_vec(), unpack_vector(vectors)?);
             let points = Vec::from_iter(points.by_ref().take(ids.len()));
-            self.stage(move |builder, peers| builder.route_points(&ids, &vectors, &points, peers))
-                .await?;
+            self.stage(builders, move |builder, peers| {
+                builder.route_points(&ids, &vectors, &points, peers)
+            })
+            .await?;
         }
         Ok(())
     }
 
     /// Performs a task, and returns the body of the reply.
-    pub async fn perform(&self, task: BuildTask, body: Bytes) -> Result<Vec<u8>> {
+    pub async fn perform(&self, round: u32, task: BuildTask, body: Bytes) -> Result<Vec<u8>> {
+        let builders = &self.in_round(round)?;
         let nothing = |()| Vec::new();
         match task {
             BuildTask::Seal => {
                 // Loans are ignored, so that imports that run together do not refuse each other.
                 let bytes = (self.handle.memory.unused_bytes() as usize).max(MIN_CELL_BYTES);
                 Ok(encode(
-                    &self.stage(move |builder, peers| builder.seal_within(peers, bytes)).await?,
+                    &self
+                        .stage(builders, move |builder, peers| builder.seal_within(peers, bytes))
+                        .await?,
                 ))
             }
-            BuildTask::Link { sizes } => {
-                self.stage(move |builder, peers| builder.link(&sizes, peers)).await.map(nothing)
-            }
-            BuildTask::Write => self.write().await.map(nothing),
-            BuildTask::Report => {
-                let preloaded = self.preload().await?;
-                Ok(encode(&WorkDone(self.builders.builder.work_done() + preloaded)))
-            }
+            BuildTask::Link(sealed) => self
+                .stage(builders, move |builder, peers| builder.link(&sealed, peers))
+                .await
+                .map(nothing),
+            BuildTask::Write => self.write(builders).await.map(nothing),
             BuildTask::Accept { payload, runs } => {
                 let delivery = Delivery { payload, runs, bytes: body };
-                self.serve(move |builder| builder.accept(&delivery)).await.map(nothing)
+                self.serve(builders, move |builder| builder.accept(&delivery)).await.map(nothing)
             }
-            BuildTask::Codes(wanted) => self.serve(move |builder| builder.codes(&wanted)).await,
+            BuildTask::Codes(wanted) => {
+                self.serve(builders, move |builder| builder.codes(&wanted)).await
+            }
         }
+    }
+
+    pub async fn report(&self) -> Result<Vec<u8>> {
+        let preloaded = self.preload().await?;
+        Ok(encode(&WorkDone(self.builders.load().builder.work_done() + preloaded)))
     }
 
     /// Cancels any stage that is still running, so that the builder's files and memory are
     /// released.
     pub fn stop(&self) {
-        self.builders.builder.cancel();
+        self.builders.load().builder.cancel();
     }
 
-    async fn write(&self) -> Result<()> {
-        for position in self.builders.builder.partitions() {
-            let spare_bytes = self.handle.room().await?.free_bytes(self.builders.me).max(0);
+    async fn write(&self, builders: &Arc<RemoteBuilders>) -> Result<()> {
+        for position in builders.builder.partitions() {
+            let spare_bytes = self.handle.room().await?.free_bytes(builders.me).max(0);
             let partition = self.layout.partitions[position as usize];
             let blobs = self.handle.blobs(partition);
-            let written = self.stage(move |builder, _| {
+            let written = self.stage(builders, move |builder, _| {
                 let assembled = builder.assemble_within(position, &blobs, spare_bytes as usize)?;
                 let manifest = Manifest::first(&blobs, &assembled.graph, assembled.segment)?;
                 let bytes = assembled.graph.memory_bytes() as u64;
@@ -254,9 +290,10 @@ impl Worker {
 
     async fn stage<T: Send + 'static>(
         &self,
+        builders: &Arc<RemoteBuilders>,
         work: impl FnOnce(&Builder, &RemoteBuilders) -> trellis_import::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let builders = self.builders.clone();
+        let builders = builders.clone();
         on_pool(&self.pool, move || work(&builders.builder, &builders)).await
     }
 
@@ -264,10 +301,11 @@ impl Worker {
     /// all of its threads may be waiting for that builder.
     async fn serve<T: Send + 'static>(
         &self,
+        builders: &Arc<RemoteBuilders>,
         work: impl FnOnce(&Builder) -> trellis_import::Result<T> + Send + 'static,
     ) -> Result<T> {
         let _turn = self.requests.acquire().await;
-        let builders = self.builders.clone();
+        let builders = builders.clone();
         let served = tokio::task::spawn_blocking(move || work(&builders.builder)).await;
         served.map_err(|_| Error::unavailable("the server is stopping"))?.map_err(build_failed)
     }
@@ -278,7 +316,8 @@ impl RemoteBuilders {
         let failed = |reason: String| trellis_import::Error::Peer { server, reason };
         let connection =
             self.connections.get(&server).ok_or_else(|| failed("it takes no part".into()))?;
-        let answer = self.runtime.block_on(connection.call(&ImportCommand::Work(task), body));
+        let answer =
+            self.runtime.block_on(connection.call(&ImportCommand::Work(self.round, task), body));
         answer.map_err(|error| failed(error.message))
     }
 }
@@ -298,6 +337,11 @@ impl BuilderPeers for RemoteBuilders {
         }
         self.ask(server, BuildTask::Codes(wanted.to_vec()), Bytes::new())
     }
+}
+
+fn plan(layout: &WriteLayout, placement: Vec<Vec<ServerId>>) -> Arc<Plan> {
+    let (router, owners) = (layout.router.clone(), layout.router.owners().to_vec());
+    Arc::new(Plan { router, owners, placement })
 }
 
 fn no_thread(error: impl ToString) -> Error {

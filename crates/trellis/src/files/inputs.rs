@@ -136,6 +136,13 @@ impl Inputs {
         Ok(inputs)
     }
 
+    /// The settings that the files were exported with, or else the default ones for them.
+    pub fn settings(&self) -> CollectionSettings {
+        let (id_type, defaults) =
+            (self.id_type.unwrap_or_default(), CollectionSettings::new(self.dim as u32));
+        self.exported.clone().unwrap_or(CollectionSettings { id_type, ..defaults })
+    }
+
     pub(super) fn row_count(&self) -> u64 {
         self.files.last().map_or(0, |last| last.rows.end)
     }

@@ -72,6 +72,54 @@ fn an_assistant_sends_half_of_the_searches_and_all_are_counted() {
     assert_eq!(report["recall"]["samples"], 200, "{report}");
 }
 
+#[test]
+fn senders_on_different_servers_share_a_planned_import_whose_replies_are_scored_afterwards() {
+    let cluster = Cluster::up(3);
+    let (plan, replies) = (cluster.path("plan"), cluster.path("replies"));
+    let data = ["--rows", "12k", "--seed", "9"];
+    succeed(trellis(["bench", "plan", "--servers", "3", "--out"]).arg(&plan).args(data));
+    let senders = [0, 1, 2].map(|at| {
+        let mut load = trellis(["bench", "load", "--url", cluster.url(at), "--state"]);
+        load.arg(cluster.path(["bench.json", "second", "third"][at])).args(data);
+        load.args(["--sender", &format!("{}/3", at + 1)]);
+        load.args((at == 1).then(|| format!("--plan={}", plan.display()))).spawn().unwrap()
+    });
+    assert_eq!(senders.map(|mut sender| sender.wait().unwrap().success()), [true; 3]);
+    assert_eq!(cluster.check("bench")["live"], ROWS);
+
+    std::fs::create_dir(&replies).unwrap();
+    let words =
+        format!("run --rate 400 --warm-up 0 --seconds 1 --save-replies {}", replies.display());
+    (0..2).for_each(|_| assert!(report(&cluster, &words)["recall"].is_null()));
+    let files = std::fs::read_dir(&replies).unwrap().map(|file| file.unwrap().path());
+    let scores = json(&succeed(trellis(["bench", "score", "--json"]).args(files)));
+    for score in [&scores[0], &scores[1]] {
+        assert_recall_and_no_wrong_answer(score);
+        assert_eq!(score["recall"]["samples"], 400);
+    }
+}
+
+#[test]
+fn every_echo_returns_after_as_many_hand_offs_as_were_asked_for() {
+    let free = [0, 1].map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let addresses = free.map(|listener| listener.local_addr().unwrap().to_string());
+    let all = addresses.join(",");
+    let relays = addresses.map(|address| {
+        let mut relay = trellis(["bench", "relay", "--listen", &address, "--relays", &all]);
+        let mut relay = relay.stdout(Stdio::piped()).spawn().unwrap();
+        BufReader::new(relay.stdout.take().unwrap()).lines().next();
+        relay
+    });
+    let load = "bench echo --json --rate 2000 --seconds 1 --handoffs 1.5 --relays".split(' ');
+    let output = trellis(load).arg(&all).output().unwrap();
+    for mut relay in relays {
+        relay.kill().and_then(|()| relay.wait()).unwrap();
+    }
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["sent"], &report["lost"]), (&json!(2000), &json!(0)));
+    assert!((1.3..1.7).contains(&report["handoffs"].as_f64().unwrap()), "{report}");
+}
+
 /// Runs searches, and freezes a process for two seconds once they reach the second server. Returns
 /// the report. Only a search that takes half a second is slow, so a busy machine makes few bursts.
 fn report_of_a_freeze(cluster: &Cluster, victim: impl Fn(&Child) -> u32) -> Value {

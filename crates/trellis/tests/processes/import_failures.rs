@@ -126,7 +126,7 @@ fn a_message_of_an_import_that_was_damaged_on_its_way_is_refused() {
             (RowBatch { ids: vec![3], ..sound() }, true),
             (RowBatch { vectors: "Four".into(), ..sound() }, true),
         ] {
-            let request = SendRowsRequest { import: 9, rows: Some(rows) };
+            let request = SendRowsRequest { import: 9, round: 0, rows: Some(rows) };
             let status = stub.send_rows(request).await.unwrap_err();
             assert_eq!(status.message().contains("damaged"), is_damaged, "{status}");
         }
@@ -152,13 +152,30 @@ fn import_and_kill(
 }
 
 #[test]
-fn the_death_of_a_builder_or_of_the_orchestrator_leaves_nothing_and_the_import_can_be_done_again() {
+fn an_import_outlives_a_builder_which_gets_its_replicas_when_it_returns() {
     let mut cluster = Cluster::up(4);
-    for victim in [2, 0] {
-        let error = import_and_kill(&mut cluster, victim, "sending rows").unwrap_err();
-        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
-        wait_until_nothing_is_left(&cluster);
+    assert_eq!(import_and_kill(&mut cluster, 2, "sending rows").unwrap().rows, 6000);
+    assert_eq!(cluster.check("c")["live"], 6000);
+    eventually("the builder holds replicas", || {
+        cluster.http(0).get("/v1/cluster").ok()["servers"][2]["stored_vectors"].as_u64() > Some(0)
+    });
+    let vectors = Vectors::base(6000, DIM);
+    for id in (0..6000).step_by(37) {
+        assert_eq!(hit_ids(&cluster.http(1).search("c", vectors.row(id), 1)), [id]);
     }
+}
+
+#[test]
+fn the_death_of_the_orchestrator_or_of_one_of_three_leaves_nothing_and_it_can_be_done_again() {
+    let mut three = Cluster::up(3);
+    let error = import_and_kill(&mut three, 2, "sending rows").unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+    wait_until_nothing_is_left(&three);
+
+    let mut cluster = Cluster::up(4);
+    let error = import_and_kill(&mut cluster, 0, "sending rows").unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+    wait_until_nothing_is_left(&cluster);
     import(cluster.url(1), rows(6000), |_| ()).unwrap();
     assert_eq!(cluster.check("c")["live"], 6000);
 }

@@ -297,7 +297,8 @@ async fn grpc_messages_are_counted_at_their_decoded_size() {
     let upload = async || {
         let url = format!("http://{}", target.address);
         let mut stub = proto::import_client::ImportClient::connect(url).await.unwrap();
-        stub.send_rows(proto::SendRowsRequest { import: 9, rows: Some(rows.clone()) }).await
+        stub.send_rows(proto::SendRowsRequest { import: 9, round: 0, rows: Some(rows.clone()) })
+            .await
     };
     let outcomes = join_all((0..CLIENTS).map(|_| target.grpc_answer(&upload))).await;
     target.has_kept_its_budget();

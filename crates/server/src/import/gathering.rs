@@ -1,0 +1,147 @@
+//! Brings the senders of one import together. Whichever comes first reserves the name, and its
+//! server orchestrates. Other servers send their callers there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use tonic::Streaming;
+use trellis_api::proto::import_event::Event;
+use trellis_api::proto::import_step::Step;
+use trellis_api::proto::{ImportStart, ImportStep};
+use trellis_api::{CollectionSettings, Error, ErrorCode, Result, validate_name};
+use trellis_cluster::Settings;
+
+use super::importer::{Events, Importer, out_of_turn};
+use super::orchestrator::orchestrate;
+use super::senders::Senders;
+use crate::Handle;
+use crate::handle::SPREAD_TIMEOUT;
+
+const MAX_SENDERS: u32 = 1000;
+const METADATA_POLL: Duration = Duration::from_millis(100);
+
+/// The imports that this server orchestrates, by their collections' names.
+#[derive(Clone, Default)]
+pub struct Gatherings(Arc<Mutex<BTreeMap<String, Arc<Gathering>>>>);
+
+struct Gathering {
+    settings: Settings,
+    senders: u32,
+    arrived: Mutex<BTreeSet<u32>>,
+    arrivals: mpsc::Sender<(ImportStart, Importer)>,
+    /// Why a sender has gone, which ends the import.
+    departures: mpsc::Sender<Error>,
+}
+
+enum Venue {
+    Here(Arc<Gathering>, ImportStart),
+    Elsewhere(String),
+}
+
+impl Gatherings {
+    /// Serves one sender's call.
+    pub async fn attend(self, handle: Arc<Handle>, steps: Streaming<ImportStep>, events: Events) {
+        let (mut importer, gone) = Importer::new(steps, events);
+        let mut gone = pin!(gone);
+        let venue = tokio::select! {
+            venue = self.venue(&handle, &mut importer) => venue,
+            error = &mut gone => Err(error),
+        };
+        match venue {
+            Ok(Venue::Here(gathering, start)) => {
+                let number = start.sender + 1;
+                let _ = gathering.arrivals.try_send((start, importer));
+                let mut error = gone.await;
+                if gathering.senders > 1 {
+                    error.message.insert_str(0, &format!("sender {number} is gone: "));
+                }
+                let _ = gathering.departures.try_send(error);
+            }
+            Ok(Venue::Elsewhere(url)) => importer.tell(Event::Elsewhere(url)).await,
+            Err(error) => importer.fail(error).await,
+        }
+    }
+
+    async fn venue(&self, handle: &Arc<Handle>, importer: &mut Importer) -> Result<Venue> {
+        let Step::Start(mut start) = importer.next().await? else { return Err(out_of_turn()) };
+        let (settings, senders) = (settings_of(&mut start)?, start.senders.max(1));
+        if start.sender >= senders || senders > MAX_SENDERS {
+            let message = format!("use at most {MAX_SENDERS} senders, and be one of them");
+            return Err(Error::invalid(message));
+        }
+        let began = Instant::now();
+        loop {
+            if senders > 1 {
+                let gathering = self.0.lock().get(&settings.name).cloned();
+                if let Some(gathering) = gathering.filter(|it| !it.arrivals.is_closed()) {
+                    gathering.admit(&settings, &start)?;
+                    return Ok(Venue::Here(gathering, start));
+                } else if let Some(url) = other_orchestrator(handle, &settings.name) {
+                    return Ok(Venue::Elsewhere(url));
+                }
+            }
+            // Another sender's reservation may not have reached this server's metadata yet.
+            let may_wait = senders > 1 && began.elapsed() < SPREAD_TIMEOUT;
+            let reservation = match handle.reserve(settings.clone()).await {
+                Err(error) if error.code == ErrorCode::AlreadyExists && may_wait => {
+                    sleep(METADATA_POLL).await;
+                    continue;
+                }
+                reserved => reserved?,
+            };
+            let (arrivals, arriving) = mpsc::channel(senders as usize);
+            let ((departures, departing), name) = (mpsc::channel(1), settings.name.clone());
+            let all = Senders::new(senders, arriving);
+            tokio::spawn(orchestrate(
+                handle.clone(),
+                settings.clone(),
+                reservation,
+                all,
+                departing,
+            ));
+            let arrived = Mutex::new([start.sender].into());
+            let gathering =
+                Arc::new(Gathering { settings, senders, arrived, arrivals, departures });
+            let mut gatherings = self.0.lock();
+            gatherings.retain(|_, gathering| !gathering.arrivals.is_closed());
+            gatherings.insert(name, gathering.clone());
+            return Ok(Venue::Here(gathering, start));
+        }
+    }
+}
+
+impl Gathering {
+    fn admit(&self, settings: &Settings, start: &ImportStart) -> Result<()> {
+        let reason = if start.senders != self.senders {
+            format!("whose number of senders is {}", self.senders)
+        } else if *settings != self.settings {
+            "with other settings; give every sender the same".to_owned()
+        } else if !self.arrived.lock().insert(start.sender) {
+            format!("which has its sender {} already", start.sender + 1)
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(ErrorCode::AlreadyExists, format!("an import has that name, {reason}")))
+    }
+}
+
+fn settings_of(start: &mut ImportStart) -> Result<Settings> {
+    validate_name(&start.collection)?;
+    let given = CollectionSettings::try_from(start.settings.take().unwrap_or_default())?;
+    given.validate()?;
+    let (name, target_recall) = (start.collection.clone(), given.target_recall);
+    Ok(Settings { name, schema: given.schema(), target_recall, point_schema: given.point_schema() })
+}
+
+fn other_orchestrator(handle: &Handle, name: &str) -> Option<String> {
+    let metadata = handle.metadata().ok()?;
+    let mut named = metadata.collections.values().filter(|collection| collection.name == name);
+    let server = named.find_map(|collection| collection.importer)?.server;
+    let endpoint = &metadata.servers.get(&server)?.endpoint;
+    (server != handle.id().ok()?).then(|| handle.transport.url(endpoint))
+}

@@ -1,0 +1,99 @@
+//! All of an import's importers, each of which sends rows of its own.
+
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use trellis_api::proto::import_event::Event;
+use trellis_api::proto::import_step::Step;
+use trellis_api::proto::{ImportIntake, ImportStage, ImportStart};
+use trellis_api::{Error, Result};
+
+use super::importer::{Importer, RowSample, out_of_turn};
+
+/// A sender checks all of its rows before it calls, and some have more than others.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3600);
+
+pub struct Senders {
+    count: u32,
+    arrivals: mpsc::Receiver<(ImportStart, Importer)>,
+    arrived: Vec<(ImportStart, Importer)>,
+}
+
+impl Senders {
+    pub fn new(count: u32, arrivals: mpsc::Receiver<(ImportStart, Importer)>) -> Self {
+        Self { count, arrivals, arrived: Vec::new() }
+    }
+
+    pub async fn gather(&mut self) -> Result<()> {
+        while self.arrived.len() < self.count as usize {
+            let (came, count) = (self.arrived.len() as u64, self.count);
+            let late = || Error::unavailable(format!("only {came} of the {count} senders came"));
+            let arrival = timeout(ARRIVAL_TIMEOUT, self.arrivals.recv()).await;
+            self.arrived.push(arrival.ok().flatten().ok_or_else(late)?);
+            if count > 1 {
+                self.show(ImportStage::Gathering, came + 1, count.into());
+            }
+        }
+        self.arrived.sort_by_key(|(start, _)| start.sender);
+        Ok(())
+    }
+
+    /// How many rows they have announced.
+    pub fn rows(&self) -> u64 {
+        self.arrived.iter().fold(0, |sum, (start, _)| sum.saturating_add(start.rows))
+    }
+
+    pub fn can_resume(&self) -> bool {
+        self.arrived.iter().all(|(start, _)| start.resumes)
+    }
+
+    /// The plan of the first sender that has one.
+    pub async fn plan(&mut self, most_bytes: usize) -> Result<Option<Vec<u8>>> {
+        match self.arrived.iter_mut().find(|(start, _)| start.has_plan) {
+            Some((_, importer)) => importer.plan(most_bytes).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// About `wanted` rows, from each sender in proportion to its own.
+    pub async fn sample(&mut self, wanted: u64, dim: usize) -> Result<RowSample> {
+        let (mut sample, rows) = (RowSample::default(), u128::from(self.rows().max(1)));
+        // Growing by doubling would hold up to three times the sample.
+        let _ = sample.vectors.try_reserve_exact((wanted as usize + self.arrived.len()) * dim);
+        for (start, importer) in &mut self.arrived {
+            let share = (u128::from(wanted) * u128::from(start.rows)).div_ceil(rows);
+            importer.sample(share as u64, dim, &mut sample).await?;
+        }
+        Ok(sample)
+    }
+
+    /// Has each send all of its rows. The inner error is one that interrupted a sender.
+    pub async fn send_rows(&mut self, intake: ImportIntake) -> Result<Result<()>> {
+        self.tell(Event::Intake(intake)).await;
+        let answers = self.arrived.iter_mut().map(|(_, importer)| importer.next());
+        let mut outcome = Ok(());
+        for answer in try_join_all(answers).await? {
+            match answer {
+                Step::Finished(_) => {}
+                Step::Interrupted(reason) => outcome = Err(Error::unavailable(reason)),
+                _ => return Err(out_of_turn()),
+            }
+        }
+        Ok(outcome)
+    }
+
+    pub async fn tell(&self, event: Event) {
+        join_all(self.arrived.iter().map(|(_, importer)| importer.tell(event.clone()))).await;
+    }
+
+    pub async fn fail(mut self, error: Error) {
+        self.arrivals.close();
+        join_all(self.arrived.iter().map(|(_, importer)| importer.fail(error.clone()))).await;
+    }
+
+    pub fn show(&self, stage: ImportStage, done: u64, total: u64) {
+        self.arrived.iter().for_each(|(_, importer)| importer.show(stage, done, total));
+    }
+}

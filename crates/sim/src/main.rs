@@ -9,6 +9,9 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 use trellis_sim::{Revived, RunSummary};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+#[global_allocator]
+static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
+
 /// Simulates a Trellis cluster through faults, and checks its promises.
 #[derive(Parser)]
 struct Args {

@@ -24,8 +24,8 @@ Since ae4b74e a revival waits for every server. On a development build with that
 
 **Three dead servers of nine stop partitions that have two replicas.** With three of the metadata's voters dead, 12 of 28 such partitions refused writes at 4dbdb40, and two
 servers saved nothing for 10 s, which is a breach of promise 9. 9712de3 chooses those voters as notaries last. The same seed then passed twice, but 5 and 8 partitions
-still refused writes. In the second run a server had again chosen all three, just after other servers had restarted. So the check is too weak to show this every time. It is a
-[known issue](../docs/known-issues.md#three-dead-servers-can-stop-partitions-that-still-have-two-replicas).
+still refused writes. In the second run a server had again chosen all three, just after other servers had restarted. So the check is too weak to show this every time. The cause and its fix are in
+[notaries.md](notaries.md#choosing-notaries).
 
 ## The attempts on L17 and H18
 Both used six real processes that began on d7f54cc. That is format 6, so the cases that were open only in older formats rest on the project's own tests.

@@ -49,7 +49,10 @@ It had no leases, snapshots or changes of voters. The real protocol differs from
 ## Choosing notaries
 
 Any choice is safe, so it only decides who waits. Partners come first, since an old disk with an old notary defeats the rule, and two bad disks in one group are excluded anyway.
-At most two are from a zone, and the metadata's voters come last among partners, since the cluster must go on without either.
+At most two are from a zone, and at most two are voters of the metadata, since the cluster must go on without either.
+At first those voters only came last among partners, and [the audit](audit-of-notaries-and-filters.md) still found committees with three. We suspected restarts, but a test shows it without any. The metadata is a group too, so its voters are
+each other's partners, even within a zone, where no partition makes any. Now a third gives way to a server that is no partner, but only if that brings the committee down to two, which takes nine servers.
+In smaller clusters it would cost the slack against a second bad disk, and gain nothing.
 A notary that is down gives way to a running server at once. With nobody to replace it:
 
 | Committee | It is dropped after | Why |

@@ -97,7 +97,10 @@ pub enum WriteOutcome {
 /// Why a write was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    #[error("partition {0} has no live majority; try again when its servers are back")]
+    #[error(
+        "partition {0} has no live majority, or too few notaries are up to vouch for it; try again \
+         when the servers that `trellis status` names are back"
+    )]
     NoMajority(PartitionId),
     #[error("the disks of partition {0} are full; free some space or add servers")]
     DiskFull(PartitionId),

@@ -12,8 +12,8 @@ use crate::probation::RequiredWitnesses;
 
 /// With five notaries, writes and restarts both do without any two.
 const MAX_NOTARIES: usize = 5;
-/// So a zone that has no more than this can be lost.
-const MAX_PER_ZONE: usize = 2;
+/// So a zone, or the metadata's voters, can be lost if they include no more than this.
+const MAX_LOST_TOGETHER: usize = 2;
 /// A notary that is down gives way to a running server after this long.
 const BRIEF_TICKS: u32 = 2;
 /// With nobody to take its place it is kept for this long, since it may return as another fails.
@@ -89,25 +89,46 @@ impl Choice {
 
     /// The best of the present notaries and the running servers, in order.
     fn best(&self, current: &Committee, candidates: &Candidates) -> Vec<ServerId> {
-        let Candidates { me, peers, partners, required, is_gone, .. } = candidates;
+        let Candidates { peers, partners, required, is_gone, .. } = candidates;
         let RequiredWitnesses { draining, dispensable, .. } = required;
         // The first committee takes silent servers too, lest all depend on the first that is heard.
         let others = peers.listed().filter(|&id| peers.is_up(id) || current.members.is_empty());
         let mut pool = BTreeSet::from_iter(others.chain(current.servers()));
         pool.retain(|id| !is_gone(*id) && (!draining.contains(id) || partners.contains(id)));
 
+        // Partners give way to other servers only if that lets the dispensable ones be lost.
+        let spared = pool.difference(dispensable).count();
+        let allowances = [MAX_LOST_TOGETHER, 0].into_iter();
+        let pick = |allowance| self.pick(pool.clone(), allowance, current, candidates);
+        (allowances.filter(|_| spared >= MAX_NOTARIES - MAX_LOST_TOGETHER).map(pick))
+            .find(|chosen| count_among(chosen, dispensable) <= MAX_LOST_TOGETHER)
+            .unwrap_or_else(|| pick(MAX_NOTARIES))
+    }
+
+    /// The best of `pool`, in order. After `allowance` dispensable servers, others come first.
+    fn pick(
+        &self,
+        mut pool: BTreeSet<ServerId>,
+        allowance: usize,
+        current: &Committee,
+        candidates: &Candidates,
+    ) -> Vec<ServerId> {
+        let Candidates { me, peers, partners, required, .. } = candidates;
+        let RequiredWitnesses { draining, dispensable, .. } = required;
         let mut chosen = Vec::new();
         while chosen.len() < MAX_NOTARIES {
+            let at_risk = count_among(&chosen, dispensable);
             let drawbacks = |server: &ServerId| {
                 let Outage { down_ticks, unable_ticks } = self.outage(*server);
                 let is_new = !current.members.contains_key(server);
                 let in_zone = chosen.iter().filter(|&&other| peers.are_together(other, *server));
                 let gravest_first = [
                     down_ticks >= LONG_TICKS,
-                    in_zone.count() >= MAX_PER_ZONE,
+                    in_zone.count() >= MAX_LOST_TOGETHER,
                     down_ticks >= BRIEF_TICKS,
                     if is_new { !peers.can_save(*server) } else { unable_ticks >= SILENCE_TICKS },
                     draining.contains(server),
+                    dispensable.contains(server) && at_risk >= allowance,
                     !partners.contains(server),
                     dispensable.contains(server),
                     is_new,
@@ -136,4 +157,8 @@ impl Choice {
             _ => down_ticks >= LONG_TICKS,
         }
     }
+}
+
+fn count_among(servers: &[ServerId], set: &BTreeSet<ServerId>) -> usize {
+    servers.iter().filter(|server| set.contains(server)).count()
 }

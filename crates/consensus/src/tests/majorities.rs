@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use trellis_types::PartitionId;
+
 use super::cluster::{Cluster, GROUP, ids, ms};
 use crate::RequiredWitnesses;
 
@@ -166,6 +168,34 @@ fn it_serves_among_nine_without_any_three_voters_of_the_metadata_even_after_a_re
         assert!(cluster.write() < RESUMES_WITHIN);
         cluster.cut_power(|_| false);
         assert!(cluster.write() < RESUMES_WITHIN);
+    }
+}
+
+#[test]
+fn it_serves_among_nine_without_the_metadatas_majority_although_its_voters_are_partners() {
+    const METADATA: PartitionId = PartitionId(77);
+    let zones = [None, Some(3)];
+    for (zones, voters) in zones.into_iter().flat_map(|zones| {
+        [[0, 1, 2, 3, 4], [0, 2, 3, 4, 5], [0, 2, 5, 6, 7], [2, 3, 4, 5, 6]]
+            .map(|voters| (zones, voters))
+    }) {
+        // Server 2 always dies, so that the other two replicas need their notaries.
+        let others = Vec::from_iter(voters.into_iter().filter(|&voter| voter > 2));
+        let pairs = others.iter().flat_map(|&a| others.iter().map(move |&b| (a, b)));
+        for (a, b) in pairs.filter(|(a, b)| a < b) {
+            let mut cluster = Cluster::new(9, 1);
+            cluster.zones = zones;
+            cluster.cut_power(|_| false);
+            let mut cluster = cluster.and_group(&[0, 1, 2]);
+            cluster.create(METADATA, &voters);
+            let dispensable = ids(&voters).into_iter().collect();
+            let required = RequiredWitnesses { dispensable, ..Default::default() };
+            (0..9).for_each(|at| cluster.act(at, |p| p.groups.require_witnesses(required.clone())));
+            cluster.run_for(ms(1000));
+            [2, a, b].into_iter().for_each(|server| cluster.kill(server));
+            let is_saved = cluster.try_write(GROUP, RESUMES_WITHIN).is_some();
+            assert!(is_saved, "without 2, {a} and {b} of {voters:?}, with zones {zones:?}");
+        }
     }
 }
 

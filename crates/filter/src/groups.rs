@@ -45,6 +45,31 @@ impl Filter {
         Self::without(filter, Test::HasId(vec![id]))
     }
 
+    /// Matches the points that this does, whose keys are from `first` to `last`.
+    pub fn within(&self, first: PointKey, last: PointKey) -> Self {
+        let narrows = (first, last) != (PointKey::FIRST, PointKey::LAST);
+        let range = narrows.then_some(Node { test: Test::KeyWithin(first, last), descendants: 0 });
+        Self { nodes: self.nodes.iter().cloned().chain(range).collect() }
+    }
+
+    /// Takes out the ids that the outermost `must_not` lists, and returns them with what is left.
+    pub fn split_off_excluded_ids(&self) -> (Vec<PointKey>, Option<Self>) {
+        let (mut ids, mut nodes) = (Vec::new(), Vec::new());
+        for (test, children) in self.root().1 {
+            let mut kept = Vec::new();
+            for child in children {
+                match (test, child.0) {
+                    (Test::NoneOf, Test::HasId(listed)) => ids.extend(listed),
+                    _ => Node::append(&mut kept, child.0, child.1.0),
+                }
+            }
+            if !kept.is_empty() || *test != Test::NoneOf {
+                Node::append(&mut nodes, test, &kept);
+            }
+        }
+        (ids, (!nodes.is_empty()).then_some(Self { nodes }))
+    }
+
     fn without(filter: Option<&Self>, test: Test) -> Self {
         let mut nodes = filter.map(|filter| filter.nodes.clone()).unwrap_or_default();
         nodes.extend([Node { test: Test::NoneOf, descendants: 1 }, Node { test, descendants: 0 }]);

@@ -8,6 +8,7 @@ mod groups;
 mod keys;
 mod parse;
 mod payload;
+mod text;
 mod tree;
 
 pub use groups::Groups;

@@ -7,6 +7,7 @@ use trellis_types::PointKey;
 
 use crate::keys::KeySet;
 use crate::payload::items;
+use crate::text::{TEXT_RULES, TextMatch};
 use crate::tree::{Filter, Node, Test};
 
 /// The longest JSON text of a filter.
@@ -18,6 +19,8 @@ pub const MAX_DEPTH: usize = 8;
 pub const MAX_VALUES: usize = 10_000;
 
 const CLAUSES: [&str; 4] = ["must", "should", "min_should", "must_not"];
+const MATCHES: [&str; 8] =
+    ["value", "any", "except", "text", "text_any", "phrase", "prefix", "substring"];
 const BOUNDS: [&str; 4] = ["gt", "gte", "lt", "lte"];
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -176,17 +179,21 @@ impl Parser<'_> {
     }
 
     fn matching(&mut self, path: String, wanted: &Value) -> Result<Test> {
-        let set = match members(wanted, ["value", "any", "except", "text"])? {
-            [Some(value), None, None, None] => KeySet::of(std::slice::from_ref(value)),
-            [None, Some(any), None, None] => KeySet::of(self.values(any)?),
-            [None, None, Some(all), None] => {
-                KeySet::of(self.values(all)?).map(|of| of.complement())
+        let mut given =
+            (0..).zip(members(wanted, MATCHES)?).filter_map(|(at, one)| Some((at, one?)));
+        let (Some((position, wanted)), None) = (given.next(), given.next()) else {
+            return Err(bad(format!("give exactly one of `{}`", MATCHES.join("`, `"))));
+        };
+        let set = match MATCHES[position] {
+            "value" => KeySet::of(std::slice::from_ref(wanted)),
+            "any" => KeySet::of(self.values(wanted)?),
+            "except" => KeySet::of(self.values(wanted)?).map(|of| of.complement()),
+            name => {
+                let text =
+                    wanted.as_str().ok_or_else(|| bad(format!("give a string as `{name}`")))?;
+                let rule = TEXT_RULES[position + TEXT_RULES.len() - MATCHES.len()];
+                return Ok(Test::Text(path, TextMatch::new(rule, text)));
             }
-            [None, None, None, Some(text)] => {
-                let text = text.as_str().ok_or_else(|| bad("give a string as `text`"))?;
-                return Ok(Test::Contains(path, text.to_owned()));
-            }
-            _ => return Err(bad("give exactly one of `value`, `any`, `except` and `text`")),
         };
         let advice = "match only strings, numbers, true and false; for one of several, use `any`";
         Ok(Test::In(path, set.ok_or_else(|| bad(advice))?))

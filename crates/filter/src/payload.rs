@@ -63,17 +63,15 @@ fn holds((test, mut children): Condition, id: PointKey, object: &Value) -> bool 
             any(path, &mut |value| !value.is_null() && !items(value).is_empty())
         }
         Test::IsNull(path) => any(path, &mut |value| items(value).iter().any(Value::is_null)),
-        Test::Contains(path, part) => any(path, &mut |value| {
-            items(value).iter().filter_map(Value::as_str).any(|text| text.contains(part))
+        Test::Text(path, wanted) => any(path, &mut |value| {
+            items(value).iter().filter_map(Value::as_str).any(|text| wanted.holds_for(text))
         }),
         Test::Count(path, set) => {
-            let mut count = 0;
-            any(path, &mut |value| {
-                count += if value.is_null() { 0 } else { items(value).len() };
-                false
-            });
-            set.contains(&count.into())
+            let count = |value: &Value| if value.is_null() { 0 } else { items(value).len() };
+            any(path, &mut |value| set.contains(&count(value).into()))
+                || !any(path, &mut |_| true) && set.contains(&0.into())
         }
+        &Test::KeyWithin(first, last) => (first..=last).contains(&id),
         Test::HasId(ids) => ids.binary_search(&id).is_ok(),
     }
 }

@@ -6,6 +6,7 @@ use trellis_types::PointKey;
 
 use crate::keys::KeySet;
 use crate::parse::MAX_CONDITIONS;
+use crate::text::TextMatch;
 
 /// A condition that is itself a filter takes this many nodes at most, besides those of its conditions.
 const MAX_NODES: usize = 5 * (MAX_CONDITIONS + 1);
@@ -24,6 +25,13 @@ pub(crate) struct Node {
     pub descendants: usize,
 }
 
+impl Node {
+    pub fn append(nodes: &mut Vec<Self>, test: &Test, beneath: &[Self]) {
+        nodes.push(Self { test: test.clone(), descendants: beneath.len() });
+        nodes.extend_from_slice(beneath);
+    }
+}
+
 /// A string in a test is a path such as `a.b`, unless it says otherwise.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Test {
@@ -39,15 +47,17 @@ pub enum Test {
     /// The number of values at the path is not zero.
     HasValue(String),
     IsNull(String),
-    /// Some string at the path contains the second string.
-    Contains(String, String),
+    /// Some string at the path matches.
+    Text(String, TextMatch),
     /// The point's id is one of these, which are in order.
     HasId(Vec<PointKey>),
+    /// The point's key is from the first to the second. Only a server adds this.
+    KeyWithin(PointKey, PointKey),
 }
 
 /// Some conditions side by side, each with the conditions beneath it.
 #[derive(Clone, Copy)]
-pub struct Conditions<'a>(&'a [Node]);
+pub struct Conditions<'a>(pub(crate) &'a [Node]);
 
 pub type Condition<'a> = (&'a Test, Conditions<'a>);
 
@@ -83,10 +93,10 @@ impl Filter {
 
     pub fn memory_bytes(&self) -> usize {
         let beside = |node: &Node| match &node.test {
-            Test::All | Test::AtLeast(_) | Test::NoneOf => 0,
+            Test::All | Test::AtLeast(_) | Test::NoneOf | Test::KeyWithin(..) => 0,
             Test::Nested(path) | Test::HasValue(path) | Test::IsNull(path) => path.len(),
             Test::In(path, set) | Test::Count(path, set) => path.len() + set.memory_bytes(),
-            Test::Contains(path, text) => path.len() + text.len(),
+            Test::Text(path, wanted) => path.len() + wanted.text.len(),
             Test::HasId(ids) => size_of_val(&ids[..]),
         };
         size_of_val(&self.nodes[..]) + self.nodes.iter().map(beside).sum::<usize>()

@@ -28,7 +28,7 @@ fn each_condition_holds_in_its_first_form_and_not_in_its_second() {
     let nested = |food: &'static str| json!({"nested": {"key": "diet", "filter": liked(food)}});
     let three = [is("n", 3), is("n", 4), is("on", true)];
     let at_least = |count| json!({"min_should": {"conditions": three, "min_count": count}});
-    let count = |gt| json!({"key": "diet.food", "values_count": {"gt": gt}});
+    let count = |gt| json!({"key": "diet", "values_count": {"gt": gt}});
     let big = 1u64 << 53;
     for (yes, no) in [
         (is("tags", "sky"), is("tags", "Sky")),
@@ -45,7 +45,13 @@ fn each_condition_holds_in_its_first_form_and_not_in_its_second() {
         (matching("tags", json!({"any": ["x", "sea"]})), matching("tags", json!({"any": []}))),
         (matching("tags", json!({"except": ["sea"]})), matching("x", json!({"except": ["sea"]}))),
         (matching("n", json!({"except": [2, 4]})), matching("n", json!({"except": [2, 3]}))),
-        (matching("tags", json!({"text": "k"})), matching("tags", json!({"text": "as"}))),
+        (matching("tags", json!({"substring": "k"})), matching("tags", json!({"substring": "as"}))),
+        (matching("tags", json!({"text": "SKY!"})), matching("tags", json!({"text": "k"}))),
+        (
+            matching("tags", json!({"text_any": "a sky"})),
+            matching("tags", json!({"phrase": "a sky"})),
+        ),
+        (matching("tags", json!({"prefix": "sk"})), matching("tags", json!({"text": ""}))),
         (json!({"is_empty": {"key": "few"}}), json!({"is_empty": {"key": "zero"}})),
         (json!({"is_empty": {"key": "none"}}), json!({"is_null": {"key": "absent"}})),
         (json!({"is_null": {"key": "none"}}), json!({"is_null": {"key": "few"}})),

@@ -1,6 +1,7 @@
 //! What clients and operators ask of the write path, and what it answers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub enum Operation {
     Write(Vec<Write>),
     /// Reads the vectors of these ids. Each id is read linearizably.
     Get(Vec<PointKey>),
+    /// The same, but after this long it gives up on the ids that are left, and does not fail.
+    GetWithin(Vec<PointKey>, Duration),
     /// Reads the payloads of a search's hits, without their vectors. A hit is left out if its vector
     /// has been deleted, overwritten or moved since.
     Payloads(Vec<(PointKey, PayloadRef)>),
@@ -168,6 +171,8 @@ pub enum WritePathReply {
     Written(Vec<Written>),
     /// The vectors in the order asked for, with absent ids left out.
     Found(Vec<StoredVector>),
+    /// The same, without the ids that were waiting for these partitions.
+    FoundSome(Vec<StoredVector>, Vec<PartitionId>),
     Listed(IdPage),
     Report(CheckSummary),
 }

@@ -231,6 +231,7 @@ impl Handle {
         let timeout = match &operation {
             Operation::Write(writes) => limits::write_timeout(writes.len()),
             Operation::Get(_) | Operation::Payloads(_) | Operation::List(_) => REQUEST_TIMEOUT,
+            Operation::GetWithin(..) => REQUEST_TIMEOUT,
             Operation::Check => CHECK_TIMEOUT,
         };
         ask!(self, Request::Operate(collection, operation, timeout), Reply::Operated(reply) => reply)

@@ -50,7 +50,11 @@ impl Permits {
             Request::Lookup { .. } if key != KeyTag::default() => {
                 (Kind::KeyedLookup, MAX_KEYED_LOOKUPS)
             }
-            Request::Operate(_, Operation::Get(_) | Operation::List(_), _)
+            Request::Operate(
+                _,
+                Operation::Get(_) | Operation::GetWithin(..) | Operation::List(_),
+                _,
+            )
             | Request::Lookup { .. }
             | Request::Status => (Kind::Read, MAX_REQUESTS),
             _ => (Kind::Other, MAX_REQUESTS),

@@ -20,6 +20,8 @@ pub(super) struct RequestBatch {
     pub results: Results,
     /// The size of the payloads among the results.
     pub payload_bytes: usize,
+    /// For a read that may lack some ids, the partitions that those were waiting for.
+    pub unanswered: Option<Vec<PartitionId>>,
     /// Whether the request comes from a leader's reassigner instead of a client.
     pub is_reassign_batch: bool,
 }
@@ -40,8 +42,18 @@ impl RequestBatch {
             ids,
             results,
             payload_bytes: 0,
+            unanswered: None,
             is_reassign_batch: false,
         }
+    }
+
+    pub fn give_up_read(&mut self, partition: PartitionId) {
+        if let Some(unanswered) = &mut self.unanswered {
+            return unanswered.push(partition);
+        }
+        let advice = "try again when its servers are back";
+        let why = format!("partition {partition} did not answer in time; {advice}");
+        self.results = Results::Failed(Error::Unavailable(why));
     }
 
     pub fn unsaved(&self) -> Vec<PointKey> {
@@ -72,7 +84,10 @@ impl RequestBatch {
                 {
                     return Err(Error::TooLarge);
                 }
-                WritePathReply::Found(found)
+                match self.unanswered {
+                    Some(unanswered) => WritePathReply::FoundSome(found, unanswered),
+                    None => WritePathReply::Found(found),
+                }
             }
             Results::Listed(page) => WritePathReply::Listed(page),
             Results::Failed(error) => return Err(error),

@@ -51,9 +51,7 @@ impl Gateway {
             let Some(item) = self.items.get(&number) else { continue };
             if item.is_read() {
                 let batch = self.batches.get_mut(&request).expect("an item has a batch");
-                let (partition, advice) = (item.awaited, "try again when its servers are back");
-                let why = format!("partition {partition} did not answer in time; {advice}");
-                batch.results = Results::Failed(Error::Unavailable(why));
+                batch.give_up_read(item.awaited);
                 self.end_get(cx, number, None);
             } else if item.held_by.is_some() {
                 self.end_write(cx, number, WriteOutcome::Unknown, None);

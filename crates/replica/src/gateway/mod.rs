@@ -106,6 +106,19 @@ impl Gateway {
         self.read(cx, request, ids, tasks);
     }
 
+    pub fn get_some(
+        &mut self,
+        cx: &mut WriteContext,
+        request: AcceptedRequest,
+        ids: Vec<PointKey>,
+    ) {
+        let id = request.id;
+        self.get(cx, request, ids);
+        if let Some(batch) = self.batches.get_mut(&id) {
+            batch.unanswered = Some(Vec::new());
+        }
+    }
+
     pub fn read_payloads(
         &mut self,
         cx: &mut WriteContext,

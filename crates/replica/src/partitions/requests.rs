@@ -30,6 +30,10 @@ impl Partitions {
         match operation {
             Operation::Write(writes) => self.gateway.write(cx, request, writes),
             Operation::Get(ids) => self.gateway.get(cx, request, ids),
+            Operation::GetWithin(ids, patience) => {
+                let deadline = request.deadline.min(now + patience);
+                self.gateway.get_some(cx, AcceptedRequest { deadline, ..request }, ids)
+            }
             Operation::Payloads(hits) => self.gateway.read_payloads(cx, request, &hits),
             Operation::List(from) => self.gateway.list(cx, request, from),
             Operation::Check if self.checks.len() >= MAX_CHECKS => {

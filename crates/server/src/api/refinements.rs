@@ -1,13 +1,15 @@
 //! The kinds of search that are made of other calls: by a stored id, within a distance, with one hit for
 //! each value of a field, and among listed ids.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout_at;
 use trellis_api::{Error, ErrorCode, Result, SearchRequest, limits};
-use trellis_filter::{Filter, Groups};
-use trellis_node::Operation;
+use trellis_filter::{Filter, Groups, Test};
+use trellis_node::{Operation, WritePathReply};
 use trellis_replica::StoredVector;
 use trellis_search::{Answer, EngineHit, EngineRequest};
 use trellis_types::{IdType, PointKey};
@@ -22,6 +24,10 @@ use super::service::Service;
 const HITS_PER_GROUP: usize = 3;
 /// How many reads of listed ids one search has under way.
 const READS_AT_ONCE: usize = 2;
+/// They may take this share of the search's time. The rest is for their replies.
+const READING_SHARE: f64 = 0.9;
+/// While a partition is out of reach, one that may be waiting for it is given no longer than this.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Refinements {
@@ -39,7 +45,8 @@ impl Refinements {
         (space, id_type): (&Arc<Space>, IdType),
     ) -> Result<Option<Box<Self>>> {
         let SearchRequest { id, max_distance, group_by, .. } = search;
-        let lists_ids = filter.and_then(Filter::listed_ids).is_some();
+        let lists_ids =
+            filter.is_some_and(|it| it.tests().any(|test| matches!(test, Test::HasId(_))));
         if id.is_none() && max_distance.is_none() && group_by.is_none() && !lists_ids {
             return Ok(None);
         }
@@ -71,9 +78,15 @@ impl Service {
             let absent =
                 || Error::new(ErrorCode::NotFound, "no point has that `id`; give a `vector`");
             request.vector = found.pop().ok_or_else(absent)?.vector;
-            if k == limits::MAX_K {
-                request.filter = Some(Arc::new(Filter::without_id(request.filter.as_deref(), id)));
-            }
+            request.filter = Some(Arc::new(Filter::without_id(request.filter.as_deref(), id)));
+        }
+        // The ids to leave out are usually the nearest, as those of earlier pages are. Asking for so many
+        // more hits is far cheaper than a filter that the best vertices keep failing.
+        let mut excluded = BTreeSet::new();
+        if let Some((ids, rest)) = request.filter.as_deref().map(Filter::split_off_excluded_ids)
+            && k + ids.len() <= limits::MAX_K
+        {
+            (excluded, request.filter) = (ids.into_iter().collect(), rest.map(Arc::new));
         }
         shape.with_payload |= groups.is_some();
         let (mut all, mut payloads) = (Answer::default(), Payloads::new());
@@ -84,7 +97,7 @@ impl Service {
                 round.filter = Some(Arc::new(groups.others(request.filter.as_deref())));
                 round.k = HITS_PER_GROUP * (k - all.hits.len());
             }
-            round.k = limits::MAX_K.min(round.k + usize::from(like.is_some()));
+            round.k = limits::MAX_K.min(round.k + excluded.len());
             let asked = round.k;
             let found = match round.filter.as_deref().and_then(Filter::listed_ids) {
                 Some(ids) => self.find_among(&ids, &round, &space, ends_at).await,
@@ -98,7 +111,7 @@ impl Service {
             };
             let near = answer.hits.partition_point(|hit| hit.distance <= max_distance);
             let mut hits = all.hits;
-            for hit in answer.hits[..near].iter().filter(|hit| Some(hit.id) != like) {
+            for hit in answer.hits[..near].iter().filter(|hit| !excluded.contains(&hit.id)) {
                 let payload = stored.remove(&hit.id).unwrap_or_default();
                 if hits.len() < k
                     && !payloads.contains_key(&hit.id)
@@ -127,13 +140,36 @@ impl Service {
     ) -> Result<(Answer, Payloads)> {
         let metadata = self.handle.metadata()?;
         let lost = metadata.partitions_of(request.collection).filter(|&id| metadata.losses(id) > 0);
-        let missing_partitions = Vec::from_iter(lost);
+        let mut missing = BTreeSet::from_iter(lost);
+        let is_out_of_reach = |partition: &_| {
+            let view = self.handle.view();
+            let open = view.collections.get(&request.collection);
+            open.is_some_and(|open| open.layout.servers_of(*partition).is_empty())
+        };
         // Even with no ids a partition must be asked, since only that shows that the collection exists.
         let parts = if ids.is_empty() { &[PointKey::FIRST] } else { ids }.chunks(POINTS_PER_READ);
-        let parts = Vec::from_iter(parts.map(|part| Operation::Get(part.to_vec())));
-        let reads = stream::iter(parts).map(|get| self.read_by(request.collection, get, ends_at));
+        let (parts, time) =
+            (Vec::from_iter(parts.map(<[_]>::to_vec)), request.deadline.mul_f64(READING_SHARE));
+        let patience =
+            match metadata.partitions_of(request.collection).any(|id| is_out_of_reach(&id)) {
+                true => OUTAGE_PATIENCE.min(time / parts.len().div_ceil(READS_AT_ONCE) as u32),
+                false => time,
+            };
+        let (began, mut partial) = (Instant::now(), !missing.is_empty());
+        let reads = stream::iter(parts).map(|part| {
+            let patience = patience.min(time.saturating_sub(began.elapsed()));
+            self.handle.operate(request.collection, Operation::GetWithin(part, patience))
+        });
         let (mut reads, mut best) = (reads.buffer_unordered(READS_AT_ONCE), Vec::new());
-        while let Some(found) = reads.try_next().await? {
+        loop {
+            let Ok(read) = timeout_at(ends_at.into(), reads.try_next()).await else {
+                partial = true;
+                break;
+            };
+            let Some(read) = read? else { break };
+            let WritePathReply::FoundSome(found, unanswered) = read else { unreachable!() };
+            partial |= !unanswered.is_empty();
+            missing.extend(unanswered.into_iter().filter(is_out_of_reach));
             for StoredVector { id, vector, payload, .. } in found {
                 if request.filter.as_ref().is_none_or(|filter| filter.matches(id, &payload)) {
                     let stored =
@@ -148,7 +184,7 @@ impl Service {
             (EngineHit { id, distance: narrowed(precise), payload: None }, (id, payload))
         };
         let (hits, payloads) = best.into_iter().map(split).unzip();
-        let partial = !missing_partitions.is_empty();
+        let missing_partitions = missing.into_iter().collect();
         Ok((Answer { hits, partial, missing_partitions, ..Answer::default() }, payloads))
     }
 }

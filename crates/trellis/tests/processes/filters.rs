@@ -137,3 +137,21 @@ async fn filters_of_every_share_keep_their_recall_once_a_collection_has_spread()
         assert!(100 * found >= 95 * wanted, "{key} < {below}: {found} of {wanted}");
     }
 }
+
+#[test]
+fn a_search_among_listed_ids_is_partial_if_it_needs_a_partition_with_no_majority() {
+    let mut cluster = Cluster::up(3);
+    let http = cluster.http(0);
+    http.create("c", json!({"dim": 1})).ok();
+    http.save("c", [(1, &[1.0][..])]);
+    let partition = http.get("/v1/cluster").ok()["partitions"][0]["id"].clone();
+    cluster.kill(1).unwrap();
+    cluster.kill(2).unwrap();
+    eventually("the reply names the partition", || {
+        let search =
+            json!({"vector": [0], "filter": {"must": {"has_id": [1]}}, "deadline_ms": 500});
+        let reply = http.post("c", "search", search).ok();
+        assert_eq!(reply["partial"], true);
+        reply["missing_partitions"] == json!([partition])
+    });
+}

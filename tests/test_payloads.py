@@ -106,3 +106,22 @@ def test_searches_take_filters_and_fields_can_be_declared_later(client):
     assert many.ids.tolist() == [["p80"], ["p99"]]
     with pytest.raises(ValueError, match="JSON"):
         found([0], filter={"must": {"key": "ten", "range": {"lt": float("nan")}}})
+
+
+def test_matches_are_paged_counted_and_deleted_through_an_alias(cluster):
+    vectors, even = random_vectors(50), {"must": {"key": "even", "match": {"value": True}}}
+    with cluster.client() as client:
+        payloads = [{"even": id % 2 == 0} for id in range(50)]
+        client.create("shelf", dim=8).upsert(range(50), vectors, payloads)
+        client.set_alias("live", "shelf")
+        assert client.aliases() == {"live": "shelf"}
+        live = client.collection("live")
+        first = live.scroll(even, limit=20)
+        rest = live.scroll(even, start=first.next)
+        assert ([*first.ids, *rest.ids], rest.next) == (list(range(0, 50, 2)), None)
+        nearest = live.search(vectors[0], filter=even).ids
+        later = live.search(vectors[0], 5, filter=even, exclude=nearest[:5]).ids
+        assert list(later) == list(nearest[5:])
+        assert (live.count(even), live.delete_by_filter(even), live.count()) == (25, 25, 25)
+        assert live.scroll(even).vectors.shape == (0, 8)
+        client.delete_alias("live")

@@ -7,6 +7,8 @@ const JSON_MESSAGES: &[&str] = &[
     "Alias",
     "AliasList",
     "GetReply",
+    "PointPage",
+    "PointCount",
     "SearchReply",
     "Trace",
     "ClusterStatus",

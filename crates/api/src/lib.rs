@@ -10,6 +10,7 @@ mod id;
 mod import;
 mod json;
 pub mod limits;
+mod matches;
 pub mod payload;
 mod point;
 mod search;
@@ -26,13 +27,14 @@ pub mod proto {
 pub use collection::{AliasTarget, Collection, CollectionList, CollectionSettings, validate_name};
 pub use error::{Error, ErrorBody, ErrorCode, Result};
 pub use id::Id;
+pub use matches::{FilterRequest, ScrollRequest, matching_time, parse_filter};
 pub use point::{
     IdsRequest, ListIdsRequest, SetPayloadRequest, UpsertRequest, WriteReply, WriteResult,
 };
 pub use proto::{
     Alias, AliasList, CheckReport, ClusterSettings, ClusterStatus, DrainReport, GetReply, Health,
-    Hit, IdPage, Outcome, PartitionStatus, PayloadChange, Point, SearchParts, SearchReply,
-    ServerStatus, SlowLog, Span, Stall, StoredPoint, Trace,
+    Hit, IdPage, Outcome, PartitionStatus, PayloadChange, Point, PointCount, PointPage,
+    SearchParts, SearchReply, ServerStatus, SlowLog, Span, Stall, StoredPoint, Trace,
 };
 pub use search::{SearchRequest, pack_vector, unpack_vector};
 pub use search_batch::{BatchSearchReply, BatchSearchRequest, SearchResult};

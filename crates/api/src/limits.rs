@@ -35,6 +35,9 @@ pub const DEADLINE_MS: RangeInclusive<u32> = 1..=600_000;
 pub const DEFAULT_TARGET_RECALL: f32 = 0.95;
 pub const DEFAULT_K: u32 = 10;
 pub const DEFAULT_DEADLINE_MS: u32 = 50;
+/// For scrolling, counting and deleting by a filter.
+pub const DEFAULT_MATCHING_DEADLINE_MS: u32 = 30_000;
+pub const DEFAULT_PAGE_POINTS: u32 = 100;
 
 /// The deadline of a search that names none, in a batch of `searches`. They wait for each other.
 pub fn default_batch_deadline_ms(searches: usize) -> u32 {
@@ -169,7 +172,7 @@ pub(crate) fn batch_of_points<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<
     bounded_list(list, MAX_BATCH, |point: &mut Point| point.vector.shrink_to_fit())
 }
 
-pub(crate) fn batch_of<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+pub fn batch_of<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
     list: D,
 ) -> Result<Vec<T>, D::Error> {
     bounded_list(list, MAX_BATCH, |_| {})
@@ -177,7 +180,7 @@ pub(crate) fn batch_of<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
 
 /// Deserializes a list, and gives up as soon as it has over `most` items. `shrink` frees the spare
 /// memory of each.
-pub(crate) fn bounded_list<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+pub fn bounded_list<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
     list: D,
     most: usize,
     shrink: fn(&mut T),

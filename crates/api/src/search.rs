@@ -71,14 +71,16 @@ impl SearchRequest {
         Self { id: Some(id.into()), ..Self::new(Vec::new()) }
     }
 
+    /// This search, with a filter that also leaves out these ids.
+    pub fn without(&self, ids: &[Id]) -> Self {
+        let (own, ids) = (self.filter.as_deref().unwrap_or(""), serde_json::json!(ids));
+        let filter = format!(r#"{{"must":[{own}],"must_not":[{{"has_id":{ids}}}]}}"#);
+        Self { filter: Some(filter), ..self.clone() }
+    }
+
     /// Reads the filter, for a collection with ids of this type. One with no condition counts as none.
     pub fn parse_filter(&self, id_type: IdType) -> Result<Option<Filter>> {
-        let Some(json) = &self.filter else { return Ok(None) };
-        let filter = Filter::parse(json, &|id| {
-            let id = Id::deserialize(id).map_err(|error| error.to_string())?;
-            id.key(id_type).map_err(|error| error.message)
-        });
-        Ok(Some(filter.map_err(|bad| Error::invalid(bad.to_string()))?).filter(|it| !it.is_empty()))
+        crate::parse_filter(self.filter.as_deref(), id_type)
     }
 }
 

@@ -23,6 +23,7 @@
 mod access;
 mod aliases;
 mod backup;
+mod by_filter;
 mod call;
 mod health;
 mod import;
@@ -41,9 +42,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 pub use trellis_api::{
     Alias, CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings,
-    CollectionUpdate, Datatype, DrainReport, Error, ErrorCode, FieldType, Hit, Id, IdPage, IdType,
-    Metric, Outcome, PartitionStatus, PayloadChange, Point, SearchParts, SearchReply,
-    SearchRequest, ServerStatus, SlowLog, Span, Stall, StoredPoint, Trace, WriteResult,
+    CollectionUpdate, Datatype, DrainReport, Error, ErrorCode, FieldType, FilterRequest, Hit, Id,
+    IdPage, IdType, Metric, Outcome, PartitionStatus, PayloadChange, Point, PointPage,
+    ScrollRequest, SearchParts, SearchReply, SearchRequest, ServerStatus, SlowLog, Span, Stall,
+    StoredPoint, Trace, WriteResult,
 };
 use trellis_api::{Result, proto};
 use trellis_routing::Hedger;
@@ -51,6 +53,7 @@ use trellis_types::timing::{CALL_TIMEOUT, READ_TIMEOUT};
 
 pub use crate::access::Access;
 pub use crate::backup::{BackedUp, BackupRequest};
+pub use crate::by_filter::SearchPages;
 use crate::call::{Failure, call};
 pub use crate::import::*;
 use crate::routes::Routes;

@@ -240,5 +240,8 @@ class Collection:
     set_payload = blocking(AsyncCollection.set_payload)
     delete = blocking(AsyncCollection.delete)
     get = blocking(AsyncCollection.get)
+    scroll = blocking(AsyncCollection.scroll)
+    count = blocking(AsyncCollection.count)
+    delete_by_filter = blocking(AsyncCollection.delete_by_filter)
     search = blocking(AsyncCollection.search)
     search_many = blocking(AsyncCollection.search_many)

@@ -44,6 +44,8 @@ from .results import (
 from .servers import Servers
 from .writes import Progress, Rows, Write
 
+MAX_DEADLINE_MS = 600_000
+
 
 class AsyncClient:
     """A connection to a whole cluster, for use in `async with`.
@@ -270,6 +272,33 @@ class AsyncCollection:
         payloads = [payload for part in parts for payload in part.payloads]
         return Points(np.hstack([part.ids for part in parts]), vectors, partial, payloads)
 
+    async def scroll(
+        self, filter: AnyPayload | None = None, *, start: str | None = None, limit: int = 100
+    ) -> Points:
+        """A page of the points that match. Give its `next` as `start`, until that is `None`."""
+        body = narrowing(filter, None, None) | {"from": start, "limit": limit}
+        reply = await self._by_filter("scroll", body)
+        vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
+        if not len(vectors):
+            vectors = np.empty((0, (await self.info()).dim), np.float32)
+        payloads = [point.get("payload") for point in reply["points"]]
+        return Points(await self._ids_of(reply["points"]), vectors, False, payloads, reply["next"])
+
+    async def count(self, filter: AnyPayload | None = None) -> int:
+        """How many points match."""
+        return int((await self._by_filter("count", narrowing(filter, None, None)))["count"])
+
+    async def delete_by_filter(self, filter: AnyPayload) -> int:
+        """Deletes the points that match, and counts them. If this raises, some may be left."""
+        reply = await self._by_filter("delete-by-filter", narrowing(filter, None, None))
+        return int(reply["count"])
+
+    async def _by_filter(self, call: str, body: dict[str, Any]) -> Any:
+        """These may take long, so they are not also sent elsewhere, as other reads are."""
+        servers, timeout = self._client._servers, self._client.timeout
+        body = body | {"deadline_ms": min(math.ceil(1000 * timeout), MAX_DEADLINE_MS)}
+        return await servers.change("POST", f"{self._path}/{call}", timeout + 1, body)
+
     async def _ids_of(self, points: list[dict[str, Any]]) -> Ids:
         """A large integer comes as a string of digits, so a reply may not show its ids' type."""
         ids = [point["id"] for point in points]
@@ -289,6 +318,7 @@ class AsyncCollection:
         *,
         id: int | str | None = None,
         filter: AnyPayload | None = None,
+        exclude: AnyIds | None = None,
         max_distance: float | None = None,
         group_by: str | None = None,
         deadline: float = 1.0,
@@ -301,7 +331,7 @@ class AsyncCollection:
         """The `k` nearest points, of those that match `filter`.
 
         A stored point's `id` may take the place of `vector`. With `group_by`, only the nearest
-        point with each value of that field counts.
+        point with each value of that field counts. For a next page, `exclude` the ids so far.
         It ends within `deadline` seconds, whatever the servers do. If it had to stop early it
         raises `PartialResult`, unless that is allowed. `beam` fixes the width of the walk.
         `exact` scores every vector, for which a large collection needs a long deadline.
@@ -315,6 +345,8 @@ class AsyncCollection:
             "trace": trace,
         }
         request |= {"with_payload": with_payload, "id": None if id is None else str(id)}
+        if exclude is not None:
+            filter = {"must": filter, "must_not": {"has_id": as_ids(exclude)}}
         request |= narrowing(filter, max_distance, group_by)
         reply = await self._client._servers.read(
             f"{self._path}/search",

@@ -90,6 +90,8 @@ class Points:
     partial: bool = False
     """The collection has lost a partition for good, so an absent id may have been lost."""
     payloads: list[Payload | None] = field(default_factory=list)
+    next: str | None = None
+    """After `scroll`, where the next page starts, unless this is the last."""
 
 
 Record = TypeVar("Record", CollectionInfo, Trace)

@@ -5,6 +5,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Method, Request};
 use trellis_api::{CLUSTER_HEADER, Error, ErrorCode, Result};
 use trellis_cluster::ClusterId;
+use trellis_qdrant::Route;
 use trellis_security::{Keys, Right};
 
 use crate::Handle;
@@ -64,6 +65,10 @@ pub fn check_cluster(headers: &HeaderMap, handle: &Handle) -> Result<()> {
 }
 
 fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+    // Qdrant's clients send it this way.
+    if let Some(key) = headers.get("api-key") {
+        return Some(key.as_bytes());
+    }
     let (scheme, key) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(key.trim().as_bytes())
 }
@@ -76,6 +81,9 @@ pub fn is_read(method: &Method, path: &str) -> bool {
 /// The least trust that a call needs. A route that is not listed needs a read-write key, so a new
 /// call cannot be left open by mistake.
 fn needed(method: &Method, path: &str) -> Trust {
+    if let Some(route) = Route::of(method.as_str(), path) {
+        return if route.changes_nothing() { Trust::Reader } else { Trust::Writer };
+    }
     let is_get = matches!(*method, Method::GET | Method::HEAD);
     match path.split('/').skip(1).collect::<Vec<_>>()[..] {
         // Load balancers and init systems call these without credentials. They reveal only a
@@ -83,14 +91,16 @@ fn needed(method: &Method, path: &str) -> Trust {
         ["healthz" | "readyz"] => Trust::Exposed,
         // These static files are the same in every cluster, so they need no key.
         ["" | "openapi.json"] | ["page", _] => Trust::Anonymous,
-        ["metrics"] | ["v1", "collections", _, "search" | "get" | "ids"] => Trust::Reader,
+        ["metrics"] | ["v1", "collections", _, "search" | "get" | "ids" | "scroll" | "count"] => {
+            Trust::Reader
+        }
         ["v1", "collections", _, "search", "batch"] => Trust::Reader,
         ["v1", ..] if is_get => Trust::Reader,
         [
             "trellis.v1.Trellis",
             "Search" | "SearchStream" | "Get" | "GetCollection" | "ListCollections" | "GetCluster"
             | "GetUsage" | "GetSlowLog" | "GetTimes" | "ListIds" | "GetRoutes" | "BatchSearch"
-            | "ListAliases",
+            | "ListAliases" | "Scroll" | "Count",
         ] => Trust::Reader,
         ["trellis.v1.Import", "Run" | "SendRows"] | ["trellis.v1.Backup", "Run"] => Trust::Writer,
         ["trellis.v1.Import" | "trellis.v1.Backup", ..] => Trust::Peer,

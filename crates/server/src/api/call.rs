@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BYTES};
 use trellis_api::{Error, ErrorCode, Result};
 use trellis_cluster::Metadata;
+use trellis_qdrant::Route;
 
 use super::access;
 use crate::connections::{CallGuard, Charge, Connection, Side, WorkGuard};
@@ -74,6 +75,7 @@ impl Terms {
         let (parent, last) = path.rsplit_once('/').unwrap_or_default();
         // A collection or an alias may be named like a call.
         let last = if matches!(parent, "/v1/collections" | "/v1/aliases") { "" } else { last };
+        let last = Route::of(method.as_str(), path).map_or(last, |route| route.limited_like());
         let (shape, max_bytes, base_bytes) = match (parent, last) {
             ("/trellis.v1.Trellis", "SearchStream") => {
                 (CallShape::SearchStream, MAX_STREAM_MESSAGE_BYTES, 2 * CALL_BYTES)

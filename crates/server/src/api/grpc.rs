@@ -124,6 +124,28 @@ impl Trellis for Grpc {
         reply(self.0.list_ids(&call, &collection, from, allow_partial).await)
     }
 
+    async fn scroll(&self, request: Request<ScrollRequest>) -> GrpcResult<PointPage> {
+        let (call, ScrollRequest { collection, filter, from, limit, deadline_ms }) = open(request);
+        let from = from.filter(|from| !from.is_empty()).map(Id::String);
+        let request = trellis_api::ScrollRequest { filter, from, limit, deadline_ms };
+        reply(self.0.scroll(&call, &collection, request).await)
+    }
+
+    async fn count(&self, request: Request<FilterRequest>) -> GrpcResult<PointCount> {
+        let (call, FilterRequest { collection, filter, deadline_ms }) = open(request);
+        reply(
+            self.0
+                .count(&call, &collection, trellis_api::FilterRequest { filter, deadline_ms })
+                .await,
+        )
+    }
+
+    async fn delete_by_filter(&self, request: Request<FilterRequest>) -> GrpcResult<PointCount> {
+        let (call, FilterRequest { collection, filter, deadline_ms }) = open(request);
+        let request = trellis_api::FilterRequest { filter, deadline_ms };
+        reply(self.0.delete_by_filter(&call, &collection, request).await)
+    }
+
     async fn search(&self, request: Request<SearchRequest>) -> GrpcResult<SearchReply> {
         let (call, mut search) = open(request);
         let collection = std::mem::take(&mut search.collection);

@@ -4,6 +4,7 @@ mod access;
 mod aliases;
 mod bodies;
 mod browsers;
+mod by_filter;
 mod call;
 mod collections;
 mod grpc;
@@ -11,6 +12,7 @@ mod hits;
 mod http;
 mod latencies;
 mod maps;
+mod matches;
 mod metrics;
 mod pieces;
 mod reads;
@@ -212,13 +214,13 @@ impl ApiSession {
             Ok(call) => call,
             Err(error) => return ready((self, error)).map(|(_session, error)| Err(error)).boxed(),
         };
-        let is_grpc = http::is_grpc(request.headers());
+        let refuse = http::refuser(&request);
         let admitted = self.admit(request, trust, &call, terms);
         Box::pin(async move {
             let (response, shape) = match async { self.answer(admitted?, &call, terms).await }.await
             {
                 Ok(response) => (response, terms.shape),
-                Err(refusal) => (http::refuse(is_grpc, refusal), CallShape::Unary),
+                Err(refusal) => (refuse(refusal), CallShape::Unary),
             };
             if waits {
                 self.connections.take_turn().await;

@@ -20,14 +20,14 @@ pub const BYTES_PER_ID: usize = 512;
 /// A payload that is returned is held as it was stored, in the reply, and once that is encoded.
 pub const PAYLOAD_COPIES: usize = 3;
 /// A float that a get returns takes four bytes, and up to sixteen more as JSON.
-const BYTES_PER_FLOAT: usize = 20;
+pub const BYTES_PER_FLOAT: usize = 20;
 /// This many points fit in the reply to one read, whatever their payloads.
 pub const POINTS_PER_READ: usize = 120;
 /// A page of ids ends once it has spent this long on such reads.
 const PAGE_READING_TIME: Duration = Duration::from_millis(250);
 /// Keeps a page of the longest string ids under gRPC's usual limit of 4 MB.
 const MAX_PAGE_STRINGS: usize = 7000;
-const LOST_A_PARTITION: &str = "has lost a partition for good, so it cannot be listed whole; for \
+pub const LOST_A_PARTITION: &str = "has lost a partition for good, so it cannot be listed whole; for \
                                 the rest, export with --allow-partial, or set `allow_partial`";
 
 impl Service {
@@ -53,11 +53,7 @@ impl Service {
             call.reserve(id_bytes + floats * BYTES_PER_FLOAT + PAYLOAD_COPIES * payload_bytes)
                 .await?;
         }
-        let point = |StoredVector { id, vector, payload, partition }| {
-            let (id, payload) = unpack(id, id_type, &payload)?;
-            let (id, string_id) = id.into_fields();
-            Ok(StoredPoint { id, string_id, vector, payload, partition: partition.0 })
-        };
+        let point = |found| stored_point(found, id_type);
         let metadata = self.handle.metadata()?;
         let partial = metadata.partitions_of(id).any(|id| metadata.losses(id) > 0).then_some(true);
         Ok(GetReply { points: found.into_iter().map(point).collect::<Result<_>>()?, partial })
@@ -108,11 +104,7 @@ impl Service {
             call.reserve_now(2 * text_bytes)?;
         }
         page.next = rest.next().or(page.next);
-        Ok(IdPage {
-            string_ids,
-            cursor: page.next.map(|next| format!("{:032x}", next.bits())),
-            ..empty
-        })
+        Ok(IdPage { string_ids, cursor: page.next.map(|next| cursor_at(next, id_type)), ..empty })
     }
 
     /// Finds the collection `name`, which must pass `check`, and the keys that `ids` have in it.
@@ -148,7 +140,7 @@ impl Service {
 }
 
 /// The key at which a page begins.
-fn first_key(from: Option<&Id>, id_type: IdType) -> Result<PointKey> {
+pub fn first_key(from: Option<&Id>, id_type: IdType) -> Result<PointKey> {
     let first = match (from, id_type) {
         (None, _) => Some(PointKey::FIRST),
         (Some(id), IdType::Integer) => id.key(id_type).ok(),
@@ -160,6 +152,21 @@ fn first_key(from: Option<&Id>, id_type: IdType) -> Result<PointKey> {
     let advice = "give the last page's `next` as `from`, or its `cursor` over gRPC; for the first \
                   page leave `from` out, or give an empty `cursor`";
     first.filter(|&first| first <= PointKey::LAST).ok_or_else(|| Error::invalid(advice))
+}
+
+/// The `from` that [`first_key`] reads as this key.
+pub fn cursor_at(key: PointKey, id_type: IdType) -> String {
+    match id_type {
+        // A range that ends at an integer is followed by keys that are not integers.
+        IdType::Integer => (key.bits() as u64 + u64::from(!key.is_integer())).to_string(),
+        IdType::String => format!("{:032x}", key.bits()),
+    }
+}
+
+pub fn stored_point(found: StoredVector, id_type: IdType) -> Result<StoredPoint> {
+    let (id, payload) = unpack(found.id, id_type, &found.payload)?;
+    let (id, string_id) = id.into_fields();
+    Ok(StoredPoint { id, string_id, vector: found.vector, payload, partition: found.partition.0 })
 }
 
 /// A point's id as its writer gave it, and the JSON of its payload.

@@ -78,6 +78,18 @@ impl Service {
         self.write(call, name, Batch { collection, id_type, writes }).await
     }
 
+    /// Deletes points whose ids the caller does not know, so the results have none.
+    pub(super) async fn delete_keys(
+        &self,
+        call: &Call,
+        name: &str,
+        collection: CollectionId,
+        keys: Vec<PointKey>,
+    ) -> Result<WriteReply> {
+        let writes = keys.into_iter().map(|id| (Write::Delete { id }, Id::from(""))).collect();
+        self.write(call, name, Batch { collection, id_type: IdType::String, writes }).await
+    }
+
     /// Validates a batch, and waits for the memory that writing it takes.
     async fn admit<T: Send + Sync + 'static>(
         &self,

@@ -7,6 +7,7 @@ mod backup;
 mod bad_input;
 mod batches;
 mod bench;
+mod by_filter;
 mod export;
 mod filters;
 mod growth;

@@ -8,6 +8,7 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use memchr::{memchr_iter, memchr2};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -24,6 +25,7 @@ const MAX_INLINE_BYTES: usize = 128 << 10;
 /// full, which can take six times the string's length.
 const MAX_STRING_BYTES: usize = MAX_INLINE_BYTES;
 const MAX_MESSAGE_CHARS: usize = 300;
+const OWN_ADVICE: &str = "/openapi.json gives the fields and their types";
 
 /// An error on its way to an HTTP client.
 pub struct Failed(Error);
@@ -104,13 +106,22 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for JsonBody<
         let call: Call = request.extensions().get().cloned().expect("its connection adds one");
         let bytes = to_bytes(request.into_body(), usize::MAX).await;
         let bytes = bytes.expect("its connection has read it whole");
-        if bytes.len() <= MAX_INLINE_BYTES {
-            return Ok(Self(parse(&bytes)?));
-        }
-        let numbers = memchr_iter(b',', &bytes).count();
-        call.claim(numbers * size_of::<f32>()).await?;
-        Ok(Self(call.offload(move || check_strings(&bytes).and_then(|()| parse(&bytes))).await??))
+        Ok(Self(parse_body(&call, bytes, OWN_ADVICE).await?))
     }
+}
+
+/// `advice` says where the sender of a body that does not fit can find what would.
+pub async fn parse_body<T: DeserializeOwned + Send + 'static>(
+    call: &Call,
+    bytes: Bytes,
+    advice: &'static str,
+) -> Result<T> {
+    if bytes.len() <= MAX_INLINE_BYTES {
+        return parse(&bytes, advice);
+    }
+    let numbers = memchr_iter(b',', &bytes).count();
+    call.claim(numbers * size_of::<f32>()).await?;
+    call.offload(move || check_strings(&bytes).and_then(|()| parse(&bytes, advice))).await?
 }
 
 fn check_strings(json: &[u8]) -> Result<()> {
@@ -131,19 +142,17 @@ fn check_strings(json: &[u8]) -> Result<()> {
     Ok(())
 }
 
-fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+fn parse<T: DeserializeOwned>(bytes: &[u8], advice: &str) -> Result<T> {
     // Require an object, because Serde would also accept an array of the fields' values.
     if !bytes.trim_ascii_start().starts_with(b"{") {
-        return Err(Error::invalid(
-            "send a JSON object as the body; /openapi.json gives its fields",
-        ));
+        return Err(Error::invalid(format!("send a JSON object as the body; {advice}")));
     }
-    serde_json::from_slice(bytes).map_err(|error| explain::<T>(bytes, &error))
+    serde_json::from_slice(bytes).map_err(|error| explain::<T>(bytes, &error, advice))
 }
 
 /// Builds the error message, parsing the body again to find the field at fault. Tracking the path
 /// in the first parse would slow down every valid request.
-fn explain<T: DeserializeOwned>(bytes: &[u8], error: &serde_json::Error) -> Error {
+fn explain<T: DeserializeOwned>(bytes: &[u8], error: &serde_json::Error, advice: &str) -> Error {
     let again =
         serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(bytes));
     let path = again.err().map(|error| error.path().to_string());
@@ -151,7 +160,7 @@ fn explain<T: DeserializeOwned>(bytes: &[u8], error: &serde_json::Error) -> Erro
     let place = place.map_or_else(|| "the body".to_owned(), |path| format!("`{path}`"));
     let problem: String = format!("{place}: {error}").chars().take(MAX_MESSAGE_CHARS).collect();
     let advice = match error.is_data() {
-        true => "/openapi.json gives the fields and their types",
+        true => advice,
         false => "send valid JSON, which has no NaN or Infinity",
     };
     Error::invalid(format!("{problem}; {advice}"))
@@ -164,7 +173,7 @@ mod tests {
     use super::*;
 
     fn message(body: &str) -> String {
-        parse::<UpsertRequest>(body.as_bytes()).unwrap_err().message
+        parse::<UpsertRequest>(body.as_bytes(), OWN_ADVICE).unwrap_err().message
     }
 
     #[test]

@@ -1,15 +1,18 @@
 //! The HTTP routes. `/openapi.json` is generated from the annotations here, so it cannot drift.
 
 mod aliases;
+mod by_filter;
 mod json;
 mod page;
+mod qdrant;
 
 use std::sync::Arc;
 
+use axum::body::{Body, to_bytes};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_TYPE, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, Method, Uri};
+use axum::http::{HeaderMap, Method, Request, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
@@ -20,6 +23,7 @@ use trellis_api::{
     GetReply, Health, Id, IdPage, IdsRequest, ListIdsRequest, SearchReply, SearchRequest,
     SetPayloadRequest, SlowLog, UpsertRequest, WriteReply,
 };
+use trellis_qdrant::Route;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
@@ -63,6 +67,9 @@ pub fn routes(service: Arc<Service>) -> Router {
         .routes(routes!(delete))
         .routes(routes!(get_points))
         .routes(routes!(list_ids))
+        .routes(routes!(by_filter::scroll))
+        .routes(routes!(by_filter::count))
+        .routes(routes!(by_filter::delete_by_filter))
         .routes(routes!(search))
         .routes(routes!(search_batch))
         .routes(routes!(check))
@@ -78,7 +85,7 @@ pub fn routes(service: Arc<Service>) -> Router {
     router
         .merge(page::routes())
         .route("/openapi.json", get(async move || ([(CONTENT_TYPE, "application/json")], document)))
-        .fallback(no_such_route)
+        .fallback(other_route)
         .method_not_allowed_fallback(no_such_method)
         .with_state(service)
 }
@@ -357,19 +364,37 @@ pub fn is_grpc(headers: &HeaderMap) -> bool {
     headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
 }
 
-/// Builds the refusal of a request, as gRPC or as JSON to match the request.
-pub fn refuse(is_grpc: bool, error: Error) -> Response {
-    if is_grpc {
-        return tonic::Status::from(error).into_http();
+/// What builds the refusal of a request, in the shape that its protocol has for errors.
+pub fn refuser<B>(request: &Request<B>) -> fn(Error) -> Response {
+    if is_grpc(request.headers()) {
+        return |error| tonic::Status::from(error).into_http();
     }
+    match Route::of(request.method().as_str(), request.uri().path()) {
+        Some(_) => qdrant::refuse,
+        None => refuse,
+    }
+}
+
+fn refuse(error: Error) -> Response {
     let wants_key = matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::PermissionDenied);
     (wants_key.then_some([(WWW_AUTHENTICATE, "Bearer")]), Failed::from(error)).into_response()
 }
 
-async fn no_such_route(uri: Uri, headers: HeaderMap) -> Response {
+async fn other_route(
+    State(service): ServiceState,
+    Extension(call): Extension<Call>,
+    method: Method,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
     if is_grpc(&headers) {
         return tonic::Status::unimplemented(format!("there is no call {:.200}", uri.path()))
             .into_http();
+    }
+    if let Some(route) = Route::of(method.as_str(), uri.path()) {
+        let body = to_bytes(body, usize::MAX).await.expect("its connection has read it whole");
+        return qdrant::serve(&service, &call, route, uri.query().unwrap_or(""), body).await;
     }
     let message = format!("there is no route {:.200}; /openapi.json lists them", uri.path());
     Failed::from(Error::new(ErrorCode::NotFound, message)).into_response()

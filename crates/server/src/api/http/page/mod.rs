@@ -1,9 +1,13 @@
 //! The status page. Its files are built into the binary, and are the same in every cluster: the
 //! browser gets all that it shows from the public API, with the viewer's own key.
 
-use axum::Router;
-use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::http::HeaderMap;
+use axum::http::header::{
+    ACCEPT, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, USER_AGENT,
+};
+use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::{Json, Router};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -27,6 +31,15 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
         let headers =
             [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
-        router.route(path, get(async move || (headers, text)))
+        let serve = async move |request: HeaderMap| {
+            let header = |name| request.get(name).and_then(|it| it.to_str().ok()).unwrap_or("");
+            match trellis_qdrant::version(header(USER_AGENT), header(ACCEPT)) {
+                Some(json) if path == "/" => {
+                    ([(CACHE_CONTROL, "no-store")], Json(json)).into_response()
+                }
+                _ => (headers, text).into_response(),
+            }
+        };
+        router.route(path, get(serve))
     })
 }

@@ -1,0 +1,64 @@
+//! What this crate needs of a server.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use trellis_api::{
+    Alias, Collection, CollectionSettings, CollectionUpdate, FilterRequest, Id, IdType, Metric,
+    PayloadChange, Point, PointPage, Result, ScrollRequest, SearchReply, SearchRequest,
+    StoredPoint, WriteReply,
+};
+
+/// The collection that a request's name or alias stood for.
+pub struct Target {
+    pub name: String,
+    pub id: u32,
+    pub metric: Metric,
+    pub id_type: IdType,
+}
+
+/// A call that has yet to end.
+pub trait Pending<T>: Future<Output = Result<T>> + Send {}
+
+impl<T, F: Future<Output = Result<T>> + Send> Pending<T> for F {}
+
+/// One request, and Trellis's own calls on its behalf.
+pub trait Backend: Sync {
+    /// Parses the request's body, which can be done once.
+    fn body<T: DeserializeOwned + Send + 'static>(&self) -> impl Pending<T>;
+    fn elapsed(&self) -> Duration;
+    /// Runs a long computation where it holds up no other request.
+    fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Pending<T>;
+
+    fn collections(&self) -> impl Pending<Vec<Collection>>;
+    fn collection(&self, name: &str) -> impl Pending<Collection>;
+    fn create_collection(
+        &self,
+        name: &str,
+        settings: CollectionSettings,
+    ) -> impl Pending<Collection>;
+    fn update_collection(&self, name: &str, update: CollectionUpdate) -> impl Pending<Collection>;
+    fn delete_collection(&self, name: &str) -> impl Pending<Collection>;
+    fn aliases(&self) -> impl Pending<Vec<Alias>>;
+    fn switch_aliases(&self, changes: BTreeMap<String, Option<String>>) -> impl Pending<()>;
+
+    fn resolve(&self, name: &str) -> impl Pending<Target>;
+    fn upsert(&self, target: &Target, points: Vec<Point>) -> impl Pending<WriteReply>;
+    fn set_payload(&self, target: &Target, changes: Vec<PayloadChange>)
+    -> impl Pending<WriteReply>;
+    fn delete(&self, target: &Target, ids: Vec<Id>) -> impl Pending<WriteReply>;
+    fn delete_by_filter(&self, target: &Target, request: FilterRequest) -> impl Pending<u64>;
+    fn count(&self, target: &Target, request: FilterRequest) -> impl Pending<u64>;
+    /// Fails if an absent point may have been lost.
+    fn get(&self, target: &Target, ids: Vec<Id>) -> impl Pending<Vec<StoredPoint>>;
+    /// The `from` of a page that begins at this id.
+    fn cursor_at(&self, target: &Target, id: &Id) -> Result<Id>;
+    fn scroll(&self, target: &Target, request: ScrollRequest) -> impl Pending<PointPage>;
+    fn search(&self, target: &Target, search: SearchRequest) -> impl Pending<SearchReply>;
+    /// Says that the points read so far have been dropped, so that their memory no longer counts.
+    fn release_points(&self);
+}

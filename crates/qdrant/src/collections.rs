@@ -1,0 +1,175 @@
+//! The calls on collections, and on payload indexes, which are Trellis's declared fields.
+//!
+//! Settings that only tune Qdrant's own index, storage or replication are accepted and ignored.
+
+use std::collections::BTreeMap;
+
+use percent_encoding::percent_decode_str;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use trellis_api::{
+    Collection, CollectionSettings, CollectionUpdate, Datatype, Error, ErrorCode, FieldType,
+    IdType, Metric, Result,
+};
+
+use crate::route::CollectionCall;
+use crate::values::{Unsupported, plain_path};
+use crate::writes::completed;
+use crate::{Backend, aliases, unsupported};
+
+const DISTANCES: [(&str, Metric); 3] =
+    [("Euclid", Metric::L2), ("Cosine", Metric::Cosine), ("Dot", Metric::Dot)];
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Config {
+    vectors: Option<VectorParams>,
+    sharding_method: Option<String>,
+    sparse_vectors: Unsupported,
+    strict_mode_config: Unsupported,
+    metadata: Unsupported,
+    init_from: Unsupported,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct VectorParams {
+    #[serde(rename = "")]
+    unnamed: Option<Box<Self>>,
+    size: Option<u32>,
+    distance: String,
+    datatype: Option<String>,
+    multivector_config: Unsupported,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewIndex {
+    field_name: String,
+    field_schema: IndexSchema,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum IndexSchema {
+    Named(String),
+    Tuned { r#type: String },
+}
+
+pub async fn list(backend: &impl Backend) -> Result<Value> {
+    let names = backend.collections().await?.into_iter().map(|one| json!({"name": one.name}));
+    Ok(json!({"collections": Vec::from_iter(names)}))
+}
+
+pub async fn answer(backend: &impl Backend, name: &str, call: CollectionCall<'_>) -> Result<Value> {
+    let (field, kind) = match call {
+        CollectionCall::Describe => return Ok(describe(&backend.collection(name).await?)),
+        CollectionCall::Exists => {
+            return Ok(json!({"exists": was_found(backend.collection(name).await)?}));
+        }
+        CollectionCall::Aliases => return aliases::list(backend, Some(name)).await,
+        CollectionCall::Delete => {
+            return Ok(json!(was_found(backend.delete_collection(name).await)?));
+        }
+        CollectionCall::Update => {
+            backend.body::<Config>().await?;
+            return backend.collection(name).await.map(|_| json!(true));
+        }
+        CollectionCall::Create => {
+            let settings = settings(backend.body().await?)?;
+            if was_found(backend.collection(name).await)? {
+                // Programs look for these words.
+                let message = format!("Collection `{name}` already exists!");
+                return Err(Error::new(ErrorCode::AlreadyExists, message));
+            }
+            return backend.create_collection(name, settings).await.map(|_| json!(true));
+        }
+        CollectionCall::CreateIndex => {
+            let NewIndex { field_name, field_schema } = backend.body().await?;
+            (field_name, Some(field_type(field_schema)?))
+        }
+        CollectionCall::DeleteIndex(field) => {
+            (percent_decode_str(field).decode_utf8_lossy().into(), None)
+        }
+    };
+    let update =
+        CollectionUpdate { fields: [(plain_path(&field)?, kind)].into(), target_recall: None };
+    backend.update_collection(name, update).await.map(|_| completed())
+}
+
+fn was_found(outcome: Result<Collection>) -> Result<bool> {
+    match outcome {
+        Err(error) if error.code != ErrorCode::NotFound => Err(error),
+        outcome => Ok(outcome.is_ok()),
+    }
+}
+
+fn settings(config: Config) -> Result<CollectionSettings> {
+    if config.sharding_method.is_some_and(|method| method != "auto") {
+        return Err(unsupported("custom sharding"));
+    }
+    let mut params = config.vectors.unwrap_or_default();
+    let params = params.unnamed.take().map_or(params, |unnamed| *unnamed);
+    let dim = params
+        .size
+        .ok_or_else(|| unsupported("anything but one dense vector, with a `size` and no name,"))?;
+    let distance = DISTANCES.into_iter().find(|known| known.0 == params.distance);
+    let (_, metric) =
+        distance.ok_or_else(|| unsupported("a `distance` other than Cosine, Euclid or Dot"))?;
+    let datatype = match params.datatype.as_deref() {
+        None | Some("float32") => Datatype::F32,
+        Some("float16") => Datatype::F16,
+        Some(_) => return Err(unsupported("a `datatype` other than float32 or float16")),
+    };
+    Ok(CollectionSettings {
+        metric,
+        datatype,
+        id_type: IdType::String,
+        ..CollectionSettings::new(dim)
+    })
+}
+
+fn field_type(
+    (IndexSchema::Named(name) | IndexSchema::Tuned { r#type: name }): IndexSchema,
+) -> Result<FieldType> {
+    Ok(match &*name {
+        "keyword" | "uuid" => FieldType::Keyword,
+        "integer" => FieldType::Integer,
+        "float" => FieldType::Float,
+        "bool" => FieldType::Bool,
+        _ => return Err(unsupported(&format!("an index of type `{name:.40}`"))),
+    })
+}
+
+/// Clients insist on the settings of HNSW and of the optimizer. Trellis has neither, so they are zero.
+fn describe(collection: &Collection) -> Value {
+    let &Collection { dim, count, partitions, metric, .. } = collection;
+    let distance = DISTANCES.into_iter().find(|known| known.1 == metric).map(|known| known.0);
+    let datatype = (collection.datatype == Datatype::F16).then_some("float16");
+    let index = |(path, kind)| (path, json!({"data_type": kind, "points": count}));
+    json!({
+        "status": match (collection.rebalancing, collection.count_is_current) {
+            (false, true) => "green",
+            _ => "yellow",
+        },
+        "optimizer_status": "ok",
+        "points_count": count,
+        "indexed_vectors_count": count,
+        "segments_count": partitions,
+        "payload_schema": BTreeMap::from_iter(collection.fields.iter().map(index)),
+        "config": {
+            "params": {
+                "vectors": {"size": dim, "distance": distance, "datatype": datatype},
+                "shard_number": partitions,
+                "on_disk_payload": true,
+            },
+            "hnsw_config": {"m": 0, "ef_construct": 0, "full_scan_threshold": 0},
+            "optimizer_config": {
+                "deleted_threshold": 0.0,
+                "vacuum_min_vector_number": 0,
+                "default_segment_number": 0,
+                "flush_interval_sec": 0,
+            },
+        },
+    })
+}

@@ -1,0 +1,172 @@
+//! Which call a request's method and path name.
+
+use trellis_api::{Error, Result, limits};
+
+/// The time that a call has if it gives no `timeout`.
+const DEFAULT_TIMEOUT_S: u32 = 60;
+
+/// A call of Qdrant's API, supported or not.
+#[derive(Clone, Copy)]
+pub struct Route<'a>(pub(crate) Call<'a>);
+
+#[derive(Clone, Copy)]
+pub(crate) enum Call<'a> {
+    ListCollections,
+    ListAliases,
+    ChangeAliases,
+    Collection(&'a str, CollectionCall<'a>),
+    Points(&'a str, PointCall<'a>),
+    Unsupported,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum CollectionCall<'a> {
+    Describe,
+    Exists,
+    Aliases,
+    Create,
+    Update,
+    Delete,
+    CreateIndex,
+    DeleteIndex(&'a str),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum PointCall<'a> {
+    Get(&'a str),
+    Retrieve,
+    Scroll,
+    Count,
+    Query(Form),
+    QueryBatch(Form),
+    Groups,
+    Write(WriteKind),
+}
+
+/// `search` and `recommend` are older forms of `query`, whose replies are bare lists.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Form {
+    Query,
+    Older,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum WriteKind {
+    Upsert,
+    Delete,
+    SetPayload,
+    OverwritePayload,
+    DeletePayload,
+    ClearPayload,
+    Batch,
+}
+
+impl<'a> Route<'a> {
+    /// `None` if the path is not of Qdrant's API.
+    pub fn of(method: &str, path: &'a str) -> Option<Self> {
+        let mut parts = path.trim_end_matches('/').split('/').skip(1);
+        let root = parts.next()?;
+        let others = ["aliases", "cluster", "snapshots", "telemetry", "issues", "quotas", "locks"];
+        if root != "collections" && !others.contains(&root) {
+            return None;
+        }
+        Some(Self(match (method, root, &Vec::from_iter(parts.take(5))[..]) {
+            ("GET", "aliases", []) => Call::ListAliases,
+            ("GET", "collections", []) => Call::ListCollections,
+            ("POST", "collections", ["aliases"]) => Call::ChangeAliases,
+            (_, "collections", [name, "points", rest @ ..]) => {
+                point_call(method, rest).map_or(Call::Unsupported, |call| Call::Points(name, call))
+            }
+            (_, "collections", [name, rest @ ..]) => collection_call(method, rest)
+                .map_or(Call::Unsupported, |call| Call::Collection(name, call)),
+            _ => Call::Unsupported,
+        }))
+    }
+
+    pub fn changes_nothing(self) -> bool {
+        use CollectionCall::{Aliases, Describe, Exists};
+        match self.0 {
+            Call::ListCollections | Call::ListAliases | Call::Unsupported => true,
+            Call::ChangeAliases => false,
+            Call::Collection(_, call) => matches!(call, Describe | Exists | Aliases),
+            Call::Points(_, call) => !matches!(call, PointCall::Write(_)),
+        }
+    }
+
+    /// The last part of the path of Trellis's own call whose limits this one has.
+    pub fn limited_like(self) -> &'static str {
+        match self.0 {
+            Call::Points(_, PointCall::Write(WriteKind::Upsert | WriteKind::Batch)) => "upsert",
+            Call::Points(_, PointCall::QueryBatch(_)) => "batch",
+            Call::Points(_, PointCall::Count) => "count",
+            Call::Points(..) => "search",
+            _ => "",
+        }
+    }
+}
+
+fn collection_call<'a>(method: &str, path: &[&'a str]) -> Option<CollectionCall<'a>> {
+    Some(match (method, path) {
+        ("GET", []) => CollectionCall::Describe,
+        ("GET", ["exists"]) => CollectionCall::Exists,
+        ("GET", ["aliases"]) => CollectionCall::Aliases,
+        ("PUT", []) => CollectionCall::Create,
+        ("PATCH", []) => CollectionCall::Update,
+        ("DELETE", []) => CollectionCall::Delete,
+        ("PUT", ["index"]) => CollectionCall::CreateIndex,
+        ("DELETE", ["index", field]) => CollectionCall::DeleteIndex(field),
+        _ => return None,
+    })
+}
+
+fn point_call<'a>(method: &str, path: &[&'a str]) -> Option<PointCall<'a>> {
+    Some(match (method, path) {
+        ("GET", [id]) => PointCall::Get(id),
+        ("POST", []) => PointCall::Retrieve,
+        ("POST", ["scroll"]) => PointCall::Scroll,
+        ("POST", ["count"]) => PointCall::Count,
+        ("POST", ["query"]) => PointCall::Query(Form::Query),
+        ("POST", ["query", "batch"]) => PointCall::QueryBatch(Form::Query),
+        ("POST", ["search" | "recommend"]) => PointCall::Query(Form::Older),
+        ("POST", ["search" | "recommend", "batch"]) => PointCall::QueryBatch(Form::Older),
+        ("POST", ["query" | "search" | "recommend", "groups"]) => PointCall::Groups,
+        ("PUT", []) => PointCall::Write(WriteKind::Upsert),
+        ("POST", ["delete"]) => PointCall::Write(WriteKind::Delete),
+        ("POST", ["payload"]) => PointCall::Write(WriteKind::SetPayload),
+        ("PUT", ["payload"]) => PointCall::Write(WriteKind::OverwritePayload),
+        ("POST", ["payload", "delete"]) => PointCall::Write(WriteKind::DeletePayload),
+        ("POST", ["payload", "clear"]) => PointCall::Write(WriteKind::ClearPayload),
+        ("POST", ["batch"]) => PointCall::Write(WriteKind::Batch),
+        _ => return None,
+    })
+}
+
+/// Reads `timeout`. The other parameters ask for guarantees that Trellis always gives.
+pub(crate) fn deadline_ms(query: &str) -> Result<u32> {
+    let given = query.split('&').find_map(|pair| pair.strip_prefix("timeout="));
+    let seconds = given.map_or(Some(DEFAULT_TIMEOUT_S), |text| text.parse().ok());
+    let seconds = seconds.filter(|&seconds| seconds > 0);
+    let seconds =
+        seconds.ok_or_else(|| Error::invalid("give `timeout` in whole seconds, from 1"))?;
+    Ok(seconds.saturating_mul(1000).min(*limits::DEADLINE_MS.end()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_collection_that_is_named_like_a_read_does_not_make_a_write_one() {
+        for (method, path) in [
+            ("POST", "/collections/aliases"),
+            ("PUT", "/collections/exists"),
+            ("POST", "/collections/query/points/delete"),
+            ("POST", "/collections/c/points/batch/"),
+            ("DELETE", "/collections/c/index/query"),
+        ] {
+            assert!(!Route::of(method, path).unwrap().changes_nothing(), "{method} {path}");
+        }
+        assert!(Route::of("POST", "/collections/c/points/query/batch").unwrap().changes_nothing());
+        assert!(Route::of("GET", "/v1/collections").is_none());
+    }
+}

@@ -1,0 +1,64 @@
+//! Qdrant's scores, and the arithmetic on vectors that its queries need.
+
+use trellis_api::Metric;
+
+/// The score of a hit at one of Trellis's distances.
+pub fn score(metric: Metric, distance: f32) -> f32 {
+    match metric {
+        Metric::L2 => distance.sqrt(),
+        Metric::Cosine => 1.0 - distance,
+        Metric::Dot => -distance,
+    }
+}
+
+pub fn passes(metric: Metric, score: f32, threshold: f32) -> bool {
+    if metric == Metric::L2 { score <= threshold } else { score >= threshold }
+}
+
+/// A vector as Qdrant stores it, which under the cosine is at unit length.
+pub fn as_stored(metric: Metric, mut vector: Vec<f32>) -> Vec<f32> {
+    if metric == Metric::Cosine {
+        let length = vector.iter().map(|&x| f64::from(x).powi(2)).sum::<f64>().sqrt();
+        vector.iter_mut().for_each(|x| *x = (f64::from(*x) / length) as f32);
+    }
+    vector
+}
+
+/// The mean of the positive examples, moved as far again from the mean of any negative ones. All have one length.
+pub fn average(positive: &[Vec<f32>], negative: &[Vec<f32>]) -> Vec<f32> {
+    let mean = |of: &[Vec<f32>], axis: usize| {
+        of.iter().map(|one| one[axis]).sum::<f32>() / of.len() as f32
+    };
+    let away_from = if negative.is_empty() { positive } else { negative };
+    (0..positive[0].len()).map(|axis| 2.0 * mean(positive, axis) - mean(away_from, axis)).collect()
+}
+
+/// Maximal marginal relevance (Carbonell and Goldstein, 1998). Returns the positions of up to `count` of
+/// the `candidates`, which are distances with vectors [`as_stored`], nearest first.
+pub fn diversify(
+    metric: Metric,
+    candidates: &[(f32, &[f32])],
+    diversity: f32,
+    count: usize,
+) -> Vec<usize> {
+    let distance = |a: &[f32], b: &[f32]| -> f32 {
+        let term =
+            |(x, y): (&f32, &f32)| if metric == Metric::L2 { (x - y) * (x - y) } else { -x * y };
+        a.iter().zip(b).map(term).sum()
+    };
+    // Each has its distance to the nearest that has been chosen.
+    let mut open = Vec::from_iter((0..candidates.len()).map(|at| (at, f32::INFINITY)));
+    let (mut chosen, mut best) = (Vec::new(), 0);
+    while chosen.len() < count && !open.is_empty() {
+        let (next, _) = open.remove(best);
+        chosen.push(next);
+        for (at, apart) in &mut open {
+            *apart = apart.min(distance(candidates[*at].1, candidates[next].1));
+        }
+        let cost =
+            |&(at, apart): &(usize, f32)| (1.0 - diversity) * candidates[at].0 - diversity * apart;
+        best =
+            (0..open.len()).min_by(|&a, &b| cost(&open[a]).total_cmp(&cost(&open[b]))).unwrap_or(0);
+    }
+    chosen
+}

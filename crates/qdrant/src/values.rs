@@ -1,0 +1,149 @@
+//! The values that many requests have: ids, vectors, filters, and options that Trellis lacks.
+
+use std::fmt::{self, Formatter};
+use std::marker::PhantomData;
+
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{self, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use trellis_api::{Error, Id, Result, limits};
+use uuid::Uuid;
+
+/// An unsigned integer or a UUID, which one collection may mix. Trellis has both as strings: plain digits,
+/// or in lower case with hyphens.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(from = "Id")]
+pub struct PointId(Id);
+
+impl From<Id> for PointId {
+    fn from(id: Id) -> Self {
+        let uuid = if let Id::String(text) = &id { Uuid::try_parse(text).ok() } else { None };
+        Self(uuid.map_or(id, |uuid| uuid.hyphenated().to_string().into()))
+    }
+}
+
+impl PointId {
+    /// An id that Trellis gave. One that was written through its own API may be any string.
+    pub(crate) fn stored(id: Id) -> Self {
+        let plain = |text: &str| text.parse().ok().filter(|id: &u64| id.to_string() == text);
+        Self(match id {
+            Id::String(text) => plain(&text).map_or(Id::String(text), Id::Integer),
+            id => id,
+        })
+    }
+
+    pub(crate) fn to_own(&self) -> Id {
+        self.0.to_string().into()
+    }
+
+    /// A new point's id must be one that would come back as it was sent.
+    pub(crate) fn to_new(&self) -> Result<Id> {
+        match &self.0 {
+            Id::String(text) if Uuid::try_parse(text).is_err() => Err(Error::invalid(format!(
+                "{:?} is not a valid point id; give an unsigned integer or a UUID",
+                format!("{text:.60}")
+            ))),
+            _ => Ok(self.to_own()),
+        }
+    }
+}
+
+impl Serialize for PointId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.0 {
+            Id::Integer(id) => id.serialize(serializer),
+            Id::String(text) => text.serialize(serializer),
+        }
+    }
+}
+
+/// A list of at most as many items as Trellis takes in one call.
+#[derive(Deserialize)]
+#[serde(transparent, bound = "T: Deserialize<'de>")]
+pub struct List<T>(#[serde(deserialize_with = "limits::batch_of")] pub Vec<T>);
+
+/// One or more dense vectors, given bare or under the empty name.
+pub struct Unnamed<T>(pub T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Unnamed<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(UnnamedVisitor(PhantomData)).map(Self)
+    }
+}
+
+struct UnnamedVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for UnnamedVisitor<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
+        formatter.write_str("a dense vector")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, list: A) -> Result<T, A::Error> {
+        T::deserialize(SeqAccessDeserializer::new(list))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut named: A) -> Result<T, A::Error> {
+        if named.next_key::<String>()?.is_some_and(|name| name.is_empty())
+            && let vector = named.next_value()?
+            && named.next_key::<IgnoredAny>()?.is_none()
+        {
+            return Ok(vector);
+        }
+        Err(de::Error::custom("anything but one dense vector with no name is not supported"))
+    }
+}
+
+/// An option that Trellis lacks. It may be given only as null, false or empty.
+#[derive(Clone, Copy, Default)]
+pub struct Unsupported;
+
+impl<'de> Deserialize<'de> for Unsupported {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = <&RawValue>::deserialize(deserializer)?.get();
+        match &*String::from_iter(text.chars().filter(|c| !c.is_whitespace()).take(6)) {
+            "null" | "false" | "[]" | "{}" | r#""""# => Ok(Self),
+            _ => Err(de::Error::custom("it is not supported")),
+        }
+    }
+}
+
+/// A filter's JSON, with its ids as Trellis has them. The language is otherwise the same.
+#[derive(Clone)]
+pub struct Filter(pub String);
+
+impl<'de> Deserialize<'de> for Filter {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = <&RawValue>::deserialize(deserializer)?.get();
+        // One that is longer is refused later.
+        if !text.contains("has_id") || text.len() > limits::MAX_QUERY_BYTES {
+            return Ok(Self(text.to_owned()));
+        }
+        let mut filter = serde_json::from_str(text).map_err(de::Error::custom)?;
+        convert_ids(&mut filter).map_err(de::Error::custom)?;
+        Ok(Self(filter.to_string()))
+    }
+}
+
+fn convert_ids(value: &mut Value) -> serde_json::Result<()> {
+    for id in value.get_mut("has_id").and_then(Value::as_array_mut).into_iter().flatten() {
+        *id = json!(PointId::deserialize(&*id)?.to_own());
+    }
+    match value {
+        Value::Array(items) => items.iter_mut().try_for_each(convert_ids),
+        Value::Object(members) => members.values_mut().try_for_each(convert_ids),
+        _ => Ok(()),
+    }
+}
+
+/// A path leads through lists anyway, so `a[].b` is `a.b`.
+pub fn plain_path(path: &str) -> Result<String> {
+    let path = path.replace("[]", "");
+    match path.contains(['[', ']', '"']) {
+        true => Err(crate::unsupported("a key with an index or quotes")),
+        false => Ok(path),
+    }
+}

@@ -1,0 +1,279 @@
+//! Upserts, deletes and changes of payload. Each succeeds only once all of it is saved, whatever `wait` says.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use trellis_api::{
+    Error, ErrorCode, FilterRequest, Id, Outcome, PayloadChange, Point, Result, ScrollRequest,
+    StoredPoint, WriteResult, limits, payload,
+};
+
+use crate::route::WriteKind;
+use crate::values::{Filter, List, PointId, Unnamed, Unsupported};
+use crate::{Backend, Points, unsupported};
+
+type Json = Box<RawValue>;
+type Members = BTreeMap<String, Option<Json>>;
+
+/// About the most JSON in one batch of changes of payload.
+const CHANGE_BYTES: usize = 1 << 20;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Operation {
+    Upsert(Upsert),
+    Delete(Selected),
+    SetPayload(Selected),
+    OverwritePayload(Selected),
+    DeletePayload(Selected),
+    ClearPayload(Selected),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Operations {
+    operations: List<Operation>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Upsert {
+    points: Option<List<NewPoint>>,
+    batch: Option<Columns>,
+    update_mode: Option<String>,
+    update_filter: Unsupported,
+    shard_key: Unsupported,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewPoint {
+    id: PointId,
+    #[serde(alias = "vectors")]
+    vector: Unnamed<Box<[f32]>>,
+    payload: Option<Json>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Columns {
+    ids: List<PointId>,
+    vectors: Unnamed<List<Box<[f32]>>>,
+    payloads: Option<List<Option<Json>>>,
+}
+
+/// Some points, by their ids or by a filter, and what is to change in their payloads.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Selected {
+    points: Option<List<PointId>>,
+    filter: Option<Filter>,
+    payload: Option<Json>,
+    keys: Option<List<String>>,
+    key: Unsupported,
+    shard_key: Unsupported,
+}
+
+pub fn completed() -> Value {
+    json!({"operation_id": 0, "status": "completed"})
+}
+
+impl<B: Backend> Points<'_, B> {
+    pub async fn write(&self, kind: WriteKind) -> Result<Value> {
+        let operation = match kind {
+            WriteKind::Batch => return self.write_batch().await,
+            WriteKind::Upsert => Operation::Upsert(self.backend.body().await?),
+            WriteKind::Delete => Operation::Delete(self.backend.body().await?),
+            WriteKind::SetPayload => Operation::SetPayload(self.backend.body().await?),
+            WriteKind::OverwritePayload => Operation::OverwritePayload(self.backend.body().await?),
+            WriteKind::DeletePayload => Operation::DeletePayload(self.backend.body().await?),
+            WriteKind::ClearPayload => Operation::ClearPayload(self.backend.body().await?),
+        };
+        self.carry_out(operation).await.map(|()| completed())
+    }
+
+    async fn write_batch(&self) -> Result<Value> {
+        let (Operations { operations }, mut results) = (self.backend.body().await?, Vec::new());
+        for operation in operations.0 {
+            self.carry_out(operation).await.map_err(after_changes(!results.is_empty()))?;
+            results.push(completed());
+        }
+        Ok(results.into())
+    }
+
+    async fn carry_out(&self, operation: Operation) -> Result<()> {
+        let Self { backend, target, .. } = self;
+        let (set, selected, replaces) = match operation {
+            Operation::Upsert(upsert) => {
+                return all_saved(&backend.upsert(target, upsert.into_points()?).await?.results);
+            }
+            Operation::Delete(selected) => return self.delete(selected).await,
+            Operation::SetPayload(selected) => (selected.to_set()?, selected, false),
+            Operation::OverwritePayload(selected) => (selected.to_set()?, selected, true),
+            Operation::DeletePayload(selected) => (selected.to_remove()?, selected, false),
+            Operation::ClearPayload(selected) => (Members::new(), selected, true),
+        };
+        let mut has_changed = false;
+        let outcome = self.change_payloads(selected, &set, replaces, &mut has_changed).await;
+        outcome.map_err(after_changes(has_changed))
+    }
+
+    async fn delete(&self, selected: Selected) -> Result<()> {
+        match (selected.points, selected.filter) {
+            (Some(ids), None) => {
+                let ids = ids.0.iter().map(PointId::to_own).collect();
+                all_saved(&self.backend.delete(&self.target, ids).await?.results)
+            }
+            (None, Some(Filter(filter))) => {
+                // Here a filter with no condition deletes every point.
+                let filter = Some(format!(r#"{{"must":[{filter}]}}"#));
+                let request = FilterRequest { filter, deadline_ms: Some(self.time_left_ms()?) };
+                self.backend.delete_by_filter(&self.target, request).await.map(drop)
+            }
+            _ => Err(no_selection()),
+        }
+    }
+
+    /// Merges `set` into the payloads. If it `replaces` them, it also removes the other members that they had.
+    async fn change_payloads(
+        &self,
+        selected: Selected,
+        set: &Members,
+        replaces: bool,
+        has_changed: &mut bool,
+    ) -> Result<()> {
+        let Self { backend, target, .. } = self;
+        let change = |point: &StoredPoint| {
+            let former = point.payload.as_deref().filter(|_| replaces).unwrap_or("{}");
+            let mut members: Members = serde_json::from_str(former).map_err(Error::internal)?;
+            members.values_mut().for_each(|member| *member = None);
+            members.extend(set.clone());
+            Ok(PayloadChange::new(
+                point.id(),
+                serde_json::to_string(&members).map_err(Error::internal)?,
+            ))
+        };
+        let at_once =
+            limits::MAX_K.min(CHANGE_BYTES.div_ceil(change(&StoredPoint::default())?.set.len()));
+        let (mut points, mut next) = match (selected.points, selected.filter) {
+            (Some(ids), None) => (self.all_existing(&ids.0).await?, None),
+            (None, Some(Filter(filter))) => {
+                let (filter, limit) = (Some(filter), Some(at_once as u32));
+                (Vec::new(), Some(ScrollRequest { filter, limit, ..Default::default() }))
+            }
+            _ => return Err(no_selection()),
+        };
+        loop {
+            for part in points.chunks(at_once) {
+                let changes = part.iter().map(change).collect::<Result<_>>()?;
+                let mut results = backend.set_payload(target, changes).await?.results;
+                // A point that has been deleted since it was read is as if it had been changed first.
+                results.retain(|result| result.code.as_deref() != Some(ErrorCode::NotFound.name()));
+                all_saved(&results)?;
+                *has_changed = true;
+            }
+            let Some(request) = next else { return Ok(()) };
+            backend.release_points();
+            let request = ScrollRequest { deadline_ms: Some(self.time_left_ms()?), ..request };
+            let page = backend.scroll(target, request.clone()).await?;
+            (points, next) = (
+                page.points,
+                page.next.map(|from| ScrollRequest { from: Some(from.into()), ..request }),
+            );
+        }
+    }
+
+    async fn all_existing(&self, ids: &[PointId]) -> Result<Vec<StoredPoint>> {
+        let ids = Vec::from_iter(ids.iter().map(PointId::to_own));
+        let found = self.backend.get(&self.target, ids.clone()).await?;
+        let is_at = |at: usize, id: &Id| {
+            found.get(at).is_some_and(|one| one.id().to_string() == id.to_string())
+        };
+        match ids.iter().enumerate().find(|&(at, id)| !is_at(at, id)) {
+            Some((_, id)) => {
+                Err(Error::new(ErrorCode::NotFound, format!("there is no point {id:.60}")))
+            }
+            None => Ok(found),
+        }
+    }
+}
+
+impl Upsert {
+    fn into_points(self) -> Result<Vec<Point>> {
+        if self.update_mode.is_some_and(|mode| mode != "upsert") {
+            return Err(unsupported("an `update_mode` other than `upsert`"));
+        }
+        let point = |((id, vector), payload): ((PointId, Box<[f32]>), Option<Json>)| {
+            let payload = payload.map(|json| Box::<str>::from(json).into());
+            Ok(Point { payload, ..Point::new(id.to_new()?, vector.into()) })
+        };
+        match (self.points, self.batch) {
+            (Some(points), None) => points
+                .0
+                .into_iter()
+                .map(|new| point(((new.id, new.vector.0), new.payload)))
+                .collect(),
+            (None, Some(Columns { ids: List(ids), vectors: Unnamed(List(vectors)), payloads })) => {
+                let payloads = payloads.map_or_else(|| vec![None; ids.len()], |list| list.0);
+                if ids.len() != vectors.len() || ids.len() != payloads.len() {
+                    return Err(Error::invalid("give as many `vectors` and `payloads` as `ids`"));
+                }
+                ids.into_iter().zip(vectors).zip(payloads).map(point).collect()
+            }
+            _ => Err(Error::invalid("give either `points` or `batch`")),
+        }
+    }
+}
+
+impl Selected {
+    fn to_set(&self) -> Result<Members> {
+        let json = self.payload.as_deref().map_or("", RawValue::get);
+        payload::check_length(json)?;
+        let set: Members = serde_json::from_str(json)
+            .map_err(|_| Error::invalid("give an object as `payload`"))?;
+        // Trellis would remove the member.
+        match set.values().any(Option::is_none) {
+            true => Err(unsupported("setting a key to null, other than by an upsert,")),
+            false => Ok(set),
+        }
+    }
+
+    fn to_remove(&self) -> Result<Members> {
+        let List(keys) = self.keys.as_ref().ok_or_else(|| Error::invalid("give `keys`"))?;
+        match keys.iter().any(|key| key.contains(['.', '[', '"'])) {
+            true => Err(unsupported("deleting a nested key")),
+            false => Ok(keys.iter().map(|key| (key.clone(), None)).collect()),
+        }
+    }
+}
+
+fn no_selection() -> Error {
+    Error::invalid("give either `points` or `filter`")
+}
+
+/// As in Trellis's own API, only a 504 or a 500 leaves it open whether something was written.
+fn after_changes(has_changed: bool) -> impl Fn(Error) -> Error {
+    move |error| match has_changed {
+        true => Error::timed_out(format!("only a part of the call was carried out: {error}")),
+        false => error,
+    }
+}
+
+fn all_saved(results: &[WriteResult]) -> Result<()> {
+    let Some(first) = results.iter().find(|one| one.outcome != Outcome::Saved) else {
+        return Ok(());
+    };
+    let count = |outcome| results.iter().filter(|one| one.outcome == outcome).count();
+    let [saved, refused, unknown] = [Outcome::Saved, Outcome::Refused, Outcome::Unknown].map(count);
+    let code = match (saved + unknown, &first.code) {
+        (0, None) => ErrorCode::Unavailable,
+        (0, Some(_)) => ErrorCode::InvalidArgument,
+        _ => ErrorCode::DeadlineExceeded,
+    };
+    let (id, reason) = (first.id(), first.reason.as_deref().unwrap_or_default());
+    let counts =
+        format!("{saved} points were saved, {refused} refused, and {unknown} may yet take effect");
+    Err(Error::new(code, format!("{counts}; for point {id}: {reason}")))
+}

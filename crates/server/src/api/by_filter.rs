@@ -1,0 +1,127 @@
+//! Scrolling through the points that match a filter, counting them, and deleting them.
+
+use trellis_api::{
+    Error, ErrorCode, FilterRequest, Outcome, PointCount, PointPage, Result, ScrollRequest, limits,
+};
+
+use super::call::Call;
+use super::matches::Matches;
+use super::reads::{BYTES_PER_FLOAT, BYTES_PER_ID, PAYLOAD_COPIES, cursor_at, stored_point};
+use super::service::Service;
+
+/// Keeps a page under gRPC's usual limit of 4 MB.
+const MAX_PAGE_BYTES: usize = 3 << 20;
+
+impl Service {
+    pub async fn scroll(
+        &self,
+        call: &Call,
+        name: &str,
+        request: ScrollRequest,
+    ) -> Result<PointPage> {
+        let ScrollRequest { filter, from, limit, deadline_ms } = request;
+        let limit = limit.unwrap_or(limits::DEFAULT_PAGE_POINTS) as usize;
+        limits::within("limit", limit, 1..=limits::MAX_BATCH)?;
+        let mut matches =
+            Matches::of((self, call), name, filter.as_deref(), from.as_ref(), deadline_ms).await?;
+        let (first, id_type) = (matches.cursor(), matches.id_type);
+        let (mut points, mut bytes, mut charge) = (Vec::new(), 0, call.new_charge());
+        let next = 'page: loop {
+            if points.len() == limit || matches.cursor().is_none() {
+                break matches.cursor();
+            }
+            let found = match matches.next_points(limit - points.len()).await {
+                Err(error)
+                    if error.code == ErrorCode::DeadlineExceeded && matches.cursor() != first =>
+                {
+                    break matches.cursor();
+                }
+                found => found?,
+            };
+            for point in found {
+                bytes += size_of_val(&point.vector[..]) + point.payload.len();
+                if bytes > MAX_PAGE_BYTES {
+                    break 'page Some(point.id);
+                }
+                let held =
+                    BYTES_PER_FLOAT * point.vector.len() + PAYLOAD_COPIES * point.payload.len();
+                charge.resize(charge.bytes() + BYTES_PER_ID + held)?;
+                points.push(stored_point(point, id_type)?);
+            }
+        };
+        call.keep(charge);
+        Ok(PointPage { points, next: next.map(|key| cursor_at(key, id_type)) })
+    }
+
+    pub async fn count(
+        &self,
+        call: &Call,
+        name: &str,
+        request: FilterRequest,
+    ) -> Result<PointCount> {
+        let FilterRequest { filter, deadline_ms } = request;
+        let mut matches =
+            Matches::of((self, call), name, filter.as_deref(), None, deadline_ms).await?;
+        if !matches.has_filter()
+            && let collection = self.collection(name).await?
+            && collection.count_is_current
+        {
+            return Ok(PointCount { count: collection.count });
+        }
+        let mut count = 0;
+        while matches.cursor().is_some() {
+            count += matches.next_keys().await?.len() as u64;
+        }
+        Ok(PointCount { count })
+    }
+
+    pub async fn delete_by_filter(
+        &self,
+        call: &Call,
+        name: &str,
+        request: FilterRequest,
+    ) -> Result<PointCount> {
+        let FilterRequest { filter, deadline_ms } = request;
+        let mut matches =
+            Matches::of((self, call), name, filter.as_deref(), None, deadline_ms).await?;
+        if !matches.has_filter() {
+            return Err(Error::invalid(
+                r#"give a `filter` with a condition; to delete every point, give {"must": [{}]}"#,
+            ));
+        }
+        matches.expect_deletion();
+        let mut count = 0;
+        while matches.cursor().is_some() {
+            match self.delete_next(call, name, &mut matches).await {
+                Ok(deleted) => count += deleted,
+                Err(error) if count == 0 => return Err(error),
+                Err(error) => return Err(unfinished(&error.message)),
+            }
+        }
+        Ok(PointCount { count })
+    }
+
+    async fn delete_next(&self, call: &Call, name: &str, matches: &mut Matches<'_>) -> Result<u64> {
+        let keys = matches.next_keys().await?;
+        if keys.is_empty() {
+            return Ok(0);
+        }
+        let mut charge = call.new_charge();
+        charge.resize(keys.len() * BYTES_PER_ID)?;
+        let results = self.delete_keys(call, name, matches.collection, keys).await?.results;
+        match results.iter().find_map(|result| result.reason.as_deref()) {
+            None => Ok(results.len() as u64),
+            Some(reason) if results.iter().all(|one| one.outcome == Outcome::Refused) => {
+                Err(Error::unavailable(reason))
+            }
+            Some(reason) => Err(unfinished(reason)),
+        }
+    }
+}
+
+/// Only this code says that a call may have changed something.
+fn unfinished(reason: &str) -> Error {
+    Error::timed_out(format!(
+        "only some of the points may be deleted, so repeat the call: {reason}"
+    ))
+}

@@ -1,0 +1,202 @@
+//! Serves Qdrant's REST API, by lending this server's calls to `trellis_qdrant`.
+
+use std::collections::BTreeMap;
+use std::future::ready;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use trellis_api::{
+    Alias, Collection, CollectionSettings, CollectionUpdate, Error, FilterRequest, Id,
+    PayloadChange, Point, PointPage, Result, ScrollRequest, SearchReply, SearchRequest,
+    StoredPoint, WriteReply,
+};
+use trellis_cluster::CollectionMetadata;
+use trellis_qdrant::{ADVICE, Backend, Route, Target};
+
+use super::json::parse_body;
+use crate::api::call::Call;
+use crate::api::pieces::MAX_INLINE_FLOATS;
+use crate::api::reads::{BYTES_PER_FLOAT, PAYLOAD_COPIES, cursor_at};
+use crate::api::service::Service;
+use crate::connections::Charge;
+
+/// What a point in a reply takes, with its JSON, apart from its vector and its payload.
+const POINT_BYTES: usize = 256;
+
+struct OwnCalls<'a> {
+    service: &'a Service,
+    call: &'a Call,
+    body: Mutex<Bytes>,
+    began: Instant,
+    /// For all the points that have been read. One request may make many calls, each of which replaces
+    /// the charge of the one before.
+    points: Mutex<Charge>,
+}
+
+pub async fn serve(
+    service: &Service,
+    call: &Call,
+    route: Route<'_>,
+    query: &str,
+    body: Bytes,
+) -> Response {
+    let body = Mutex::new(if body.is_empty() { "{}".into() } else { body });
+    let own =
+        OwnCalls { service, call, body, began: Instant::now(), points: call.new_charge().into() };
+    let result = match trellis_qdrant::answer(&own, route, query).await {
+        Ok(result) => trellis_qdrant::success(result, own.elapsed().as_secs_f64()),
+        Err(error) => return refuse(error),
+    };
+    let (print, charge) = (move || Json(result).into_response(), own.points.into_inner());
+    let is_small = charge.bytes() <= BYTES_PER_FLOAT * MAX_INLINE_FLOATS;
+    call.keep(charge);
+    if is_small { print() } else { call.offload(print).await.unwrap_or_else(refuse) }
+}
+
+pub fn refuse(error: Error) -> Response {
+    let status = StatusCode::from_u16(error.code.http_status()).expect("a valid status");
+    (status, Json(trellis_qdrant::failure(&error))).into_response()
+}
+
+impl OwnCalls<'_> {
+    /// Charges for points, given the number of floats and the payload of each.
+    fn hold<'p>(&self, points: impl Iterator<Item = (usize, &'p str)>) -> Result<()> {
+        let bytes = |(floats, json): (usize, &str)| {
+            POINT_BYTES + BYTES_PER_FLOAT * floats + PAYLOAD_COPIES * json.len()
+        };
+        let mut charge = self.points.lock();
+        let total = charge.bytes() + points.map(bytes).sum::<usize>();
+        charge.resize(total)
+    }
+
+    fn hold_stored(&self, points: &[StoredPoint]) -> Result<()> {
+        drop(self.call.take_charge());
+        self.hold(points.iter().map(|point| (point.vector.len(), point.payload())))
+    }
+}
+
+impl Backend for OwnCalls<'_> {
+    async fn body<T: DeserializeOwned + Send + 'static>(&self) -> Result<T> {
+        let bytes = std::mem::take(&mut *self.body.lock());
+        let parsed = parse_body(self.call, bytes, ADVICE).await;
+        parsed.map_err(|error| Error {
+            message: error.message.replacen(": unknown ", ": not supported: ", 1),
+            ..error
+        })
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        self.call.offload(work).await
+    }
+
+    async fn collections(&self) -> Result<Vec<Collection>> {
+        Ok(self.service.collections().await?.collections)
+    }
+
+    async fn collection(&self, name: &str) -> Result<Collection> {
+        self.service.collection(name).await
+    }
+
+    async fn create_collection(
+        &self,
+        name: &str,
+        settings: CollectionSettings,
+    ) -> Result<Collection> {
+        self.service.create_collection(name, settings).await
+    }
+
+    async fn update_collection(&self, name: &str, update: CollectionUpdate) -> Result<Collection> {
+        self.service.update_collection(name, update).await
+    }
+
+    async fn delete_collection(&self, name: &str) -> Result<Collection> {
+        self.service.delete_collection(name, false).await
+    }
+
+    async fn aliases(&self) -> Result<Vec<Alias>> {
+        Ok(self.service.aliases().await?.aliases)
+    }
+
+    async fn switch_aliases(&self, changes: BTreeMap<String, Option<String>>) -> Result<()> {
+        self.service.switch_aliases(changes).await
+    }
+
+    async fn resolve(&self, name: &str) -> Result<Target> {
+        let read = |stored: &CollectionMetadata| {
+            ready(Ok((stored.name.clone(), stored.schema.metric, stored.point_schema.id_type)))
+        };
+        let (id, (name, metric, id_type)) = self.service.resolve(name, 1, read).await?;
+        Ok(Target { name, id: id.0, metric, id_type })
+    }
+
+    async fn upsert(&self, target: &Target, points: Vec<Point>) -> Result<WriteReply> {
+        self.service.upsert(self.call, &target.name, points).await
+    }
+
+    async fn set_payload(
+        &self,
+        target: &Target,
+        changes: Vec<PayloadChange>,
+    ) -> Result<WriteReply> {
+        self.service.set_payload(self.call, &target.name, changes).await
+    }
+
+    async fn delete(&self, target: &Target, ids: Vec<Id>) -> Result<WriteReply> {
+        self.service.delete(self.call, &target.name, ids).await
+    }
+
+    async fn delete_by_filter(&self, target: &Target, request: FilterRequest) -> Result<u64> {
+        Ok(self.service.delete_by_filter(self.call, &target.name, request).await?.count)
+    }
+
+    async fn count(&self, target: &Target, request: FilterRequest) -> Result<u64> {
+        Ok(self.service.count(self.call, &target.name, request).await?.count)
+    }
+
+    async fn get(&self, target: &Target, ids: Vec<Id>) -> Result<Vec<StoredPoint>> {
+        let (wanted, reply) = (ids.len(), self.service.get(self.call, &target.name, ids).await?);
+        if reply.partial() && reply.points.len() < wanted {
+            return Err(Error::unavailable(
+                "the collection has lost a partition, which may have had some of the points",
+            ));
+        }
+        self.hold_stored(&reply.points).map(|()| reply.points)
+    }
+
+    fn cursor_at(&self, target: &Target, id: &Id) -> Result<Id> {
+        Ok(cursor_at(id.key(target.id_type)?, target.id_type).into())
+    }
+
+    async fn scroll(&self, target: &Target, request: ScrollRequest) -> Result<PointPage> {
+        let page = self.service.scroll(self.call, &target.name, request).await?;
+        self.hold_stored(&page.points).map(|()| page)
+    }
+
+    async fn search(&self, target: &Target, search: SearchRequest) -> Result<SearchReply> {
+        let reply = self.service.search(self.call, &target.name, search).await?;
+        // Scores are worked out by the target's metric, so the hits must not be of a later collection.
+        let metadata = self.service.handle.metadata()?;
+        if metadata.published_as(&target.name).is_none_or(|(id, _)| id.0 != target.id) {
+            return Err(Error::unavailable(
+                "the collection was deleted during the search; try again",
+            ));
+        }
+        self.hold(reply.hits.iter().map(|hit| (0, hit.payload()))).map(|()| reply)
+    }
+
+    fn release_points(&self) {
+        *self.points.lock() = self.call.new_charge();
+    }
+}

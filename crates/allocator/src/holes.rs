@@ -71,6 +71,11 @@ impl Holes {
         Some(start..start + hole.bytes)
     }
 
+    /// The size of the largest hole.
+    pub fn largest(&self) -> usize {
+        self.by_size.last().map_or(0, |&(bytes, _)| bytes)
+    }
+
     pub fn has_released_within(&self, range: Range<usize>) -> bool {
         let earlier = self.by_start.range(..range.end).rev();
         earlier

@@ -6,6 +6,9 @@
 //! Slabs that grow or are copied leave holes, which can come to a seventh of the heap. Releasing a
 //! hole breaks up the huge pages around it, so the caller of [`release_holes`] decides how much
 //! free memory stays resident.
+//!
+//! The first touch of a huge page can take 10 ms in a virtual machine, and every search waits while
+//! a slab grows. So another thread [touches](grow_ahead) a heap's next pages first.
 
 use std::alloc::Layout;
 use std::ops::Range;
@@ -17,6 +20,8 @@ use crate::holes::Holes;
 
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SEGMENT_BYTES: usize = 32 << 20;
+/// A smaller heap is not grown ahead, since that would add too much to it.
+const GROWN_AHEAD_FROM_BYTES: usize = 32 << 20;
 /// However much memory there is to spare, resident holes are limited to a heap's live bytes divided
 /// by this.
 const IDLE_DIVISOR: usize = 8;
@@ -28,13 +33,30 @@ const MAX_HEADER_BYTES: usize = 8 << 10;
 // This is the standard mutex, because `parking_lot`'s makes cache-aligned allocations when it has
 // to wait, and those would re-enter this heap.
 static HEAPS: [Mutex<Heap>; 2] =
-    [const { Mutex::new(Heap { holes: Holes::new(), live_bytes: 0 }) }; 2];
+    [const { Mutex::new(Heap { holes: Holes::new(), live_bytes: 0, unused: 0..0 }) }; 2];
 
 struct Heap {
     /// `Holes` itself allocates, but not with the alignment of a cache line, so it does not
     /// re-enter this heap.
     holes: Holes,
     live_bytes: usize,
+    /// The rest of the last segment, which is not among the holes yet.
+    unused: Range<usize>,
+}
+
+impl Heap {
+    /// Takes untouched huge pages with room for `bytes`.
+    fn take_unused(&mut self, bytes: usize) -> Option<Range<usize>> {
+        let bytes = bytes.next_multiple_of(HUGE_PAGE_BYTES);
+        if self.unused.len() < bytes {
+            let rest = std::mem::replace(&mut self.unused, map_segment(bytes)?);
+            if !rest.is_empty() {
+                self.holes.add(rest.start, rest.len(), 0);
+            }
+        }
+        self.unused.start += bytes;
+        Some(self.unused.start - bytes..self.unused.start)
+    }
 }
 
 fn lock(heap: &'static Mutex<Heap>) -> MutexGuard<'static, Heap> {
@@ -50,8 +72,8 @@ fn heap_for(layout: Layout) -> (MutexGuard<'static, Heap>, usize) {
 pub(super) fn alloc(layout: Layout) -> *mut u8 {
     let (mut heap, bytes) = heap_for(layout);
     let taken = heap.holes.take(bytes).or_else(|| {
-        let segment = map_segment(bytes)?;
-        heap.holes.add(segment.start, segment.len(), 0);
+        let pages = heap.take_unused(bytes)?;
+        heap.holes.add(pages.start, pages.len(), 0);
         heap.holes.take(bytes)
     });
     let Some((start, was_released)) = taken else { return null_mut() };
@@ -74,6 +96,24 @@ pub(super) unsafe fn dealloc(object: *mut u8, layout: Layout) {
     let (mut heap, bytes) = heap_for(layout);
     heap.live_bytes -= bytes;
     heap.holes.add(object.addr(), bytes, bytes);
+}
+
+/// Gives each large heap that is nearly full another huge page, which the calling thread faults in.
+pub fn grow_ahead() {
+    let next_page = |heap: &mut Heap| {
+        let is_due =
+            heap.live_bytes >= GROWN_AHEAD_FROM_BYTES && heap.holes.largest() < HUGE_PAGE_BYTES;
+        is_due.then(|| heap.take_unused(HUGE_PAGE_BYTES))?
+    };
+    for heap in &HEAPS {
+        let Some(page) = next_page(&mut lock(heap)) else { continue };
+        for address in page.clone().step_by(page_bytes()) {
+            // SAFETY: the page is mapped, and nobody can take it until it is among the holes.
+            unsafe { with_exposed_provenance_mut::<u8>(address).write_volatile(0) };
+        }
+        // It does not count as resident, or it would be the first hole to be released.
+        lock(heap).holes.add(page.start, page.len(), 0);
+    }
 }
 
 /// Returns the largest holes to the system, until about `kept_bytes` of them are resident.

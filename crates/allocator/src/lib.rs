@@ -13,7 +13,7 @@ mod small;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
-pub use crate::huge::release_holes;
+pub use crate::huge::{grow_ahead, release_holes};
 pub use crate::small::keep_spares;
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -163,7 +163,10 @@ mod tests {
         #[repr(align(64))]
         struct Lines([u8; 64 * 51]);
 
-        let column = |number: usize| vec![Lines([number as u8; 64 * 51]); 20 + number % 20];
+        let column = |number: usize| {
+            super::grow_ahead();
+            vec![Lines([number as u8; 64 * 51]); 20 + number % 20]
+        };
         let count = if cfg!(miri) { 60 } else { 600 };
         let mut columns: Vec<_> = (0..count).map(|number| (number, column(number))).collect();
         columns.retain(|(number, _)| number % 3 == 0);

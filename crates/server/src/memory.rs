@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use trellis_allocator::{release_free_pages, release_holes};
+use trellis_allocator::{grow_ahead, release_free_pages, release_holes};
 use trellis_cluster::memory::LEAST_KEPT_BYTES;
 use trellis_store::BlockCache;
 
@@ -145,6 +145,9 @@ impl Memory {
             self.cache.set_budget(spare_bytes as usize);
             let hole_bytes = self.target_bytes / HOLES_DIVISOR;
             release_holes(hole_bytes.min(HOLES_PER_SPARE_BYTE * spare_bytes) as usize);
+            if spare_bytes > 0 {
+                grow_ahead();
+            }
             let is_short = self.cache.tend() || spare_bytes == 0;
             let is_urgent = self.is_wanted.load(Ordering::Relaxed)
                 || spare_bytes == 0 && resident_bytes() > self.ceiling_bytes();

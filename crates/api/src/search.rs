@@ -126,7 +126,8 @@ impl From<proto::SearchRequest> for SearchRequest {
 impl proto::TaggedSearch {
     /// The size of its parts that have no fixed size.
     pub fn variable_bytes(&self) -> usize {
-        self.vector.len() + self.filter().len() + self.id().len() + self.group_by().len()
+        let text = self.filter().len() + self.id().len() + self.group_by().len();
+        self.vector.len() + self.route.len() + text
     }
 }
 

@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use tokio::task::spawn_blocking;
 use trellis_api::{CollectionSettings, Error, Result, proto};
 use trellis_graph::Router;
-use trellis_routing::{RoutingLayout, ServingReplicas};
+use trellis_routing::{Route, RoutingLayout, ServingReplicas};
 use trellis_types::format;
 use trellis_types::{LayoutVersion, PartitionId, ServerId};
 
@@ -32,7 +32,7 @@ struct Versioned {
 }
 
 pub enum Advice {
-    StartAt(ServerId),
+    StartAt((ServerId, Route)),
     /// The layout does not help with this search.
     Anywhere,
     /// This is the collection's first search, so the caller should have the layout fetched.
@@ -52,7 +52,7 @@ impl Layouts {
             // A vector that fails this check is still sent, for a server to judge, because the
             // cached layout may be stale.
             Some(Some(Versioned { layout, .. })) if layout.space.check_query(vector).is_ok() => {
-                layout.first_server(vector, load_score).map_or(Advice::Anywhere, Advice::StartAt)
+                layout.route(vector, load_score).map_or(Advice::Anywhere, Advice::StartAt)
             }
             None if followed.len() < MAX_FOLLOWED => {
                 self.change(|followed| _ = followed.entry(collection.to_owned()).or_default());

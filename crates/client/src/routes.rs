@@ -101,13 +101,14 @@ impl Routes {
         Ok(routes)
     }
 
-    /// The server to coordinate a search for `vector`, apart from those already tried.
+    /// The server to coordinate a search for `vector`, apart from those already tried, and the route to
+    /// send it.
     pub fn first_server(
         &self,
         collection: &str,
         vector: &[f32],
         tried: &[ServerId],
-    ) -> Option<Arc<Server>> {
+    ) -> Option<(Arc<Server>, Vec<u8>)> {
         if !self.pinned {
             let (servers, now) = (self.servers.load(), health::now());
             let biases = &self.biases.load().0;
@@ -116,12 +117,14 @@ impl Routes {
                 Some(server.health.load_score(now)? + biases.of(id))
             };
             match self.layouts.advise(collection, vector, load_score) {
-                Advice::StartAt(id) => return servers.get(&id).cloned(),
+                Advice::StartAt((id, route)) => {
+                    return Some((servers.get(&id)?.clone(), route.to_bytes()));
+                }
                 Advice::Fetch => self.refresh_now.notify_one(),
                 Advice::Anywhere => {}
             }
         }
-        self.any_server(tried)
+        Some((self.any_server(tried)?, Vec::new()))
     }
 
     /// Picks an untried server, round robin. An unhealthy server is picked only if no healthy one

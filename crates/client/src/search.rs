@@ -211,8 +211,10 @@ impl ClientSearch<'_> {
         }
         let routes = &self.client.routes;
         let collection = &self.query.collection;
-        if let Some(server) = routes.first_server(collection, &self.vector, &self.tried) {
-            let asked = server.streams.ask(self.query.clone(), now);
+        if let Some((server, route)) = routes.first_server(collection, &self.vector, &self.tried) {
+            let mut query = self.query.clone();
+            query.search.route = route.into();
+            let asked = server.streams.ask(query, now);
             self.tried.push(server.id);
             self.open.push((server, asked));
         }

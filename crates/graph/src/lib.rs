@@ -36,7 +36,7 @@ pub use linking::{Chosen, LINKING_CANDIDATES, Neighbour, nearest_first, prune};
 pub use longest::{LongVectors, Longest};
 pub use radius::Radius;
 pub use reach::{Adoption, OrphanSearch};
-pub use router::{CellOrder, NEAR_CELLS, NearCells, Router, RouterDifference};
+pub use router::{CellOrder, NEAR_CELLS, NearCells, Route, Router, RouterDifference};
 pub use slab::{
     BadSlab, BuiltVertex, Edge, SLAB_SLOTS, Slab, SlabChanges, SlabId, SlotCounts, SlotState,
     VertexKey, build_cell, build_slab,

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-pub use trellis_graph::NEAR_CELLS;
-use trellis_graph::Router;
-use trellis_types::{CellId, LayoutVersion, PartitionId, Phase, ServerId};
+pub use trellis_graph::{NEAR_CELLS, Route};
+use trellis_graph::{NearCells, Router};
+use trellis_types::{CellId, Datatype, LayoutVersion, PartitionId, Phase, ServerId};
 use trellis_vector::{Scoring, Space};
 
 use crate::{ServerGains, add, preference};
@@ -73,13 +73,30 @@ impl RoutingLayout {
         vector: &[f32],
         load_score: impl Fn(ServerId) -> Option<f32>,
     ) -> Option<ServerId> {
-        let point = self.space.query_point(vector);
-        let CellRanking { shares, .. } = self.rank_cells(self.space.scoring(), &point);
+        Some(self.route(vector, load_score)?.0)
+    }
+
+    /// As [`Self::first_server`], and the route that spares that server its own lookup.
+    pub fn route(
+        &self,
+        vector: &[f32],
+        load_score: impl Fn(ServerId) -> Option<f32>,
+    ) -> Option<(ServerId, Route)> {
+        let point = self.rounded_point(vector).unwrap_or_else(|| self.space.query_point(vector));
+        let (router, scoring) = (self.starting_router(), self.space.scoring());
+        let near = router.near_cells(scoring, &point);
+        let CellRanking { shares, .. } = self.rank_near_cells(scoring, &point, &near);
         let preference = |server| Some(preference(load_score(server)?));
         let server_gains = ServerGains::new(self, &shares);
-        shares
-            .iter()
-            .find_map(|&(first, _)| server_gains.best_of(self.servers_of(first), preference))
+        let best = |&(first, _): &_| server_gains.best_of(self.servers_of(first), preference);
+        Some((shares.iter().find_map(best)?, router.route(scoring, &point, &near)))
+    }
+
+    /// The point that a query would have if it were saved, if saving rounds it. That decides its home.
+    pub fn rounded_point(&self, vector: &[f32]) -> Option<Vec<f32>> {
+        let space = &self.space;
+        (space.schema().datatype == Datatype::F16 && space.scoring() == Scoring::L2)
+            .then(|| space.point(vector))
     }
 
     #[inline]
@@ -164,10 +181,21 @@ impl RoutingLayout {
         count: usize,
     ) -> Vec<(CellId, f32)> {
         let router = self.starting_router();
-        let mut cells = match count {
+        let cells = match count {
             NEAR_CELLS => router.near_cells(scoring, point).to_vec(),
             _ => router.nearest(scoring, point, count),
         };
+        self.add_nearest_by_distance(scoring, point, count, cells)
+    }
+
+    fn add_nearest_by_distance(
+        &self,
+        scoring: Scoring,
+        point: &[f32],
+        count: usize,
+        mut cells: Vec<(CellId, f32)>,
+    ) -> Vec<(CellId, f32)> {
+        let router = self.starting_router();
         if scoring == Scoring::Dot {
             // A query's length does not affect its results, which are at least as long as the best
             // centroids. So a short query is stretched to that length before distances are
@@ -190,7 +218,17 @@ impl RoutingLayout {
     }
 
     pub fn rank_cells(&self, scoring: Scoring, point: &[f32]) -> CellRanking {
-        let nearest = self.nearest_cells(scoring, point, NEAR_CELLS);
+        self.rank_near_cells(scoring, point, &self.starting_router().near_cells(scoring, point))
+    }
+
+    /// As [`Self::rank_cells`], given the point's near cells under the starting router.
+    pub fn rank_near_cells(
+        &self,
+        scoring: Scoring,
+        point: &[f32],
+        near: &NearCells,
+    ) -> CellRanking {
+        let nearest = self.add_nearest_by_distance(scoring, point, NEAR_CELLS, near.to_vec());
         let (home, farthest) = (nearest[0].1, nearest[nearest.len().min(NEAR_CELLS) - 1].1);
         let spread = (farthest - home).max(f32::MIN_POSITIVE);
         let mut near_cells = Vec::with_capacity(nearest.len());

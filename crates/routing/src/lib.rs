@@ -14,6 +14,8 @@ mod server_gains;
 
 pub use detector::{Diagnosis, FailureDetector};
 pub use hedge::{Hedger, OWN_PAUSE};
-pub use layout::{CellRanking, FormerLayout, NEAR_CELLS, NearCell, RoutingLayout, ServingReplicas};
+pub use layout::{
+    CellRanking, FormerLayout, NEAR_CELLS, NearCell, Route, RoutingLayout, ServingReplicas,
+};
 pub use load_biases::LoadBiases;
 pub use server_gains::{ServerGains, add, preference};

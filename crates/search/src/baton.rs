@@ -127,13 +127,9 @@ impl Baton {
             payloads: request.payloads,
             lifetime: deadline + deadline / 8,
         };
-        Self::new(query, deadline, effort, collection)
-    }
-
-    fn new(query: Query, time_left: Duration, effort: Effort, collection: &CollectionView) -> Self {
-        let progress = Progress { time_left, ..Progress::default() };
+        let progress = Progress { time_left: deadline, ..Progress::default() };
         let mut baton = Self { query, progress, visit: Visit::default() };
-        baton.plan_walk(effort, collection);
+        baton.plan_walk(effort, &request.route, collection);
         baton
     }
 

@@ -75,5 +75,5 @@ pub use request::{Answer, EngineHit, EngineRequest, Reason, SearchError, Trace};
 pub use shares::{KeyTag, KeyTags, has_room};
 pub use shedding::{Shedder, WriteQuota, affordable_wait};
 pub use slices::Walker;
-pub use trellis_routing::{FormerLayout, RoutingLayout, ServingReplicas};
+pub use trellis_routing::{FormerLayout, Route, RoutingLayout, ServingReplicas};
 pub use view::{CollectionView, View};

@@ -4,8 +4,6 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use trellis_routing::RoutingLayout;
-use trellis_types::Datatype;
-use trellis_vector::Scoring;
 
 use crate::baton::Baton;
 
@@ -32,9 +30,7 @@ impl Baton {
         let (space, vector) = (&layout.space, &self.query.vector);
         let is_framed = space.frame().is_some();
         let make = || {
-            let is_rounded =
-                space.schema().datatype == Datatype::F16 && space.scoring() == Scoring::L2;
-            let (point, own) = (space.query_point(vector), is_rounded.then(|| space.point(vector)));
+            let (point, own) = (space.query_point(vector), layout.rounded_point(vector));
             Arc::new(QueryPoints { is_framed, point, own })
         };
         let known = self.visit.points.get_or_init(make);

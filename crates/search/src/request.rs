@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
+use trellis_routing::Route;
 use trellis_store::PayloadWish;
 use trellis_types::{CollectionId, PartitionId, PointKey, ServerId};
 
@@ -17,6 +18,8 @@ pub struct EngineRequest {
     pub collection: CollectionId,
     /// As the client gave it, and already validated against the collection's schema.
     pub vector: Vec<f32>,
+    /// The vector's near cells, if the client has looked them up.
+    pub route: Route,
     pub k: usize,
     /// The time left to answer in.
     pub deadline: Duration,
@@ -44,6 +47,7 @@ impl EngineRequest {
         Self {
             collection,
             vector,
+            route: Route::default(),
             k,
             deadline,
             beam: None,

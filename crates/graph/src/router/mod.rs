@@ -12,6 +12,7 @@ mod old_homes;
 mod order;
 mod outline;
 mod regroup;
+mod route;
 mod stored;
 mod train;
 mod tree;
@@ -30,6 +31,7 @@ pub use self::difference::RouterDifference;
 use self::old_homes::OldHomes;
 pub use self::order::CellOrder;
 use self::order::scored_cell;
+pub use self::route::Route;
 use self::stored::{RETIRED, Stored};
 use self::tree::{Descent, Tree};
 
@@ -52,6 +54,8 @@ pub struct Router {
     cells_in_use: usize,
     spacing: f32,
     long_cells: Vec<CellId>,
+    /// A hash of all that a lookup depends on.
+    digest: u64,
 }
 
 impl Format for Router {
@@ -69,6 +73,7 @@ impl Router {
             tree: Tree::new(&stored),
             old_homes: (!stored.group_of_cell.is_empty()).then(|| OldHomes::new(&stored)),
             cells_in_use: stored.levels[0].group_of.iter().filter(|&&at| at != RETIRED).count(),
+            digest: route::digest(&stored),
             stored,
             spacing: 0.0,
             long_cells: Vec::new(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use trellis_routing::{RoutingLayout, add};
+use trellis_routing::{Route, RoutingLayout, add};
 use trellis_store::VectorIndex;
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, squared_distance};
@@ -96,20 +96,22 @@ pub(crate) struct Candidate {
 
 impl Baton {
     /// Decides where a new search begins.
-    pub fn plan_walk(&mut self, effort: Effort, collection: &CollectionView) {
+    pub fn plan_walk(&mut self, effort: Effort, route: &Route, collection: &CollectionView) {
         self.progress.walk.effort = effort;
-        self.rank_cells(&collection.layout);
+        self.rank_cells(&collection.layout, route);
         self.progress.walk.unlisted = collection.needed_lists();
     }
 
-    /// Asks the router where to begin.
-    fn rank_cells(&mut self, layout: &RoutingLayout) {
+    /// Asks the router where to begin, unless the client has.
+    fn rank_cells(&mut self, layout: &RoutingLayout, route: &Route) {
         let (scoring, point) = (self.scoring(layout), self.point(layout));
         // The home is that of the query as it would be saved. One lookup serves for both, unless
         // rounding has moved the query far.
         let own = self.own_point(layout, &point);
         let is_near = squared_distance(&own, &point) <= SLIGHT_ROUNDING * layout.router.spacing();
-        let ranking = layout.rank_cells(scoring, if is_near { &own } else { &point });
+        let sought = if is_near { &*own } else { &point };
+        let near = layout.starting_router().follow(scoring, sought, route);
+        let ranking = layout.rank_near_cells(scoring, sought, &near);
         self.progress.walk.cells = CellQueue::new(&ranking.near_cells);
         self.progress.walk.gains = ranking.shares;
         let nearest = ranking.near_cells[0];
@@ -241,7 +243,7 @@ impl Baton {
         walk.filtering.plan = Plan::None;
         walk.misplaced.values_mut().for_each(|is_done| *is_done = false);
         walk.effort.width = walk.effort.width.max(listed);
-        self.rank_cells(layout);
+        self.rank_cells(layout, &Route::default());
         true
     }
 

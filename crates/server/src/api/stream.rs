@@ -19,6 +19,7 @@ use tokio::task::coop;
 use tonic::{Status, Streaming};
 use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedAnswer, TaggedSearch};
 use trellis_api::{Error, Id, Result, SearchRequest, limits, unpack_vector};
+use trellis_search::Route;
 
 use super::call::Call;
 use super::search::{self, SearchTarget};
@@ -221,7 +222,8 @@ impl Basis {
             Self::OwnCopy { target, doubtful, .. } => {
                 if target.as_ref().is_none_or(|target| starter.start(target, &search).is_err()) {
                     // A decoded vector keeps its whole message alive, with any padding.
-                    doubtful.push(TaggedSearch { vector: search.vector.to_vec().into(), ..search });
+                    let (vector, route) = (search.vector.to_vec().into(), Default::default());
+                    doubtful.push(TaggedSearch { vector, route, ..search });
                 }
             }
             Self::Lookup(target) => {
@@ -252,8 +254,9 @@ impl Starter {
             trace,
             ..SearchRequest::new(unpack_vector(&search.vector)?)
         };
-        let (request, shape) =
+        let (mut request, shape) =
             target.admit(&mut request, time_left(search).saturating_sub(began.elapsed()))?;
+        request.route = Route::from_bytes(&search.route);
         let mut charge = self.charge.sibling();
         if let Err(error) = charge.resize(search::memory_bytes(&request)) {
             self.refuse(tag, error);

@@ -76,9 +76,20 @@ impl Job {
         }
     }
 
-    /// `view` is the one with which the job was made. Leases are checked against `now`, so
-    /// the host reads that after it has entered its gate.
+    /// `view` is the one with which the job was made.
     pub fn run(self, walker: &mut Walker, view: &View, now: Moment) -> FinishedJob {
+        self.run_with((), walker, view, now)
+    }
+
+    /// As [`Self::run`], for a host with a gate. The `pass` is dropped as soon as the walk is over.
+    /// Leases are checked against `now`, so the host reads that after it has entered.
+    pub fn run_with<P>(
+        self,
+        pass: P,
+        walker: &mut Walker,
+        view: &View,
+        now: Moment,
+    ) -> FinishedJob {
         let collection_of = |baton: &Baton| view.collections.get(&baton.query.collection);
         let mut time_left = None;
         let sliced = match self.task {
@@ -96,6 +107,7 @@ impl Job {
             },
             Task::Rerank(reranking) => Ok(Sliced::Done(reranking)),
         };
+        drop(pass);
         let outcome = match sliced {
             Ok(Sliced::Done(mut reranking)) => {
                 let need = reranking.advance(walker, now);

@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 
 use trellis_store::Gate;
 
+use crate::cores::{KernelThread, lend_core};
+
 /// How long the gate keeps new walks out while it waits for running walks to end. After that it
 /// reopens until those stragglers have ended, and tries again. Each further try waits four times as
 /// long, since all of a collection's walks may be slow.
@@ -36,10 +38,10 @@ struct GateState {
     /// How long the gate last took to close.
     delay: Duration,
     waiting: usize,
-    /// The running walks, counted in two groups. New walks join `walks[shift]`. When the gate
+    /// The threads that are walking, in two groups. New walks join `walks[shift]`. When the gate
     /// reopens behind stragglers, `shift` flips, so that the control thread can wait for the
     /// stragglers alone.
-    walks: [usize; 2],
+    walks: [Vec<KernelThread>; 2],
     shift: usize,
     is_control_waiting: bool,
     /// What the control thread is doing, and since when it has done so with the gate closed.
@@ -78,10 +80,13 @@ impl WalkGate {
         let mut state = self.lock();
         let kept_out_since = state.closed_since.map(|_| Instant::now());
         state.waiting += 1;
+        if kept_out_since.is_some() {
+            state = self.lend_core_of(state);
+        }
         state = self.opened.wait_while(state, |state| state.closed_since.is_some()).expect(SOUND);
         state.waiting -= 1;
         let shift = state.shift;
-        state.walks[shift] += 1;
+        state.walks[shift].push(KernelThread::current());
         let waited = kept_out_since.map_or(Duration::ZERO, |since| since.elapsed());
         Pass { gate: self, shift, waited, waited_for: state.last_closed_for }
     }
@@ -90,8 +95,20 @@ impl WalkGate {
     pub fn try_enter(&self) -> Option<Pass<'_>> {
         let mut state = Some(self.lock()).filter(|state| state.closed_since.is_none())?;
         let shift = state.shift;
-        state.walks[shift] += 1;
+        state.walks[shift].push(KernelThread::current());
         Some(Pass { gate: self, shift, waited: Duration::ZERO, waited_for: "" })
+    }
+
+    /// Gives the core of a thread that is about to sleep to a walk that has lost its own, if any has.
+    pub fn lend_core(&self) {
+        let walking = self.lock().walks.concat();
+        lend_core(walking);
+    }
+
+    fn lend_core_of(&self, state: MutexGuard<GateState>) -> MutexGuard<'_, GateState> {
+        drop(state);
+        self.lend_core();
+        self.lock()
     }
 
     fn admit(&self, mut state: MutexGuard<GateState>) {
@@ -130,15 +147,17 @@ impl Gate for WalkGate {
         let activity = state.activity;
         loop {
             let shift = state.shift;
-            let has_walks = |state: &mut GateState| state.walks[shift] > 0;
+            let has_walks = |state: &mut GateState| !state.walks[shift].is_empty();
             state.closed_since = Some(Instant::now());
             state.begin_activity("waiting for a walk");
+            state = self.lend_core_of(state);
             state = self.emptied.wait_timeout_while(state, patience, has_walks).expect(SOUND).0;
             if !has_walks(&mut state) {
                 break;
             }
             state.shift = 1 - shift;
             self.admit(state);
+            self.lend_core();
             state = self.emptied.wait_while(self.lock(), has_walks).expect(SOUND);
             patience *= 4;
         }
@@ -173,8 +192,10 @@ const SOUND: &str = "nothing panics with the gate's state locked";
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
         let mut state = self.gate.lock();
-        state.walks[self.shift] -= 1;
-        let is_awaited = state.is_control_waiting && state.walks[self.shift] == 0;
+        let walks = &mut state.walks[self.shift];
+        let own = walks.iter().position(|&thread| thread == KernelThread::current());
+        walks.remove(own.expect("a pass stays on its thread"));
+        let is_awaited = state.is_control_waiting && state.walks[self.shift].is_empty();
         drop(state);
         if is_awaited {
             self.gate.emptied.notify_one();
@@ -216,15 +237,17 @@ mod tests {
         gate.begin_activity("sweep");
         gate.close();
         scope(|scope| {
-            let walk = scope.spawn(|| gate.enter());
+            let walk = scope.spawn(|| {
+                let pass = gate.enter();
+                (pass.waited.is_zero(), pass.waited_for)
+            });
             while gate.lock().waiting == 0 {
                 yield_now();
             }
             gate.lock().activity_since = Some(Instant::now() - Duration::from_secs(60));
             gate.begin_activity("link");
             gate.open();
-            let pass = walk.join().unwrap();
-            assert_eq!((pass.waited.is_zero(), pass.waited_for), (false, "sweep"));
+            assert_eq!(walk.join().unwrap(), (false, "sweep"));
         });
     }
 

@@ -16,6 +16,8 @@ mod clock;
 mod config;
 mod connections;
 mod control;
+#[allow(unsafe_code)]
+mod cores;
 mod cpu_times;
 mod expiry;
 mod gate;

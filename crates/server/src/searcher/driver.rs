@@ -67,6 +67,8 @@ pub(super) struct Driver {
     may_have_jobs: bool,
     /// How many of the engine's jobs have yet to come back.
     lent: usize,
+    /// A running mean of how long a job takes.
+    usual_job: Duration,
     answers: FxHashMap<SearchTicket, Callback<Result<Answer, SearchError>>>,
 }
 
@@ -91,6 +93,7 @@ impl Driver {
             has_worked: false,
             may_have_jobs: false,
             lent: 0,
+            usual_job: *jobs::USUAL_JOBS.start(),
             answers: FxHashMap::default(),
         }
     }
@@ -266,7 +269,8 @@ impl Driver {
         let Some((engine, links, spans)) = &mut self.joined else { return };
         while let Some(job) = engine.poll_job() {
             let urgency = job.urgency();
-            self.shared.pool.push(Lent { job, view: view.clone(), driver: self.thread }, urgency);
+            let lent = Lent { job, view: view.clone(), driver: self.thread };
+            self.shared.pool.push(lent, urgency, self.usual_job);
             (self.lent, self.may_have_jobs) = (self.lent + 1, true);
         }
         let time = LazyCell::new(now);

@@ -1,10 +1,14 @@
 //! The queue of jobs that all of a server's search threads share, and the rule for waking them.
 //!
 //! A driver runs its own jobs while they are few, because waking a thread and warming its caches costs
-//! about as much as a job. A *worker* is woken once jobs queue up, or for any long one, which a driver
+//! about as much as a job. A *worker* is woken once work queues up, or for any long job, which a driver
 //! never runs while it has workers. So no search waits behind a long one while a thread is idle.
+//!
+//! A worker that is one too many sleeps before the queue is empty. Otherwise all threads would run out
+//! together after each batch of searches, and each would have to be woken for the next.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 #[cfg(not(test))]
 use std::{sync::Mutex, thread};
 
@@ -12,84 +16,114 @@ use std::{sync::Mutex, thread};
 use shuttle::{sync::Mutex, thread};
 use trellis_search::Urgency::{self, Long, Urgent};
 
-/// Another worker is woken once so many jobs wait for each thread that is taking them.
-const BACKLOG: usize = 3;
+/// Another worker is woken once so much work waits for each thread that is taking it.
+const WAKE_AT: Duration = Duration::from_micros(600);
+/// A worker sleeps once less than this waits for each of the other threads.
+const SLEEP_BELOW: Duration = Duration::from_micros(1);
 
 pub(super) struct Pool<J> {
     pub workers: usize,
     state: Mutex<State<J>>,
 }
 
+struct Queued<J> {
+    job: J,
+    urgency: Urgency,
+    cost: Duration,
+}
+
 struct State<J> {
     /// The urgent ones are first.
-    jobs: VecDeque<(J, Urgency)>,
+    jobs: VecDeque<Queued<J>>,
+    /// The cost of those that are not long.
+    backlog: Duration,
     /// The last to fall asleep is woken first, since its caches are the warmest.
     asleep: Vec<thread::Thread>,
     /// The long jobs that wait, or that workers are running.
     long: usize,
+    /// Whether a driver has left jobs that are still here, and may have gone to sleep.
+    is_left: bool,
+}
+
+impl<J> State<J> {
+    fn remove(&mut self, position: usize) -> Option<Queued<J>> {
+        let queued = self.jobs.remove(position)?;
+        self.backlog -= queued.cost;
+        self.is_left &= !self.jobs.is_empty();
+        Some(queued)
+    }
+
+    /// How many workers should be awake, if a thread may have so much work waiting.
+    fn needed(&self, each: Duration) -> usize {
+        let for_backlog = self.backlog.div_duration_f32(each) as usize;
+        self.long + for_backlog.max(self.is_left.into())
+    }
 }
 
 impl<J> Pool<J> {
     pub fn new(workers: usize) -> Self {
-        Self {
-            workers,
-            state: Mutex::new(State { jobs: VecDeque::new(), asleep: Vec::new(), long: 0 }),
-        }
+        let (jobs, backlog, asleep, long, is_left) = Default::default();
+        Self { workers, state: Mutex::new(State { jobs, backlog, asleep, long, is_left }) }
     }
 
-    /// How many jobs wait that are not long.
-    pub fn backlog(&self) -> usize {
-        self.change(0, |state| state.jobs.iter().filter(|job| job.1 != Long).count())
+    /// Whether it needs more jobs to wake every worker, and to last while a driver serves its sockets.
+    /// The rest wait in the engine, where the most urgent go first.
+    pub fn has_room(&self) -> bool {
+        self.change(|state| state.backlog < WAKE_AT * (3 * self.workers as u32) / 2)
     }
 
-    /// Queues a job. Before it sleeps, the driver must call [`Self::take`]
+    /// Queues a job that should take about `cost`. Before it sleeps, the driver must call [`Self::take`]
     /// until that gives none, or else [`Self::leave`].
-    pub fn push(&self, job: J, urgency: Urgency) {
-        self.change(0, |state| {
-            let is_behind = |job: &(J, Urgency)| urgency != Urgent || job.1 == Urgent;
-            state.jobs.insert(state.jobs.partition_point(is_behind), (job, urgency));
+    pub fn push(&self, job: J, urgency: Urgency, cost: Duration) {
+        self.change(|state| {
+            let is_behind = |other: &Queued<J>| urgency != Urgent || other.urgency == Urgent;
+            let cost = if urgency == Long { Duration::ZERO } else { cost };
+            state.jobs.insert(state.jobs.partition_point(is_behind), Queued { job, urgency, cost });
+            state.backlog += cost;
             state.long += usize::from(urgency == Long);
         })
     }
 
-    /// The next job that a driver may run.
+    /// The next job that a driver may run. The caller takes over from any driver that has left.
     pub fn take(&self) -> Option<J> {
-        self.change(0, |state| {
-            let position = state.jobs.iter().position(|job| job.1 != Long || self.workers == 0)?;
-            Some(state.jobs.remove(position)?.0)
+        self.change(|state| {
+            state.is_left = false;
+            let position = state.jobs.iter().position(|it| it.urgency != Long || self.workers == 0);
+            Some(state.remove(position?)?.job)
         })
     }
 
     /// Leaves all jobs to the workers.
     pub fn leave(&self) {
-        self.change(1, |_| ());
+        self.change(|state| state.is_left = !state.jobs.is_empty());
     }
 
     /// Sleeps until a worker has a job, and says whether it is long. `was_long` is that of its last.
-    pub fn next(&self, mut was_long: bool) -> (J, bool) {
+    pub fn next(&self, mut was_long: bool, before_sleep: impl Fn()) -> (J, bool) {
         let me = thread::current();
         loop {
-            let next = self.change(0, |state| {
+            let next = self.change(|state| {
                 state.long -= usize::from(std::mem::take(&mut was_long));
                 state.asleep.retain(|other| other.id() != me.id());
-                let next = state.jobs.pop_front();
+                let is_needed = self.workers - state.asleep.len() <= state.needed(SLEEP_BELOW);
+                let next = is_needed.then(|| state.remove(0)).flatten();
                 state.asleep.extend(next.is_none().then(|| me.clone()));
                 next
             });
-            match next {
-                Some((job, urgency)) => return (job, urgency == Long),
-                None => thread::park(),
+            if let Some(Queued { job, urgency, .. }) = next {
+                return (job, urgency == Long);
             }
+            before_sleep();
+            thread::park();
         }
     }
 
-    /// Makes a change, and then wakes a worker if the jobs need more than are awake: one for each long
-    /// job, and at least `least` for the others.
-    fn change<T>(&self, least: usize, change: impl FnOnce(&mut State<J>) -> T) -> T {
+    /// Makes a change, and then wakes a worker if the jobs need more than are awake.
+    fn change<T>(&self, change: impl FnOnce(&mut State<J>) -> T) -> T {
         let mut state = self.state.lock().expect("a panic ends the process");
         let result = change(&mut state);
-        let needed = state.long + least.max(state.jobs.len().saturating_sub(1) / BACKLOG);
-        let is_short = !state.jobs.is_empty() && self.workers - state.asleep.len() < needed;
+        let awake = self.workers - state.asleep.len();
+        let is_short = !state.jobs.is_empty() && awake < state.needed(WAKE_AT);
         let sleeper = state.asleep.pop_if(|_| is_short);
         drop(state);
         sleeper.inspect(thread::Thread::unpark);
@@ -105,6 +139,8 @@ mod tests {
 
     use super::*;
 
+    const COST: Duration = WAKE_AT.checked_div(3).unwrap();
+
     /// A job returns whether its worker goes on.
     type TestJob = Box<dyn FnOnce() -> bool + Send>;
 
@@ -114,14 +150,14 @@ mod tests {
             let pool = Arc::new(Pool::<TestJob>::new(2));
             let workers = [pool.clone(), pool.clone()].map(|pool| {
                 thread::spawn(move || {
-                    let (mut job, mut is_long) = pool.next(false);
+                    let (mut job, mut is_long) = pool.next(false, || ());
                     while job() {
-                        (job, is_long) = pool.next(is_long);
+                        (job, is_long) = pool.next(is_long, || ());
                     }
                 })
             });
             driver(&pool);
-            workers.iter().for_each(|_| pool.push(Box::new(|| false), Long));
+            workers.iter().for_each(|_| pool.push(Box::new(|| false), Long, COST));
             workers.into_iter().for_each(|worker| worker.join().unwrap());
         };
         shuttle::check_random(run, 3000);
@@ -136,6 +172,7 @@ mod tests {
                 pool.push(
                     Box::new(job),
                     [Long, Urgency::Usual, Urgent, Urgency::Usual][number % 4],
+                    COST,
                 );
             }
             std::iter::from_fn(|| pool.take()).for_each(|job| _ = job());
@@ -150,8 +187,8 @@ mod tests {
     fn a_job_that_the_driver_leaves_does_not_wait_for_a_long_one() {
         check(|pool| {
             let ((end_long, ended), (report, reports)) = (channel(), channel());
-            pool.push(Box::new(move || ended.recv().is_ok()), Long);
-            pool.push(Box::new(move || report.send(()).is_ok()), Urgency::Usual);
+            pool.push(Box::new(move || ended.recv().is_ok()), Long, COST);
+            pool.push(Box::new(move || report.send(()).is_ok()), Urgency::Usual, COST);
             pool.leave();
             reports.recv().unwrap();
             end_long.send(()).unwrap();

@@ -30,8 +30,8 @@ pub(super) struct Returned {
 }
 
 pub(super) fn run(job: Job, walker: &mut Walker, view: &View, pass: Pass) -> Returned {
-    let (job, gated) = (job.run(walker, view, now()), (pass.waited, pass.waited_for));
-    drop(pass);
+    let gated = (pass.waited, pass.waited_for);
+    let job = job.run_with(pass, walker, view, now());
     Returned { job: job.ended_at(now()), gated }
 }
 
@@ -40,7 +40,8 @@ pub(super) fn work(shared: Arc<Shared>, drivers: Vec<UnboundedSender<(SearcherEv
     let (handle, mut walker, mut was_long) = (&shared.handle, None, false);
     let mut unyielded = Duration::ZERO;
     loop {
-        let (Lent { job, view, driver }, is_long) = shared.pool.next(was_long);
+        let (Lent { job, view, driver }, is_long) =
+            shared.pool.next(was_long, || shared.gate.lend_core());
         was_long = is_long;
         let walker = walker.get_or_insert_with(|| {
             let (_, server) = handle.identity().expect("only a member has an engine");

@@ -1,5 +1,6 @@
 //! How a driver keeps the pool supplied, and runs jobs itself while its sockets can wait.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,9 +15,10 @@ use crate::searcher::workers::{self, Lent, Returned};
 
 /// The longest that sockets wait so that a key's walks need not.
 const LONGEST_TURN: Duration = Duration::from_millis(4);
-/// The pool has up to this many jobs for each worker, which last while a driver serves its sockets. The
-/// rest wait in the engine, where the most urgent go first.
-const JOBS_PER_WORKER: usize = 5;
+/// A job counts as taking this long at least, which bounds the pool, and at most, so that a lone one
+/// wakes no worker.
+pub(super) const USUAL_JOBS: RangeInclusive<Duration> =
+    Duration::from_micros(50)..=Duration::from_micros(500);
 
 impl Driver {
     /// Runs jobs until the sockets must be served again. Returns whether it has done anything.
@@ -72,10 +74,10 @@ impl Driver {
     /// Has the engine take up work until the pool is full, and returns whether it had any. One job is
     /// always lent, so that other drivers cannot keep this one out, and its return wakes this one.
     pub(super) fn lend(&mut self, view: &Arc<View>, now: Moment) -> bool {
-        let (mut has_begun, most) = (false, JOBS_PER_WORKER * self.shared.pool.workers);
+        let mut has_begun = false;
         while let Some((engine, ..)) = &mut self.joined
             && engine.has_work()
-            && (self.lent == 0 || self.shared.pool.backlog() < most)
+            && (self.lent == 0 || self.shared.pool.has_room())
         {
             engine.run_next(view, now);
             self.carry_out(view);
@@ -88,7 +90,10 @@ impl Driver {
         let (engine, _, spans) = self.joined.as_mut().expect("an engine lent it");
         let Returned { job, gated } = returned;
         let [began, ended] = job.times();
+        let took = (ended - began).clamp(*USUAL_JOBS.start(), *USUAL_JOBS.end());
+        self.usual_job = (self.usual_job * 15 + took) / 16;
         self.lent -= 1;
+        self.may_have_jobs |= self.lent > 0;
         self.stalls.record_gated(gated, began);
         spans.switch(job.ticket(), Part::Walk, || self.stalls.mark(began));
         spans.switch(job.ticket(), Part::Queue, || self.stalls.mark(ended));

@@ -179,7 +179,7 @@ mod tests {
     fn objects_of_every_kind_can_be_resized_and_freed_by_another_thread() {
         use std::alloc::{GlobalAlloc, Layout};
 
-        let sizes = [1, 8, 17, 1024, 1025, 9000];
+        let sizes = [1, 8, 17, 2048, 2049, 9000];
         for (bytes, align) in
             sizes.into_iter().flat_map(|bytes| [1, 16, 64, 4096].map(|a| (bytes, a)))
         {

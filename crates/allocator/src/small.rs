@@ -15,12 +15,14 @@ use std::alloc::System as Blocks;
 #[cfg(not(check_unsafe))]
 use mimalloc::MiMalloc as Blocks;
 
-pub const MAX_BYTES: usize = 1024;
+/// A baton is within this.
+pub const MAX_BYTES: usize = 2048;
 /// Sizes are rounded up to a multiple of this, which is also every block's alignment.
 pub const GRAIN_BYTES: usize = 16;
 const SIZES: usize = MAX_BYTES / GRAIN_BYTES;
-/// The most spares of each size. It limits a thread's spares to about half a MiB.
+/// The most spares of each size, and their most bytes. That limits a thread's spares to under a MiB.
 const MAX_SPARES: u8 = 16;
+const MAX_SPARE_BYTES: usize = 8 << 10;
 
 /// The spares of one size. Each begins with a pointer to the next.
 struct FreeList {
@@ -37,8 +39,9 @@ thread_local! {
 /// spares are not freed when it exits.
 pub fn keep_spares() {
     SPARES.with(|lists| {
-        let empty = lists.iter().filter(|list| list.top.get().is_null());
-        empty.for_each(|list| list.room.set(MAX_SPARES));
+        for (grains, list) in (1..).zip(lists).filter(|(_, list)| list.top.get().is_null()) {
+            list.room.set((MAX_SPARE_BYTES / (grains * GRAIN_BYTES)).min(MAX_SPARES.into()) as u8);
+        }
     });
 }
 
@@ -91,14 +94,14 @@ mod tests {
     #[test]
     fn the_block_freed_last_is_used_first_and_no_block_is_handed_out_twice() {
         keep_spares();
-        let filled = |number: u8| Box::new([number; 700]);
+        let filled = |number: u8| Box::new([number; 500]);
         let boxes: Vec<_> = (0..MAX_SPARES).map(filled).collect();
         let last = boxes.last().unwrap().as_ptr();
         drop(boxes);
 
         let boxes: Vec<_> = (0..3 * MAX_SPARES).map(filled).collect();
         assert_eq!(boxes[0].as_ptr(), last);
-        assert!((0..).zip(&boxes).all(|(number, bytes)| **bytes == [number; 700]));
+        assert!((0..).zip(&boxes).all(|(number, bytes)| **bytes == [number; 500]));
     }
 
     #[test]

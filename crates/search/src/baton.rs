@@ -10,8 +10,8 @@ use parking_lot::RwLockReadGuard;
 use serde::{Deserialize, Serialize};
 use trellis_filter::Filter;
 use trellis_routing::RoutingLayout;
-use trellis_store::{PayloadWish, SharedIndex, VectorIndex};
-use trellis_types::{CollectionId, Grantors, MAX_K, PartitionId, PointKey};
+use trellis_store::{InlineGrantors, PayloadWish, SharedIndex, VectorIndex};
+use trellis_types::{CollectionId, MAX_K, PartitionId, PointKey};
 use trellis_vector::Scoring;
 
 use crate::effort::Effort;
@@ -93,7 +93,7 @@ pub(crate) struct Progress {
 pub(crate) struct Visit {
     pub points: OnceCell<Arc<QueryPoints>>,
     /// The grantors of the replicas that the present holder has just read.
-    pub leases_used: Vec<Arc<Grantors>>,
+    pub leases_used: Vec<InlineGrantors>,
     /// The first round of [probes](crate::probes) since the search reached this server.
     pub first_round: Option<u64>,
     pub lease_check: Option<CheckHandle>,

@@ -12,13 +12,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use trellis_routing::OWN_PAUSE;
-use trellis_types::{ClockReading, CollectionId, Grantors, Moment, Quorum, ServerId};
+use trellis_store::{InlineGrantors, InlineQuorum};
+use trellis_types::{ClockReading, CollectionId, Moment, ServerId};
 
 use crate::message::{SearchTicket, ThreadId};
 use crate::view::View;
@@ -73,7 +73,7 @@ struct Peer {
 /// A lease on which a visit relies.
 #[derive(Clone)]
 pub(crate) struct Claim {
-    pub grantors: Arc<Grantors>,
+    pub grantors: InlineGrantors,
     /// The first round that was sent after the visit arrived. Earlier ones prove nothing.
     pub first_round: u64,
     /// Whether its answers are overdue, so that all grantors are asked and not just enough.
@@ -137,7 +137,7 @@ impl Probes {
             let replicas = view.collections.get(&id).into_iter().flat_map(|it| it.local.values());
             for replica in replicas.filter(|replica| replica.is_searchable(now)) {
                 rounds.want(&Claim {
-                    grantors: replica.grantors(),
+                    grantors: replica.inline_grantors(),
                     first_round: round,
                     is_overdue: false,
                 });
@@ -190,7 +190,7 @@ impl Probes {
 impl Rounds {
     /// How a claim stands: as the worst grant that some quorum of it cannot do without.
     pub fn standing(&self, claim: &Claim, view: &View) -> Standing {
-        let of_quorum = |quorum: &Quorum| {
+        let of_quorum = |quorum: &InlineQuorum| {
             let mut counts = [0; Standing::Confirmed as usize + 1];
             for end in &quorum.ends {
                 counts[self.standing_of(end, claim, view) as usize] += 1;
@@ -222,7 +222,7 @@ impl Rounds {
 
     /// Has the next round ask for a claim.
     pub fn want(&mut self, claim: &Claim) {
-        match self.wanted.iter_mut().find(|known| Arc::ptr_eq(&known.grantors, &claim.grantors)) {
+        match self.wanted.iter_mut().find(|known| known.grantors == claim.grantors) {
             Some(known) => {
                 known.first_round = known.first_round.min(claim.first_round);
                 known.is_overdue |= claim.is_overdue;

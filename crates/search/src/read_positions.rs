@@ -12,11 +12,9 @@
 //!   lacks the vertex. So every holder has its leases [confirmed](crate::lease_checks) after the baton
 //!   has reached it. A confirmation from earlier in the search could be older than the move.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
-use trellis_store::{LogPosition, LogPositions, SharedIndex};
-use trellis_types::{Grantors, PartitionId};
+use trellis_store::{InlineGrantors, LogPosition, LogPositions, SharedIndex};
+use trellis_types::PartitionId;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReadPositions {
@@ -41,14 +39,14 @@ impl ReadPositions {
 
 /// What a search relies on when it reads a replica.
 pub(crate) struct ReplicaRead {
-    pub grantors: Arc<Grantors>,
+    pub grantors: InlineGrantors,
     pub position: LogPosition,
 }
 
 impl ReplicaRead {
     /// Call this after checking the replica's lease, and before locking its index.
     pub fn begin(partition: PartitionId, replica: &SharedIndex) -> Self {
-        let grantors = replica.grantors();
+        let grantors = replica.inline_grantors();
         Self { grantors, position: LogPosition { partition, index: replica.applied() } }
     }
 }

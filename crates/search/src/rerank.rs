@@ -147,6 +147,9 @@ impl Reranking {
         loop {
             let mut batch = self.next_batch(now);
             if batch.is_empty() {
+                // Memory is freed far more cheaply by the thread that has just used it.
+                (self.shortlist, self.round) = Default::default();
+                self.baton.unpack_if_last();
                 return Need::Nothing;
             }
             if let Some(cache) = cache {

@@ -74,6 +74,16 @@ pub(crate) fn divert(
     ServerGains::new(layout, &baton.progress.walk.gains).best_of(replicas, preference)
 }
 
+impl Baton {
+    /// Drops what only another walk would need, if [`next_stop`] is sure to choose none.
+    pub fn unpack_if_last(&mut self) {
+        let gain: f32 = self.progress.walk.gains.iter().map(|(_, gain)| gain).sum();
+        if self.has_begun() && gain <= WORTH_A_HAND_OFF {
+            (self.progress.walk.candidates, self.progress.walk.expanded) = Default::default();
+        }
+    }
+}
+
 /// Chooses the server that should hold the baton next. If there is none, the walk is over, and this
 /// has marked the results as partial if they needed a partition that is out of reach. `load_score`
 /// gives a server's [load score](trellis_routing::FailureDetector::load_score), or `None` if it is

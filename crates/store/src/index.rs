@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use arc_swap::ArcSwap;
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use trellis_graph::Graph;
 use trellis_types::{Address, Grantors, Moment, PartitionId, PointKey, Schema};
 use trellis_vector::Space;
 
 use crate::checkpoint::SavedLayers;
-use crate::{Columns, ForwardingPointers, Gate, Located, NoGate, Records, RevokedEdges};
+use crate::{
+    Columns, ForwardingPointers, Gate, InlineGrantors, Located, NoGate, Records, RevokedEdges,
+};
 
 /// One replica's graph and records. A clone is cheap, and is not affected by later changes.
 #[derive(Clone)]
@@ -75,13 +78,17 @@ pub struct Provisional {
     pub replaces: Address,
 }
 
+/// Keeps what every search writes out of the cache lines that every search only reads.
+#[repr(align(128))]
+struct Apart<T>(T);
+
 /// A [`VectorIndex`] that the search threads read. Only the control thread writes it, and only
 /// briefly.
 pub struct SharedIndex {
-    index: RwLock<VectorIndex>,
+    index: Apart<RwLock<VectorIndex>>,
     gate: Arc<dyn Gate>,
     lease_until_nanos: AtomicU64,
-    grantors: Mutex<Arc<Grantors>>,
+    grantors: ArcSwap<(InlineGrantors, Arc<Grantors>)>,
     /// Searches do not trust a lease that ends by this time.
     doubted_until_nanos: AtomicU64,
     settled: AtomicU64,
@@ -89,7 +96,7 @@ pub struct SharedIndex {
     leads: AtomicBool,
     has_had_lease: AtomicBool,
     is_withheld: AtomicBool,
-    visits: AtomicU32,
+    visits: Apart<AtomicU32>,
     /// The provisional vertices, by id. There are usually none, and `has_provisional` lets searches
     /// tell so without taking a lock.
     provisional: RwLock<BTreeMap<PointKey, Provisional>>,
@@ -104,17 +111,17 @@ impl SharedIndex {
     pub fn new(index: VectorIndex) -> Self {
         Self {
             forwarding_pointers: ForwardingPointers::new(index.graph.dim()),
-            index: RwLock::new(index),
+            index: Apart(RwLock::new(index)),
             gate: Arc::new(NoGate),
             lease_until_nanos: AtomicU64::new(0),
-            grantors: Mutex::default(),
+            grantors: ArcSwap::default(),
             doubted_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
             applied: AtomicU64::new(0),
             leads: AtomicBool::new(false),
             has_had_lease: AtomicBool::new(false),
             is_withheld: AtomicBool::new(false),
-            visits: AtomicU32::new(0),
+            visits: Apart(AtomicU32::new(0)),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
             space: OnceLock::new(),
@@ -129,14 +136,14 @@ impl SharedIndex {
     /// Locks the index for reading. A thread that already holds a guard of this index must not take
     /// another.
     pub fn read(&self) -> RwLockReadGuard<'_, VectorIndex> {
-        self.index.read()
+        self.index.0.read()
     }
 
     /// Closes the gate and locks the index for writing. The caller must open the gate after its
     /// last change.
     pub fn write(&self) -> RwLockWriteGuard<'_, VectorIndex> {
         self.gate.close();
-        self.index.write()
+        self.index.0.write()
     }
 
     /// Lets walks in again, as [`Gate::ease`] does. The writing thread calls this before slow work
@@ -214,11 +221,11 @@ impl SharedIndex {
     /// Counts a baton that has come to this server for this replica. The counts measure how hot the
     /// partition is.
     pub fn count_visit(&self) {
-        self.visits.fetch_add(1, Ordering::Relaxed);
+        self.visits.0.fetch_add(1, Ordering::Relaxed);
     }
 
     pub fn take_visits(&self) -> u32 {
-        self.visits.swap(0, Ordering::Relaxed)
+        self.visits.0.swap(0, Ordering::Relaxed)
     }
 
     /// The end of the read lease. Until then, every write that is acknowledged anywhere has been
@@ -231,12 +238,18 @@ impl SharedIndex {
     /// Who can confirm the lease, in case this machine's clock has stood still. Take them after
     /// checking the lease, and before reading the index.
     pub fn grantors(&self) -> Arc<Grantors> {
-        self.grantors.lock().clone()
+        self.grantors.load().1.clone()
+    }
+
+    /// The same, as a search takes them.
+    #[inline]
+    pub fn inline_grantors(&self) -> InlineGrantors {
+        self.grantors.load().0.clone()
     }
 
     /// Call this before [`Self::set_lease_until`].
     pub fn set_grantors(&self, grantors: Arc<Grantors>) {
-        *self.grantors.lock() = grantors;
+        self.grantors.store(Arc::new((InlineGrantors::from(&*grantors), grantors)));
     }
 
     /// Whether a search that began by `now` may read the index.

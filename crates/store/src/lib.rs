@@ -16,6 +16,7 @@ mod error;
 mod forwarding_pointers;
 mod gate;
 mod index;
+mod inline_grantors;
 mod log;
 mod log_positions;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "only a host makes one")]
@@ -35,6 +36,7 @@ pub use error::{Error, Result};
 pub use forwarding_pointers::{ForwardingPointer, ForwardingPointers};
 pub use gate::{Gate, NoGate};
 pub use index::{Provisional, SharedIndex, VectorIndex};
+pub use inline_grantors::{InlineGrantors, InlineQuorum};
 pub use log::{Log, Replay, Signature};
 pub use log_positions::{LogPosition, LogPositions};
 pub use reader::{Reader, read_depth};

@@ -46,7 +46,7 @@ impl Server {
     fn walk(&mut self, thread: usize, mut baton: Baton, pairs: &[[u32; 2]]) -> Baton {
         for (partition, pair) in (0..).map(PartitionId).zip(pairs) {
             let ends = pair.map(|server| reading(server, 1000)).into();
-            let grantors = Arc::new(Grantors(vec![Quorum { needed: 1, ends }]));
+            let grantors = (&Grantors(vec![Quorum { needed: 1, ends }])).into();
             baton.rely_on(ReplicaRead { grantors, position: LogPosition { partition, index: 1 } });
         }
         self.threads[thread].add(&mut baton, &self.view, &mut Timers::default(), self.now);

@@ -19,7 +19,7 @@ use crate::cores::{KernelThread, lend_core};
 /// long, since all of a collection's walks may be slow.
 const PATIENCE: Duration = Duration::from_micros(500);
 /// Once the gate has been closed for this long and walks are waiting, it reopens for the same time.
-const TIME_SLICE: Duration = Duration::from_micros(500);
+const TIME_SLICE: Duration = Duration::from_millis(2);
 /// If closing the gate took longer than [`TIME_SLICE`], it may stay closed for as long as closing
 /// took, up to this. Otherwise changes would all but stop on an overloaded machine, where every
 /// closing waits for a straggler.

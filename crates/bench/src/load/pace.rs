@@ -24,7 +24,7 @@ use crate::measure::LoopLag;
 const MIN_SLEEP: Duration = Duration::from_micros(500);
 /// A thread that sends this often naps, because being woken for each answer would cost more.
 pub const NAP_FROM_PER_S: f64 = 3000.0;
-const NAP: Duration = Duration::from_micros(250);
+const NAP: Duration = MIN_SLEEP;
 /// The most requests that a thread sends in one burst. A thread that has fallen behind then handles
 /// replies before it sends more.
 const MAX_BURST: usize = 256;

@@ -17,9 +17,9 @@ use shuttle::{sync::Mutex, thread};
 use trellis_search::Urgency::{self, Long, Urgent};
 
 /// Another worker is woken once so much work waits for each thread that is taking it.
-const WAKE_AT: Duration = Duration::from_micros(600);
+const WAKE_AT: Duration = Duration::from_micros(1000);
 /// A worker sleeps once less than this waits for each of the other threads.
-const SLEEP_BELOW: Duration = Duration::from_micros(1);
+const SLEEP_BELOW: Duration = Duration::from_micros(350);
 
 pub(super) struct Pool<J> {
     pub workers: usize,

@@ -83,8 +83,8 @@ pub struct Config {
     /// which no server can be rolled back [default: 600]
     #[arg(long, env = "TRELLIS_FINALIZE_AFTER_S", value_name = "SECONDS")]
     pub finalize_after_s: Option<u64>,
-    /// Reads in flight for each search thread; raise it for a disk with a long latency [default: 8,
-    /// and fewer with over 15 threads]
+    /// Reads in flight for each search thread; raise it for a disk with a long latency [default: 192
+    /// divided by the machine's cores, from 3 to 64]
     #[arg(long, env = "TRELLIS_READ_DEPTH", value_name = "N")]
     pub read_depth: Option<NonZeroU8>,
     /// The most that this server may fetch each second to rebuild or move replicas; it slows down by
@@ -132,6 +132,13 @@ pub struct Config {
 impl Config {
     pub(crate) fn data_dir(&self) -> Result<&Path> {
         self.data.as_deref().context("give the data directory with --data")
+    }
+
+    /// By default the threads get their share of one disk, which other servers on the machine may use too.
+    pub(crate) fn read_depth(&self) -> usize {
+        const READS_PER_MACHINE: usize = 192;
+        let share = (READS_PER_MACHINE / crate::cores::of_machine()).clamp(3, 64);
+        self.read_depth.map_or(share, |depth| depth.get().into())
     }
 
     pub(crate) fn listen(&self) -> &str {

@@ -48,6 +48,12 @@ pub fn lend_core(threads: impl IntoIterator<Item = KernelThread>) {
     threads.into_iter().find(|thread| !thread.is_running()).and_then(KernelThread::move_here);
 }
 
+/// How many cores the machine has, including those that this process may not use.
+pub fn of_machine() -> usize {
+    // SAFETY: `sysconf` takes no pointer.
+    unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) }.max(1) as usize
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc::channel;

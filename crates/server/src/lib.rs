@@ -50,7 +50,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 use trellis_node::{Input, Node};
-use trellis_store::{Disk, RealDisk, read_depth};
+use trellis_store::{Disk, RealDisk};
 
 use crate::api::{AllowedHosts, Api};
 pub use crate::config::Config;
@@ -141,7 +141,7 @@ fn start(
         [&*handle.server.endpoint, config.listen(), &machine.nodename().to_string_lossy()];
     let hosts = AllowedHosts::new(&own_names, &config.allow_host);
     let api = Api::new(handle.clone(), keys, hosts, config.backups.clone());
-    let depth = config.read_depth.map_or(read_depth(handle.threads()), |depth| depth.get().into());
+    let depth = config.read_depth();
     handle.set_searchers(Searchers::spawn(handle.clone(), api, gate, depth)?);
     let control = Control::new(node, poll, handle.clone())?;
     let (report, stopped) = oneshot::channel();

@@ -44,9 +44,8 @@ pub async fn run(
     let name = &request.collection;
     validate_name(name)?;
     let metadata = handle.look_up(Some(name), LOOKUP_TIMEOUT).await?;
-    let (id, stored) =
-        metadata.collection_named(name).ok_or_else(|| Error::no_such_collection(name))?;
-    let repository = place.open(&stored.name)?;
+    let (id, stored) = metadata.meaning_of(name).ok_or_else(|| Error::no_such_collection(name))?;
+    let repository = place.open(name)?;
     let backup = Name::after(repository.names().await?.pop_last());
     let manifest = RefCell::new(Manifest {
         format: metadata.format().0,
@@ -58,7 +57,8 @@ pub async fn run(
         parts: BTreeMap::new(),
     });
     let (failures, read_rows) = Default::default();
-    let coordinator = Coordinator { handle, events, id, manifest, failures, read_rows };
+    let coordinator =
+        Coordinator { handle, events, id, folder: name, manifest, failures, read_rows };
 
     repository.mark(backup).await?;
     let outcome = tokio::select! {
@@ -96,6 +96,7 @@ struct Coordinator<'a> {
     handle: &'a Handle,
     events: &'a Events<BackupEvent>,
     id: CollectionId,
+    folder: &'a str,
     /// Until a round succeeds, its parts are only the newest that there are to build on.
     manifest: RefCell<Manifest>,
     /// How many rounds each server has failed. Later ones avoid it.
@@ -202,7 +203,12 @@ impl Coordinator<'_> {
         let Manifest { name, parts, .. } = &*self.manifest.borrow();
         let earlier = |id| parts.get(&id).map(ToString::to_string).unwrap_or_default();
         let partitions = partitions.iter().map(|id| (id.0, earlier(id.0))).collect();
-        CopyOrder { collection: self.id.0, backup: name.to_string(), partitions }
+        CopyOrder {
+            collection: self.id.0,
+            backup: name.to_string(),
+            partitions,
+            folder: self.folder.to_owned(),
+        }
     }
 
     /// The others go on when one fails, since the next round builds on what they write.

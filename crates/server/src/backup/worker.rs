@@ -49,8 +49,7 @@ impl Worker<'_> {
     async fn work(&mut self, place: &Place, mut steps: Streaming<CopyStep>) -> Result<()> {
         let Step::Watch(order) = next(&mut steps).await? else { bail!("it must watch first") };
         let (id, backup) = (CollectionId(order.collection), order.backup.parse()?);
-        let name = self.handle.metadata()?.collections.get(&id).map(|stored| stored.name.clone());
-        let repository = place.open(&name.context("it does not know the collection")?)?;
+        let repository = place.open(&order.folder)?;
         repository.check_marked(backup).await.map_err(|e| Error::invalid(format!("{e:#}")))?;
         let replica = |&partition: &u32| {
             self.handle.view().collections.get(&id)?.local.get(&PartitionId(partition)).cloned()

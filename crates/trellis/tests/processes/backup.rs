@@ -148,7 +148,8 @@ fn every_backup_is_whole_while_a_collection_spreads_to_new_partitions() {
 #[test]
 fn a_backup_outlives_one_server_and_does_not_exist_without_a_majority() {
     let (backups, mut cluster) = Backups::of_servers(3);
-    cluster.import("c", &Vectors::base(12_000, 8), &[]);
+    cluster.import("behind-an-alias", &Vectors::base(12_000, 8), &[]);
+    cluster.http(0).send("PUT", "/v1/aliases/c", r#"{"collection": "behind-an-alias"}"#).ok();
     let mut create = backups.command(&cluster, "create").stdout(Stdio::null()).spawn().unwrap();
     eventually("it has begun", || backups.is_running() || create.try_wait().unwrap().is_some());
     cluster.kill(2).unwrap();

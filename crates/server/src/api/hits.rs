@@ -58,11 +58,16 @@ impl Service {
         began: Instant,
         charge: &mut Charge,
     ) -> Result<SearchReply> {
+        let collection = request.collection;
         let found = match shape.refinements.take() {
             Some(how) => Box::pin(self.find_refined(call, request, *how, shape.clone())).await,
             None => self.find_with_payloads(call, request, &shape).await,
         };
-        self.metrics.count_search(found.as_ref().ok().map(|(answer, _)| answer), began.elapsed());
+        self.count_search(
+            collection,
+            found.as_ref().ok().map(|(answer, _)| answer),
+            began.elapsed(),
+        );
         let (answer, payloads) = found?;
         charge.resize(
             charge.bytes() + PAYLOAD_COPIES * payloads.values().map(Bytes::len).sum::<usize>(),

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
-use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::{MetricType, TypedMetric};
 
 const BUCKETS: usize = 28;
 
@@ -37,9 +37,20 @@ impl LatencyHistogram {
         self.0.total_us.fetch_add(took.as_micros() as u64, Relaxed);
     }
 
+    pub fn add(&self, other: &Self) {
+        for (own, count) in self.0.buckets.iter().zip(other.counts()) {
+            own.fetch_add(count, Relaxed);
+        }
+        self.0.total_us.fetch_add(other.0.total_us.load(Relaxed), Relaxed);
+    }
+
     pub fn counts(&self) -> Vec<u64> {
         self.0.buckets.iter().map(|count| count.load(Relaxed)).collect()
     }
+}
+
+impl TypedMetric for LatencyHistogram {
+    const TYPE: MetricType = MetricType::Histogram;
 }
 
 impl EncodeMetric for LatencyHistogram {
@@ -51,7 +62,7 @@ impl EncodeMetric for LatencyHistogram {
     }
 
     fn metric_type(&self) -> MetricType {
-        MetricType::Histogram
+        Self::TYPE
     }
 }
 

@@ -1,98 +1,18 @@
-//! `/metrics`. Calls are counted as they end; everything else is read when Prometheus asks.
+//! `/metrics`. Calls are [counted](super::counts) as they end; everything else is read when Prometheus asks.
 
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use trellis_api::proto::{Times, Usage};
-use trellis_api::{ClusterStatus, Outcome, PartitionStatus, ServerStatus};
-use trellis_search::Answer;
+use trellis_api::{ClusterStatus, PartitionStatus, ServerStatus};
 
 use super::call::Call;
-use super::latencies::LatencyHistogram;
 use super::service::Service;
 use crate::refusals;
-
-pub struct Metrics {
-    searches: Outcomes,
-    writes: Outcomes,
-    search_seconds: LatencyHistogram,
-    write_seconds: Histogram,
-    handoffs: Counter,
-}
-
-/// A counter whose `outcome` label has three values. Their series are looked up once, and not on
-/// every call.
-struct Outcomes {
-    family: Family<[(&'static str, &'static str); 1], Counter>,
-    counters: [Counter; 3],
-}
-
-impl Outcomes {
-    fn new(names: [&'static str; 3]) -> Self {
-        let family = Family::<_, Counter>::default();
-        let counters = names.map(|name| family.get_or_create_owned(&[("outcome", name)]));
-        Self { family, counters }
-    }
-}
-
-impl Default for Metrics {
-    fn default() -> Self {
-        Self {
-            searches: Outcomes::new(["full", "partial", "error"]),
-            // In the order of `Outcome`.
-            writes: Outcomes::new(["unknown", "saved", "refused"]),
-            search_seconds: LatencyHistogram::default(),
-            write_seconds: Histogram::new(exponential_buckets(1e-3, 2.0, 14)),
-            handoffs: Counter::default(),
-        }
-    }
-}
-
-impl Metrics {
-    pub fn count_search(&self, answer: Option<&Answer>, took: Duration) {
-        let [full, partial, error] = &self.searches.counters;
-        answer.map_or(error, |answer| if answer.partial { partial } else { full }).inc();
-        self.handoffs.inc_by(answer.map_or(0, |answer| answer.trace.handoffs() as u64));
-        self.search_seconds.record(took);
-    }
-
-    pub fn count_write(&self, outcome: Outcome) {
-        self.writes.counters[outcome as usize].inc();
-    }
-
-    pub fn time_write(&self, took: Duration) {
-        self.write_seconds.observe(took.as_secs_f64());
-    }
-
-    /// The part of a server's usage that is counted here.
-    pub fn usage(&self) -> Usage {
-        let [full, partial, error] = self.searches.counters.each_ref().map(Counter::get);
-
-        Usage {
-            searches: full + partial + error,
-            incomplete_searches: partial + error,
-            handoffs: self.handoffs.get(),
-            latency_counts: self.search_seconds.counts(),
-            saved_writes: self.writes.counters[Outcome::Saved as usize].get(),
-            ..Default::default()
-        }
-    }
-
-    fn register(&self, registry: &mut Registry) {
-        let Self { searches, writes, search_seconds, write_seconds, handoffs } = self;
-        registry.register("searches", "Searches coordinated", searches.family.clone());
-        registry.register("writes", "Items written through this server", writes.family.clone());
-        registry.register("search_seconds", "Time to answer", search_seconds.clone());
-        registry.register("write_seconds", "Time to answer a batch", write_seconds.clone());
-        registry.register("handoffs", "Hand-offs in searches coordinated", handoffs.clone());
-    }
-}
 
 impl Service {
     pub async fn render_metrics(&self, call: &Call) -> String {
@@ -105,7 +25,7 @@ impl Service {
         root.register("process_resident_memory_bytes", "RSS", ConstGauge::new(usage.rss_bytes));
 
         let registry = root.sub_registry_with_prefix("trellis");
-        self.metrics.register(registry);
+        self.register_counts(registry);
         register_server(registry, &server, &usage);
         registry.register("load", "Busy share of search threads", ConstGauge::new(self.load()));
         self.register_recall(registry);
@@ -148,18 +68,20 @@ impl Service {
 
     fn register_recall(&self, registry: &mut Registry) {
         type ByCollection = Family<[(&'static str, String); 1], Gauge<f64, AtomicU64>>;
-        let (recalls, strictnesses) = (ByCollection::default(), ByCollection::default());
+        let [targets, recalls, strictnesses] = [(); 3].map(|()| ByCollection::default());
         let metadata = self.handle.metadata().ok();
         for (&id, collection) in metadata.iter().flat_map(|metadata| &metadata.collections) {
+            let label = [("collection", collection.name.clone())];
+            targets.get_or_create(&label).set(collection.target_recall.into());
             let Some((recall, strictness)) = self.handle.recall_monitors.reading(id) else {
                 continue;
             };
-            let label = [("collection", collection.name.clone())];
             strictnesses.get_or_create(&label).set(strictness.into());
             if let Some(recall) = recall {
                 recalls.get_or_create(&label).set(recall.into());
             }
         }
+        registry.register("target_recall", "What searches aim at", targets);
         registry.register("measured_recall", "Of sampled searches, against exact ones", recalls);
         let help = "How many times fewer misses searches allow themselves than the target does";
         registry.register("search_strictness", help, strictnesses);

@@ -108,7 +108,8 @@ impl<'a> CallSearches<'a> {
             }
         };
         if shape.is_plain() {
-            return service.conclude(submit(call, request)?.await, shape.trace, began);
+            let collection = request.collection;
+            return service.conclude(collection, submit(call, request)?.await, shape.trace, began);
         }
         let mut charge = call.new_charge();
         let reply =
@@ -195,11 +196,12 @@ impl Service {
     /// Turns the engine's answer into the client's reply, if that [is plain](ReplyShape::is_plain).
     pub fn conclude(
         &self,
+        collection: CollectionId,
         answer: Result<Answer, SearchError>,
         trace: bool,
         began: Instant,
     ) -> Result<SearchReply> {
-        self.metrics.count_search(answer.as_ref().ok(), began.elapsed());
+        self.count_search(collection, answer.as_ref().ok(), began.elapsed());
         let answer = answer.map_err(refusal)?;
         let hit = |hit: &EngineHit| Hit {
             id: hit.id.to_integer(),

@@ -7,8 +7,8 @@ use trellis_node::{Operation, WritePathReply};
 use trellis_types::timing::LOOKUP_TIMEOUT;
 
 use super::aliases::AliasLookups;
+use super::counts::Metrics;
 use super::maps::Maps;
-use super::metrics::Metrics;
 use super::usage::UsageClients;
 use crate::Handle;
 

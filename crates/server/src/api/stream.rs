@@ -276,8 +276,10 @@ impl Starter {
             }));
             return Ok(());
         }
+        let collection = request.collection;
         self.call.searcher().submit(request, move |answer| {
-            let answer = TaggedAnswer::new(tag, starter.service.conclude(answer, trace, began));
+            let answer =
+                TaggedAnswer::new(tag, starter.service.conclude(collection, answer, trace, began));
             starter.answers.send((answer, Some(charge), starter.clone())).ok();
         });
         Ok(())

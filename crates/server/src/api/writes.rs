@@ -148,7 +148,7 @@ impl Service {
             // another server, and the write would not be shed.
             results.iter_mut().for_each(|result| result.reason = Some(OVERLOADED.into()));
         }
-        results.iter().for_each(|result| self.metrics.count_write(result.outcome));
+        self.count_writes(batch.collection, &results);
         Ok(WriteReply { results })
     }
 }

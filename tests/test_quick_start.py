@@ -30,6 +30,11 @@ def blocks(guide):
     return [text if kind == "sh" else f"python <<'END'\n{text}END" for kind, text in found]
 
 
+def as_script(blocks):
+    base, script = free_base_port(), "\n".join([PREAMBLE, *blocks])
+    return re.sub(r"\b770(\d)\b", lambda port: str(base + int(port[1])), script)
+
+
 @pytest.fixture
 def follow(tmp_path):
     """Runs blocks in what looks like a clone, and returns what they print."""
@@ -39,11 +44,8 @@ def follow(tmp_path):
     (binaries / "trellis").symlink_to(TRELLIS)
 
     def follow(blocks):
-        base = free_base_port()
-        script = "\n".join([PREAMBLE, *blocks])
-        script = re.sub(r"\b770(\d)\b", lambda port: str(base + int(port[1])), script)
         environment = os.environ | {"PATH": f"{binaries}:{os.environ['PATH']}"}
-        command = ["bash", "-c", script]
+        command = ["bash", "-c", as_script(blocks)]
         return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
 
     yield follow

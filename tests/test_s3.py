@@ -3,14 +3,13 @@
 import os
 import socket
 import subprocess
-import time
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import PATIENCE_S, TRELLIS, Cluster, random_vectors
+from harness import TRELLIS, Cluster, eventually, is_listening, random_vectors
 
 
 @pytest.fixture
@@ -25,13 +24,7 @@ def s3(tmp_path):
         stdout=subprocess.DEVNULL,
     )
     try:
-        give_up_at = time.monotonic() + PATIENCE_S
-        while True:
-            with socket.socket() as probe:
-                if probe.connect_ex(address) == 0:
-                    break
-            assert server.poll() is None and time.monotonic() < give_up_at
-            time.sleep(0.05)
+        eventually(lambda: is_listening(f"{address[0]}:{address[1]}"))
         yield {
             "PATH": os.environ["PATH"],
             "AWS_ENDPOINT_URL": f"http://{address[0]}:{address[1]}",

@@ -40,6 +40,9 @@ pub struct Access {
     /// The id of the only cluster to use, as `trellis status` shows it [default: the one at --url]
     #[cfg_attr(feature = "clap", arg(long, env = "TRELLIS_CLUSTER", value_name = "ID"))]
     pub cluster: Option<String>,
+    /// Connect only to the URL, and never to the addresses that servers give for each other
+    #[cfg_attr(feature = "clap", arg(long, env = "TRELLIS_BEHIND_PROXY"))]
+    pub behind_proxy: bool,
 }
 
 impl<S: AsRef<str> + ?Sized> From<&S> for Access {
@@ -69,6 +72,8 @@ pub type GrpcChannel = InterceptedService<tonic::transport::Channel, Headers>;
 pub struct Dialer {
     ca: Option<Certificate>,
     headers: Headers,
+    /// Behind a proxy, the only URLs that may be dialled, with commas between.
+    only: Option<String>,
 }
 
 impl Dialer {
@@ -86,7 +91,8 @@ impl Dialer {
         };
         let key = access.api_key.as_ref().map(header).transpose()?;
         let ca = access.ca.as_ref().map(read).transpose()?;
-        let dialer = Self { ca, headers: Headers { key, cluster: Arc::default() } };
+        let only = access.behind_proxy.then(|| access.url.clone());
+        let dialer = Self { ca, only, headers: Headers { key, cluster: Arc::default() } };
         dialer.keep_to(access.cluster.as_deref().unwrap_or_default())?;
         Ok(dialer)
     }
@@ -108,6 +114,9 @@ impl Dialer {
 
     /// A connection that is made when it is first used, and again after it breaks.
     pub fn channel(&self, url: &str, ping_timeout: Duration) -> Result<GrpcChannel> {
+        if self.only.as_ref().is_some_and(|urls| urls.split(',').all(|given| given.trim() != url)) {
+            return Err(Error::unavailable(format!("{url} is behind the proxy")));
+        }
         let bad_url = || Error::invalid(format!("`{url}` is not a URL like http://127.0.0.1:7700"));
         let full = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
         let endpoint = Endpoint::from_shared(full)

@@ -52,7 +52,7 @@ impl Routes {
         pinned: bool,
         layouts: Arc<Layouts>,
     ) -> Result<Arc<Self>> {
-        let dialer = Dialer::new(&access)?;
+        let (dialer, pinned) = (Dialer::new(&access)?, pinned || access.behind_proxy);
         let mut failures = Vec::new();
         let urls: Vec<_> = access.url.split(',').map(str::trim).collect();
         for (index, &url) in urls.iter().enumerate() {

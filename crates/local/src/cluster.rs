@@ -144,6 +144,25 @@ impl LocalCluster {
         Ok(Self { dir, binary, detached: true, file, children: BTreeMap::new() })
     }
 
+    /// Starts the stopped cluster in `dir`, or else makes a new one.
+    pub fn start_or_up(dir: &Path, options: ClusterOptions) -> Result<Self> {
+        if !ClusterFile::path(dir).exists() {
+            return Self::up(dir, options);
+        }
+        let lock = File::open(dir)?;
+        lock.lock()?;
+        let mut cluster = Self::open(dir, options.binary)?;
+        let is_stopped = cluster.indexes().all(|index| cluster.state(index) == ProcessState::Gone);
+        ensure!(is_stopped, "{} is being served already, at {}", dir.display(), cluster.urls()[0]);
+        cluster.detached = options.detached;
+        cluster.start().map(|()| cluster)
+    }
+
+    /// The cluster's id, once a server has given it.
+    pub fn id(&self) -> Option<&str> {
+        self.file.cluster.as_deref()
+    }
+
     /// Replaces the `trellis` binary for the servers that are started from now on, as in an
     /// upgrade.
     pub fn set_binary(&mut self, binary: impl Into<PathBuf>) {

@@ -62,7 +62,7 @@ impl Authority {
     pub fn issue(&self, hosts: &[&str], days: u16) -> Result<PathBuf> {
         for host in hosts {
             ensure!(
-                ServerName::try_from(*host).is_ok(),
+                ServerName::try_from(host.strip_prefix("*.").unwrap_or(host)).is_ok(),
                 "`{host}` is not a host name or an IP address; give it without a port"
             );
         }

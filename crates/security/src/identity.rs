@@ -183,6 +183,14 @@ mod tests {
     }
 
     #[test]
+    fn one_certificate_may_serve_all_the_hosts_of_a_domain() {
+        let dir = tempfile::tempdir().unwrap();
+        let shared = issue(dir.path(), "*.peers.example");
+        Identity::load(&shared, "seventh.peers.example").unwrap();
+        assert!(complaint(&shared).contains("clients would not accept"));
+    }
+
+    #[test]
     fn a_server_dials_no_peer_whose_certificate_is_revoked() {
         let dir = tempfile::tempdir().unwrap();
         let [own, drained, kept] = ["host", "drained", "kept"].map(|host| issue(dir.path(), host));

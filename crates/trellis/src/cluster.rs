@@ -1,9 +1,9 @@
-//! `trellis cluster`: servers on this host that outlive the command that started them.
+//! `trellis cluster`: servers on this host. All but those of `run` outlive the command.
 
 use std::env::current_exe;
 use std::fs::File;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use trellis_local::{ClusterOptions, Credentials, LocalCluster};
@@ -31,6 +31,14 @@ pub enum ClusterCommand {
     },
     /// Stop every server, keeping the data
     Down(DirArgs),
+    /// Make or start a cluster, print its URL and id, and stop it at a line or the end of standard input
+    Run {
+        /// Keeps the data for the next run, which ignores the other flags [default: a temporary one]
+        #[arg(long)]
+        dir: Option<PathBuf>,
+        #[command(flatten)]
+        options: ClusterOptions,
+    },
 }
 
 #[derive(clap::Args)]
@@ -50,11 +58,23 @@ pub fn run(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Add { place, servers } => {
             list(&place.change(|cluster| cluster.add(servers.get()))?)
         }
+        ClusterCommand::Run { dir: Some(dir), options } => keep(&dir, options),
+        ClusterCommand::Run { dir: None, options } => keep(tempfile::tempdir()?.path(), options),
         ClusterCommand::Down(place) => {
             let dir = place.change(LocalCluster::down)?.dir().display().to_string();
             print(&format!("Stopped. `trellis cluster start --dir {dir}` brings it back."))
         }
     }
+}
+
+fn keep(dir: &Path, options: ClusterOptions) -> Result<()> {
+    let options = ClusterOptions { binary: current_exe()?, ..options };
+    let mut cluster = LocalCluster::start_or_up(dir, options)?;
+    let first = cluster.servers().iter().find(|server| !server.drained);
+    let url = &first.context("every server has been drained")?.url;
+    print(&format!("{url} {}", cluster.id().context("its servers gave no id")?))?;
+    std::io::stdin().read_line(&mut String::new())?;
+    cluster.down()
 }
 
 impl DirArgs {

@@ -12,7 +12,7 @@ pub struct Certs {
     /// Holds the cluster's authority, which is made on first use. Keep it off the servers
     #[arg(long)]
     dir: PathBuf,
-    /// Each server's host name or IP address; if clients know it by several, put commas between
+    /// Each server's host name, IP address or *.DOMAIN; if clients know it by several, put commas between
     #[arg(required = true, value_name = "HOST")]
     servers: Vec<String>,
     /// How long the servers' certificates last

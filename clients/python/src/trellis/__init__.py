@@ -9,6 +9,7 @@ with trellis.Client("http://127.0.0.1:7700") as client:
 from .blocking import Client, Collection
 from .client import AsyncClient, AsyncCollection
 from .errors import PartialResult, TrellisError, UnknownOutcome, WriteError, WriteRefused
+from .local_cluster import LocalClient
 from .results import NO_ID, BatchHits, CollectionInfo, Hits, Points, Trace
 
 __all__ = [
@@ -20,6 +21,7 @@ __all__ = [
     "Collection",
     "CollectionInfo",
     "Hits",
+    "LocalClient",
     "PartialResult",
     "Points",
     "Trace",

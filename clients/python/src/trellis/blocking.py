@@ -173,8 +173,11 @@ class Client:
         ca: str | os.PathLike[str] | None = None,
         timeout: float = 30.0,
         cluster: str | None = None,
+        behind_proxy: bool = False,
     ) -> None:
-        self._inner = AsyncClient(url, api_key=api_key, ca=ca, timeout=timeout, cluster=cluster)
+        self._inner = AsyncClient(
+            url, api_key=api_key, ca=ca, timeout=timeout, cluster=cluster, behind_proxy=behind_proxy
+        )
         self._thread = LoopThread()
         try:
             self._thread.run(self._inner.__aenter__())

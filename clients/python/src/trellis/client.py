@@ -54,7 +54,8 @@ class AsyncClient:
     `url`, `api_key` and `ca` default to `$TRELLIS_URL`, `$TRELLIS_API_KEY` and `$TRELLIS_CA`, and
     the key is sent only over `https`. `timeout` is the seconds that a call other than a search may
     go on without getting anywhere. Only one cluster ever takes its calls: the one whose id is
-    `cluster` or `$TRELLIS_CLUSTER`, or else the one that it first finds at `url`.
+    `cluster` or `$TRELLIS_CLUSTER`, or else the one that it first finds at `url`. With
+    `behind_proxy`, or if `$TRELLIS_BEHIND_PROXY` is `true`, it connects to nothing but `url`.
     """
 
     def __init__(
@@ -65,6 +66,7 @@ class AsyncClient:
         ca: str | os.PathLike[str] | None = None,
         timeout: float = 30.0,
         cluster: str | None = None,
+        behind_proxy: bool = False,
     ) -> None:
         url = url or os.environ.get("TRELLIS_URL") or "http://127.0.0.1:7700"
         self._seeds = [u.strip("/ ") for u in (url.split(",") if isinstance(url, str) else url)]
@@ -73,11 +75,14 @@ class AsyncClient:
         self._api_key = api_key or os.environ.get("TRELLIS_API_KEY")
         self._ca = os.fspath(ca) if ca else os.environ.get("TRELLIS_CA")
         self._cluster = cluster or os.environ.get("TRELLIS_CLUSTER")
+        self._behind_proxy = behind_proxy or os.environ.get("TRELLIS_BEHIND_PROXY") == "true"
         self._connected: Servers | None = None
         self.timeout = timeout
 
     async def __aenter__(self) -> "AsyncClient":
-        self._connected = Servers(self._seeds, self._api_key, self._ca, self._cluster)
+        self._connected = Servers(
+            self._seeds, self._api_key, self._ca, self._cluster, self._behind_proxy
+        )
         try:
             await self._connected.discover(self.timeout)
         except BaseException:

@@ -53,9 +53,15 @@ def shortfall(reply: dict[str, Any]) -> float:
 
 class Servers:
     def __init__(
-        self, seeds: list[str], api_key: str | None, ca: str | None, cluster: str | None
+        self,
+        seeds: list[str],
+        api_key: str | None,
+        ca: str | None,
+        cluster: str | None,
+        behind_proxy: bool,
     ) -> None:
         self._seeds = seeds
+        self._behind_proxy = behind_proxy
         # A dead server's address may pass to another cluster, which this header makes refuse.
         self._cluster = {"Trellis-Cluster": cluster} if cluster else {}
         self._members: list[str] = []
@@ -135,11 +141,11 @@ class Servers:
         return await self._call(last, method, path, body, timeout_s)
 
     async def discover(self, timeout_s: float) -> None:
-        """Learns the cluster's servers. Behind a proxy they stay suspects, and the seeds serve."""
+        """Learns the cluster's servers. Those that cannot be reached stay suspects."""
         cluster = await self.read("/v1/cluster", timeout_s, None)
         if not self._cluster:
             await self._learn_cluster(None if self._members else cluster.get("cluster"))
-        members = [server["url"] for server in cluster["servers"]]
+        members = [server["url"] for server in cluster["servers"] if not self._behind_proxy]
         self._suspects |= set(members) - set(self._members)
         self._suspects &= {*members, *self._seeds}
         self._unready &= {*members, *self._seeds}
@@ -170,6 +176,9 @@ class Servers:
             dict.fromkeys(members + self._seeds),
             key=lambda url: (url in self._suspects, url in self._unready),
         )
+        if self._behind_proxy:
+            # The proxy may pass another try to another server.
+            return (ranked * MAX_TRIES)[: max(MAX_TRIES, len(ranked))]
         # Until the members are known, any seed may be the only one that is alive.
         return ranked[:MAX_TRIES] if members else ranked
 

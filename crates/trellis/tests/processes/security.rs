@@ -25,7 +25,7 @@ fn access(cluster: &Cluster, api_key: Option<&str>) -> Access {
         url: cluster.url(0).to_owned(),
         ca,
         api_key: api_key.map(str::to_owned),
-        cluster: None,
+        ..Access::default()
     }
 }
 

@@ -1,0 +1,21 @@
+# An image with the `trellis` program. docs/installing.md says how to run it.
+
+FROM rust:1.95-bookworm AS build
+WORKDIR /src
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+# What `trellis --version` and `trellis status` show as the commit.
+ARG TRELLIS_COMMIT
+RUN cargo build --release --locked -p trellis
+
+FROM debian:bookworm-slim
+# Only S3 needs these.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /src/target/release/trellis /usr/local/bin/
+RUN install -d -o 7700 -g 7700 -m 700 /var/lib/trellis
+USER 7700:7700
+ENV TRELLIS_DATA=/var/lib/trellis/data TRELLIS_LISTEN=0.0.0.0:7700
+VOLUME /var/lib/trellis
+EXPOSE 7700
+ENTRYPOINT ["trellis"]
+CMD ["serve"]

@@ -1,0 +1,148 @@
+{{- if lt (int .Values.servers) 3 }}
+  {{- fail "`servers` must be at least 3" }}
+{{- end }}
+{{- if eq (empty .Values.secret) (not .Values.insecure) }}
+  {{- fail "set either `secret`, or `insecure` on a network that you trust" }}
+{{- end }}
+{{- if and .Values.zones (semverCompare "<1.35.0-0" .Capabilities.KubeVersion.Version) }}
+  {{- fail "pods are told their zones only from Kubernetes 1.35 on; set `zones` to false" }}
+{{- end }}
+{{- $domain := include "trellis.domain" . }}
+{{- $memoryMiB := mulf .Values.memoryGiB 1024 | int }}
+# One set for all zones. With a set for each, an upgrade would stop a server in every zone at once.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "trellis.labels" . | nindent 4 }}
+spec:
+  replicas: {{ .Values.servers }}
+  serviceName: {{ .Release.Name }}-peers
+  # No server becomes ready alone. Upgrades still go one pod at a time.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {{- include "trellis.labels" . | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "trellis.labels" . | nindent 8 }}
+      annotations: {{ toJson .Values.podAnnotations }}
+    spec:
+      serviceAccountName: {{ .Values.serviceAccountName }}
+      automountServiceAccountToken: false
+      # Their variables could begin with TRELLIS_, as the settings do.
+      enableServiceLinks: false
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      nodeSelector: {{ toJson .Values.nodeSelector }}
+      tolerations: {{ toJson .Values.tolerations }}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 7700
+        runAsGroup: 7700
+        fsGroup: 7700
+        # A data directory whose owner changes may be taken for a restored copy.
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {{ toJson .Values.seccompProfile }}
+      {{- if .Values.oneServerPerNode }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- include "trellis.labels" . | nindent 18 }}
+      {{- end }}
+      {{- if .Values.zones }}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {{- include "trellis.labels" . | nindent 14 }}
+      {{- end }}
+      containers:
+        - name: trellis
+          image: {{ required "set `image` to one that was built from the Dockerfile" .Values.image }}
+          # Only an operator's `kubectl exec` makes /run/trellis/init, and it goes with the pod. So no
+          # value, hook or lost volume can found a second cluster.
+          command:
+            - sh
+            - -ec
+            - |
+              {{- if .Values.zones }}
+              : "${TRELLIS_ZONE:?this pod has no label topology.kubernetes.io/zone}"
+              {{- end }}
+              if rm /run/trellis/init 2>/dev/null; then trellis init; fi
+              exec trellis serve
+          ports:
+            - {name: trellis, containerPort: 7700}
+          env:
+            - name: POD
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - {name: TRELLIS_DATA, value: /var/lib/trellis/data}
+            - {name: TRELLIS_ADVERTISE, value: "$(POD).{{ $domain }}:7700"}
+            # Only the first three, so that adding servers restarts none.
+            - name: TRELLIS_JOIN
+              value: "{{ range until 3 }}{{ if . }},{{ end }}{{ $.Release.Name }}-{{ . }}.{{ $domain }}:7700{{ end }}"
+            - {name: TRELLIS_THREADS, value: "{{ .Values.cores | ceil | int }}"}
+            - {name: TRELLIS_MEMORY, value: "{{ $memoryMiB }}MiB"}
+            - {name: TRELLIS_LOG_JSON, value: "true"}
+            {{- if .Values.zones }}
+            - name: TRELLIS_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            {{- end }}
+            {{- if .Values.secret }}
+            - {name: TRELLIS_TLS, value: /etc/trellis}
+            - {name: TRELLIS_KEYS, value: /etc/trellis/keys}
+            {{- else }}
+            - {name: TRELLIS_INSECURE, value: "true"}
+            {{- end }}
+            {{- with .Values.backups }}
+            - {name: TRELLIS_BACKUPS, value: {{ quote . }}}
+            {{- end }}
+            {{- range .Values.env }}
+            - {{ toJson . }}
+            {{- end }}
+          envFrom: {{ toJson .Values.envFrom }}
+          # A limit on CPU would pause searches. The extra memory is for the kernel's buffers.
+          resources:
+            {{- $limit := printf "%dMi" (add $memoryMiB (div $memoryMiB 16) 128) }}
+            requests: {cpu: "{{ .Values.cores }}", memory: {{ $limit }}}
+            limits: {memory: {{ $limit }}}
+          # These two paths need neither TLS nor a key.
+          startupProbe:
+            httpGet: {path: /healthz, port: trellis}
+            periodSeconds: 2
+            failureThreshold: 300
+          livenessProbe:
+            httpGet: {path: /healthz, port: trellis}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /readyz, port: trellis}
+            periodSeconds: 2
+            timeoutSeconds: 2
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/trellis}
+            - {name: run, mountPath: /run/trellis}
+            {{- if .Values.secret }}
+            - {name: secret, mountPath: /etc/trellis, readOnly: true}
+            {{- end }}
+      volumes:
+        - {name: run, emptyDir: {}}
+        {{- with .Values.secret }}
+        - {name: secret, secret: {secretName: {{ . }}}}
+        {{- end }}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.storageClass }}
+        storageClassName: {{ . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ .Values.disk }}}

@@ -1,0 +1,41 @@
+# docs/kubernetes.md says how to install this chart.
+
+# An image that was built from the Dockerfile, with its tag.
+image: ""
+imagePullSecrets: []
+
+# At least 3. Drain a server before you lower this.
+servers: 3
+
+# Spreads the servers over three or more zones, and tells each its own, so that a partition's
+# replicas are in different zones. It needs Kubernetes 1.35.
+zones: true
+# Turn this off only for a trial: one node could then take a partition's majority with it.
+oneServerPerNode: true
+
+# A Secret with ca.pem, cert.pem, key.pem and keys.
+secret: ""
+# In place of a Secret: whoever can reach a pod may read and change the data.
+insecure: false
+
+# For each server. It has a search thread for each core.
+cores: 4
+memoryGiB: 16
+disk: 100Gi
+# It should be an SSD, bound with WaitForFirstConsumer.
+storageClass: ""
+
+# s3://BUCKET/PREFIX. The bucket's credentials come by `envFrom` or `serviceAccountName`.
+backups: ""
+
+# Any other setting is a variable such as TRELLIS_ERASE_WITHIN_S.
+env: []
+envFrom: []
+serviceAccountName: default
+nodeSelector: {}
+tolerations: []
+podAnnotations: {}
+# Most runtimes' default forbids io_uring, without which a read from disk takes ten times the CPU.
+# If the vectors do not fit in memory, name a profile that allows it.
+seccompProfile:
+  type: RuntimeDefault

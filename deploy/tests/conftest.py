@@ -1,0 +1,42 @@
+"""What the tests of installing share. They also use `harness`, from tests/."""
+
+import os
+import socket
+import subprocess
+
+import pytest
+
+from harness import Cluster
+
+for name in [name for name in os.environ if name.startswith("TRELLIS_")]:
+    del os.environ[name]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, 3) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def start():
+    """Starts programs that end with the test."""
+    started = []
+
+    def start(*command, **options):
+        started.append(subprocess.Popen(command, **options))
+        return started[-1]
+
+    yield start
+    for process in started:
+        process.kill()
+        process.wait()
+
+
+@pytest.fixture
+def addresses():
+    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(4)]
+    found = ["{}:{}".format(*free.getsockname()) for free in sockets]
+    for free in sockets:
+        free.close()
+    return found

@@ -1,0 +1,62 @@
+"""The alerts and the dashboard's queries, in a real Prometheus that scrapes a real cluster."""
+
+import json
+import re
+import signal
+from urllib.parse import urlencode
+
+from harness import ROOT, eventually, fetch, random_vectors
+
+FOLDER = ROOT / "deploy/monitoring"
+
+
+def test_every_panel_has_data_and_a_lost_majority_raises_alerts(
+    cluster, tmp_path, start, addresses
+):
+    targets = [url.removeprefix("http://") for url in cluster.urls]
+    config = {
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(FOLDER / "alerts.yml")],
+        "scrape_configs": [{"job_name": "trellis", "static_configs": [{"targets": targets}]}],
+    }
+    (tmp_path / "config").write_text(json.dumps(config))
+    flags = ["--config.file=config", "--storage.tsdb.path=samples"]
+    start("prometheus", *flags, f"--web.listen-address={addresses[0]}", cwd=tmp_path)
+
+    def query(text):
+        text = text.replace("$__rate_interval", "1m").replace("$collection", "busy")
+        reply = fetch(f"http://{addresses[0]}/api/v1/query?{urlencode({'query': text})}")
+        series = json.loads(reply)["data"]["result"] if reply else []
+        return [one for one in series if one["value"][1] != "NaN"]
+
+    def by_collection(metric):
+        series = query(f"sum by (collection) (trellis_collection_{metric})")
+        return {one["metric"]["collection"]: int(one["value"][1]) for one in series}
+
+    panels = json.loads((FOLDER / "dashboard.json").read_text())["panels"]
+    with cluster.client() as client:
+        busy, idle, gone = (client.create(name, dim=8) for name in ["busy", "idle", "gone"])
+        for collection, rows in [(busy, 30), (idle, 2), (gone, 1)]:
+            collection.upsert(range(rows), random_vectors(rows))
+        gone.drop()
+        # Recall is measured only after many more searches than this makes.
+        queries = [target["expr"] for panel in panels for target in panel["targets"]]
+        for text in (text for text in queries if "measured_recall" not in text):
+            eventually(lambda text=text: (busy.search([0] * 8, deadline=10), query(text))[1])
+    eventually(lambda: by_collection('writes_total{outcome="saved"}') == {"busy": 30, "idle": 2})
+    searches = by_collection("search_seconds_count")
+    assert searches["busy"] > 0 == searches["idle"]
+
+    assert "\ntrellis_search_seconds_count " in fetch(f"{cluster.urls[0]}/metrics")
+    used = re.findall(r"trellis_\w+", (FOLDER / "alerts.yml").read_text())
+    absent = {"trellis_certificate_expiry_timestamp_seconds", "trellis_measured_recall"}
+    assert {name for name in used if not query(name)} <= absent
+
+    def alerts():
+        return {one["metric"]["alertname"] for one in query("ALERTS")}
+
+    outage = {"TrellisServerDown", "TrellisDegraded", "TrellisPartitionUnavailable"}
+    eventually(lambda: not alerts() & outage)
+    for server in [1, 2]:
+        cluster.signal(server, signal.SIGKILL)
+    eventually(lambda: outage <= alerts())

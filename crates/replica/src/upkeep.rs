@@ -62,7 +62,7 @@ const LIMITS: [(Chore, f32, f32); 10] = [
     (Chore::Reassign, 0.08, f32::INFINITY),
     (Chore::Move, 0.064, f32::INFINITY),
     (Chore::Repair, 0.256, f32::INFINITY),
-    (Chore::Backup, 0.03, 0.5),
+    (Chore::Backup, 0.03, 0.15),
 ];
 
 /// How busy search threads are, each from 0 to 1.
